@@ -1,0 +1,1 @@
+//! The prolly tree of Larch.
