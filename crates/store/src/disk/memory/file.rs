@@ -1,0 +1,143 @@
+//! An open file on the simulated disk.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::MutexGuard;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::MemoryDisk;
+use super::state::{FileId, State};
+use crate::disk::{DiskFile, Lock, SharedWords};
+
+pub(super) struct MemoryFile {
+    pub disk: MemoryDisk,
+    pub handle: u64,
+    pub file: FileId,
+    pub writable: bool,
+}
+
+impl MemoryFile {
+    fn state(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.disk.state()?;
+        self.check_open(&state)?;
+        Ok(state)
+    }
+
+    fn check_open(&self, state: &State) -> io::Result<()> {
+        if state.handles.contains_key(&self.handle) {
+            return Ok(());
+        }
+        Err(io::Error::other("the file was opened before a simulated crash"))
+    }
+
+    /// Begins a change that leaves the file at least `len` bytes long.
+    fn change(&self, len: u64) -> io::Result<MutexGuard<'_, State>> {
+        if !self.writable {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        let mut state = self.state()?;
+        state.operate()?;
+        let growth = len.saturating_sub(state.contents(self.file).bytes().len() as u64);
+        if growth > 0 && growth > state.free_bytes() {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        Ok(state)
+    }
+
+    fn set_lock(&self, state: &mut State, lock: Option<Lock>) -> bool {
+        let excludes =
+            |other: Lock| lock.is_some_and(|lock| lock == Lock::Exclusive || other == Lock::Exclusive);
+        let blocked = (state.handles.iter()).any(|(id, other)| {
+            *id != self.handle && other.file == self.file && other.lock.is_some_and(excludes)
+        });
+        if let Some(handle) = state.handles.get_mut(&self.handle).filter(|_| !blocked) {
+            handle.lock = lock;
+            self.disk.machine.locks_changed.notify_all();
+        }
+        !blocked
+    }
+}
+
+impl DiskFile for MemoryFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let mut state = self.state()?;
+        let rest = state.contents(self.file).bytes().get(offset as usize..).unwrap_or_default();
+        let count = rest.len().min(buffer.len());
+        buffer[..count].copy_from_slice(&rest[..count]);
+        Ok(count)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.change(offset + bytes.len() as u64)?.contents(self.file).write(offset as usize, bytes);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.state()?;
+        state.syncs += 1;
+        let outcome = state.operate();
+        let seed = state.operations;
+        match outcome {
+            Ok(()) => state.contents(self.file).sync(),
+            Err(_) if state.powered_off() => {}
+            Err(_) => state.contents(self.file).fail_sync(&mut ChaCha8Rng::seed_from_u64(seed)),
+        }
+        outcome
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.state()?.contents(self.file).bytes().len() as u64)
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        self.change(len)?.contents(self.file).resize(len as usize);
+        Ok(())
+    }
+
+    fn lock(&self, kind: Lock) -> io::Result<()> {
+        let mut state = self.state()?;
+        while !self.set_lock(&mut state, Some(kind)) {
+            self.disk.machine.locks_changed.wait(&mut state);
+            self.check_open(&state)?;
+        }
+        Ok(())
+    }
+
+    fn try_lock(&self, kind: Lock) -> io::Result<bool> {
+        Ok(self.set_lock(&mut *self.state()?, Some(kind)))
+    }
+
+    fn unlock(&self) -> io::Result<()> {
+        self.set_lock(&mut self.disk.machine.state.lock(), None);
+        Ok(())
+    }
+
+    fn prefetch(&self, _offset: u64, _len: u64) {}
+
+    fn share(&self) -> io::Result<Box<dyn SharedWords>> {
+        let mut state = self.state()?;
+        let count = state.contents(self.file).bytes().len() / size_of::<u64>();
+        let words = state.shared.entry(self.file).or_default();
+        if words.len() != count {
+            // Rubbish, as after a power loss.
+            *words = (0..count as u64).map(|index| AtomicU64::new(index + 1)).collect();
+        }
+        Ok(Box::new(words.clone()))
+    }
+}
+
+impl SharedWords for Arc<[AtomicU64]> {
+    fn words(&self) -> &[AtomicU64] {
+        self
+    }
+}
+
+impl Drop for MemoryFile {
+    fn drop(&mut self) {
+        self.disk.machine.state.lock().handles.remove(&self.handle);
+        self.disk.machine.locks_changed.notify_all();
+    }
+}

@@ -1,0 +1,195 @@
+//! A deterministic disk in memory that can lose power, fail, fill up and rot.
+
+mod contents;
+mod file;
+mod state;
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::{Access, Disk, DiskFile};
+use file::MemoryFile;
+use state::{Handle, State};
+
+#[derive(Default)]
+struct Machine {
+    state: Mutex<State>,
+    locks_changed: Condvar,
+}
+
+/// A simulated disk for tests. Clones share it.
+///
+/// An *operation* is any call that changes the disk or syncs it. Faults are planned by counting them.
+#[derive(Clone, Default)]
+pub struct MemoryDisk {
+    machine: Arc<Machine>,
+    process: u64,
+}
+
+impl MemoryDisk {
+    /// An empty disk with no limit on its size.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// A power loss and a restart. Unsynced writes are dropped, torn and reordered as `seed` decides,
+    /// open files and [`MemoryDisk::process`] views are dead, and planned faults are forgotten.
+    pub fn crash(&self, seed: u64) {
+        self.machine.state.lock().lose_power(seed);
+        self.machine.locks_changed.notify_all();
+    }
+
+    /// The same disk as seen by a new process, which [`MemoryDisk::kill`] can end alone.
+    pub fn process(&self) -> Self {
+        let mut state = self.machine.state.lock();
+        let process = state.new_id();
+        state.processes.insert(process);
+        Self { machine: self.machine.clone(), process }
+    }
+
+    /// Like `kill -9`: this view's files close and their locks end, but unsynced writes stay.
+    /// Planned faults are forgotten.
+    pub fn kill(&self) {
+        let mut state = self.machine.state.lock();
+        state.processes.remove(&self.process);
+        state.handles.retain(|_, handle| handle.process != self.process);
+        (state.fail_at, state.power_off_at) = (None, None);
+        self.machine.locks_changed.notify_all();
+    }
+
+    /// Lets `count` more operations succeed, and fails only the next.
+    pub fn fail_after(&self, count: u64) {
+        let mut state = self.machine.state.lock();
+        state.fail_at = Some(state.operations + count);
+    }
+
+    /// Lets `count` more operations succeed. From the next on, every call fails until `crash` or `kill`.
+    pub fn power_off_after(&self, count: u64) {
+        let mut state = self.machine.state.lock();
+        state.power_off_at = Some(state.operations + count);
+    }
+
+    /// How many operations were attempted so far.
+    pub fn operations(&self) -> u64 {
+        self.machine.state.lock().operations
+    }
+
+    /// How many of them were syncs, of files or directories.
+    pub fn syncs(&self) -> u64 {
+        self.machine.state.lock().syncs
+    }
+
+    /// Limits the total size of all files. Growth past it fails with `StorageFull`.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.machine.state.lock().capacity = bytes;
+    }
+
+    /// The total size of all files, counting hard links once.
+    pub fn used_bytes(&self) -> u64 {
+        self.machine.state.lock().used_bytes()
+    }
+
+    /// An independent disk in the same state, with no file open and no fault planned.
+    pub fn copy(&self) -> Self {
+        let mut state = self.machine.state.lock().clone();
+        state.end_processes();
+        Self { machine: Arc::new(Machine { state: Mutex::new(state), ..Machine::default() }), process: 0 }
+    }
+
+    /// Every file's path, sorted.
+    pub fn files(&self) -> Vec<PathBuf> {
+        self.machine.state.lock().names.keys().cloned().collect()
+    }
+
+    /// Silently damages one byte.
+    pub fn flip(&self, path: &Path, offset: u64) -> io::Result<()> {
+        let mut state = self.machine.state.lock();
+        let file = state.find(path)?;
+        state.contents(file).flip(offset as usize);
+        Ok(())
+    }
+
+    fn state(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.machine.state.lock();
+        if state.powered_off() || (self.process != 0 && !state.processes.contains(&self.process)) {
+            return Err(io::Error::other("simulated crash"));
+        }
+        Ok(state)
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
+        let mut state = self.state()?;
+        let file = match (state.find(path), access) {
+            (Ok(_), Access::CreateNew) => return Err(ErrorKind::AlreadyExists.into()),
+            (Err(_), Access::Create | Access::CreateNew) => {
+                let file = state.new_id();
+                state.rename(vec![(path.into(), Some(file))])?;
+                file
+            }
+            (found, _) => found?,
+        };
+        let handle = state.new_id();
+        state.handles.insert(handle, Handle { file, process: self.process, lock: None });
+        Ok(Box::new(MemoryFile { disk: self.clone(), handle, file, writable: access != Access::Read }))
+    }
+
+    fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
+        self.state()?.directories.extend(dir.ancestors().map(Path::to_path_buf));
+        Ok(())
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        let state = self.state()?;
+        state.check_directory(Some(dir))?;
+        let children = state.names.keys().chain(&state.directories).filter(|path| path.parent() == Some(dir));
+        let mut names: Vec<String> =
+            children.filter_map(|path| Some(path.file_name()?.to_str()?.into())).collect();
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn file_len(&self, path: &Path) -> io::Result<u64> {
+        let mut state = self.state()?;
+        let file = state.find(path)?;
+        Ok(state.contents(file).bytes().len() as u64)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut state = self.state()?;
+        let file = state.find(from)?;
+        state.rename(vec![(to.into(), Some(file)), (from.into(), None)])
+    }
+
+    fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut state = self.state()?;
+        let file = state.find(from)?;
+        if state.find(to).is_ok() {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        state.rename(vec![(to.into(), Some(file))])
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.state()?;
+        state.find(path)?;
+        state.rename(vec![(path.into(), None)])
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        let mut state = self.state()?;
+        state.check_directory(Some(dir))?;
+        state.syncs += 1;
+        state.operate()?;
+        state.sync_names(dir);
+        Ok(())
+    }
+
+    fn free_bytes(&self, _dir: &Path) -> io::Result<u64> {
+        Ok(self.state()?.free_bytes())
+    }
+}

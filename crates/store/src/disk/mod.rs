@@ -1,0 +1,108 @@
+//! The one seam for file access, so that tests can crash it.
+
+mod memory;
+mod os;
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+
+pub use memory::MemoryDisk;
+pub use os::OsDisk;
+
+/// How [`Disk::open`] opens a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// An existing file, to read.
+    Read,
+    /// An existing file, to read and write.
+    Write,
+    /// As `Write`, but a missing file is created. Nothing is truncated.
+    Create,
+    /// As `Create`, but fails with `AlreadyExists` if the file is there.
+    CreateNew,
+}
+
+/// The kind of an advisory lock on a whole file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lock {
+    /// Excludes only `Exclusive`.
+    Shared,
+    /// Excludes every other lock.
+    Exclusive,
+}
+
+/// A file system. Whatever it creates is private to the user.
+///
+/// Creating, linking, renaming or removing a file is durable only after [`Disk::sync_dir`].
+pub trait Disk: Send + Sync {
+    /// Opens a file.
+    fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>>;
+    /// Creates a directory and its missing parents, durably.
+    fn create_dir_all(&self, dir: &Path) -> io::Result<()>;
+    /// The names in a directory, sorted.
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
+    /// The length of a file, or `NotFound`.
+    fn file_len(&self, path: &Path) -> io::Result<u64>;
+    /// Renames a file atomically, replacing `to`.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Gives a file a second name.
+    fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Removes a file's name. Open handles keep working.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Makes the names in a directory durable.
+    fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+    /// The bytes still available on the file system that holds `dir`.
+    fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
+
+    /// Reads a whole file. Fails with `FileTooLarge` if it is longer than `limit`.
+    fn read(&self, path: &Path, limit: u64) -> io::Result<Vec<u8>> {
+        let file = self.open(path, Access::Read)?;
+        let size = file.size()?;
+        if size > limit {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        let mut bytes = vec![0; size as usize];
+        file.read_exact_at(&mut bytes, 0)?;
+        Ok(bytes)
+    }
+}
+
+/// An open file. Writes are durable only after [`DiskFile::sync`].
+pub trait DiskFile: Send + Sync {
+    /// Fills `buffer`, stopping short only at the end of the file. Returns the bytes read.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Writes all of `bytes`.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Makes the contents and the length durable. After a failure, earlier writes may stay readable
+    /// and yet never reach the disk, even if a later `sync` succeeds.
+    fn sync(&self) -> io::Result<()>;
+    /// The length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Truncates, or extends with zeros.
+    fn set_len(&self, len: u64) -> io::Result<()>;
+    /// Waits for a lock. It belongs to this handle, and ends when the handle closes or its process dies.
+    fn lock(&self, kind: Lock) -> io::Result<()>;
+    /// Takes a lock if that needs no waiting.
+    fn try_lock(&self, kind: Lock) -> io::Result<bool>;
+    /// Gives up this handle's lock.
+    fn unlock(&self) -> io::Result<()>;
+    /// Hints that a range will be read soon.
+    fn prefetch(&self, offset: u64, len: u64);
+    /// Maps the file as memory that all processes share. It holds anything at all after a power loss.
+    fn share(&self) -> io::Result<Box<dyn SharedWords>>;
+
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if self.read_at(buffer, offset)? < buffer.len() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(())
+    }
+}
+
+/// A file mapped by [`DiskFile::share`].
+pub trait SharedWords: Send + Sync {
+    /// The file's contents.
+    fn words(&self) -> &[AtomicU64];
+}
