@@ -1,0 +1,109 @@
+//! Checks on bytes that claim to be a node.
+
+use bytes::Bytes;
+
+use super::{ENTRY_OVERHEAD, Entry, HEADER, IS_LINK, MAX_ENTRY, Node};
+use crate::{
+    Error, Hash, Kind, Link, MAX_KEY, MAX_NODE, MAX_VALUE, Place, Result,
+    link::{LINK_BYTES, MAX_COUNT},
+};
+
+/// Every node but a root has two children or more, so no real tree is as tall as this.
+const MAX_LEVEL: u8 = 48;
+
+impl Node {
+    /// Checks all that the accessors rely on: offsets stay inside the bytes, and links lead downwards.
+    pub(super) fn frame(hash: Hash, bytes: Bytes) -> Result<Node> {
+        let damaged = |reason| Error::Damaged { hash, reason };
+        if bytes.len() <= HEADER || bytes.len() > MAX_NODE {
+            return Err(damaged("its size is impossible"));
+        }
+        let (level, first) = (bytes[0], usize::from(u16::from_le_bytes([bytes[2], bytes[3]])));
+        let kind = Kind::from_byte(bytes[1]).ok_or_else(|| damaged("its kind is unknown"))?;
+        let is_piece = level == 0 && kind == Kind::Value;
+        let has_room = (HEADER..=bytes.len()).contains(&first) && first % ENTRY_OVERHEAD == 0;
+        if level > MAX_LEVEL || !has_room || is_piece != (first == HEADER) {
+            return Err(damaged("its header is impossible"));
+        }
+        let entries = ((first - HEADER) / ENTRY_OVERHEAD) as u16;
+        let count = (bytes.len() - HEADER) as u64;
+        let mut node = Node { bytes, entries, level, kind, count, places: Box::default(), hash };
+        if !is_piece {
+            node.check_offsets()?;
+            node.count = node.check_links()?;
+        }
+        Ok(node)
+    }
+
+    fn check_offsets(&self) -> Result<()> {
+        let entries = self.entry_count();
+        let may_link = self.level > 0 || self.kind == Kind::KeysWithLargeValues;
+        let mut previous = 0;
+        for slot in 0..=2 * entries {
+            let offset = self.offset(slot) & if may_link && slot > entries { !IS_LINK } else { !0 };
+            if offset < previous {
+                return Err(self.damaged("its offsets descend"));
+            }
+            previous = offset;
+        }
+        if previous != self.bytes.len() {
+            return Err(self.damaged("its offsets do not end where it does"));
+        }
+        Ok(())
+    }
+
+    /// Returns the count for the link to this node.
+    fn check_links(&self) -> Result<u64> {
+        if self.level == 0 && self.kind == Kind::Keys {
+            return Ok(self.entries.into());
+        }
+        let (mut count, mut has_large_values) = (0, false);
+        for index in (0..self.entry_count()).filter(|&index| self.level > 0 || self.is_link(index)) {
+            let link = Link::decode(self.payload(index), Place::default()).filter(|_| self.is_link(index));
+            let Some((link, _)) = link.filter(|(link, _)| self.may_have_child(link)) else {
+                return Err(self.damaged("it has an impossible link"));
+            };
+            count += link.count;
+            has_large_values |= link.kind != Kind::Keys;
+        }
+        let limit = if self.kind == Kind::Value { MAX_VALUE as u64 } else { MAX_COUNT };
+        if self.level > 0 && count > limit || has_large_values == (self.kind == Kind::Keys) {
+            return Err(self.damaged("its links do not add up"));
+        }
+        Ok(if self.level > 0 { count } else { self.entries.into() })
+    }
+
+    fn may_have_child(&self, child: &Link) -> bool {
+        let is_value = child.kind == Kind::Value;
+        match self.level.checked_sub(1) {
+            Some(below) => child.count > 0 && child.level == below && is_value == (self.kind == Kind::Value),
+            None => is_value && child.count <= MAX_VALUE as u64 && child.level <= MAX_LEVEL,
+        }
+    }
+
+    /// Checks that the writer could have made these entries.
+    pub(super) fn check_entries(&self) -> Result<()> {
+        for index in 0..self.entry_count() {
+            let key = self.key(index);
+            let is_in_order = match self.kind {
+                Kind::Value => key.is_empty(),
+                _ => index == 0 || self.key(index - 1) < key,
+            };
+            if !is_in_order {
+                return Err(self.damaged("its keys are out of order"));
+            }
+            if key.len() > MAX_KEY || ENTRY_OVERHEAD + key.len() + self.payload(index).len() > MAX_ENTRY {
+                return Err(self.damaged("an entry is too long"));
+            }
+            if self.level == 0 && self.is_link(index) {
+                let (value, firm) = self.link_at(index, Place::default());
+                if firm || Entry::fits(key, value.count as usize) {
+                    return Err(self.damaged("a value is outside the leaf in a form that no writer makes"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+const _: () = assert!(ENTRY_OVERHEAD + MAX_KEY + LINK_BYTES <= MAX_ENTRY);

@@ -1,0 +1,69 @@
+//! The seam between trees and whatever keeps their nodes.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use parking_lot::RwLock;
+
+use crate::{Error, Link, Node, Place, Result};
+
+/// Keeps nodes. Every method may be called from many threads at once.
+pub trait Nodes: Send + Sync {
+    /// Reads one node, which is likely to be wanted again.
+    fn read(&self, link: &Link) -> Result<Arc<Node>>;
+
+    /// Reads nodes for bulk work, in the order of `links`: as one batch, and without flushing any cache.
+    fn read_many(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {
+        links.iter().map(|link| self.read(link)).collect()
+    }
+
+    /// Keeps nodes, which are readable at once, and says where each one is.
+    fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>>;
+}
+
+/// Keeps every node in memory for ever, and counts reads and writes. For tests.
+#[derive(Default)]
+pub struct MemoryNodes {
+    nodes: RwLock<Vec<Arc<Node>>>,
+    reads: AtomicU64,
+}
+
+impl MemoryNodes {
+    /// Holds no nodes yet.
+    pub fn new() -> MemoryNodes {
+        MemoryNodes::default()
+    }
+
+    /// How many nodes have been read.
+    pub fn reads(&self) -> u64 {
+        self.reads.load(Relaxed)
+    }
+
+    /// How many nodes have been written. They are at the places from 0 up to this.
+    pub fn writes(&self) -> u64 {
+        self.nodes.read().len() as u64
+    }
+
+    /// The nodes written since [`writes`](Self::writes) returned `mark`.
+    pub fn written_since(&self, mark: u64) -> Vec<Arc<Node>> {
+        self.nodes.read().get(mark as usize..).unwrap_or_default().to_vec()
+    }
+}
+
+impl Nodes for MemoryNodes {
+    fn read(&self, link: &Link) -> Result<Arc<Node>> {
+        self.reads.fetch_add(1, Relaxed);
+        let node = self.nodes.read().get(link.place.0 as usize).cloned();
+        node.filter(|node| node.hash() == link.hash)
+            .ok_or(Error::Damaged { hash: link.hash, reason: "it is not at its place" })
+    }
+
+    fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
+        let mut all = self.nodes.write();
+        let first = all.len() as u64;
+        all.extend_from_slice(nodes);
+        Ok((first..all.len() as u64).map(Place).collect())
+    }
+}
