@@ -1,0 +1,50 @@
+//! The file formats, and how each is recognised.
+
+use std::path::Path;
+use std::str::FromStr;
+
+/// A kind of file that Larch reads and writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// One JSON object on each line.
+    JsonLines,
+    /// A table with a header row.
+    Csv,
+    /// A feature collection, or a sequence of features.
+    GeoJson,
+}
+
+impl Format {
+    /// The format that a file's extension names, if it names one.
+    pub fn of_path(path: &Path) -> Option<Format> {
+        path.extension()?.to_str()?.parse().ok()
+    }
+
+    /// The format of text that starts with `head`.
+    pub(crate) fn of_text(head: &[u8], has_key_field: bool) -> Format {
+        let mentions = |word: &[u8]| memchr::memmem::find(head, word).is_some();
+        let head = head.trim_ascii_start();
+        let first_line = head.split(|&byte| byte == b'\n').next().unwrap_or_default();
+        match head.first() {
+            None => Format::JsonLines,
+            Some(b'{') if mentions(b"\"FeatureCollection\"") => Format::GeoJson,
+            Some(b'{') if has_key_field && !first_line.trim_ascii_end().ends_with(b"}") => Format::GeoJson,
+            Some(b'{') => Format::JsonLines,
+            Some(b'[' | 0x1e) => Format::GeoJson,
+            Some(_) => Format::Csv,
+        }
+    }
+}
+
+impl FromStr for Format {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Format, String> {
+        match name.to_ascii_lowercase().as_str() {
+            "jsonl" | "ndjson" => Ok(Format::JsonLines),
+            "csv" | "tsv" => Ok(Format::Csv),
+            "geojson" | "geojsonl" | "geojsons" | "geojsonseq" => Ok(Format::GeoJson),
+            _ => Err("the formats are jsonl, csv and geojson".into()),
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! Files in and out of Larch: JSON Lines, CSV and GeoJSON, and the [`Sorter`] that puts edits in the
+//! order that a tree takes them. Everything streams, in bounded memory and on all cores.
+//!
+//! ```
+//! use larch_formats::{ReadOptions, read};
+//!
+//! let file = "lot;owner\r\n7;Ines\r\n12;Omar\r\n";
+//! let options = ReadOptions { key: Some("lot".into()), ..ReadOptions::default() };
+//! let import = read(file.as_bytes(), &options, &std::env::temp_dir())?;
+//! let edits = import.edits.collect::<Result<Vec<_>, _>>()?;
+//! assert_eq!(edits[0].key, "12");
+//! assert_eq!(edits[0].value.as_deref(), Some(&br#"{"lot":"12","owner":"Omar"}"#[..]));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod error;
+mod format;
+pub mod json;
+mod pipeline;
+mod read;
+mod sort;
+mod write;
+
+pub use error::{BadIds, Error, Lines, Result};
+pub use format::Format;
+pub use read::{Import, Keep, ReadOptions, read};
+pub use sort::{Sorted, Sorter};
+pub use write::{Entry, write, write_json_bytes};

@@ -1,0 +1,126 @@
+//! JSON Lines: Larch's own rows, or any objects with a key field.
+
+use std::borrow::Cow;
+use std::io::Read;
+use std::mem::take;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use larch_tree::{MAX_KEY, MAX_VALUE};
+use memchr::{memchr_iter, memrchr};
+use serde::Deserialize;
+
+use super::text::NOT_UTF8;
+use super::{Intake, Parsed, records};
+use crate::json::{self, Text};
+use crate::pipeline::{PIECE_BYTES, convert};
+use crate::{Error, Result};
+
+/// The longest row that can be valid: every byte of it spelled as `\u0000`.
+const MAX_LINE: usize = 6 * (MAX_KEY + MAX_VALUE) + 1024;
+
+const SHAPE: &str = r#"A row is {"key": "...", "value": "..."} or {"key": "...", "delete": true}, on one line. For other records, name their id field with --key"#;
+
+pub(super) fn read(input: impl Read, key_field: Option<&str>, intake: &mut Intake) -> Result<()> {
+    let mut pieces = Pieces { input, rest: Vec::new(), line: 1 };
+    convert(|| pieces.next(), |piece| parse(&piece, key_field), |parsed| intake.add(parsed))
+}
+
+/// Whole lines.
+struct Piece {
+    first_line: u64,
+    text: Vec<u8>,
+}
+
+struct Pieces<R> {
+    input: R,
+    /// The start of the next line.
+    rest: Vec<u8>,
+    line: u64,
+}
+
+impl<R: Read> Pieces<R> {
+    fn next(&mut self) -> Result<Option<(Piece, usize)>> {
+        let mut text = take(&mut self.rest);
+        loop {
+            let searched = text.len();
+            text.reserve(PIECE_BYTES);
+            if self.input.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut text)? < PIECE_BYTES {
+                break;
+            }
+            if let Some(at) = memrchr(b'\n', &text[searched..]) {
+                self.rest = text.split_off(searched + at + 1);
+                break;
+            }
+            if !text[..PIECE_BYTES].trim_ascii_start().starts_with(b"{") {
+                return Err(Error::row(self.line, format!("this is not a JSON object. {SHAPE}")));
+            }
+            if text.len() > MAX_LINE {
+                return Err(Error::row(self.line, "the line is too long: a value can have 64 MiB at most"));
+            }
+        }
+        let (first_line, size) = (self.line, text.len());
+        self.line += memchr_iter(b'\n', &text).count() as u64;
+        Ok((size > 0).then_some((Piece { first_line, text }, size)))
+    }
+}
+
+fn parse(piece: &Piece, key_field: Option<&str>) -> Result<Parsed> {
+    let mut parsed = Parsed::with_capacity(piece.text.len());
+    let text = str::from_utf8(&piece.text).map_err(|error| {
+        let line = piece.first_line + memchr_iter(b'\n', &piece.text[..error.valid_up_to()]).count() as u64;
+        Error::row(line, NOT_UTF8)
+    })?;
+    for (line, text) in (piece.first_line..).zip(text.split('\n')) {
+        // Files that were joined end to end have byte order marks in the middle.
+        let text = text.trim_start_matches('\u{feff}').trim_ascii();
+        let added = match key_field {
+            _ if text.is_empty() => Ok(()),
+            Some(_) => records::add(&mut parsed, line, text.as_bytes(), key_field, None),
+            None => add_row(&mut parsed, line, text),
+        };
+        added.map_err(|problem| Error::row(line, problem))?;
+    }
+    Ok(parsed)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Row<'a> {
+    #[serde(borrow)]
+    key: Option<Text<'a>>,
+    key_base64: Option<Text<'a>>,
+    value: Option<Text<'a>>,
+    value_base64: Option<Text<'a>>,
+    delete: Option<bool>,
+}
+
+fn add_row(parsed: &mut Parsed, line: u64, text: &str) -> Result<(), String> {
+    if !text.starts_with('{') {
+        return Err(format!("this is not a JSON object. {SHAPE}"));
+    }
+    let row: Row = serde_json::from_str(text)
+        .map_err(|error| format!("{} at column {}. {SHAPE}", json::problem(&error), error.column()))?;
+    let key = bytes("key", &row.key, &row.key_base64)?.ok_or_else(|| format!("there is no key. {SHAPE}"))?;
+    let value = bytes("value", &row.value, &row.value_base64)?;
+    match (&value, row.delete == Some(true)) {
+        (Some(_), true) => Err(format!("there is both a value and \"delete\". {SHAPE}")),
+        (None, false) => Err(format!("there is neither a value nor \"delete\". {SHAPE}")),
+        _ => parsed.chunk.push(line, &key, value.as_deref()).map_err(|error| error.to_string()),
+    }
+}
+
+fn bytes<'a>(
+    name: &str,
+    text: &'a Option<Text>,
+    base64: &Option<Text>,
+) -> Result<Option<Cow<'a, [u8]>>, String> {
+    match (text, base64) {
+        (None, None) => Ok(None),
+        (Some(Text(text)), None) => Ok(Some(text.as_bytes().into())),
+        (None, Some(Text(encoded))) => match BASE64_STANDARD.decode(encoded.as_bytes()) {
+            Ok(decoded) => Ok(Some(decoded.into())),
+            Err(error) => Err(format!("{name}_base64 is not padded, standard base64: {error}")),
+        },
+        (Some(_), Some(_)) => Err(format!("there is both {name} and {name}_base64; keep one")),
+    }
+}

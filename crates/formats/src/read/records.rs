@@ -1,0 +1,43 @@
+//! A JSON record, such as a GeoJSON feature, as an edit: one field is the key, and the whole is the value.
+
+use serde_json::value::RawValue;
+
+use super::Parsed;
+use super::text::NOT_UTF8;
+use crate::json::{self, Object};
+
+/// Adds the record `text`, or notes that it has no id. `crs` goes to a record that has none of its own.
+pub(super) fn add(
+    parsed: &mut Parsed,
+    row: u64,
+    text: &[u8],
+    key_field: Option<&str>,
+    crs: Option<&RawValue>,
+) -> Result<(), String> {
+    str::from_utf8(text).map_err(|_| NOT_UTF8)?;
+    let invalid = |error| json::problem(&error);
+    let mut record = Object::parse(text).map_err(invalid)?;
+    let properties = if record.is_feature() { record.object("properties") } else { None };
+    let fields = properties.as_ref().unwrap_or(&record);
+    let own_id = |field| if field == "id" { record.get("id") } else { None };
+    let id = key_field.and_then(|field| fields.get(field).or_else(|| own_id(field))).unwrap_or("null");
+    if id.starts_with(['{', '[']) {
+        return Err(format!("the field {:?} must hold text or a number", key_field.unwrap_or_default()));
+    }
+    let id = json::text_of(id).map_err(invalid)?;
+    if id.trim().is_empty() {
+        if parsed.fields.is_empty() {
+            let names = fields.0.iter().map(|(name, _)| name.to_string());
+            parsed.fields =
+                names.chain(own_id("id").filter(|_| properties.is_some()).map(|_| "id".into())).collect();
+        }
+        parsed.missing.push(row);
+        return Ok(());
+    }
+    if let (Some(crs), Err(at)) = (crs, record.0.binary_search_by(|(name, _)| name[..].cmp("crs"))) {
+        record.0.insert(at, ("crs".into(), crs));
+    }
+    let mut value = Vec::with_capacity(text.len());
+    record.write_canonical(&mut value).map_err(invalid)?;
+    parsed.chunk.push(row, id.trim().as_bytes(), Some(&value)).map_err(|error| error.to_string())
+}

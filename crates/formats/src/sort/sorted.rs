@@ -1,0 +1,123 @@
+//! Turns sorted records back into edits, one for each key.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use larch_tree::Edit;
+
+use super::chunk::{DELETE, HEADER, INLINE, Record};
+use super::spill::Spill;
+use crate::error::{EXAMPLES, excerpt};
+use crate::{BadIds, Error, Lines, Result};
+
+type Rounds = Box<dyn Iterator<Item = io::Result<Vec<Bytes>>> + Send>;
+
+/// What to do about several edits of one key.
+pub(crate) enum Repeats {
+    KeepFirst,
+    KeepLast,
+    /// Fail, adding the repeats to this report.
+    Refuse(Box<BadIds>),
+}
+
+/// Edits in strictly ascending order of key, ready for `Tree::apply`. It ends at its first error.
+pub struct Sorted {
+    rounds: Rounds,
+    chunks: std::vec::IntoIter<Bytes>,
+    chunk: Bytes,
+    spill: Option<Arc<Spill>>,
+    repeats: Repeats,
+}
+
+impl Sorted {
+    pub(super) fn new(rounds: Rounds, spill: Option<Arc<Spill>>, repeats: Repeats) -> Sorted {
+        Sorted { rounds, chunks: Vec::new().into_iter(), chunk: Bytes::new(), spill, repeats }
+    }
+
+    /// Reads to the end, and adds every repeated key to `report`.
+    pub(crate) fn find_repeats(&mut self, report: &mut BadIds) -> Result<()> {
+        while let Some(first) = self.take(None)? {
+            self.report_repeats(Record(&first), report)?;
+        }
+        Ok(())
+    }
+
+    fn report_repeats(&mut self, first: Record, report: &mut BadIds) -> Result<()> {
+        let mut lines = Lines::default();
+        lines.add(first.row());
+        while let Some(repeat) = self.take(Some(first.key()))? {
+            lines.add(Record(&repeat).row());
+        }
+        if lines.count > 1 {
+            report.repeated_count += 1;
+            if report.repeated.len() < EXAMPLES {
+                report.repeated.push((excerpt(first.key()), lines));
+            }
+        }
+        Ok(())
+    }
+
+    fn peek(&mut self) -> Result<Option<Record<'_>>> {
+        while self.chunk.is_empty() {
+            if let Some(chunk) = self.chunks.next() {
+                self.chunk = chunk;
+            } else if let Some(round) = self.rounds.next() {
+                self.chunks = round.map_err(Error::Spill)?.into_iter();
+            } else {
+                return Ok(None);
+            }
+        }
+        Ok(Record::first(&self.chunk))
+    }
+
+    /// The next record, unless `key` is given and it has another.
+    fn take(&mut self, key: Option<&[u8]>) -> Result<Option<Bytes>> {
+        let wanted = self.peek()?.filter(|record| key.is_none_or(|key| key == record.key()));
+        Ok(wanted.map(|record| record.0.len()).map(|length| self.chunk.split_to(length)))
+    }
+
+    fn next_edit(&mut self) -> Result<Option<Edit>> {
+        let Some(mut kept) = self.take(None)? else { return Ok(None) };
+        while self.peek()?.is_some_and(|next| next.key() == Record(&kept).key()) {
+            match &self.repeats {
+                Repeats::KeepFirst => _ = self.take(None)?,
+                Repeats::KeepLast => kept = self.take(None)?.unwrap_or(kept),
+                Repeats::Refuse(report) => {
+                    let mut report = report.clone();
+                    self.report_repeats(Record(&kept), &mut report)?;
+                    self.find_repeats(&mut report)?;
+                    return Err(Error::Ids(report));
+                }
+            }
+        }
+        self.unpack(kept).map(Some)
+    }
+
+    fn unpack(&self, mut record: Bytes) -> Result<Edit> {
+        let (kind, key_length) = (Record(&record).kind(), Record(&record).key().len());
+        record.advance(HEADER);
+        let key = record.split_to(key_length);
+        let value = match (kind, &self.spill) {
+            (DELETE, _) => None,
+            (INLINE, _) => Some(record),
+            (_, Some(spill)) => {
+                let (at, length) = (record.get_u64_le(), record.get_u32_le());
+                Some(spill.read(at, length as usize).map_err(Error::Spill)?)
+            }
+            (_, None) => unreachable!("a value is kept apart only in the spill file"),
+        };
+        Ok(Edit { key, value })
+    }
+}
+
+impl Iterator for Sorted {
+    type Item = larch_tree::Result<Edit>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let edit = self.next_edit().inspect_err(|_| {
+            *self = Sorted::new(Box::new(std::iter::empty()), None, Repeats::KeepLast);
+        });
+        edit.map_err(Into::into).transpose()
+    }
+}

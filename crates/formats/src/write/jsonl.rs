@@ -1,0 +1,31 @@
+//! Larch's own rows, which can hold any entry.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+
+use crate::Result;
+use crate::json::write_string;
+
+pub(super) fn row(out: &mut Vec<u8>, key: &[u8], value: &[u8]) -> Result<()> {
+    out.push(b'{');
+    write_json_bytes(out, "key", key);
+    out.push(b',');
+    write_json_bytes(out, "value", value);
+    out.extend_from_slice(b"}\n");
+    Ok(())
+}
+
+/// Appends the JSON member `"name":"text"`, or `"name_base64":"..."` if `bytes` are not UTF-8.
+pub fn write_json_bytes(out: &mut Vec<u8>, name: &str, bytes: &[u8]) {
+    out.push(b'"');
+    out.extend_from_slice(name.as_bytes());
+    match str::from_utf8(bytes) {
+        Ok(text) => {
+            out.extend_from_slice(b"\":");
+            write_string(out, text);
+        }
+        Err(_) => {
+            out.extend_from_slice(b"_base64\":");
+            write_string(out, &BASE64_STANDARD.encode(bytes));
+        }
+    }
+}

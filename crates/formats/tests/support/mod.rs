@@ -1,0 +1,37 @@
+//! Reads files that are given as literals.
+#![allow(dead_code, clippy::unwrap_used)]
+
+use larch_formats::{Format, ReadOptions, read, write};
+
+pub type Edits = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
+pub fn keyed(field: &str) -> ReadOptions {
+    ReadOptions { key: Some(field.into()), ..ReadOptions::default() }
+}
+
+pub fn try_read(input: impl std::io::Read, options: &ReadOptions) -> Result<Edits, String> {
+    let import = read(input, options, &std::env::temp_dir()).map_err(|error| error.to_string())?;
+    let owned = |edit: larch_tree::Edit| (edit.key.to_vec(), edit.value.map(|value| value.to_vec()));
+    import.edits.map(|edit| edit.map(owned).map_err(|error| error.to_string())).collect()
+}
+
+pub fn edits(file: impl AsRef<[u8]>, options: &ReadOptions) -> Edits {
+    try_read(file.as_ref(), options).unwrap()
+}
+
+#[track_caller]
+pub fn assert_refused(file: impl AsRef<[u8]>, options: &ReadOptions, words: &[&str]) {
+    let message = try_read(file.as_ref(), options).unwrap_err();
+    assert!(words.iter().all(|word| message.contains(word)), "{words:?} are not all in: {message}");
+}
+
+pub fn puts(entries: &[(&str, &str)]) -> Edits {
+    entries.iter().map(|(key, value)| (key.as_bytes().to_vec(), Some(value.as_bytes().to_vec()))).collect()
+}
+
+pub fn export(format: Format, edits: &Edits) -> Result<String, String> {
+    let scan = || edits.iter().map(|(key, value)| Ok((key.clone().into(), value.clone().unwrap().into())));
+    let mut out = Vec::new();
+    write(format, scan, &mut out).map_err(|error| error.to_string())?;
+    Ok(String::from_utf8(out).unwrap())
+}
