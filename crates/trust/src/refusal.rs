@@ -1,0 +1,40 @@
+//! Why a replica, a signature or an invitation was turned down.
+
+use serde::{Deserialize, Serialize};
+
+/// The reason for a refusal. It travels to the refused peer, so add variants only at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)] // Each variant's message documents it.
+pub enum Refusal {
+    #[error("the replica belongs to another fleet")]
+    OtherFleet,
+    #[error("{name} has been revoked; to join again it needs a new invitation")]
+    Revoked { name: String },
+    #[error("the certificate of {name} has expired; check the depot's clock, or invite it again")]
+    Expired { name: String },
+    #[error("a signature does not match what was signed")]
+    BadSignature,
+    #[error("{name} is a van, and only a depot may do this")]
+    NotADepot { name: String },
+    #[error(
+        "{name:?} is not a valid replica name: use 1 to 64 letters, digits, '-', '_' and '.', \
+         starting with a letter or digit"
+    )]
+    BadName { name: String },
+    #[error("the invitation has been used already; ask a depot for a new one")]
+    InvitationUsed,
+    #[error("this depot does not know the invitation; use it at the depot that made it")]
+    InvitationUnknown,
+    #[error("{name} does not own the branch {branch}")]
+    NotOwner { name: String, branch: String },
+    #[error("this is not a whole invitation; copy the line that `larch invite` printed")]
+    InvitationDamaged,
+    #[error("the peer showed the certificate of {name} without holding its key")]
+    WrongKey { name: String },
+    #[error("{name} was admitted by the revoked depot {issuer}, and the revocation does not keep it")]
+    IssuerRevoked { name: String, issuer: String },
+    #[error("too many depots stand between the founder and this certificate; invite from an older depot")]
+    ChainTooLong,
+    #[error("the name {name} belongs to another replica; choose another")]
+    NameTaken { name: String },
+}
