@@ -1,0 +1,207 @@
+//! Asking and answering over a link.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::time::Instant;
+
+use crate::frame::{Kind, RECORD};
+use crate::state::{Asked, CallId, Shared, weight};
+use crate::{CHANNELS, Error, MAX_MESSAGE, Result};
+
+/// Stands in for the round trip until the first ping returns.
+const GUESSED_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// Enough queued answers to keep the writer busy while the next is prepared.
+const ENOUGH_QUEUED: usize = 4 * RECORD;
+
+/// The sending side of a link. Two are equal if they belong to the same link.
+#[derive(Clone)]
+pub struct Caller(pub(crate) Arc<Shared>);
+
+/// Bytes that have crossed a link, with TLS and its handshake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// To the peer.
+    pub sent: u64,
+    /// From the peer.
+    pub received: u64,
+}
+
+/// A message from the peer.
+#[derive(Debug)]
+pub struct Incoming {
+    /// The channel that it came on.
+    pub channel: u8,
+    /// What the peer sent.
+    pub body: Bytes,
+    /// Present for a call, absent for a notice.
+    pub reply: Option<Reply>,
+}
+
+impl Caller {
+    /// Asks, and waits for the answer for as long as the link lives. Dropping the future tells the peer.
+    pub async fn call(&self, channel: u8, body: Bytes) -> Result<Bytes> {
+        let link = &*self.0;
+        check_sendable(channel, &body)?;
+        let budget = link.call_budgets[channel as usize].clone().acquire_many_owned(weight(&body) as u32);
+        let budget = budget.await.map_err(|_| link.closed_error())?;
+        let (answer, awaited) = oneshot::channel();
+        let number = {
+            let mut state = link.state.lock();
+            // The budget admits no more calls than there are numbers.
+            let free = (0..=u8::MAX).find(|&number| !state.asked.contains_key(&(channel, number)));
+            free.filter(|_| state.close_reason.is_none()).inspect(|&number| {
+                state.asked.insert((channel, number), Asked { answer, at: Instant::now(), _budget: budget });
+                link.send(&mut state, Kind::Call(number), channel, body);
+            })
+        };
+        let mut call = OpenCall { link, id: (channel, number.ok_or_else(|| link.closed_error())?), awaited };
+        (&mut call.awaited).await.map_err(|_| link.closed_error())?
+    }
+
+    /// Sends a message that gets no answer, in order with the calls on its channel. Closes the link if the
+    /// peer has let too much queue up.
+    pub fn notify(&self, channel: u8, body: Bytes) {
+        if let Err(error) = check_sendable(channel, &body) {
+            return self.0.close(&error.to_string());
+        }
+        let mut state = self.0.state.lock();
+        if state.outbox.queued_bytes((channel, false)) > 2 * MAX_MESSAGE {
+            state.outbox = Default::default();
+            drop(state);
+            return self.0.close("the peer does not read what it is sent");
+        }
+        self.0.send(&mut state, Kind::Notice, channel, body);
+    }
+
+    /// Waits until few answers are queued on `channel`, so that a server can read each just before it leaves.
+    pub async fn room_for_answers(&self, channel: u8) {
+        loop {
+            let wrote = self.0.wrote.notified();
+            if self.is_closed() || self.0.state.lock().outbox.queued_bytes((channel, true)) < ENOUGH_QUEUED {
+                return;
+            }
+            wrote.await;
+        }
+    }
+
+    /// Stops reading once the peer has sent `bytes` in all, until a call with `None`. Anybody can finish a
+    /// handshake, so this bounds what a stranger can make us hold before we have seen a certificate.
+    pub fn ration(&self, bytes: Option<u64>) {
+        self.0.ration.send_replace(bytes.unwrap_or(u64::MAX));
+    }
+
+    /// Fails open calls at once. Messages that are already queued still go out.
+    pub fn close(&self) {
+        self.0.close("closed at this end");
+    }
+
+    /// Waits until the link closes, for any reason.
+    pub async fn closed(&self) {
+        self.0.closed.cancelled().await;
+    }
+
+    /// Waits until the link has closed and the peer has taken what was queued, or has been given up on.
+    pub async fn finished(&self) {
+        self.0.finished.cancelled().await;
+    }
+
+    /// Whether the link has closed.
+    pub fn is_closed(&self) -> bool {
+        self.0.closed.is_cancelled()
+    }
+
+    /// Why the link closed, if it has.
+    pub fn close_reason(&self) -> Option<String> {
+        self.0.state.lock().close_reason.clone()
+    }
+
+    /// The bytes so far.
+    pub fn traffic(&self) -> Traffic {
+        Traffic { sent: self.0.meter.sent.load(Relaxed), received: self.0.meter.received.load(Relaxed) }
+    }
+
+    /// The shortest round trip seen.
+    pub fn round_trip(&self) -> Duration {
+        self.0.state.lock().round_trip.unwrap_or(GUESSED_ROUND_TRIP)
+    }
+}
+
+impl PartialEq for Caller {
+    fn eq(&self, other: &Caller) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Caller {}
+
+impl fmt::Debug for Caller {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Caller").field(&self.traffic()).finish()
+    }
+}
+
+fn check_sendable(channel: u8, body: &[u8]) -> Result<()> {
+    if channel >= CHANNELS || body.len() > MAX_MESSAGE {
+        return Err(Error::Unsendable { channel, bytes: body.len() });
+    }
+    Ok(())
+}
+
+struct OpenCall<'a> {
+    link: &'a Shared,
+    id: CallId,
+    awaited: oneshot::Receiver<Result<Bytes>>,
+}
+
+impl Drop for OpenCall<'_> {
+    fn drop(&mut self) {
+        // Answers are handed over under this lock, so an empty channel means that the number is still ours.
+        let mut state = self.link.state.lock();
+        if matches!(self.awaited.try_recv(), Err(TryRecvError::Empty)) {
+            self.link.send(&mut state, Kind::Cancel(self.id.1), self.id.0, Bytes::new());
+        }
+    }
+}
+
+/// The duty to answer one call. Dropping it refuses the call.
+#[derive(Debug)]
+pub struct Reply {
+    link: Caller,
+    id: CallId,
+    answer: Option<Result<Bytes, String>>,
+}
+
+impl Reply {
+    pub(crate) fn new(link: Arc<Shared>, id: CallId) -> Reply {
+        Reply { link: Caller(link), id, answer: None }
+    }
+
+    /// Answers, or refuses with a reason.
+    pub fn send(mut self, answer: Result<Bytes, String>) {
+        let checked =
+            |body: Bytes| check_sendable(self.id.0, &body).map(|()| body).map_err(|e| e.to_string());
+        self.answer = Some(answer.and_then(checked));
+    }
+
+    /// Whether nobody waits for the answer any more.
+    pub fn is_cancelled(&self) -> bool {
+        self.link.is_closed()
+            || self.link.0.state.lock().owed.get(&self.id).is_some_and(|owed| owed.cancelled)
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        let (channel, number) = self.id;
+        let (kind, body) = match self.answer.take().unwrap_or_else(|| Err("no answer".into())) {
+            Ok(body) => (Kind::Answer(number), body),
+            Err(reason) => (Kind::Refusal(number), reason.into()),
+        };
+        self.link.0.send(&mut self.link.0.state.lock(), kind, channel, body);
+    }
+}

@@ -1,0 +1,42 @@
+//! Links between replicas: mutual TLS 1.3, over which both ends ask and answer.
+//!
+//! [`dial`] and [`Listener`] each give a [`Link`], which names the key that the peer proved. Whether that key
+//! belongs to the fleet is for the layer above. Messages travel on numbered channels and are cut into frames,
+//! so that channel 0 and small messages overtake bulk.
+
+mod caller;
+mod error;
+mod frame;
+mod link;
+mod outbox;
+mod reader;
+mod state;
+mod tcp;
+mod tls;
+
+pub use caller::{Caller, Incoming, Reply, Traffic};
+pub use error::{Error, Result};
+pub use link::Link;
+pub use tcp::{Listener, dial};
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+/// The largest message.
+pub const MAX_MESSAGE: usize = 80 << 20;
+/// Channels are numbered below this.
+pub const CHANNELS: u8 = 8;
+/// How many calls may await their answers on one channel. Further calls wait their turn.
+pub const MAX_CALLS: usize = 256;
+
+/// Runs blocking work off the runtime's threads. On a current-thread runtime it runs in place, which keeps
+/// simulations deterministic.
+pub async fn work<T: Send + 'static>(f: impl FnOnce() -> T + Send + 'static) -> T {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return f();
+    }
+    match tokio::task::spawn_blocking(f).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

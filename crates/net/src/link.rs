@@ -1,0 +1,130 @@
+//! A link's life: the task that reads and writes its stream until it closes.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larch_trust::PublicKey;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+use tokio_util::io::{InspectReader, InspectWriter};
+
+use crate::frame::{Kind, RECORD};
+use crate::reader::Reader;
+use crate::state::{Meter, Shared};
+use crate::{Caller, Incoming, MAX_CALLS};
+
+const HEARTBEAT: Duration = Duration::from_secs(5);
+
+/// An open connection to one peer.
+#[derive(Debug)]
+pub struct Link {
+    /// The key that the peer proved it holds.
+    pub peer: PublicKey,
+    /// Sends to the peer.
+    pub caller: Caller,
+    /// The peer's calls and notices. Dropping it closes the link, after what is queued has gone out.
+    pub incoming: mpsc::Receiver<Incoming>,
+}
+
+impl Link {
+    /// A link over a stream that is already private and authenticated, such as a simulator's pipe.
+    pub fn over(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, peer: PublicKey) -> Link {
+        let (stream, meter) = metered(stream);
+        Link::start(stream, meter, peer)
+    }
+
+    pub(crate) fn start(
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+        meter: Arc<Meter>,
+        peer: PublicKey,
+    ) -> Link {
+        let link = Arc::new(Shared::new(meter));
+        // The first ping leads everything else, so it times an empty path.
+        ping(&link);
+        let (deliver, incoming) = mpsc::channel(4 * MAX_CALLS);
+        tokio::spawn(run(stream, link.clone(), deliver));
+        Link { peer, caller: Caller(link), incoming }
+    }
+}
+
+/// Counts the bytes that cross `stream`.
+pub(crate) fn metered(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> (impl AsyncRead + AsyncWrite + Send + Unpin + 'static, Arc<Meter>) {
+    let meter = Arc::new(Meter::default());
+    let (reads, writes) = (meter.clone(), meter.clone());
+    let stream =
+        InspectReader::new(stream, move |bytes| _ = reads.received.fetch_add(bytes.len() as u64, Relaxed));
+    (InspectWriter::new(stream, move |bytes| _ = writes.sent.fetch_add(bytes.len() as u64, Relaxed)), meter)
+}
+
+async fn run(stream: impl AsyncRead + AsyncWrite, link: Arc<Shared>, deliver: mpsc::Sender<Incoming>) {
+    let _finished = link.finished.clone().drop_guard();
+    let (input, output) = tokio::io::split(stream);
+    let reading = async {
+        let mut reader = Reader::new(input, link.clone());
+        let failure = tokio::select! {
+            biased;
+            () = link.closed.cancelled() => None,
+            () = deliver.closed() => None,
+            ended = reader.deliver(&deliver) => ended.err(),
+        };
+        link.close(failure.as_deref().unwrap_or("closed at this end"));
+        drop(deliver);
+        if failure.is_none() {
+            reader.linger().await;
+        }
+    };
+    let writing = async {
+        // After a failed write the reader still delivers what has arrived, and then meets the failure itself.
+        let _ = write(output, &link).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        () = writing => {}
+        () = reading => {}
+    }
+    link.state.lock().outbox = Default::default();
+}
+
+/// Writes a record at a time, and chooses each only when the stream has taken the one before.
+async fn write(mut output: impl AsyncWrite + Unpin, link: &Shared) -> io::Result<()> {
+    let mut record = Vec::with_capacity(RECORD);
+    loop {
+        let closing = next_record(link, &mut record);
+        if !record.is_empty() {
+            link.wrote.notify_waiters();
+            output.write_all(&record).await?;
+            output.flush().await?;
+        } else if closing {
+            return output.shutdown().await;
+        } else if timeout(HEARTBEAT, link.has_output.notified()).await.is_err() {
+            link.send(&mut link.state.lock(), Kind::Heartbeat, 0, Bytes::new());
+        }
+    }
+}
+
+/// Returns whether the link has closed.
+fn next_record(link: &Shared, record: &mut Vec<u8>) -> bool {
+    let state = &mut *link.state.lock();
+    record.clear();
+    state.outbox.fill(record, |sent| {
+        if let Kind::Answer(number) | Kind::Refusal(number) = sent.kind
+            && let Some(owed) = state.owed.remove(&(sent.channel, number))
+        {
+            state.owed_weight[sent.channel as usize] -= owed.weight;
+        }
+    });
+    state.close_reason.is_some()
+}
+
+fn ping(link: &Shared) {
+    let mut state = link.state.lock();
+    state.pinged = Some(Instant::now());
+    link.send(&mut state, Kind::Ping, 0, Bytes::new());
+}

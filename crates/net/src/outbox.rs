@@ -1,0 +1,67 @@
+//! Messages that wait to be sent, and the order in which their frames go.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use crate::frame::{Header, Kind, Lane, MAX_OVERHEAD, RECORD};
+
+/// A message up to this size goes ahead of the bulk in other lanes.
+const SMALL: usize = 1024;
+/// What a queued message costs in memory beyond its body.
+const BOOKKEEPING: usize = 64;
+
+#[derive(Default)]
+pub struct Outbox {
+    lanes: BTreeMap<Lane, Queue>,
+    frames_sent: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    messages: VecDeque<(Header, Bytes)>,
+    bytes: usize,
+    last_turn: u64,
+}
+
+impl Outbox {
+    pub fn push(&mut self, kind: Kind, channel: u8, body: Bytes) {
+        let header = Header { kind, channel, ends_message: true };
+        let queue = self.lanes.entry(header.lane()).or_default();
+        queue.bytes += body.len() + BOOKKEEPING;
+        queue.messages.push_back((header, body));
+    }
+
+    pub fn queued_bytes(&self, lane: Lane) -> usize {
+        self.lanes.get(&lane).map_or(0, |queue| queue.bytes)
+    }
+
+    /// Fills `record` with up to one TLS record of frames, and reports each message that it finishes.
+    pub fn fill(&mut self, record: &mut Vec<u8>, mut finished: impl FnMut(Header)) {
+        while let Some(room @ 1..) = RECORD.checked_sub(record.len() + MAX_OVERHEAD) {
+            self.frames_sent += 1;
+            let turn = self.frames_sent;
+            let Some(queue) = self.most_urgent() else { return };
+            let Some((header, mut body)) = queue.messages.pop_front() else { return };
+            let part = body.split_to(room.min(body.len()));
+            Header { ends_message: body.is_empty(), ..header }.write(&part, record);
+            queue.last_turn = turn;
+            queue.bytes -= part.len();
+            if body.is_empty() {
+                queue.bytes -= BOOKKEEPING;
+                finished(header);
+            } else {
+                queue.messages.push_front((header, body));
+            }
+        }
+    }
+
+    /// Channel 0 first, then small messages, then the lane that has waited longest.
+    fn most_urgent(&mut self) -> Option<&mut Queue> {
+        let waiting = self.lanes.iter_mut().filter_map(|(&(channel, _), queue)| {
+            let bulky = queue.messages.front()?.1.len() > SMALL;
+            Some(((channel != 0, bulky, queue.last_turn), queue))
+        });
+        waiting.min_by_key(|(urgency, _)| *urgency).map(|(_, queue)| queue)
+    }
+}

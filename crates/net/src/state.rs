@@ -1,0 +1,111 @@
+//! What the reader, the writer and the callers of one link share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::frame::Kind;
+use crate::outbox::Outbox;
+use crate::{CHANNELS, Error, MAX_CALLS, MAX_MESSAGE, Result};
+
+/// A channel and a call's number on it.
+pub type CallId = (u8, u8);
+
+/// A call's share of its channel's [`MAX_MESSAGE`] bytes. The floor bounds the number of calls too.
+pub fn weight(body: &[u8]) -> usize {
+    body.len().max(MAX_MESSAGE / MAX_CALLS)
+}
+
+/// Bytes that crossed the stream, counted below TLS.
+#[derive(Default)]
+pub struct Meter {
+    pub sent: AtomicU64,
+    pub received: AtomicU64,
+}
+
+pub struct Shared {
+    pub state: Mutex<State>,
+    pub meter: Arc<Meter>,
+    pub call_budgets: [Arc<Semaphore>; CHANNELS as usize],
+    /// How many bytes the peer may send before the reader waits.
+    pub ration: watch::Sender<u64>,
+    pub has_output: Notify,
+    pub wrote: Notify,
+    pub closed: CancellationToken,
+    pub finished: CancellationToken,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub outbox: Outbox,
+    pub asked: BTreeMap<CallId, Asked>,
+    /// The peer's calls whose answers have not left yet.
+    pub owed: BTreeMap<CallId, Owed>,
+    pub owed_weight: [usize; CHANNELS as usize],
+    pub pinged: Option<Instant>,
+    pub round_trip: Option<Duration>,
+    pub close_reason: Option<String>,
+}
+
+pub struct Asked {
+    pub answer: oneshot::Sender<Result<Bytes>>,
+    pub at: Instant,
+    pub _budget: OwnedSemaphorePermit,
+}
+
+pub struct Owed {
+    pub weight: usize,
+    pub cancelled: bool,
+}
+
+impl State {
+    pub fn time_round_trip(&mut self, since: Instant) {
+        self.round_trip = Some(since.elapsed().min(self.round_trip.unwrap_or(Duration::MAX)));
+    }
+}
+
+impl Shared {
+    pub fn new(meter: Arc<Meter>) -> Shared {
+        Shared {
+            state: Mutex::default(),
+            meter,
+            call_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_MESSAGE))),
+            ration: watch::Sender::new(u64::MAX),
+            has_output: Notify::new(),
+            wrote: Notify::new(),
+            closed: CancellationToken::new(),
+            finished: CancellationToken::new(),
+        }
+    }
+
+    /// Queues a message, unless the link has closed.
+    pub fn send(&self, state: &mut State, kind: Kind, channel: u8, body: Bytes) {
+        if state.close_reason.is_none() {
+            state.outbox.push(kind, channel, body);
+            self.has_output.notify_one();
+        }
+    }
+
+    /// Fails every open call and takes no more messages. The first reason stands.
+    pub fn close(&self, reason: &str) {
+        let mut state = self.state.lock();
+        state.close_reason.get_or_insert_with(|| reason.to_owned());
+        state.asked.clear();
+        drop(state);
+        self.call_budgets.iter().for_each(|budget| budget.close());
+        self.closed.cancel();
+        self.has_output.notify_one();
+        self.wrote.notify_waiters();
+    }
+
+    pub fn closed_error(&self) -> Error {
+        Error::Closed(self.state.lock().close_reason.clone().unwrap_or_default())
+    }
+}

@@ -1,0 +1,96 @@
+//! Dialling and listening.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_trust::SecretKey;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::{Error, Link, Result};
+
+/// Covers a few lost packets at a round trip of 600 ms.
+const DEADLINE: Duration = Duration::from_secs(20);
+const MAX_HANDSHAKES: usize = 512;
+/// Room for a whole fleet that dials in the same instant.
+const BACKLOG: i32 = 4096;
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+
+/// Connects to `address`, a host and a port.
+pub async fn dial(address: &str, key: &SecretKey) -> Result<Link> {
+    let unreachable = |cause| Error::Unreachable { address: address.into(), cause };
+    let link = timeout(DEADLINE, async {
+        let stream = TcpStream::connect(address).await.and_then(tuned).map_err(unreachable)?;
+        Link::connect(stream, key).await
+    });
+    link.await.map_err(|_| unreachable(io::ErrorKind::TimedOut.into()))?
+}
+
+/// Accepts links until it is dropped.
+pub struct Listener {
+    address: SocketAddr,
+    links: Mutex<mpsc::Receiver<Link>>,
+}
+
+impl Listener {
+    /// Listens on `address`. Port 0 picks a free port.
+    pub async fn bind(address: &str, key: &SecretKey) -> Result<Listener> {
+        let failed = |cause| Error::Listen { address: address.into(), cause };
+        let socket = TcpListener::bind(address).await.map_err(failed)?;
+        SockRef::from(&socket).listen(BACKLOG).map_err(failed)?;
+        let address = socket.local_addr().map_err(failed)?;
+        let (ready, links) = mpsc::channel(1);
+        tokio::spawn(listen(socket, Arc::new(key.clone()), ready));
+        Ok(Listener { address, links: Mutex::new(links) })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The next peer that finishes a handshake. Failed handshakes are only logged. Safe to cancel.
+    pub async fn accept(&self) -> Result<Link> {
+        self.links.lock().await.recv().await.ok_or_else(|| Error::Closed("the listener stopped".into()))
+    }
+}
+
+async fn listen(socket: TcpListener, key: Arc<SecretKey>, ready: mpsc::Sender<Link>) {
+    let mut handshakes = JoinSet::new();
+    loop {
+        tokio::select! {
+            biased;
+            () = ready.closed() => return,
+            Some(_) = handshakes.join_next() => {}
+            accepted = socket.accept(), if handshakes.len() < MAX_HANDSHAKES => match accepted {
+                Ok((stream, from)) => _ = handshakes.spawn(greet(stream, from, key.clone(), ready.clone())),
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    sleep(PAUSE_AFTER_ERROR).await;
+                }
+            },
+        }
+    }
+}
+
+async fn greet(stream: TcpStream, from: SocketAddr, key: Arc<SecretKey>, ready: mpsc::Sender<Link>) {
+    let handshake = async { Link::accept(tuned(stream).map_err(Error::Handshake)?, &key).await };
+    match timeout(DEADLINE, handshake).await {
+        Ok(Ok(link)) => _ = ready.send(link).await,
+        Ok(Err(error)) => tracing::debug!("{from}: {error}"),
+        Err(_) => tracing::debug!("{from} did not finish its handshake"),
+    }
+}
+
+fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    // The kernel would take seconds of bulk on a thin link, and nothing could overtake it there.
+    #[cfg(target_os = "linux")]
+    SockRef::from(&stream).set_tcp_notsent_lowat(2 * crate::frame::RECORD as u32)?;
+    Ok(stream)
+}
