@@ -23,6 +23,25 @@ pub trait Nodes: Send + Sync {
     fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>>;
 }
 
+/// Reads a node and checks that it is what `link` says, which every walk relies on.
+#[inline]
+pub(crate) fn read_one(nodes: &dyn Nodes, link: &Link) -> Result<Arc<Node>> {
+    let node = nodes.read(link)?;
+    node.check_against(link)?;
+    Ok(node)
+}
+
+/// Reads and checks nodes. One or two are the top of a walk, or all of a small one, and so are worth caching.
+pub(crate) fn read_all(nodes: &dyn Nodes, links: &[Link]) -> Result<Vec<Arc<Node>>> {
+    if links.len() <= 2 {
+        return links.iter().map(|link| read_one(nodes, link)).collect();
+    }
+    let read = nodes.read_many(links)?;
+    assert_eq!(read.len(), links.len(), "a store returns one node for each link");
+    read.iter().zip(links).try_for_each(|(node, link)| node.check_against(link))?;
+    Ok(read)
+}
+
 /// Keeps every node in memory for ever, and counts reads and writes. For tests.
 #[derive(Default)]
 pub struct MemoryNodes {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Link};
+use crate::{Error, Hash, Kind, Link, Result};
 
 /// One immutable version of an ordered map. Two trees are equal when their contents are.
 ///
@@ -39,6 +39,17 @@ impl Tree {
     /// The link to its root node.
     pub fn root(&self) -> Option<Link> {
         self.root
+    }
+
+    /// The root, for a walk that expects keys below it.
+    #[inline]
+    pub(crate) fn top(&self) -> Result<Option<Link>> {
+        match self.root {
+            Some(Link { hash, kind: Kind::Value, .. }) => {
+                Err(Error::Damaged { hash, reason: "it holds no keys" })
+            }
+            root => Ok(root),
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::{ENTRY_OVERHEAD, Entry, HEADER, IS_LINK, MAX_ENTRY, Node};
 use crate::{
     Error, Hash, Kind, Link, MAX_KEY, MAX_NODE, MAX_VALUE, Place, Result,
+    boundary::WINDOW,
     link::{LINK_BYTES, MAX_COUNT},
 };
 
@@ -94,6 +95,10 @@ impl Node {
             }
             if key.len() > MAX_KEY || ENTRY_OVERHEAD + key.len() + self.payload(index).len() > MAX_ENTRY {
                 return Err(self.damaged("an entry is too long"));
+            }
+            let is_last = index + 1 == self.entry_count();
+            if self.kind == Kind::Value && !is_last && self.branch(index).0.count < WINDOW as u64 {
+                return Err(self.damaged("a piece of a value is too short"));
             }
             if self.level == 0 && self.is_link(index) {
                 let (value, firm) = self.link_at(index, Place::default());

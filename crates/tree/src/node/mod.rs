@@ -18,7 +18,7 @@ use std::{fmt, ops::Range};
 use bytes::Bytes;
 pub(crate) use encode::{Entry, MAX_ENTRY};
 
-use crate::{Error, Hash, Kind, Link, MAX_NODE, Place, Result};
+use crate::{Error, Hash, KeyRange, Kind, Link, MAX_NODE, Place, Result};
 
 /// The level, the kind and the first offset.
 pub(crate) const HEADER: usize = 4;
@@ -185,6 +185,26 @@ impl Node {
     #[inline]
     pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
         self.partition_point(|other| other < key)
+    }
+
+    /// The entries that may hold keys of `range`.
+    pub(crate) fn entries_in(&self, range: &KeyRange) -> Range<usize> {
+        let count = self.entry_count();
+        let start = if range.starts_after(self.key(0)) {
+            self.partition_point(|key| range.starts_after(key))
+        } else {
+            0
+        };
+        if !range.ends_before(self.last_key()) {
+            return start..count;
+        }
+        // The first child that ends beyond the range may begin inside it.
+        start..self.partition_point(|key| !range.ends_before(key)) + usize::from(self.level > 0)
+    }
+
+    #[inline]
+    pub(crate) fn last_key(&self) -> &[u8] {
+        self.key(self.entry_count() - 1)
     }
 
     /// The entry with this key.

@@ -1,0 +1,154 @@
+//! Finding keys by name and by rank.
+
+use bytes::Bytes;
+
+use crate::{
+    Error, KeyRange, Link, Node, Nodes, Result, Tree, Value,
+    nodes::{read_all, read_one},
+    threads::Threads,
+};
+
+/// How many lookups descend together, reading each level as one batch.
+const LOOKUPS_PER_TASK: usize = 128;
+
+impl Tree {
+    /// The value of `key`.
+    pub fn get(self, nodes: &dyn Nodes, key: &[u8]) -> Result<Option<Bytes>> {
+        self.get_unloaded(nodes, key)?.map(|value| value.load(nodes)).transpose()
+    }
+
+    /// Like [`get`](Self::get), but does not read a large value.
+    #[inline]
+    pub fn get_unloaded(self, nodes: &dyn Nodes, key: &[u8]) -> Result<Option<Value>> {
+        let Some(mut link) = self.top()? else { return Ok(None) };
+        loop {
+            let node = read_one(nodes, &link)?;
+            if node.level() == 0 {
+                return Ok(node.find(key).map(|index| Value::copied_from(&node, index)));
+            }
+            let index = node.lower_bound(key);
+            if index == node.entry_count() {
+                return Ok(None);
+            }
+            link = node.branch(index).0;
+        }
+    }
+
+    /// The values of ascending keys, in one pass.
+    pub fn get_many(self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<Option<Bytes>>> {
+        let values = self.get_many_unloaded(nodes, sorted_keys)?;
+        values.into_iter().map(|value| value.map(|value| value.load(nodes)).transpose()).collect()
+    }
+
+    /// Like [`get_many`](Self::get_many), but does not read large values.
+    pub fn get_many_unloaded(self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<Option<Value>>> {
+        let Some(root) = self.top()? else { return Ok(vec![None; sorted_keys.len()]) };
+        look_up(nodes, root, sorted_keys, |leaf, _, key| {
+            leaf.find(key).map(|index| Value::copied_from(leaf, index))
+        })
+    }
+
+    /// For each of some ascending keys, how many of the tree's keys are below it.
+    pub fn ranks(self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<u64>> {
+        let Some(root) = self.top()? else { return Ok(vec![0; sorted_keys.len()]) };
+        look_up(nodes, root, sorted_keys, |leaf, first_rank, key| first_rank + leaf.lower_bound(key) as u64)
+    }
+
+    /// The keys and values at ascending ranks, which count from 0.
+    pub fn select_many(self, nodes: &dyn Nodes, sorted_ranks: &[u64]) -> Result<Vec<(Bytes, Bytes)>> {
+        let entries = self.select_entries(nodes, sorted_ranks)?;
+        entries.into_iter().map(|(key, value)| Ok((key, value.load(nodes)?))).collect()
+    }
+
+    /// Like [`select_many`](Self::select_many), but does not read large values.
+    pub fn select_entries(self, nodes: &dyn Nodes, sorted_ranks: &[u64]) -> Result<Vec<(Bytes, Value)>> {
+        if let Some(&rank) = sorted_ranks.iter().find(|&&rank| rank >= self.len()) {
+            return Err(Error::NoSuchRank { rank, length: self.len() });
+        }
+        let Some(root) = self.top()? else { return Ok(Vec::new()) };
+        look_up(nodes, root, sorted_ranks, |leaf, first_rank, rank| {
+            let index = (rank - first_rank) as usize;
+            (Bytes::copy_from_slice(leaf.key(index)), Value::copied_from(leaf, index))
+        })
+    }
+
+    /// How many keys are in `range`. It reads at most two paths.
+    pub fn count(self, nodes: &dyn Nodes, range: KeyRange) -> Result<u64> {
+        let before_end = self.count_while(nodes, |key| !range.ends_before(key))?;
+        Ok(before_end.saturating_sub(self.count_while(nodes, |key| range.starts_after(key))?))
+    }
+
+    fn count_while(self, nodes: &dyn Nodes, is_before: impl Fn(&[u8]) -> bool) -> Result<u64> {
+        let (mut next, mut count) = (self.top()?, 0);
+        while let Some(link) = next {
+            let node = read_one(nodes, &link)?;
+            let index = node.partition_point(&is_before);
+            if node.level() == 0 {
+                return Ok(count + index as u64);
+            }
+            count += node.children().take(index).map(|child| child.count).sum::<u64>();
+            next = (index < node.entry_count()).then(|| node.branch(index).0);
+        }
+        Ok(count)
+    }
+}
+
+/// A key or a rank.
+trait Target: Ord + Sync {
+    /// Whether it lies beyond a child that ends with `last_key`, and whose ranks are all below `end_rank`.
+    fn is_beyond(&self, last_key: &[u8], end_rank: u64) -> bool;
+}
+
+impl Target for Bytes {
+    fn is_beyond(&self, last_key: &[u8], _: u64) -> bool {
+        **self > *last_key
+    }
+}
+
+impl Target for u64 {
+    fn is_beyond(&self, _: &[u8], end_rank: u64) -> bool {
+        *self >= end_rank
+    }
+}
+
+/// Calls `answer` with each target, its leaf, and the rank of that leaf's first key.
+fn look_up<T: Target, A: Send>(
+    nodes: &dyn Nodes,
+    root: Link,
+    targets: &[T],
+    answer: impl Fn(&Node, u64, &T) -> A + Sync,
+) -> Result<Vec<A>> {
+    if !targets.is_sorted() {
+        return Err(Error::Unsorted);
+    }
+    Threads::for_job(targets.len(), 0).flat_map(targets, LOOKUPS_PER_TASK, |targets| {
+        let mut answers = Vec::with_capacity(targets.len());
+        let (mut links, mut shares) = (vec![root], vec![(0, targets)]);
+        while answers.len() < targets.len() {
+            let level = read_all(nodes, &links)?;
+            links.clear();
+            for (node, (mut rank, mut share)) in level.iter().zip(std::mem::take(&mut shares)) {
+                if node.level() == 0 {
+                    answers.extend(share.iter().map(|target| answer(node, rank, target)));
+                    continue;
+                }
+                let mut index = 0;
+                while let Some(first) = share.first() {
+                    let child = node.branch(index).0;
+                    let is_last = index + 1 == node.entry_count();
+                    let is_here =
+                        |target: &T| is_last || !target.is_beyond(node.key(index), rank + child.count);
+                    if is_here(first) {
+                        let (here, beyond) = share.split_at(share.partition_point(is_here));
+                        links.push(child);
+                        shares.push((rank, here));
+                        share = beyond;
+                    }
+                    rank += child.count;
+                    index += 1;
+                }
+            }
+        }
+        Ok(answers)
+    })
+}

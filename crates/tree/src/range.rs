@@ -1,0 +1,129 @@
+//! Scanning in key order, from either end.
+
+use std::{collections::VecDeque, ops, sync::Arc};
+
+use bytes::Bytes;
+
+use crate::{KeyRange, Link, Node, Nodes, Result, Tree, nodes::read_all, value::load_large};
+
+/// The most leaves that a scan reads at once. It starts with one, so a short scan reads no more than it needs.
+const MAX_READ_AHEAD: usize = 64;
+
+impl Tree {
+    /// The keys of `range` with their values, in order.
+    pub fn range(self, nodes: &dyn Nodes, range: KeyRange) -> Range<'_> {
+        Range {
+            nodes,
+            range,
+            unopened: self,
+            open: VecDeque::new(),
+            leaves_read: 0,
+            large_value: Bytes::new(),
+        }
+    }
+}
+
+/// A scan. It ends after an error. Its keys and values share the memory of their leaf.
+pub struct Range<'a> {
+    nodes: &'a dyn Nodes,
+    range: KeyRange,
+    unopened: Tree,
+    /// Everything not yet visited, in key order: nodes, each with its remaining entries.
+    open: VecDeque<(Arc<Node>, ops::Range<usize>)>,
+    leaves_read: usize,
+    /// Keeps the last large value that was lent.
+    large_value: Bytes,
+}
+
+impl Range<'_> {
+    /// Like `next`, but lends the key and the value, which is quicker.
+    #[inline]
+    pub fn next_borrowed(&mut self) -> Option<Result<(&[u8], &[u8])>> {
+        self.step::<true>().transpose().map(|index| {
+            let index = index?;
+            let leaf = &self.open[0].0;
+            Ok((leaf.key(index), if leaf.is_link(index) { &self.large_value } else { leaf.payload(index) }))
+        })
+    }
+
+    #[inline]
+    fn next_shared<const FORWARD: bool>(&mut self) -> Option<Result<(Bytes, Bytes)>> {
+        self.step::<FORWARD>().transpose().map(|index| {
+            let index = index?;
+            let leaf = &self.open[if FORWARD { 0 } else { self.open.len() - 1 }].0;
+            let value = if leaf.is_link(index) {
+                std::mem::take(&mut self.large_value)
+            } else {
+                leaf.shared_payload(index)
+            };
+            Ok((leaf.shared_key(index), value))
+        })
+    }
+
+    /// Moves to the next entry, which is in the leaf at that end of `open`, and loads its value if it is large.
+    #[inline]
+    fn step<const FORWARD: bool>(&mut self) -> Result<Option<usize>> {
+        if let Some((node, entries)) = if FORWARD { self.open.front_mut() } else { self.open.back_mut() }
+            && !node.link(Default::default()).has_children()
+            && let Some(index) = if FORWARD { entries.next() } else { entries.next_back() }
+        {
+            return Ok(Some(index));
+        }
+        self.step_slowly(FORWARD).inspect_err(|_| self.open.clear())
+    }
+
+    fn step_slowly(&mut self, forward: bool) -> Result<Option<usize>> {
+        if let Some(root) = std::mem::take(&mut self.unopened).top()? {
+            self.push(&[root], forward)?;
+        }
+        while let Some((node, entries)) = if forward { self.open.front_mut() } else { self.open.back_mut() } {
+            let mut entries =
+                std::iter::from_fn(|| if forward { entries.next() } else { entries.next_back() });
+            let Some(index) = entries.next() else {
+                if forward {
+                    self.open.pop_front()
+                } else {
+                    self.open.pop_back()
+                };
+                continue;
+            };
+            if node.level() == 0 {
+                if let Some(link) = node.child(index) {
+                    self.large_value = load_large(self.nodes, &link)?;
+                }
+                return Ok(Some(index));
+            }
+            let more = if node.level() == 1 { (self.leaves_read / 2).min(MAX_READ_AHEAD - 1) } else { 0 };
+            let links: Vec<Link> =
+                [index].into_iter().chain(entries.take(more)).map(|i| node.branch(i).0).collect();
+            self.leaves_read += if node.level() == 1 { links.len() } else { 0 };
+            self.push(&links, forward)?;
+        }
+        Ok(None)
+    }
+
+    /// Opens `links`, which are in the order that they will be visited.
+    fn push(&mut self, links: &[Link], forward: bool) -> Result<()> {
+        for node in read_all(self.nodes, links)?.into_iter().rev() {
+            let entries = node.entries_in(&self.range);
+            if forward { self.open.push_front((node, entries)) } else { self.open.push_back((node, entries)) }
+        }
+        Ok(())
+    }
+}
+
+impl Iterator for Range<'_> {
+    type Item = Result<(Bytes, Bytes)>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_shared::<true>()
+    }
+}
+
+impl DoubleEndedIterator for Range<'_> {
+    #[inline]
+    fn next_back(&mut self) -> Option<Self::Item> {
+        self.next_shared::<false>()
+    }
+}

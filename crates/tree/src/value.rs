@@ -1,0 +1,68 @@
+//! Values, and reading those that lie outside their leaf.
+
+use bytes::Bytes;
+
+use crate::{
+    Link, Node, Nodes, Result,
+    node::HEADER,
+    nodes::{read_all, read_one},
+};
+
+/// A value whose length is known, but which has not been read if it is large.
+#[derive(Clone, Debug)]
+pub enum Value {
+    /// It was in its leaf.
+    Small(Bytes),
+    /// It is a tree of pieces.
+    Large(Link),
+}
+
+impl Value {
+    /// The value of a leaf's entry. It is a copy, so that keeping it does not keep the leaf.
+    #[inline]
+    pub(crate) fn copied_from(leaf: &Node, index: usize) -> Value {
+        leaf.child(index)
+            .map_or_else(|| Value::Small(Bytes::copy_from_slice(leaf.payload(index))), Value::Large)
+    }
+
+    /// Its length in bytes.
+    pub fn len(&self) -> usize {
+        match self {
+            Value::Small(bytes) => bytes.len(),
+            Value::Large(link) => link.count as usize,
+        }
+    }
+
+    /// Whether it has no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Its bytes.
+    #[inline]
+    pub fn load(self, nodes: &dyn Nodes) -> Result<Bytes> {
+        match self {
+            Value::Small(bytes) => Ok(bytes),
+            Value::Large(link) => load_large(nodes, &link),
+        }
+    }
+}
+
+pub(crate) fn load_large(nodes: &dyn Nodes, link: &Link) -> Result<Bytes> {
+    let top = read_one(nodes, link)?;
+    if top.level() == 0 {
+        return Ok(top.canonical().slice(HEADER..));
+    }
+    let mut bytes = Vec::with_capacity(link.count as usize);
+    append_pieces(nodes, &top, &mut bytes)?;
+    Ok(bytes.into())
+}
+
+fn append_pieces(nodes: &dyn Nodes, part: &Node, bytes: &mut Vec<u8>) -> Result<()> {
+    if part.level() == 0 {
+        bytes.extend_from_slice(&part.canonical()[HEADER..]);
+        return Ok(());
+    }
+    let children: Vec<Link> = part.children().collect();
+    read_all(nodes, &children)?.iter().try_for_each(|child| append_pieces(nodes, child, bytes))
+}

@@ -1,0 +1,95 @@
+//! Writing a large value as a tree of content-defined pieces, so that a small edit to it writes little.
+
+use std::collections::HashMap;
+
+use super::save::{Child, save};
+use crate::{
+    Edit, Hash, Link, Node, Nodes, Place, Result, Tree, Value,
+    boundary::{self, WINDOW},
+    node::{Entry, MAX_BODY},
+    nodes::read_all,
+    threads::Threads,
+};
+
+const VALUES_PER_TASK: usize = 16;
+/// A piece ends where this many top bits of the rolling hash are zero: on average 2 KiB past its least length.
+const BOUNDARY_BITS: u32 = 11;
+/// The rolling hash depends on this many bytes.
+const ROLLING_BYTES: usize = 64;
+
+/// The first outputs of SplitMix64 from seed 0.
+const GEAR: [u64; 256] = {
+    let mut table = [0; 256];
+    let mut index = 0;
+    while index < 256 {
+        let mut mixed = (index as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        table[index] = mixed ^ mixed >> 31;
+        index += 1;
+    }
+    table
+};
+
+/// Writes the large values among `edits`, and returns their links in order.
+pub(super) fn write_all(
+    tree: Tree,
+    nodes: &dyn Nodes,
+    edits: &[Edit],
+    threads: Threads,
+) -> Result<Vec<Child>> {
+    let values = edits.iter().filter_map(|edit| Some((&edit.key[..], edit.value.as_deref()?)));
+    let large: Vec<(&[u8], &[u8])> = values.filter(|(key, value)| !Entry::fits(key, value.len())).collect();
+    threads.flat_map(&large, VALUES_PER_TASK, |large| {
+        let links =
+            large.iter().map(|(key, value)| write(nodes, value, &old_parts(tree, nodes, key)?, threads));
+        links.map(|link| Ok(Child::new(&link?, false))).collect()
+    })
+}
+
+/// Where the parts of the key's old value are. No piece is read.
+fn old_parts(tree: Tree, nodes: &dyn Nodes, key: &[u8]) -> Result<HashMap<Hash, Place>> {
+    let mut places = HashMap::new();
+    let Some(Value::Large(top)) = tree.get_unloaded(nodes, key)? else { return Ok(places) };
+    let mut level = vec![top];
+    while !level.is_empty() {
+        places.extend(level.iter().map(|link| (link.hash, link.place)));
+        level.retain(Link::has_children);
+        level = read_all(nodes, &level)?.iter().flat_map(|node| node.children()).collect();
+    }
+    Ok(places)
+}
+
+fn write(nodes: &dyn Nodes, mut value: &[u8], old: &HashMap<Hash, Place>, threads: Threads) -> Result<Link> {
+    let existing = |node: &Node| old.get(&node.hash()).copied();
+    let pieces =
+        std::iter::from_fn(|| value.split_off(..piece_length(value)).filter(|piece| !piece.is_empty()));
+    let mut links = save(nodes, threads, &pieces.collect::<Vec<_>>(), |piece| Node::piece(piece), existing)?;
+    while let [first, _, ..] = links[..] {
+        let children: Vec<Child> = links.iter().map(|link| Child::new(link, false)).collect();
+        let entries: Vec<Entry> = children.iter().map(|child| child.entry(&[])).collect();
+        let sizes = entries
+            .iter()
+            .zip(&links)
+            .map(|(entry, link)| (entry.size(), boundary::priority(&link.hash.0, 0)));
+        let mut start = 0;
+        let cuts = boundary::cuts(&boundary::marks(sizes));
+        let groups: Vec<&[Entry]> =
+            cuts.iter().map(|cut| &entries[std::mem::replace(&mut start, cut.after)..cut.after]).collect();
+        links = save(nodes, threads, &groups, |group| Node::encode(first.level + 1, group), existing)?;
+    }
+    Ok(links[0])
+}
+
+fn piece_length(rest: &[u8]) -> usize {
+    if rest.len() <= MAX_BODY {
+        return rest.len();
+    }
+    let roll = |hash: u64, &byte: &u8| (hash << 1).wrapping_add(GEAR[usize::from(byte)]);
+    let mut hash = rest[WINDOW - ROLLING_BYTES..WINDOW].iter().fold(0, roll);
+    let boundary = rest[WINDOW..MAX_BODY].iter().position(|byte| {
+        hash = roll(hash, byte);
+        hash >> (u64::BITS - BOUNDARY_BITS) == 0
+    });
+    boundary.map_or(MAX_BODY, |position| WINDOW + position + 1)
+}

@@ -1,0 +1,82 @@
+//! The tree that a round of edits starts from.
+
+use std::{collections::HashMap, ops::Range, sync::Arc};
+
+use super::{
+    Change,
+    spot::{Parent, Spot},
+};
+use crate::{
+    Hash, Link, Node, Nodes, Result, Tree,
+    nodes::{read_all, read_one},
+    threads::Threads,
+};
+
+const READS_PER_TASK: usize = 64;
+
+/// A node in which some changes fall.
+pub(super) struct Touched {
+    pub spot: Spot,
+    /// Which of the level's changes.
+    pub changes: Range<usize>,
+}
+
+/// Holds the inner nodes above the edits, so that a round reads each of them once, whatever the store caches.
+pub(super) struct OldTree<'a> {
+    pub tree: Tree,
+    pub nodes: &'a dyn Nodes,
+    pub threads: Threads,
+    held: HashMap<Hash, Arc<Node>>,
+}
+
+impl<'a> OldTree<'a> {
+    pub fn new(tree: Tree, nodes: &'a dyn Nodes, threads: Threads) -> OldTree<'a> {
+        OldTree { tree, nodes, threads, held: HashMap::with_capacity(7) }
+    }
+
+    /// The first `limit` nodes of `level` in which `changes` fall. There are none if the tree is not that tall.
+    pub fn touched(&mut self, level: u8, changes: &[Change], limit: usize) -> Result<Vec<Touched>> {
+        let Some(root) = self.tree.root().filter(|root| root.level >= level) else { return Ok(Vec::new()) };
+        let mut touched = vec![Touched { spot: Spot::root(root), changes: 0..changes.len() }];
+        for _ in level..root.level {
+            let links: Vec<Link> = touched.iter().map(|parent| parent.spot.link).collect();
+            let parents = self.read_all(&links)?;
+            self.held.extend(parents.iter().map(|node| (node.hash(), node.clone())));
+            for (node, Touched { spot, changes: mut rest }) in
+                parents.into_iter().zip(std::mem::take(&mut touched))
+            {
+                let last = node.entry_count() - 1;
+                let parent = Arc::new(Parent { node, spot });
+                while !rest.is_empty() && touched.len() < limit {
+                    // Keys beyond the tree's last go to its last node.
+                    let index = parent.node.lower_bound(changes[rest.start].entry.key).min(last);
+                    let is_here =
+                        |change: &Change| index == last || change.entry.key <= parent.node.key(index);
+                    let end = rest.start + 1 + changes[rest.start + 1..rest.end].partition_point(is_here);
+                    touched.push(Touched { spot: Spot::child(&parent, index), changes: rest.start..end });
+                    rest.start = end;
+                }
+            }
+        }
+        Ok(touched)
+    }
+
+    pub fn read(&self, link: &Link) -> Result<Arc<Node>> {
+        self.held(link).map_or_else(|| read_one(self.nodes, link), Ok)
+    }
+
+    pub fn read_all(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {
+        self.threads.flat_map(links, READS_PER_TASK, |links| {
+            let held: Vec<Option<Arc<Node>>> = links.iter().map(|link| self.held(link)).collect();
+            let missing: Vec<Link> =
+                links.iter().zip(&held).filter(|(_, held)| held.is_none()).map(|(link, _)| *link).collect();
+            let mut read = read_all(self.nodes, &missing)?.into_iter();
+            Ok(held.into_iter().filter_map(|held| held.or_else(|| read.next())).collect())
+        })
+    }
+
+    fn held(&self, link: &Link) -> Option<Arc<Node>> {
+        let held = if link.level > 0 { self.held.get(&link.hash) } else { None };
+        held.filter(|node| node.link(link.place) == *link).cloned()
+    }
+}

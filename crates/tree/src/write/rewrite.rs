@@ -1,0 +1,219 @@
+//! Applying changes to one level.
+//!
+//! A *stretch* is a run of old nodes between two firm cuts that the changes leave firm. It can be cut anew with
+//! no regard to anything outside it. Most stretches are one node, because its parent says whether the cuts on
+//! both sides were firm and gives their keys, and the node alone shows whether they still are.
+
+use std::{collections::HashMap, ops::Range, sync::Arc};
+
+use typed_arena::Arena;
+
+use super::{
+    Change,
+    old_tree::{OldTree, Touched},
+    save::{Child, save},
+    spot::Spot,
+};
+use crate::{
+    Hash, Link, Node, Result, Tree,
+    boundary::{self, beats_following, beats_preceding},
+    node::Entry,
+};
+
+/// A task takes at least this many touched nodes, and reads them as one batch.
+const NODES_PER_TASK: usize = 40;
+
+pub(super) enum Outcome {
+    /// The level has one node or none.
+    Finished(Tree),
+    /// The changes to the level above, in order. `None` removes a child.
+    Children(Vec<(Box<[u8]>, Option<Child>)>),
+}
+
+/// Rewrites the `touched` nodes of `level`, and any neighbours whose cuts move.
+pub(super) fn rewrite(old: &OldTree, level: u8, touched: &[Touched], changes: &[Change]) -> Result<Outcome> {
+    if touched.len() <= NODES_PER_TASK {
+        return run_task(old, level, touched, changes);
+    }
+    let tasks = independent_tasks(old, touched)?;
+    let outcomes =
+        old.threads.flat_map(&tasks, 1, |task| Ok(vec![run_task(old, level, task[0], changes)?]))?;
+    let mut all = Vec::with_capacity(touched.len());
+    for outcome in outcomes {
+        match outcome {
+            Outcome::Children(children) => all.extend(children),
+            finished => return Ok(finished),
+        }
+    }
+    Ok(Outcome::Children(all))
+}
+
+/// Divides the work at firm cuts between two untouched nodes: no change can move those, so no stretch crosses one.
+fn independent_tasks<'a>(old: &OldTree, mut touched: &'a [Touched]) -> Result<Vec<&'a [Touched]>> {
+    let mut tasks = Vec::new();
+    let mut length = NODES_PER_TASK;
+    while let Some(following) = touched.get(length) {
+        let mut between = touched[length - 1].spot.next(old)?;
+        let mut after_firm_cut = false;
+        length += 1;
+        while let Some(spot) = between.filter(|spot| !spot.is(&following.spot)) {
+            if after_firm_cut {
+                tasks.extend(touched.split_off(..length - 1));
+                length = NODES_PER_TASK;
+                break;
+            }
+            after_firm_cut = spot.firm;
+            between = spot.next(old)?;
+        }
+    }
+    tasks.push(touched);
+    Ok(tasks)
+}
+
+fn run_task(old: &OldTree, level: u8, mut touched: &[Touched], changes: &[Change]) -> Result<Outcome> {
+    let mut links = Vec::with_capacity(touched.len() + 2);
+    touched.iter().for_each(|node| node.spot.with_soft_siblings(&mut links));
+    let mut read: HashMap<Hash, Option<Arc<Node>>> = HashMap::with_capacity(links.len());
+    links.retain(|link| read.insert(link.hash, None).is_none());
+    read.extend(old.read_all(&links)?.into_iter().map(|node| (node.hash(), Some(node))));
+
+    let arena = Arena::with_capacity(links.len() + 2);
+    let (entries, replaced, planned) = (Vec::new(), Vec::new(), Vec::new());
+    let mut task = Task { old, level, changes, read, arena: &arena, entries, replaced, planned };
+    let mut is_whole_level = touched.is_empty();
+    if is_whole_level {
+        task.merge(std::iter::empty(), changes);
+        task.cut(0);
+    }
+    while !touched.is_empty() {
+        is_whole_level = task.take_stretch(&mut touched)?;
+    }
+    task.finish(is_whole_level)
+}
+
+struct Task<'a> {
+    old: &'a OldTree<'a>,
+    level: u8,
+    changes: &'a [Change<'a>],
+    /// The nodes that were sure to be needed.
+    read: HashMap<Hash, Option<Arc<Node>>>,
+    /// Keeps the old nodes that `entries` borrow from.
+    arena: &'a Arena<Arc<Node>>,
+    /// The new entries of every stretch so far.
+    entries: Vec<Entry<'a>>,
+    /// The old nodes of every stretch so far, in order, with their last keys.
+    replaced: Vec<(&'a [u8], Spot)>,
+    /// The new nodes, as ranges of `entries`, and whether the cut after each is firm.
+    planned: Vec<(Range<usize>, bool)>,
+}
+
+impl<'a> Task<'a> {
+    /// Plans the stretch around the first of `touched`, and says whether it is the whole level.
+    fn take_stretch(&mut self, touched: &mut &[Touched]) -> Result<bool> {
+        let (start, first_replaced) = (self.entries.len(), self.replaced.len());
+        let mut previous = touched[0].spot.previous(self.old)?;
+        let mut next = Some(touched[0].spot.clone());
+        let mut cut_holds = false;
+        while let Some(spot) = &next {
+            let own = touched.first().filter(|first| first.spot.is(spot)).map(|first| first.changes.clone());
+            if own.is_none() && cut_holds {
+                break;
+            }
+            *touched = &touched[usize::from(own.is_some())..];
+            let last_key = self.absorb(spot, &self.changes[own.clone().unwrap_or_default()])?;
+            let stretch = &self.entries[start..];
+            cut_holds = spot.firm
+                && (own.is_none()
+                    || stretch.last().is_some_and(|last| last.key == last_key)
+                        && beats_preceding(self.weigh(stretch).rev()));
+            next = spot.next(self.old)?;
+        }
+
+        let mut first_is_touched = true;
+        while let Some(spot) = &previous {
+            let priority = boundary::priority(spot.last_key().unwrap_or_default(), self.level);
+            if spot.firm
+                && (!first_is_touched || beats_following(priority, self.weigh(&self.entries[start..])))
+            {
+                break;
+            }
+            let length = self.entries.len();
+            self.absorb(spot, &[])?;
+            let added = self.entries.len() - length;
+            self.entries[start..].rotate_right(added);
+            self.replaced[first_replaced..].rotate_right(1);
+            first_is_touched = false;
+            previous = spot.previous(self.old)?;
+        }
+        self.cut(start);
+        Ok(previous.is_none() && next.is_none())
+    }
+
+    /// Appends an old node's entries, with its `changes`. Returns its old last key.
+    fn absorb(&mut self, spot: &Spot, changes: &[Change<'a>]) -> Result<&'a [u8]> {
+        let node = match self.read.remove(&spot.link.hash).flatten() {
+            Some(node) => node,
+            None => self.old.read(&spot.link)?,
+        };
+        let node: &'a Node = self.arena.alloc(node);
+        self.entries.reserve(node.entry_count() + changes.len());
+        self.merge(node.entries(), changes);
+        self.replaced.push((node.last_key(), spot.clone()));
+        Ok(node.last_key())
+    }
+
+    fn merge(&mut self, old: impl Iterator<Item = Entry<'a>>, changes: &[Change<'a>]) {
+        let mut old = old.peekable();
+        for change in changes {
+            self.entries.extend(std::iter::from_fn(|| old.next_if(|entry| entry.key < change.entry.key)));
+            old.next_if(|entry| entry.key == change.entry.key);
+            if !change.is_removal {
+                self.entries.push(change.entry);
+            }
+        }
+        self.entries.extend(old);
+    }
+
+    /// The sizes and priorities of `entries`.
+    fn weigh(&self, entries: &[Entry]) -> impl DoubleEndedIterator<Item = (usize, u64)> {
+        entries.iter().map(|entry| (entry.size(), boundary::priority(entry.key, self.level)))
+    }
+
+    /// Plans nodes for the entries from `start` on.
+    fn cut(&mut self, start: usize) {
+        let mut first = start;
+        for cut in boundary::cuts(&boundary::marks(self.weigh(&self.entries[start..]))) {
+            self.planned.push((first..start + cut.after, cut.firm));
+            first = start + cut.after;
+        }
+    }
+
+    fn finish(self, is_whole_level: bool) -> Result<Outcome> {
+        let Task { old, level, entries, replaced, planned, .. } = self;
+        let unchanged = |node: &Node| {
+            let index = replaced.binary_search_by(|(key, _)| (*key).cmp(node.last_key())).ok()?;
+            Some(replaced[index].1.link).filter(|link| link.hash == node.hash()).map(|link| link.place)
+        };
+        let make = |(range, _): &(Range<usize>, bool)| Node::encode(level, &entries[range.clone()]);
+        let links: Vec<Link> = save(old.nodes, old.threads, &planned, make, unchanged)?;
+        if is_whole_level && links.len() <= 1 {
+            return Ok(Outcome::Finished(links.first().copied().map_or(Tree::EMPTY, Tree::from_root)));
+        }
+
+        // The old root has no parent to remove it from.
+        let mut replaced = replaced.iter().filter(|(_, spot)| spot.last_key().is_some()).peekable();
+        let mut children = Vec::with_capacity(links.len());
+        for (link, (range, firm)) in links.iter().zip(&planned) {
+            let key = entries[range.end - 1].key;
+            while let Some((gone, _)) = replaced.next_if(|(old_key, _)| *old_key < key) {
+                children.push((Box::from(*gone), None));
+            }
+            let before = replaced.next_if(|(old_key, _)| *old_key == key);
+            if before.is_none_or(|(_, spot)| (spot.link.hash, spot.firm) != (link.hash, *firm)) {
+                children.push((key.into(), Some(Child::new(link, *firm))));
+            }
+        }
+        children.extend(replaced.map(|(gone, _)| (Box::from(*gone), None)));
+        Ok(Outcome::Children(children))
+    }
+}

@@ -1,0 +1,48 @@
+//! Handing new nodes to the store.
+
+use std::sync::Arc;
+
+use crate::{Link, Node, Nodes, Place, Result, link::LinkBytes, node::Entry, threads::Threads};
+
+const WRITES_PER_TASK: usize = 48;
+
+/// A link in the form that its parent will hold.
+pub(super) struct Child {
+    bytes: LinkBytes,
+    place: Place,
+}
+
+impl Child {
+    pub fn new(link: &Link, firm: bool) -> Child {
+        Child { bytes: link.encode(firm), place: link.place }
+    }
+
+    pub fn entry<'a>(&'a self, key: &'a [u8]) -> Entry<'a> {
+        Entry { key, payload: &self.bytes, place: Some(self.place) }
+    }
+}
+
+/// Makes a node from each plan, and writes those that `existing` does not know the place of.
+pub(super) fn save<P: Sync>(
+    nodes: &dyn Nodes,
+    threads: Threads,
+    plans: &[P],
+    make: impl Fn(&P) -> Node + Sync,
+    existing: impl Fn(&Node) -> Option<Place> + Sync,
+) -> Result<Vec<Link>> {
+    threads.flat_map(plans, WRITES_PER_TASK, |plans| {
+        let (mut links, mut fresh, mut positions) = (Vec::with_capacity(plans.len()), Vec::new(), Vec::new());
+        for node in plans.iter().map(&make) {
+            let place = existing(&node);
+            links.push(node.link(place.unwrap_or_default()));
+            if place.is_none() {
+                positions.push(links.len() - 1);
+                fresh.push(Arc::new(node));
+            }
+        }
+        let places = if fresh.is_empty() { Vec::new() } else { nodes.write(&fresh)? };
+        assert_eq!(places.len(), fresh.len(), "a store returns one place for each node");
+        positions.into_iter().zip(places).for_each(|(position, place)| links[position].place = place);
+        Ok(links)
+    })
+}
