@@ -42,7 +42,7 @@ pub(crate) fn read_all(nodes: &dyn Nodes, links: &[Link]) -> Result<Vec<Arc<Node
     Ok(read)
 }
 
-/// Keeps every node in memory for ever, and counts reads and writes. For tests.
+/// Keeps every node in memory, and counts reads and writes. For tests.
 #[derive(Default)]
 pub struct MemoryNodes {
     nodes: RwLock<Vec<Arc<Node>>>,
@@ -68,6 +68,11 @@ impl MemoryNodes {
     /// The nodes written since [`writes`](Self::writes) returned `mark`.
     pub fn written_since(&self, mark: u64) -> Vec<Arc<Node>> {
         self.nodes.read().get(mark as usize..).unwrap_or_default().to_vec()
+    }
+
+    /// Drops the nodes written since [`writes`](Self::writes) returned `mark`.
+    pub fn forget_since(&self, mark: u64) {
+        self.nodes.write().truncate(mark as usize);
     }
 }
 
