@@ -1,0 +1,113 @@
+//! Prints the size and time of each effort beside zstd -19, and checks every round trip.
+//!
+//! `cargo run --release -p larch-delta --example table -- [WORDS_IN_A_ROW] [OLD.geojson NEW.geojson]`
+//!
+//! Everything runs on one thread, so times are processor time. They include reading the base.
+
+#[path = "../../tests/support/mod.rs"]
+mod support;
+
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use larch_delta::Effort;
+use larch_workload::Kind;
+use support::{Case, Entries, ranges, records};
+
+const EDITS: usize = 10_000;
+
+type Row = (String, Box<dyn Fn() -> Result<Case>>);
+
+fn main() -> Result<()> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let mut rows = rows();
+    if let [_, old, new] = &arguments[..] {
+        let (old, new) = (old.clone(), new.clone());
+        rows.push(("cambridge".into(), Box::new(move || Case::between(features(&old)?, &features(&new)?))));
+    }
+    let filters = arguments.first().map_or("", String::as_str);
+    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
+    println!(
+        "| Change | Edits | Raw bytes | zstd -19 | Fast | Strong | Strong, bytes | Fast, µs | Strong, µs |"
+    );
+    println!("|---|--:|--:|--:|--:|--:|--:|--:|--:|");
+    for (name, make) in rows.iter().filter(|(name, _)| filters.split('|').any(|words| name.contains(words))) {
+        let case = make()?;
+        one_thread.install(|| print_row(name, &case))?;
+    }
+    Ok(())
+}
+
+fn rows() -> Vec<Row> {
+    let mut rows: Vec<Row> = Vec::new();
+    let mut add = |name: &str, make| rows.push((name.into(), make));
+    for (kind, sizes) in [
+        (Kind::Scattered, &[1, 10, 100, 1000, 10_000, 250_000][..]),
+        (Kind::Clustered, &[1000, 10_000, 250_000]),
+        (Kind::Opaque, &[10_000]),
+        (Kind::Short, &[10_000]),
+    ] {
+        for &edits in sizes {
+            add(&format!("{} ({edits})", kind.name()), Box::new(move || ranges::reference(kind, edits)));
+        }
+    }
+    for (name, records) in [
+        ("JSON", records::JSON),
+        ("JSON, random keys", records::JSON_RANDOM_KEYS),
+        ("CSV", records::CSV),
+        ("CSV, 1 KiB keys", records::CSV_LONG_KEYS),
+        ("packed binary", records::PACKED),
+        ("random keys and values", records::RANDOM),
+    ] {
+        add(name, Box::new(move || records.case(EDITS)));
+    }
+    add("range deleted", Box::new(|| ranges::range_leaves(100_000, None)));
+    add("range moved to lower keys", Box::new(|| ranges::range_leaves(100_000, Some("archive"))));
+    add("range moved to higher keys", Box::new(|| ranges::range_leaves(100_000, Some("sold"))));
+    add("wipe", Box::new(|| ranges::wipe(50_000)));
+    add("restore, or an empty base", Box::new(|| ranges::restore(50_000)));
+    add("small edit in a 64 MiB value", Box::new(|| ranges::large_value(64 << 20)));
+    rows
+}
+
+fn print_row(name: &str, case: &Case) -> Result<()> {
+    let (raw, edits) = (case.raw(), case.changes.len());
+    let ratio = |bytes: usize| bytes as f64 / raw.len() as f64;
+    let zstd = ratio(zstd::bulk::compress(&raw, 19)?.len());
+    let ((fast, fast_time), (strong, strong_time)) =
+        (measure(case, Effort::Fast)?, measure(case, Effort::Strong)?);
+    println!(
+        "| {name} | {edits} | {} | {zstd:.4} | {:.4} | {:.4} | {strong} | {fast_time} | {strong_time} |",
+        raw.len(),
+        ratio(fast),
+        ratio(strong)
+    );
+    Ok(())
+}
+
+/// The encoded size, and the microseconds an edit to encode and to decode: the best of three runs.
+fn measure(case: &Case, effort: Effort) -> Result<(usize, String)> {
+    let (mut size, mut encoding, mut decoding) = (0, f64::MAX, f64::MAX);
+    let per_edit = |start: Instant| start.elapsed().as_secs_f64() * 1e6 / case.changes.len() as f64;
+    for _ in 0..3 {
+        let start = Instant::now();
+        let blocks = case.encode(effort)?;
+        encoding = encoding.min(per_edit(start));
+        let start = Instant::now();
+        let decoded = case.decode(&blocks)?;
+        decoding = decoding.min(per_edit(start));
+        ensure!(decoded == case.changes, "{effort:?} decoded to another change");
+        size = blocks.iter().map(|block| block.len()).sum();
+    }
+    Ok((size, format!("{encoding:.1} / {decoding:.1}")))
+}
+
+/// The features of a GeoJSON file that has one to a line, by their property `ML`. The last one wins.
+fn features(path: &str) -> Result<Entries> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+    let entry = |line: &str| {
+        let feature: serde_json::Value = serde_json::from_str(line).ok()?;
+        Some((feature["properties"]["ML"].as_str()?.into(), line.into()))
+    };
+    Ok(text.lines().filter_map(|line| entry(line.trim_end_matches(','))).collect())
+}

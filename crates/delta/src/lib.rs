@@ -1,0 +1,58 @@
+//! Turns a change to a tree into few bytes, and back.
+//!
+//! Both ends hold the base tree, so nothing that the base can tell is sent: a key that exists
+//! travels as a gap between ranks, a new key as what sets it apart from its neighbours, and a
+//! value as its difference from the old one.
+//!
+//! Blocks carry no checksum and do not name their base. Check the root hash of the tree that the
+//! decoded change gives.
+
+mod block;
+mod decode;
+mod encode;
+mod error;
+mod keys;
+mod moves;
+mod sites;
+mod streams;
+
+pub use decode::decode;
+pub use encode::encode;
+pub use error::{Error, Result};
+
+use rayon::prelude::*;
+
+/// How much processor time to spend on fewer bytes. [`decode`] reads both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// Patches under zstd: for local records and fast networks.
+    Fast,
+    /// A model that learns the structure of the records: for slow links.
+    Strong,
+}
+
+/// Runs `work` on every block of a window. A lone block stays on the calling thread.
+fn each_block<T: Sync, R: Send>(blocks: &[T], work: impl Fn(&T) -> R + Sync + Send) -> Vec<R> {
+    match blocks {
+        [block] => vec![work(block)],
+        _ => blocks.par_iter().map(work).collect(),
+    }
+}
+
+/// Yields the items of one window after another, until a window is empty or fails.
+fn by_windows<T>(mut next: impl FnMut() -> Result<Vec<T>>) -> impl Iterator<Item = Result<T>> {
+    let mut window = Some(Vec::new().into_iter());
+    std::iter::from_fn(move || {
+        if let Some(item) = window.as_mut()?.next() {
+            return Some(Ok(item));
+        }
+        window = None;
+        let mut items = match next() {
+            Ok(items) => items.into_iter(),
+            Err(error) => return Some(Err(error)),
+        };
+        let first = items.next()?;
+        window = Some(items);
+        Some(Ok(first))
+    })
+}
