@@ -41,7 +41,7 @@ impl Workload {
         let change = |number| {
             let key = numbering::key(number).to_vec();
             let old = current(&key);
-            let new = self.kind.edit(&mut self.random(Stream::Edit, &[van, night, number]), old.as_deref());
+            let new = self.edit(van, night, &key, old.as_deref());
             Change { key, old, new }
         };
         self.route(van, night, edits).into_iter().map(change).collect()
@@ -50,6 +50,12 @@ impl Workload {
     /// The keys of [`Workload::day`], for callers that look their values up in one batch.
     pub fn day_keys(&self, van: u64, night: u64, edits: usize) -> Vec<Vec<u8>> {
         self.route(van, night, edits).into_iter().map(|number| numbering::key(number).to_vec()).collect()
+    }
+
+    /// What that day leaves at one of its keys, if the van saw `old` there.
+    pub fn edit(&self, van: u64, night: u64, key: &[u8], old: Option<&[u8]>) -> Option<Vec<u8>> {
+        let number = numbering::parse(key).unwrap_or_default();
+        self.kind.edit(&mut self.random(Stream::Edit, &[van, night, number]), old)
     }
 
     fn route(&self, van: u64, night: u64, edits: usize) -> BTreeSet<u64> {

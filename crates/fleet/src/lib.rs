@@ -1,0 +1,30 @@
+//! A stand-in fleet for Larch: a process for each replica, with real sockets and disks, behind shaped links.
+//!
+//! A [`Plan`] places a [`Scenario`]'s replicas on hosts. Each [`Host`] goes through the same phases:
+//! `found` (one host only), `prepare`, and then `day`, `night` and `report` for each night. The hosts'
+//! [`Report`]s merge into a [`Summary`]. Hosts never talk to one another, except as Larch's replicas.
+//!
+//! The runner uses only the `larch` program, and shares no code with it, so it can judge any build.
+
+mod day;
+pub mod files;
+mod host;
+mod larch;
+pub mod link;
+mod log;
+mod model;
+mod night;
+mod notes;
+mod plan;
+mod prepare;
+mod report;
+mod rows;
+mod scenario;
+mod server;
+mod topology;
+
+pub use host::Host;
+pub use plan::{HostPlan, Plan};
+pub use report::{Report, Summary, table};
+pub use scenario::{Fault, Milliseconds, Scenario};
+pub use topology::Member;

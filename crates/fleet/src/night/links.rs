@@ -1,0 +1,144 @@
+//! Laying a host's links, and opening and cutting them.
+//!
+//! Each link has a relay at the end that dials, which adds the delay and the loss. A van that others
+//! dial also has a relay in front of its server. So all of a van's bytes pass its own host's relays,
+//! where its radio is shaped and its bytes are counted with no word to any other host.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use larch_workload::Random;
+use tokio::sync::watch;
+
+use super::{Night, Tasks, sleep_seconds};
+use crate::{
+    link::{self, Lane, Relay, Shape, Wire},
+    topology::Member,
+};
+
+/// Up, and down.
+type Radio = [Arc<Wire>; 2];
+
+fn radio(rate: f64) -> Radio {
+    [(); 2].map(|()| Arc::new(Wire::new(rate)))
+}
+
+impl Night {
+    /// Starts every relay, and returns the addresses that each replica is to dial.
+    pub(super) fn lay_links(
+        self: &Arc<Self>,
+        tasks: &mut Tasks,
+    ) -> Result<BTreeMap<Member, Vec<SocketAddr>>> {
+        let scenario = self.scenario();
+        let radios: BTreeMap<_, _> =
+            self.replicas.keys().map(|&member| (member, radio(scenario.rate))).collect();
+        let mut targets = BTreeMap::new();
+        for (&member, replica) in &self.replicas {
+            let mut target = replica.listening.subscribe();
+            if member.is_van() && scenario.van_links > 0 {
+                let address = self.lay_front(tasks, member, &radios[&member])?.to_string();
+                target = watch::channel(address).1;
+            }
+            targets.insert(member, target);
+        }
+        let mut peers = BTreeMap::<_, Vec<_>>::new();
+        for &dialler in self.replicas.keys() {
+            for peer in scenario.dials(dialler) {
+                let target = match self.host.plan.address(peer) {
+                    Some(address) => watch::channel(address.to_owned()).1,
+                    None => targets.get(&peer).cloned().unwrap_or_else(|| watch::channel(String::new()).1),
+                };
+                let shape = self.shape(dialler, peer);
+                let shares_radio = dialler.is_van() && (scenario.one_radio || !peer.is_van());
+                let [forth, back] = self
+                    .lanes(dialler, if shares_radio { radios[&dialler].clone() } else { radio(shape.rate) });
+                let random = peer.fork(dialler.fork(Random::new(scenario.seed))).fork(self.number as u64);
+                let outages = self.schedule_outages(tasks, dialler, peer, random.clone().fork(0));
+                let relay = Relay { shape, forth, back, target, outages };
+                peers.entry(dialler).or_default().push(start(
+                    tasks,
+                    relay,
+                    ([127, 0, 0, 1], 0).into(),
+                    random,
+                )?);
+            }
+        }
+        Ok(peers)
+    }
+
+    fn lay_front(&self, tasks: &mut Tasks, van: Member, own_radio: &Radio) -> Result<SocketAddr> {
+        let scenario = self.scenario();
+        let shape = Shape { round_trip: Duration::ZERO, loss: 0.0, ..self.shape(van, van) };
+        // Without a shared radio each dialler's relay is the bottleneck, and this one only counts.
+        let [back, forth] = self.lanes(van, if scenario.one_radio { own_radio.clone() } else { radio(1e6) });
+        let outages = watch::channel(0).1;
+        let relay = Relay { shape, forth, back, target: self.replicas[&van].listening.subscribe(), outages };
+        start(tasks, relay, self.host.plan.bind_address(van), Random::new(0))
+    }
+
+    /// Up, and down.
+    fn lanes(&self, member: Member, [up, down]: Radio) -> [Lane; 2] {
+        let replica = &self.replicas[&member];
+        [Lane { wire: up, bytes: replica.up.clone() }, Lane { wire: down, bytes: replica.down.clone() }]
+    }
+
+    fn shape(&self, dialler: Member, peer: Member) -> Shape {
+        let scenario = self.scenario();
+        Shape {
+            rate: if dialler.is_van() { scenario.rate } else { scenario.depot_rate },
+            round_trip: scenario.round_trip_of(dialler, peer),
+            loss: if dialler.is_van() { scenario.loss / 100.0 } else { 0.0 },
+            congestion: scenario.congestion,
+            queue: Duration::from_millis(scenario.queue),
+        }
+    }
+
+    /// A link is down before the night, to a van that is away, during a split, and when it is cut.
+    fn schedule_outages(
+        self: &Arc<Self>,
+        tasks: &mut Tasks,
+        dialler: Member,
+        peer: Member,
+        mut random: Random,
+    ) -> watch::Receiver<u32> {
+        let away = self.scenario().first_night(peer) > self.number;
+        let (outages, receiver) = watch::channel(u32::from(dialler.is_van()) + u32::from(away));
+        let night = self.clone();
+        tasks.spawn(async move {
+            let scenario = night.scenario();
+            let outage = async |seconds: f64| {
+                outages.send_modify(|count| *count += 1);
+                sleep_seconds(seconds).await;
+                outages.send_modify(|count| *count -= 1);
+            };
+            let split = async {
+                let remaining = scenario.fault_at + scenario.fault_for - night.elapsed().await;
+                if scenario.is_split(night.number, dialler, peer) && remaining > 0.0 {
+                    night.until(scenario.fault_at).await;
+                    outage(remaining.min(scenario.fault_for)).await;
+                }
+            };
+            let open_and_cut = async {
+                night.until(0.0).await;
+                outages.send_modify(|count| *count -= u32::from(dialler.is_van()));
+                while let Some(mean) = scenario.cut_every.filter(|_| dialler.is_van()) {
+                    sleep_seconds(-mean * random.fraction().ln()).await;
+                    outage(scenario.cut_for).await;
+                }
+            };
+            tokio::join!(split, open_and_cut);
+            Ok(())
+        });
+        receiver
+    }
+}
+
+fn start(tasks: &mut Tasks, relay: Relay, address: SocketAddr, random: Random) -> Result<SocketAddr> {
+    let listener =
+        link::listen(address, &relay.shape).with_context(|| format!("cannot listen on {address}"))?;
+    let address = listener.local_addr()?;
+    tasks.spawn(
+        async move { relay.serve(listener, random).await.context("a link cannot accept connections") },
+    );
+    Ok(address)
+}

@@ -1,0 +1,145 @@
+//! Keeping one replica's server running, and striking it when the scenario says so.
+
+use std::{net::SocketAddr, os::unix::process::ExitStatusExt, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+
+use super::{DEPOTS_MEET, HEAD_START, Night, sleep_seconds};
+use crate::{
+    log::{Event, unix_now},
+    prepare::replacement_name,
+    scenario::Fault,
+    server::{Announcement, Server, Usage},
+    topology::Member,
+};
+
+/// Why the runner stopped watching a server.
+enum Outcome {
+    NightOver,
+    FaultDue,
+    Died,
+}
+
+impl Night {
+    pub(super) async fn supervise(
+        self: Arc<Self>,
+        member: Member,
+        peers: Vec<SocketAddr>,
+        at: Option<f64>,
+    ) -> Result<()> {
+        let scenario = self.scenario();
+        match at {
+            Some(at) => {
+                sleep_seconds(at - HEAD_START - if member.is_van() { 0.0 } else { DEPOTS_MEET } - unix_now())
+                    .await
+            }
+            None => self.servers_listen(|other| !other.is_van() && other < member).await?,
+        }
+        // A phase that is run again after the fault's time does not strike a second time.
+        let struck = at.is_some_and(|at| unix_now() > at + scenario.fault_at);
+        let mut fault = if struck { Fault::None } else { scenario.fault_of(self.number, member) };
+        loop {
+            let mut server = tokio::select! {
+                biased;
+                _ = self.over.wait() => return Ok(()),
+                server = self.start(member, &peers) => server?,
+            };
+            let mut outcome = self.watch(member, &mut server, fault).await?;
+            if let (Outcome::FaultDue, Fault::PauseLeader | Fault::PauseVans) = (&outcome, fault) {
+                self.log.write(Some(member), Event::Struck("paused".into()))?;
+                server.signal(Signal::STOP)?;
+                self.sit_out(scenario.fault_for).await;
+                server.signal(Signal::CONT)?;
+                fault = Fault::None;
+                outcome = self.watch(member, &mut server, fault).await?;
+            }
+            server
+                .usage()
+                .map(|usage| self.log.write(Some(member), Event::Used(server.id(), usage)))
+                .transpose()?;
+            self.replicas[&member].listening.send_replace(String::new());
+            match outcome {
+                Outcome::NightOver => return self.bury(member, server, Signal::TERM).await,
+                Outcome::Died => {
+                    self.log.write(Some(member), Event::Struck("found dead".into()))?;
+                    self.bury(member, server, Signal::KILL).await?;
+                    self.sit_out(1.0).await;
+                }
+                Outcome::FaultDue => {
+                    self.log.write(Some(member), Event::Struck("killed".into()))?;
+                    self.bury(member, server, Signal::KILL).await?;
+                    if std::mem::replace(&mut fault, Fault::None) == Fault::ReplaceDepot {
+                        self.host.destroy(member).await?;
+                    }
+                    self.sit_out(scenario.fault_for).await;
+                }
+            }
+        }
+    }
+
+    async fn start(&self, member: Member, peers: &[SocketAddr]) -> Result<Server> {
+        let host = &self.host;
+        if !host.has_joined(member) {
+            let replaceable = !member.is_van() && member != Member::FOUNDER;
+            ensure!(replaceable, "{member} has no copy yet: run `prepare` first");
+            let founder = match host.plan.address(Member::FOUNDER) {
+                Some(address) => address.to_owned(),
+                None => self.replicas[&Member::FOUNDER].listening.borrow().clone(),
+            };
+            host.join(member, &replacement_name(member, self.number), &founder, &self.invitations, None)
+                .await?;
+        }
+        let listen =
+            if member.is_van() { ([127, 0, 0, 1], 0).into() } else { host.plan.bind_address(member) };
+        Server::start(&host.larch(member), listen, peers, &host.stderr_path(member))
+    }
+
+    async fn watch(&self, member: Member, server: &mut Server, fault: Fault) -> Result<Outcome> {
+        let replica = &self.replicas[&member];
+        let mut samples = tokio::time::interval(Duration::from_secs(1));
+        let mut logged = Usage::default();
+        loop {
+            tokio::select! {
+                _ = self.over.wait() => return Ok(Outcome::NightOver),
+                () = self.until(self.scenario().fault_at), if fault != Fault::None => return Ok(Outcome::FaultDue),
+                _ = samples.tick() => {
+                    if let Some(usage) = server.usage().filter(|usage| *usage != logged) {
+                        self.log.write(Some(member), Event::Used(server.id(), usage))?;
+                        logged = usage;
+                    }
+                }
+                next = server.next() => {
+                    let Some((announcement, printed)) = next? else {
+                        let started = !replica.listening.borrow().is_empty() || self.opens.initialized();
+                        ensure!(started, "{member} did not start: see {}", self.host.stderr_path(member).display());
+                        return Ok(Outcome::Died);
+                    };
+                    self.log.write(Some(member), Event::Said(printed))?;
+                    match announcement {
+                        Announcement::Listening { address } => drop(replica.listening.send_replace(address.to_string())),
+                        Announcement::Mainline(mainline) => drop(replica.mainline.send_replace((mainline, unix_now()))),
+                        Announcement::Other => {}
+                    }
+                }
+            }
+        }
+    }
+
+    /// A server may be stopped or killed from outside. Any other end is a crash.
+    async fn bury(&self, member: Member, server: Server, signal: Signal) -> Result<()> {
+        let problem = match server.end(signal).await {
+            Ok(status) if status.success() || status.signal() == Some(Signal::KILL.as_raw()) => return Ok(()),
+            Ok(status) => format!("`larch serve` crashed ({status})"),
+            Err(error) => error.to_string(),
+        };
+        self.log.write(Some(member), Event::Problem(problem))
+    }
+
+    async fn sit_out(&self, seconds: f64) {
+        tokio::select! {
+            _ = self.over.wait() => {}
+            () = sleep_seconds(seconds) => {}
+        }
+    }
+}

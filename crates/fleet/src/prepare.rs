@@ -1,0 +1,169 @@
+//! Founding the fleet, and giving every replica its first copy. None of this is shaped or timed.
+
+use std::{collections::BTreeMap, fs, net::SocketAddr};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    files,
+    host::{Host, for_each},
+    model::Source,
+    rows,
+    server::Server,
+    topology::Member,
+};
+
+/// What the founder hands to the other hosts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Invitations {
+    /// How many commits mainline holds before any crew has worked.
+    pub base_commits: u64,
+    by_name: BTreeMap<String, String>,
+}
+
+/// A depot that loses its disk comes back under a new name, since an invitation works only once.
+pub(crate) fn replacement_name(depot: Member, night: usize) -> String {
+    format!("{depot}-night-{}", night + 1)
+}
+
+impl Host {
+    /// Makes the first depot, imports the base, and writes the invitations.
+    pub async fn found(&self) -> Result<()> {
+        ensure!(self.holds(Member::FOUNDER), "run `found` on the host that has {}", Member::FOUNDER);
+        let (scenario, larch) = (self.scenario(), self.larch(Member::FOUNDER));
+        ensure!(
+            !larch.dir.exists(),
+            "{} already holds a fleet: remove it, or choose another",
+            self.own.dir.display()
+        );
+        larch.create(&["init", "--name", &Member::FOUNDER.to_string()], &[]).await?;
+        larch.import(base_rows(&self.source)).await?;
+
+        let mut invited = Vec::new();
+        for member in scenario.members().skip(1) {
+            let role = if member.is_van() { "van" } else { "depot" };
+            let spares = (0..scenario.nights)
+                .filter(|_| !member.is_van())
+                .map(|night| replacement_name(member, night));
+            invited.extend(spares.chain([member.to_string()]).map(|name| (name, role)));
+        }
+        let invite = async |(name, role): (String, &str)| {
+            let invitation = larch.run(["invite", &name, "--role", role]).await?;
+            Ok((name, invitation))
+        };
+        let by_name = for_each(invited, invite).await?.into_iter().collect();
+
+        let mut server = self.serve_founder(([127, 0, 0, 1], 0).into())?;
+        let (_, mainline) = server.ready().await?;
+        server.end(Signal::TERM).await?;
+        files::write_json(&self.invitations, &Invitations { base_commits: mainline.commits, by_name })?;
+        self.mark_joined(Member::FOUNDER, &Member::FOUNDER.to_string())
+    }
+
+    /// Clones this host's replicas: the first over the network, and the rest as hard links to it.
+    /// The founder's host of a plan with several hosts then serves the others until it is stopped.
+    pub async fn prepare(&self) -> Result<()> {
+        let invitations = self.read_invitations()?;
+        let Some(first) = self.members().next() else { return Ok(()) };
+        let mut address = self.plan.address(Member::FOUNDER).unwrap_or_default().to_owned();
+        let mut founder = None;
+        if first == Member::FOUNDER {
+            let server = founder.insert(self.serve_founder(self.plan.bind_address(first))?);
+            let (listening, _) = server.ready().await?;
+            if address.is_empty() {
+                address = listening.to_string();
+            }
+        }
+        let join_all = async {
+            let join = async |member: Member, seed| {
+                self.join(member, &member.to_string(), &address, &invitations, seed).await
+            };
+            join(first, None).await?;
+            for_each(self.members().skip(1), |member| join(member, Some(first))).await?;
+            if first == Member::FOUNDER && self.plan.hosts.len() > 1 {
+                eprintln!("serving first copies: stop this once `prepare` has ended on every other host");
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        };
+        let Some(mut founder) = founder else { return join_all.await };
+        let keep_reading = async {
+            while founder.next().await?.is_some() {}
+            anyhow::bail!("the founder stopped: see {}", self.stderr_path(first).display())
+        };
+        tokio::select! {
+            joined = join_all => joined?,
+            stopped = keep_reading => return stopped,
+        }
+        founder.end(Signal::TERM).await.map(drop)
+    }
+
+    pub(crate) fn read_invitations(&self) -> Result<Invitations> {
+        files::read_json(&self.invitations)
+            .context("copy the invitations here from the host that ran `found`")
+    }
+
+    /// Clones `member` under `name`, unless it has its copy. A clone that was cut short carries on.
+    pub(crate) async fn join(
+        &self,
+        member: Member,
+        name: &str,
+        founder: &str,
+        invitations: &Invitations,
+        seed: Option<Member>,
+    ) -> Result<()> {
+        if self.has_joined(member) {
+            return Ok(());
+        }
+        let invitation =
+            invitations.by_name.get(name).with_context(|| format!("there is no invitation for {name}"))?;
+        let file = tempfile::NamedTempFile::new_in(&self.own.dir)?;
+        fs::write(&file, invitation)?;
+        let seed = seed.map(|seed| self.larch(seed).dir);
+        let mut options = vec!["--invite".as_ref(), file.path().as_os_str()];
+        options.extend(seed.iter().flat_map(|seed| ["--seed".as_ref(), seed.as_os_str()]));
+        self.larch(member).create(&["clone", founder], &options).await?;
+        self.mark_joined(member, name)
+    }
+
+    pub(crate) fn has_joined(&self, member: Member) -> bool {
+        self.joined_path(member).exists()
+    }
+
+    /// Leaves no trace of the replica, as if its disk had been swapped.
+    pub(crate) async fn destroy(&self, member: Member) -> Result<()> {
+        fs::remove_file(self.joined_path(member))?;
+        files::remove_dir(&self.larch(member).dir).await
+    }
+
+    fn mark_joined(&self, member: Member, name: &str) -> Result<()> {
+        files::write_json(&self.joined_path(member), &name)
+    }
+
+    fn joined_path(&self, member: Member) -> std::path::PathBuf {
+        self.own.dir.join(format!("logs/{member}.joined"))
+    }
+
+    fn serve_founder(&self, listen: SocketAddr) -> Result<Server> {
+        Server::start(&self.larch(Member::FOUNDER), listen, &[], &self.stderr_path(Member::FOUNDER))
+    }
+}
+
+/// The base as JSON Lines, made on all cores a few megabytes at a time.
+fn base_rows(source: &Source) -> impl Iterator<Item = Result<Vec<u8>>> {
+    const CHUNK: u64 = 4096;
+    const CHUNKS_AT_ONCE: u64 = 32;
+    let chunk = |number: u64| {
+        let mut out = Vec::new();
+        for (key, value) in source.base(number * CHUNK..source.base_len().min((number + 1) * CHUNK)) {
+            rows::write_row(&mut out, &key, Some(&value))?;
+        }
+        Ok(out)
+    };
+    let batches = (0..source.base_len().div_ceil(CHUNK)).step_by(CHUNKS_AT_ONCE as usize);
+    batches
+        .flat_map(move |first| (first..first + CHUNKS_AT_ONCE).into_par_iter().map(chunk).collect::<Vec<_>>())
+}

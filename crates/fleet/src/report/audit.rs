@@ -1,0 +1,152 @@
+//! Reading a replica's whole mainline and its conflicts, beside the model's.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
+use anyhow::{Context, Result, ensure};
+use itertools::{EitherOrBoth, Itertools};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    host::Host,
+    larch::Larch,
+    model::{Model, RawBytes, Sides, Source},
+    notes,
+    rows::{Entry, Row},
+    topology::Member,
+};
+
+/// A wrong mainline tends to be wrong in many keys, and a few tell the story.
+const PROBLEMS_KEPT: usize = 5;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Audit {
+    pub member: Member,
+    pub keys: u64,
+    pub conflicts: usize,
+    /// The keys saved at night that mainline holds.
+    pub notes: BTreeSet<String>,
+    /// The model's, by van.
+    pub raw_bytes: Vec<RawBytes>,
+    /// For real data, the root of a fresh import of the new edition.
+    pub expected_root: Option<String>,
+    pub problems: Vec<String>,
+}
+
+impl Host {
+    pub(super) fn audit(&self, members: &[Member], night: usize) -> Result<Vec<Audit>> {
+        if members.is_empty() {
+            return Ok(Vec::new());
+        }
+        let model = Model::new(self.scenario(), &self.source, night, None);
+        let raw_bytes = model.raw_bytes();
+        let all_here = self.scenario().present(night).count() == self.scenario().members().count();
+        let expected_root = match &self.source {
+            Source::Editions { new_root, .. } if all_here => Some(new_root.clone()),
+            _ => None,
+        };
+        let audit = |&member| {
+            let mut audit = Audit {
+                member,
+                keys: 0,
+                conflicts: 0,
+                notes: BTreeSet::new(),
+                raw_bytes: raw_bytes.clone(),
+                expected_root: expected_root.clone(),
+                problems: Vec::new(),
+            };
+            if let Err(error) = audit.compare(&self.larch(member), &self.source, &model) {
+                audit.problems.push(format!("{error:#}"));
+            }
+            audit
+        };
+        Ok(members.par_iter().map(audit).collect())
+    }
+}
+
+impl Audit {
+    fn compare(&mut self, larch: &Larch, source: &Source, model: &Model) -> Result<()> {
+        let mut reported = read_rows(larch, &["conflicts", "main", "--json"], |rows| {
+            let conflict = |mut row: Row| {
+                Ok((row.take_key()?, row.sides.into_iter().map(Row::into_value).try_collect()?))
+            };
+            rows.map(|row| row.and_then(conflict)).collect::<Result<BTreeMap<Vec<u8>, Sides>>>()
+        })?;
+        self.conflicts = reported.len();
+        for history in model.histories() {
+            let expected = Some(history.mainline()).filter(|sides| sides.len() > 1);
+            let found = reported.remove(history.key);
+            if found != expected {
+                let [found, expected] = [found, expected].map(|sides| show(sides.iter().flatten()));
+                self.complain(history.key, format!("has the conflict {found}, not {expected}"));
+            }
+        }
+        reported.keys().for_each(|key| self.complain(key, "has a conflict, but no crew wrote it".into()));
+
+        read_rows(larch, &["export", "main"], |rows| {
+            let entries = rows.map(|row| row?.into_entry());
+            entries.process_results(|entries| self.compare_contents(entries, source, model))
+        })
+    }
+
+    /// A conflicted key may hold any of its sides.
+    fn compare_contents(&mut self, held: impl Iterator<Item = Entry>, source: &Source, model: &Model) {
+        let expected =
+            source.base(0..source.base_len()).merge_join_by(model.histories(), |a, b| a.0[..].cmp(b.key));
+        let expected = expected.map(|either| match either {
+            EitherOrBoth::Left((key, value)) => (key, vec![Some(value)]),
+            EitherOrBoth::Right(edited) | EitherOrBoth::Both(_, edited) => {
+                (edited.key.to_vec(), Vec::from_iter(edited.mainline()))
+            }
+        });
+        for pair in held.merge_join_by(expected, |a, b| a.0.cmp(&b.0)) {
+            self.keys += u64::from(pair.has_left());
+            let (key, value, allowed) = match pair {
+                EitherOrBoth::Both((key, value), (_, allowed)) => (key, Some(value), allowed),
+                EitherOrBoth::Right((key, allowed)) => (key, None, allowed),
+                EitherOrBoth::Left((key, value)) => match notes::recognise(&key, &value) {
+                    Some(note) => {
+                        self.notes.insert(note.to_owned());
+                        continue;
+                    }
+                    None => (key, Some(value), vec![None]),
+                },
+            };
+            if !allowed.contains(&value) {
+                self.complain(&key, format!("holds {}, not {}", show([&value]), show(&allowed)));
+            }
+        }
+    }
+
+    fn complain(&mut self, key: &[u8], what: String) {
+        if self.problems.len() < PROBLEMS_KEPT {
+            self.problems.push(format!("{} {what}", key.escape_ascii()));
+        }
+    }
+}
+
+fn show<'a>(sides: impl IntoIterator<Item = &'a Option<Vec<u8>>>) -> String {
+    let side = |side: &Option<Vec<u8>>| {
+        side.as_ref().map_or("absent".into(), |value| value.escape_ascii().to_string())
+    };
+    format!("[{}]", sides.into_iter().map(side).join(" | "))
+}
+
+/// Streams the rows that a command prints through `read`.
+fn read_rows<T>(
+    larch: &Larch,
+    arguments: &[&str],
+    read: impl FnOnce(&mut dyn Iterator<Item = Result<Row>>) -> Result<T>,
+) -> Result<T> {
+    let mut child = larch.command(arguments).stdout(Stdio::piped()).spawn()?;
+    let lines =
+        BufReader::with_capacity(1 << 16, child.stdout.take().context("a child has no output")?).split(b'\n');
+    let result = read(&mut lines.map(|line| Row::parse(&line?)));
+    let status = child.wait()?;
+    ensure!(status.success() || result.is_err(), "`larch {}` failed ({status})", arguments.join(" "));
+    result
+}

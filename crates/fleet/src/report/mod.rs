@@ -1,0 +1,134 @@
+//! What each host saw in a night, and the verdict on all hosts' reports together.
+
+mod audit;
+mod summary;
+mod table;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+pub use summary::Summary;
+pub use table::table;
+
+use crate::{
+    host::{Host, for_each},
+    log::{self, Event},
+    server::Usage,
+    topology::Member,
+};
+
+/// One host's account of one night. Small enough to copy about.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    host: String,
+    /// From 1.
+    night: usize,
+    replicas: BTreeMap<Member, Account>,
+    audits: Vec<audit::Audit>,
+    lag_seconds: f64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Traffic {
+    up: u64,
+    down: u64,
+}
+
+/// One replica's night.
+#[derive(Default, Serialize, Deserialize)]
+struct Account {
+    /// From the links opening until it held the whole day.
+    seconds: Option<f64>,
+    traffic_until_whole: Traffic,
+    traffic: Traffic,
+    /// By process id.
+    usage: BTreeMap<i32, Usage>,
+    mainline_id: String,
+    /// Read from the disk after the night, as is `branch_root`.
+    mainline_root: String,
+    branch_root: String,
+    /// Acknowledged tonight.
+    saves: Vec<String>,
+    /// Acknowledged on earlier nights.
+    earlier_saves: Vec<String>,
+    collections: usize,
+    strikes: usize,
+    problems: Vec<String>,
+}
+
+impl Host {
+    /// Sums up the log of `night`, reads every replica's root, and compares a depot and a van with the model.
+    pub async fn report(self: &Arc<Host>, night: usize) -> Result<Report> {
+        let replicas = self.present(night).into_iter().map(|member| (member, Account::default())).collect();
+        let mut report = Report {
+            host: self.name.clone(),
+            night: night + 1,
+            replicas,
+            audits: Vec::new(),
+            lag_seconds: 0.0,
+        };
+        for earlier in 0..night {
+            for entry in log::read(&self.log_path(earlier))? {
+                if let (Some(account), Event::Saved(key)) = (report.account(entry.member), entry.event) {
+                    account.earlier_saves.push(key);
+                }
+            }
+        }
+        report.add_log(log::read(&self.log_path(night))?);
+
+        let read_roots = async |(&member, account): (&Member, &mut Account)| {
+            let larch = self.larch(member);
+            match tokio::try_join!(larch.run(["root", "main"]), larch.run(["root"])) {
+                Ok(roots) => (account.mainline_root, account.branch_root) = roots,
+                Err(error) => account.problems.push(error.to_string()),
+            }
+            Ok(())
+        };
+        for_each(&mut report.replicas, read_roots).await?;
+
+        // Equal roots carry these two verdicts to every other replica.
+        let last_van = self.scenario().present(night).filter(|member| member.is_van()).last();
+        let audited: Vec<_> =
+            last_van.into_iter().chain([Member::FOUNDER]).filter(|&member| self.holds(member)).collect();
+        let host = self.clone();
+        report.audits = tokio::task::spawn_blocking(move || host.audit(&audited, night)).await??;
+        Ok(report)
+    }
+}
+
+impl Report {
+    fn account(&mut self, member: Option<Member>) -> Option<&mut Account> {
+        self.replicas.get_mut(&member?)
+    }
+
+    fn add_log(&mut self, entries: Vec<log::Entry>) {
+        let opened = |entry: &log::Entry| if let Event::Opened(at) = entry.event { Some(at) } else { None };
+        let opened = entries.iter().find_map(opened);
+        for entry in entries {
+            if let Event::Lagged(seconds) = entry.event {
+                self.lag_seconds += seconds;
+            }
+            let Some(account) = self.account(entry.member) else { continue };
+            match entry.event {
+                Event::Said(event) if event["event"] == "mainline" => {
+                    account.mainline_id = event["id"].as_str().unwrap_or_default().to_owned();
+                }
+                Event::Whole(since) if account.seconds.is_none() => {
+                    account.seconds = opened.map(|opened| (since - opened).max(0.0));
+                    account.traffic_until_whole = account.traffic;
+                }
+                Event::Traffic { up, down } => {
+                    account.traffic.up += up;
+                    account.traffic.down += down;
+                }
+                Event::Used(process, usage) => drop(account.usage.insert(process, usage)),
+                Event::Saved(key) => account.saves.push(key),
+                Event::Collected => account.collections += 1,
+                Event::Struck(_) => account.strikes += 1,
+                Event::Problem(problem) => account.problems.push(problem),
+                Event::Worked | Event::Opened(_) | Event::Said(_) | Event::Whole(_) | Event::Lagged(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The figures as text, a column for each night.
+
+use clap::ValueEnum;
+
+use super::Summary;
+
+type Cell = fn(&Summary) -> String;
+
+const ROWS: [(&str, Cell); 20] = [
+    ("night", |s| s.night.to_string()),
+    ("vans present", |s| s.vans.to_string()),
+    ("fault", |s| s.fault.to_possible_value().map(|fault| fault.get_name().to_owned()).unwrap_or_default()),
+    ("night time, median (s)", |s| figure(s.night_time.median, 2)),
+    ("night time, 99th percentile (s)", |s| figure(s.night_time.p99, 2)),
+    ("night time, worst (s)", |s| figure(s.night_time.worst, 2)),
+    ("last edit reached mainline (s)", |s| figure(s.last_edit_in_mainline.unwrap_or(f64::NAN), 2)),
+    ("night over what its bytes need, p99", |s| figure(s.night_over_need.p99, 2)),
+    ("wire ratio", |s| figure(s.wire_ratio.both, 3)),
+    ("  upload / download", |s| pair(s.wire_ratio.upload, s.wire_ratio.download, 3)),
+    ("median van's KB, up / down", |s| pair(s.up_bytes.median / 1e3, s.down_bytes.median / 1e3, 0)),
+    ("KB between depots", |s| figure(s.bytes_between_depots as f64 / 1e3, 0)),
+    ("van CPU (s), median / worst", |s| pair(s.van.cpu_seconds.median, s.van.cpu_seconds.worst, 2)),
+    ("van peak MB, median / worst", |s| {
+        pair(s.van.peak_memory_bytes.median / 1e6, s.van.peak_memory_bytes.worst / 1e6, 0)
+    }),
+    ("busiest depot's CPU (s)", |s| figure(s.depot.cpu_seconds.worst, 2)),
+    ("largest depot's peak MB", |s| figure(s.depot.peak_memory_bytes.worst / 1e6, 0)),
+    ("runner's own lag (s)", |s| figure(s.runner_lag_seconds, 2)),
+    ("conflicts / night saves / gc runs", |s| {
+        format!("{} / {} / {}", s.conflicts, s.saves_at_night, s.collections)
+    }),
+    ("root", |s| s.root.chars().take(12).collect()),
+    ("checked against the model", |s| if s.problems.is_empty() { "passed" } else { "FAILED" }.to_owned()),
+];
+
+/// The table, and under it whatever went wrong.
+pub fn table(nights: &[Summary]) -> String {
+    let row = |(label, cell): (&str, Cell)| {
+        let cells: String = nights.iter().map(|night| format!(" {:>17}", cell(night))).collect();
+        format!("{label:<36}{cells}\n")
+    };
+    let problems = nights.iter().flat_map(|night| {
+        night.problems.iter().take(20).map(|problem| format!("night {}: {problem}\n", night.night))
+    });
+    ROWS.into_iter().map(row).chain(problems).collect()
+}
+
+fn figure(value: f64, decimals: usize) -> String {
+    if value.is_finite() { format!("{value:.decimals$}") } else { "-".to_owned() }
+}
+
+fn pair(first: f64, second: f64, decimals: usize) -> String {
+    format!("{} / {}", figure(first, decimals), figure(second, decimals))
+}
