@@ -1,6 +1,7 @@
 //! Runs the three stages of a conversion at once: cutting into pieces, converting, and handing on.
 
-use std::mem::take;
+use std::sync::mpsc;
+use std::thread;
 
 use rayon::prelude::*;
 
@@ -9,7 +10,7 @@ use crate::Result;
 /// The size that a piece aims for: enough work for a task, and small enough to stay in a core's cache.
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
 /// Each stage holds one batch.
-const BATCH_BYTES: usize = 16 << 20;
+const BATCH_BYTES: usize = 8 << 20;
 
 /// Converts the pieces in parallel, and gives the results to `sink` in order. `next` returns a piece
 /// with its size. Of several errors, the one earliest in the input is returned.
@@ -19,22 +20,28 @@ pub(crate) fn convert<P: Send, R: Send>(
     mut sink: impl FnMut(R) -> Result<()> + Send,
 ) -> Result<()> {
     let mut end = None;
-    let mut cut = batch(&mut next, &mut end);
-    if cut.len() > 1 || end.is_none() {
-        let mut converted: Vec<Result<R>> = Vec::new();
-        while !cut.is_empty() || !converted.is_empty() {
-            let (to_convert, to_sink) = (take(&mut cut), take(&mut converted));
-            let mut sunk = Ok(());
-            rayon::in_place_scope(|scope| {
-                scope.spawn(|_| sunk = to_sink.into_iter().try_for_each(|result| sink(result?)));
-                scope.spawn(|_| converted = to_convert.into_par_iter().map(&work).collect());
-                cut = batch(&mut next, &mut end);
-            });
-            sunk?;
-        }
-    } else if let Some(only) = cut.pop() {
-        sink(work(only)?)?;
+    let first = batch(&mut next, &mut end);
+    if first.len() <= 1 && end.is_some() {
+        first.into_iter().try_for_each(|only| sink(work(only)?))?;
+        return end.unwrap_or(Ok(()));
     }
+    // The sink may wait for a sort that runs on rayon's pool. If it ran there too, a worker in the middle
+    // of that sort could steal it and wait for itself. So the stages have threads of their own.
+    let (to_convert, cut) = mpsc::sync_channel::<Vec<P>>(0);
+    let (to_sink, converted) = mpsc::sync_channel::<Vec<Result<R>>>(0);
+    let work = &work;
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            cut.iter().try_for_each(|cut| to_sink.send(cut.into_par_iter().map(work).collect()))
+        });
+        let sunk = scope.spawn(move || converted.iter().flatten().try_for_each(|result| sink(result?)));
+        let mut pieces = first;
+        while !pieces.is_empty() && to_convert.send(pieces).is_ok() {
+            pieces = batch(&mut next, &mut end);
+        }
+        drop(to_convert);
+        sunk.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })?;
     end.unwrap_or(Ok(()))
 }
 

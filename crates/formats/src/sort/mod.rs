@@ -29,7 +29,8 @@ const DEFAULT_MEMORY: usize = 320 << 20;
 /// Takes any number of edits in any order, and gives them back ascending, with the last for each key.
 ///
 /// Input of up to about 100 MB stays in memory. More goes through a nameless temporary file as large as
-/// the input, as does every value over 8 KiB. Under 1 MB, no thread is started.
+/// the input, as does every value over 8 KiB. Under 1 MB, no thread is started. A large sort waits
+/// for work on rayon's pool, so do not feed or drain it from inside that pool.
 pub struct Sorter {
     spill_dir: PathBuf,
     spill: Option<Arc<Spill>>,
