@@ -1,11 +1,15 @@
 //! Founding the fleet, and giving every replica its first copy. None of this is shaped or timed.
 
-use std::{collections::BTreeMap, fs, net::SocketAddr};
+use std::{collections::BTreeMap, fs, net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use crate::{
     files,
@@ -78,6 +82,7 @@ impl Host {
             }
         }
         let join_all = async {
+            wait_for_listener(&address).await?;
             let join = async |member: Member, seed| {
                 self.join(member, &member.to_string(), &address, &invitations, seed).await
             };
@@ -150,6 +155,17 @@ impl Host {
     fn serve_founder(&self, listen: SocketAddr) -> Result<Server> {
         Server::start(&self.larch(Member::FOUNDER), listen, &[], &self.stderr_path(Member::FOUNDER))
     }
+}
+
+/// Hosts start `prepare` at about the same time, so the founder may not be listening yet.
+async fn wait_for_listener(address: &str) -> Result<()> {
+    let reached = async {
+        while TcpStream::connect(address).await.is_err() {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let reached = timeout(Duration::from_secs(60), reached).await.ok();
+    reached.with_context(|| format!("nothing answers at {address}: run `prepare` on the founder's host too"))
 }
 
 /// The base as JSON Lines, made on all cores a few megabytes at a time.

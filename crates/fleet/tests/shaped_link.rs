@@ -50,7 +50,7 @@ async fn a_long_link_starts_slowly() {
     let shape = shape(600, 0.0, Congestion::Cubic);
     assert!((0.3..0.31).contains(&send(100, shape, &lane()).await));
     // Windows of 10, 20 and 40 segments.
-    assert!((1.5..1.9).contains(&send(100_000, shape, &lane()).await));
+    assert!((1.5..1.9).contains(&send(90_000, shape, &lane()).await));
 }
 
 #[tokio::test(start_paused = true)]

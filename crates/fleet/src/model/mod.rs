@@ -151,3 +151,6 @@ impl History<'_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

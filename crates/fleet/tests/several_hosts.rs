@@ -1,0 +1,68 @@
+//! A plan runs phase by phase on separate hosts, survives the loss of one in mid-night, and is judged
+//! from the hosts' reports. Here the hosts are folders, and their addresses are on loopback.
+
+mod common;
+
+use std::{fs, net::TcpListener, process::Command, time::SystemTime};
+
+use common::{fleet, larch, succeed, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+const HOSTS: [&str; 3] = ["yard", "east", "west"];
+
+fn plan(dir: &std::path::Path) -> Value {
+    let scenario = "--vans 4 --van-links 2 --keys 5000 --edits 200 --workload opaque --night-limit 15";
+    let mut command =
+        fleet(dir, &format!("plan --depot-hosts yard --van-hosts east,west --dir . {scenario}"));
+    let mut plan: Value = serde_json::from_str(&succeed(command.arg("--larch").arg(larch()))).expect("JSON");
+    let mut held = Vec::new();
+    for name in HOSTS {
+        plan["hosts"][name]["dir"] = name.into();
+        for address in plan["hosts"][name]["replicas"].as_object_mut().expect("replicas").values_mut() {
+            let port = TcpListener::bind("127.0.0.1:0").expect("a free port");
+            *address = port.local_addr().expect("an address").to_string().into();
+            held.push(port);
+        }
+    }
+    plan
+}
+
+#[test]
+fn a_host_that_dies_in_mid_night_carries_on_and_a_stray_write_is_caught() {
+    let scratch = tempfile::tempdir().expect("a folder");
+    let dir = scratch.path();
+    fs::write(dir.join("plan.json"), plan(dir).to_string()).expect("room");
+    let phase = |phase: &str, host: &str| fleet(dir, &format!("{phase} plan.json --host {host}"));
+
+    succeed(&mut phase("found", "yard"));
+    let mut founder = phase("prepare", "yard").spawn().expect("it starts");
+    for host in ["east", "west"] {
+        succeed(&mut phase("prepare", host));
+        succeed(&mut phase("day", host));
+    }
+    kill_process(Pid::from_child(&founder), Signal::TERM).expect("it is still serving");
+    founder.wait().expect("it ends");
+
+    let at = SystemTime::UNIX_EPOCH.elapsed().expect("a clock").as_secs() + 3;
+    let night = |host| phase(&format!("night --at {at}"), host).spawn().expect("it starts");
+    let mut running = HOSTS.map(night);
+    let log = dir.join("west/logs/night-1.jsonl");
+    wait_until("bytes flow", || fs::read_to_string(&log).is_ok_and(|log| log.contains("traffic")));
+    running[2].kill().and_then(|()| running[2].wait()).expect("it dies");
+    running[2] = night("west");
+    assert!(running.iter_mut().all(|night| night.wait().expect("it ends").success()));
+
+    let check = || {
+        for host in HOSTS {
+            fs::write(dir.join(format!("{host}.json")), succeed(&mut phase("report", host))).expect("room");
+        }
+        fleet(dir, "check plan.json yard.json east.json west.json")
+    };
+    assert!(succeed(&mut check()).contains("passed"));
+
+    succeed(Command::new(larch()).current_dir(dir).args(["-C", "yard/depot-1", "put", "stray", "value"]));
+    let verdict = check().output().expect("it starts");
+    assert_eq!(verdict.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&verdict.stdout).contains("depot-1: stray holds [value], not [absent]"));
+}

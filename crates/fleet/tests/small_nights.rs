@@ -1,0 +1,59 @@
+//! Small fleets of real processes end on the model's mainline. The runner fails if they do not.
+
+mod common;
+
+use std::fs;
+
+use common::{fleet, succeed};
+use serde_json::{Value, json};
+
+fn nights_in(dir: &std::path::Path, scenario: &str) -> Vec<Value> {
+    let printed = succeed(&mut fleet(dir, &format!("--json --night-limit 120 {scenario}")));
+    let figures: Value = serde_json::from_str(&printed).expect("JSON");
+    figures["nights"].as_array().expect("nights").clone()
+}
+
+fn nights(scenario: &str) -> Vec<Value> {
+    let dir = tempfile::tempdir().expect("a folder");
+    let nights = nights_in(dir.path(), scenario);
+    assert_eq!(fs::read_dir(&dir).expect("a folder").count(), 0, "the run left files behind");
+    nights
+}
+
+#[test]
+fn a_night_ships_far_less_than_the_raw_edits() {
+    let night = &nights("--vans 4 --keys 100000 --edits 1000")[0];
+    let ratio = night["wire_ratio"]["both"].as_f64().expect("a ratio");
+    assert!((0.05..0.35).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn stranded_and_absent_vans_catch_up_with_their_conflicts() {
+    let scenario = "--vans 6 --depots 2 --nights 3 --van-links 2 --stranded-every 6 --away-every 6";
+    let nights = nights(&format!("{scenario} --keys 2000 --edits 100 --workload clustered"));
+    assert_eq!(Vec::from_iter(nights.iter().map(|night| night["vans"].as_u64())), [5, 5, 6].map(Some));
+    assert!(nights.iter().all(|night| night["conflicts"].as_u64() > Some(0)));
+}
+
+#[test]
+fn saves_made_during_faults_and_collection_survive() {
+    let faults = "--nights 2 --faults kill-leader,kill-vans --fault-at 0.3 --fault-for 1";
+    let load = "--save-every 0.2 --save-for 2 --gc-every 0.5";
+    for night in
+        nights(&format!("--vans 3 --depots 2 --keys 5000 --edits 200 --workload opaque {faults} {load}"))
+    {
+        assert_eq!(night["processes_struck"], 1);
+        assert!(night["saves_at_night"].as_u64() >= Some(3));
+    }
+}
+
+#[test]
+fn crews_sharing_the_edits_between_two_editions_reach_a_fresh_imports_root() {
+    let dir = tempfile::tempdir().expect("a folder");
+    for (name, keys, step) in [("old.jsonl", 0..900, 5), ("new.jsonl", 50..1_000, 7)] {
+        let row =
+            |key: u32| format!("{}\n", json!({ "key": key.to_string(), "value": (key % step).to_string() }));
+        fs::write(dir.path().join(name), String::from_iter(keys.map(row))).expect("room");
+    }
+    assert_eq!(nights_in(dir.path(), "--vans 3 --editions old.jsonl new.jsonl")[0]["keys"], 950);
+}
