@@ -100,6 +100,11 @@ impl Caller {
         self.0.close("closed at this end");
     }
 
+    /// As [`Caller::close`], with the reason that [`Caller::close_reason`] and failed calls will give.
+    pub fn close_because(&self, reason: &str) {
+        self.0.close(reason);
+    }
+
     /// Waits until the link closes, for any reason.
     pub async fn closed(&self) {
         self.0.closed.cancelled().await;

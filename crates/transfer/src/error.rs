@@ -5,6 +5,29 @@ pub type Result<T> = std::result::Result<T, Error>;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
+    /// The shelf's disk failed.
+    #[error("cannot use the parcels on disk: {0}")]
+    Shelf(std::io::Error),
+    /// The parcel is not whole on this shelf.
+    #[error("parcel {0} is not here; fetch it first")]
+    NoSuchParcel(larch_tree::Hash),
+    /// A piece on this shelf no longer matches its hash.
+    #[error("parcel {0} is damaged on this disk; fetching it again brings only the damaged part")]
+    DamagedParcel(larch_tree::Hash),
+    /// The parcel is as its author made it, and is not a list of blocks.
+    #[error("parcel {0} is not a list of blocks")]
+    MalformedParcel(larch_tree::Hash),
+    /// No connected peer has offered a missing piece for a while.
+    #[error("no connected peer has the rest of parcel {0}")]
+    Unavailable(larch_tree::Hash),
+    /// A parcel or a block is over its limit.
+    #[error("a {what} may hold at most {limit} bytes")]
+    TooLarge {
+        /// What is too large.
+        what: &'static str,
+        /// Its limit in bytes.
+        limit: u64,
+    },
     /// A failure in the caller's own input or storage.
     #[error(transparent)]
     Other(Box<dyn std::error::Error + Send + Sync>),

@@ -1,5 +1,7 @@
 //! Bulk movement between replicas. Everything here resumes after a cut and checks what it receives.
 
 mod error;
+pub mod parcels;
 
 pub use error::{Error, Result};
+pub use parcels::{Fetch, PIECES, Parcel, Shelf, Swarm};

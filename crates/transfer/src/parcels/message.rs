@@ -1,0 +1,37 @@
+//! What swarms say to each other.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Parcel;
+
+/// The most runs of pieces in one [`Notice::Have`], which keeps it within [`MAX_BYTES`].
+pub const MAX_RUNS: usize = 1024;
+const MAX_BYTES: usize = 16 << 10;
+
+/// The one call. Its answer is the piece's bytes.
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    pub parcel: Parcel,
+    pub piece: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Notice {
+    /// Tell me which pieces of this parcel you have, now and as they arrive, calling it `label`.
+    Watch { parcel: Parcel, label: u64 },
+    /// I have these pieces too, of the parcel that you called `label`.
+    Have { label: u64, runs: Vec<Range<u32>> },
+    /// The salt that decides which pieces I take from my depot first, or none if I have no depot.
+    Share(Option<u64>),
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("these messages are plain data").into()
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Option<T> {
+    (body.len() <= MAX_BYTES).then(|| postcard::from_bytes(body).ok())?
+}

@@ -1,0 +1,88 @@
+//! How many bytes to keep asked of one peer: enough to fill its link, and little more.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::PIECE;
+
+const FIRST_WINDOW: usize = 4 * PIECE;
+/// Covers the time that a request waits behind our own uploads, and the peer's disk.
+const SLACK: Duration = Duration::from_millis(300);
+/// On a fast link that slack would be far more than a disk needs.
+const MAX_SLACK_BYTES: f64 = (32 * PIECE) as f64;
+/// However fast the link once was, no more is asked than it now carries in this long, or in three round trips.
+const MAX_DEPTH: Duration = Duration::from_secs(2);
+
+/// Bytes over time, mostly of the last eight pieces or the last second, whichever is more.
+#[derive(Clone, Copy, Default)]
+pub struct Rate {
+    bytes: f64,
+    seconds: f64,
+}
+
+impl Rate {
+    pub fn add(&mut self, bytes: usize, took: Duration) {
+        let excess = (self.bytes / (8 * PIECE) as f64).min(self.seconds).max(1.0);
+        self.bytes = self.bytes / excess + bytes as f64;
+        self.seconds = self.seconds / excess + took.as_secs_f64();
+    }
+
+    pub fn per_second(&self) -> f64 {
+        self.bytes / self.seconds.max(1e-3)
+    }
+
+    pub fn rests_on(&self, pieces: usize, time: Duration) -> bool {
+        self.bytes >= (pieces * PIECE) as f64 && self.seconds >= time.as_secs_f64()
+    }
+}
+
+#[derive(Default)]
+pub struct Pace {
+    rate: Rate,
+    peak: f64,
+    last_arrival: Option<Instant>,
+    delivered: usize,
+    latency: Option<Duration>,
+}
+
+impl Pace {
+    /// Records an answer, and returns how long the link worked on it. Time in which nothing was due is left
+    /// out, so even a window that is too small shows the link's full rate.
+    pub fn arrived(&mut self, bytes: usize, asked: Instant, round_trip: Duration) -> Duration {
+        let now = Instant::now();
+        let took = now - (asked + round_trip).max(self.last_arrival.replace(now).unwrap_or(asked));
+        self.rate.add(bytes, took);
+        self.delivered = self.delivered.saturating_add(bytes);
+        if self.rate.rests_on(4, Duration::ZERO) {
+            self.peak = self.peak.max(self.rate.per_second());
+        }
+        self.latency = Some(self.latency.map_or(now - asked, |usual| (usual * 3 + (now - asked)) / 4));
+        took
+    }
+
+    /// Whether TCP has had time to find the link's rate.
+    pub fn is_warm(&self) -> bool {
+        self.delivered > FIRST_WINDOW + PIECE / 2
+    }
+
+    /// How long an answer usually takes.
+    pub fn latency(&self, round_trip: Duration) -> Duration {
+        self.latency.unwrap_or(round_trip * 2).max(round_trip + SLACK)
+    }
+
+    pub fn window(&self, round_trip: Duration) -> usize {
+        if self.delivered < PIECE {
+            return FIRST_WINDOW;
+        }
+        // Sized from the peak: a window that is too small lowers the rate, which must not lower the window.
+        let rate = self.rate.per_second();
+        let best = self.peak.max(rate);
+        let needed =
+            best * 1.25 * round_trip.as_secs_f64() + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
+        let deepest = rate * MAX_DEPTH.max(round_trip * 3).as_secs_f64();
+        // One early arrival can suggest any rate, so the window grows no faster than answers bear it out.
+        (needed.min(deepest) as usize).min(self.delivered.saturating_mul(2).saturating_add(FIRST_WINDOW))
+            + PIECE
+    }
+}

@@ -1,0 +1,155 @@
+//! A piece's way from a peer's answer to a whole parcel.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use tokio::time::Instant;
+
+use super::{Arrival, Job, PeerId, Plan, Turn};
+use crate::parcels::shelf::{Holding, Stored};
+
+const SHUN: Duration = Duration::from_secs(3600);
+/// A disk that keeps losing what it was given must not keep the link busy for ever.
+const MAX_ROUNDS: u32 = 8;
+
+impl Plan {
+    pub fn answered(&mut self, id: PeerId, turn: Turn, piece: u32, answer: larch_net::Result<Bytes>) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let (Some(ask), Some(want)) = (peer.asks.remove(&(turn, piece)), self.wants.get_mut(&turn)) else {
+            return;
+        };
+        let Ok(bytes) = answer else {
+            // It has less than we thought. The next review asks it what it does have.
+            want.offers.remove(&id);
+            want.watched.remove(&id);
+            return self.reopen(turn, piece);
+        };
+        if bytes.len() != ask.bytes {
+            self.expel(id, turn, piece);
+            return self.reopen(turn, piece);
+        }
+        let took = peer.pace.arrived(bytes.len(), ask.at, peer.caller.round_trip());
+        peer.fruitless_since = None;
+        if !ask.overdue && !peer.is_benched() {
+            peer.rest = Duration::ZERO;
+        }
+        want.open.remove(piece);
+        want.checking.insert(piece);
+        want.early.push(Arrival {
+            piece,
+            bytes,
+            turn,
+            round: want.round,
+            from: id,
+            _backlog: peer.backlog.clone(),
+        });
+        self.peers.values_mut().for_each(|peer| _ = peer.asks.remove(&(turn, piece)));
+        self.store_checkable(turn);
+        self.weigh_relaying(id, ask.bytes, took);
+        self.ask_more(id);
+    }
+
+    pub fn stored(&mut self, arrival: Arrival, outcome: io::Result<Stored>) {
+        let Arrival { turn, piece, from, round, _backlog: backlog, .. } = arrival;
+        drop(backlog);
+        let Some(want) = self.wants.get_mut(&turn).filter(|want| want.round == round) else { return };
+        want.checking.remove(piece);
+        match outcome {
+            Ok(Stored::Kept(pieces)) => {
+                want.unflushed_since.get_or_insert_with(Instant::now);
+                self.hold(turn, pieces);
+            }
+            Ok(Stored::Altered) => {
+                self.expel(from, turn, piece);
+                self.reopen(turn, piece);
+            }
+            Ok(Stored::FileChanged) => self.settle(turn),
+            Err(error) => self.fail(turn, &error),
+        }
+        self.ask_more(from);
+    }
+
+    pub fn settled(&mut self, turn: Turn, outcome: io::Result<Holding>) {
+        let Some(want) = self.wants.get_mut(&turn) else { return };
+        match outcome {
+            Ok(Holding::Whole) => {
+                let (parcel, pieces) = (want.parcel, want.layout.pieces());
+                self.finished_bytes += parcel.bytes;
+                self.end(turn, || Ok(()));
+                self.spread_whole(parcel, pieces);
+            }
+            Ok(Holding::Partial(_)) if want.round >= MAX_ROUNDS => {
+                self.fail(turn, &io::Error::other("pieces keep vanishing after they are written"));
+            }
+            Ok(Holding::Partial(held)) => {
+                want.settling = false;
+                want.last_offered = Instant::now();
+                want.held.clear();
+                want.open.insert_range(want.layout.pieces());
+                let sources: Vec<PeerId> = want.offers.keys().copied().collect();
+                self.hold(turn, held);
+                sources.into_iter().for_each(|id| self.ask_more(id));
+            }
+            Err(error) => self.fail(turn, &error),
+        }
+    }
+
+    fn hold(&mut self, turn: Turn, pieces: RoaringBitmap) {
+        let Some(want) = self.wants.get_mut(&turn) else { return };
+        want.held |= &pieces;
+        want.open -= &pieces;
+        let whole = want.missing() == 0;
+        self.spread(turn, &pieces);
+        if whole { self.settle(turn) } else { self.store_checkable(turn) }
+    }
+
+    fn store_checkable(&mut self, turn: Turn) {
+        let Some(want) = self.wants.get_mut(&turn) else { return };
+        let (ready, early): (Vec<_>, _) =
+            std::mem::take(&mut want.early).into_iter().partition(|arrival| want.can_check(arrival.piece));
+        want.early = early;
+        self.jobs.extend(ready.into_iter().map(|arrival| Job::Store(want.parcel, arrival)));
+    }
+
+    /// Stops fetching until the shelf has said what it really holds.
+    fn settle(&mut self, turn: Turn) {
+        self.cancel_asks(turn);
+        let Some(want) = self.wants.get_mut(&turn) else { return };
+        (want.settling, want.unflushed_since) = (true, None);
+        want.round += 1;
+        want.open.clear();
+        want.checking.clear();
+        want.early.clear();
+        self.jobs.push(Job::Settle(turn, want.parcel));
+    }
+
+    /// Drops a peer that sent a wrong piece. It checks what it serves, so its disk is no excuse.
+    fn expel(&mut self, id: PeerId, turn: Turn, piece: u32) {
+        let (Some(peer), Some(want)) = (self.peers.get(&id), self.wants.get(&turn)) else { return };
+        let name = peer.name.clone().unwrap_or_default();
+        let reason = format!("{name} altered piece {piece} of parcel {}", want.parcel.id);
+        tracing::warn!("{reason}; dropping the link, and fetching the piece elsewhere");
+        peer.caller.close_because(&reason);
+        self.shunned.insert(name, Instant::now() + SHUN);
+        self.forget(id);
+    }
+
+    fn weigh_relaying(&mut self, id: PeerId, bytes: usize, took: Duration) {
+        let Some(peer) = self.peers.get(&id) else { return };
+        let mut others = self.peers.iter().filter(|(other, _)| **other != id);
+        if !peer.is_depot {
+            if others.any(|(_, other)| other.is_depot && other.is_sending()) {
+                self.relaying.van_with_depot(bytes);
+            }
+        } else if others.clone().any(|(&earlier, other)| earlier < id && other.is_depot && other.is_sending())
+        {
+            // One depot stands for them all.
+        } else if others.any(|(_, other)| other.is_van() && other.is_sending()) {
+            self.relaying.depot_with_vans(bytes, took);
+        } else if peer.pace.is_warm() {
+            self.relaying.depot_alone(bytes, took);
+        }
+    }
+}

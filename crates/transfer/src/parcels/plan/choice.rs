@@ -1,0 +1,143 @@
+//! Which pieces to ask a peer for.
+//!
+//! Neighbours can trade only if they take different pieces from their depots. Each announces a salt, and a
+//! piece is the share of the neighbour whose salt scores highest with it. So they agree without a round trip.
+
+use std::cmp::Reverse;
+
+use roaring::RoaringBitmap;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::peer::{Ask, Peer};
+use super::want::Want;
+use super::{Job, PeerId, Plan, Turn};
+
+/// How many pieces past the first open one a choice may reach. No parcel is held up by more.
+pub const HORIZON: u64 = 128;
+
+/// Lower is asked for sooner. Ties go to the earlier piece.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Preference {
+    Manifest,
+    /// Ours to take from this peer.
+    Own,
+    /// This many neighbours have a better claim. They work from the front, so we start at the back.
+    Neighbours(usize, Reverse<(Turn, u32)>),
+    /// Another van has it too.
+    Common,
+    /// A van has it, and is asked from the front.
+    Relayed(Reverse<(Turn, u32)>),
+}
+
+impl Plan {
+    /// Fills a peer's window.
+    pub(super) fn ask_more(&mut self, id: PeerId) {
+        let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(Peer::has_room);
+        let mut asked = true;
+        while std::mem::take(&mut asked) && has_room(self) {
+            for (_, turn, piece) in self.candidates(id) {
+                asked |= self.ask(id, turn, piece);
+                if !has_room(self) {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn candidates(&self, id: PeerId) -> Vec<(Preference, Turn, u32)> {
+        let Some(peer) = self.peers.get(&id) else { return Vec::new() };
+        let shares: Vec<u64> =
+            self.peers.values().filter(|peer| peer.is_van()).filter_map(|van| van.share).collect();
+        let mut candidates = Vec::new();
+        let mut reach = HORIZON as u32;
+        for (turn, want) in peer.offering.iter().filter_map(|&turn| Some((turn, self.wants.get(&turn)?))) {
+            let pieces = self.askable(id, peer, turn, want);
+            // A large manifest is fetched whole before the data, so the horizon starts at its first open piece.
+            let Some(first) = pieces.min() else { continue };
+            let near = pieces.iter().take_while(|piece| piece - first < reach);
+            candidates
+                .extend(near.map(|piece| (self.preference(id, &shares, turn, want, piece), turn, piece)));
+            reach = reach.saturating_sub(want.layout.pieces().end - first);
+            if reach == 0 {
+                break;
+            }
+        }
+        candidates.sort();
+        candidates
+    }
+
+    /// The open pieces that a peer has, less those that should come from elsewhere.
+    fn askable(&self, id: PeerId, peer: &Peer, turn: Turn, want: &Want) -> RoaringBitmap {
+        let mut pieces = want.offers.get(&id).map(|offer| offer & &want.open).unwrap_or_default();
+        for (other, offer) in
+            want.offers.iter().filter_map(|(other, offer)| Some((self.peers.get(other)?, offer)))
+        {
+            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on();
+            if !other.is_benched() && (peer.is_benched() || adds_nothing) {
+                pieces -= offer;
+            }
+        }
+        peer.asks.range((turn, 0)..=(turn, u32::MAX)).for_each(|(&(_, piece), _)| _ = pieces.remove(piece));
+        pieces
+    }
+
+    fn preference(&self, id: PeerId, shares: &[u64], turn: Turn, want: &Want, piece: u32) -> Preference {
+        if piece < want.layout.data().start {
+            return Preference::Manifest;
+        }
+        if !self.relaying.is_likely() {
+            return Preference::Own;
+        }
+        let is_van = |id: &PeerId| self.peers.get(id).is_some_and(Peer::is_van);
+        let relayed =
+            want.offers.iter().any(|(other, has)| *other != id && has.contains(piece) && is_van(other));
+        let own = score(self.salt, want, piece);
+        match (is_van(&id), relayed, shares.iter().filter(|&&salt| score(salt, want, piece) > own).count()) {
+            (true, true, _) => Preference::Common,
+            (false, true, _) => Preference::Relayed(Reverse((turn, piece))),
+            (true, false, _) | (false, false, 0) => Preference::Own,
+            (false, false, claims) => Preference::Neighbours(claims, Reverse((turn, piece))),
+        }
+    }
+
+    /// Asks for a piece if it could be checked soon after it came.
+    fn ask(&mut self, id: PeerId, turn: Turn, piece: u32) -> bool {
+        let (Some(peer), Some(want)) = (self.peers.get_mut(&id), self.wants.get_mut(&turn)) else {
+            return false;
+        };
+        let parent_coming =
+            |(parent, _)| peer.asks.contains_key(&(turn, parent)) || want.checking.contains(parent);
+        let checkable = want.can_check(piece) || want.layout.parent(piece).is_some_and(parent_coming);
+        // A backlog may be waiting for exactly this piece of the manifest.
+        let unblocks = want.early.iter().any(|early| want.layout.children(piece).contains(&early.piece));
+        if !checkable || peer.is_backlogged() && !unblocks {
+            return false;
+        }
+        let (cancel, cancelled) = oneshot::channel();
+        let (at, bytes) = (Instant::now(), want.layout.place(piece).1);
+        want.open.remove(piece);
+        peer.asks.insert((turn, piece), Ask { at, bytes, overdue: false, _cancel: cancel });
+        peer.fruitless_since.get_or_insert(at);
+        self.jobs.push(Job::Ask {
+            caller: peer.caller.clone(),
+            peer: id,
+            turn,
+            parcel: want.parcel,
+            piece,
+            cancelled,
+        });
+        true
+    }
+}
+
+/// The same on every replica. The mixing is SplitMix64's.
+fn score(salt: u64, want: &Want, piece: u32) -> u64 {
+    let mix = |x: u64| {
+        let x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        x ^ x >> 31
+    };
+    let parcel = u64::from_le_bytes(std::array::from_fn(|i| want.parcel.id.0[i]));
+    mix(mix(salt) ^ mix(parcel.wrapping_add(piece.into())))
+}

@@ -1,0 +1,113 @@
+//! One link, as a source of pieces and as a listener for news.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_net::{Caller, MAX_CALLS, Reply};
+use roaring::RoaringBitmap;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::Turn;
+use crate::parcels::message::{Notice, Request, encode};
+use crate::parcels::pace::Pace;
+use crate::parcels::{PIECES, Parcel};
+
+/// Asking pauses while this many of a peer's pieces wait for our disk.
+const MAX_BACKLOG: usize = 64;
+const FIRST_REST: Duration = Duration::from_secs(5);
+const LONGEST_REST: Duration = Duration::from_secs(300);
+
+/// The peer's requests, in order. The link's bound on open calls bounds it.
+pub type ServeQueue = mpsc::UnboundedSender<(Request, Reply)>;
+
+pub struct Peer {
+    pub caller: Caller,
+    pub requests: ServeQueue,
+    /// None for a peer that may fetch from us and has not been added as a source.
+    pub name: Option<String>,
+    pub is_depot: bool,
+    /// The wants of which it has offered something.
+    pub offering: BTreeSet<Turn>,
+    pub asks: BTreeMap<(Turn, u32), Ask>,
+    pub pace: Pace,
+    /// Cloned into each of its pieces until that is stored.
+    pub backlog: Arc<()>,
+    /// Since when it has been asked and has delivered nothing.
+    pub fruitless_since: Option<Instant>,
+    /// Until then it is asked only for what nobody else has.
+    pub benched_until: Option<Instant>,
+    pub rest: Duration,
+    /// The parcels that it watches, with its labels for them.
+    pub watching: BTreeMap<Parcel, u64>,
+    /// What it has yet to be told, by label.
+    pub news: BTreeMap<u64, RoaringBitmap>,
+    /// The salt that it announced, and the one that we did.
+    pub share: Option<u64>,
+    pub our_share: Option<u64>,
+}
+
+pub struct Ask {
+    pub at: Instant,
+    pub bytes: usize,
+    /// Whether others may be asked for the piece too.
+    pub overdue: bool,
+    pub _cancel: oneshot::Sender<()>,
+}
+
+impl Peer {
+    pub fn new(caller: Caller, requests: ServeQueue) -> Peer {
+        Peer {
+            caller,
+            requests,
+            name: None,
+            is_depot: false,
+            offering: BTreeSet::new(),
+            asks: BTreeMap::new(),
+            pace: Pace::default(),
+            backlog: Arc::default(),
+            fruitless_since: None,
+            benched_until: None,
+            rest: Duration::ZERO,
+            watching: BTreeMap::new(),
+            news: BTreeMap::new(),
+            share: None,
+            our_share: None,
+        }
+    }
+
+    pub fn is_van(&self) -> bool {
+        self.name.is_some() && !self.is_depot
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.asks.len() < MAX_CALLS
+            && self.asks.values().map(|ask| ask.bytes).sum::<usize>()
+                < self.pace.window(self.caller.round_trip())
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        Arc::strong_count(&self.backlog) > MAX_BACKLOG
+    }
+
+    /// Whether a piece should be on its way from it by now.
+    pub fn is_sending(&self) -> bool {
+        self.asks.values().any(|ask| ask.at.elapsed() >= self.caller.round_trip())
+    }
+
+    pub fn is_benched(&self) -> bool {
+        self.benched_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    pub fn bench(&mut self) {
+        if !self.is_benched() {
+            self.rest = (self.rest * 2).clamp(FIRST_REST, LONGEST_REST);
+            self.benched_until = Some(Instant::now() + self.rest);
+        }
+    }
+
+    pub fn tell(&self, notice: &Notice) {
+        self.caller.notify(PIECES, encode(notice));
+    }
+}

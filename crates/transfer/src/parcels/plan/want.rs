@@ -1,0 +1,90 @@
+//! One parcel that is being fetched.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::{PeerId, Ticket, Turn};
+use crate::Result;
+use crate::parcels::layout::Layout;
+use crate::parcels::{PIECE, Parcel};
+
+pub struct Want {
+    pub parcel: Parcel,
+    pub layout: Layout,
+    pub waiting: BTreeMap<Ticket, oneshot::Sender<Result<()>>>,
+    /// Peers that are believed to have it all.
+    pub holders: BTreeSet<String>,
+    pub offers: BTreeMap<PeerId, RoaringBitmap>,
+    /// Peers that were sent a `Watch`, and when.
+    pub watched: BTreeMap<PeerId, Instant>,
+    pub held: RoaringBitmap,
+    /// Pieces to ask for.
+    pub open: RoaringBitmap,
+    /// Pieces that have arrived and are not stored yet.
+    pub checking: RoaringBitmap,
+    /// Those of them whose parent is not stored yet.
+    pub early: Vec<Arrival>,
+    /// Whether the shelf is being looked at. Nothing is asked meanwhile.
+    pub settling: bool,
+    /// Counts those looks. What arrived before the latest is disregarded.
+    pub round: u32,
+    pub last_offered: Instant,
+    pub unflushed_since: Option<Instant>,
+}
+
+/// A piece on its way from the link to the disk.
+pub struct Arrival {
+    pub piece: u32,
+    pub bytes: Bytes,
+    pub(super) turn: Turn,
+    pub(super) round: u32,
+    pub(super) from: PeerId,
+    pub(super) _backlog: Arc<()>,
+}
+
+impl Want {
+    pub fn new(parcel: Parcel, layout: Layout) -> Want {
+        Want {
+            parcel,
+            layout,
+            waiting: BTreeMap::new(),
+            holders: BTreeSet::new(),
+            offers: BTreeMap::new(),
+            watched: BTreeMap::new(),
+            held: RoaringBitmap::new(),
+            open: RoaringBitmap::new(),
+            checking: RoaringBitmap::new(),
+            early: Vec::new(),
+            settling: true,
+            round: 0,
+            last_offered: Instant::now(),
+            unflushed_since: None,
+        }
+    }
+
+    pub fn offer(&mut self, peer: PeerId, run: Range<u32>) {
+        self.offers.entry(peer).or_default().insert_range(run.start..run.end.min(self.layout.pieces().end));
+    }
+
+    pub fn is_offered_by(&self, peer: PeerId, piece: u32) -> bool {
+        self.offers.get(&peer).is_some_and(|offer| offer.contains(piece))
+    }
+
+    pub fn can_check(&self, piece: u32) -> bool {
+        self.layout.parent(piece).is_none_or(|(parent, _)| self.held.contains(parent))
+    }
+
+    pub fn missing(&self) -> u64 {
+        self.layout.pieces().len() as u64 - self.held.len()
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        (self.held.range_cardinality(self.layout.data()) * PIECE as u64).min(self.parcel.bytes)
+    }
+}

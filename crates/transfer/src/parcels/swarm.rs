@@ -1,0 +1,206 @@
+//! Runs the [`Plan`]: the tasks that call peers, answer them and use the disk.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use larch_net::{Caller, Incoming, Reply, work};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use super::layout::Layout;
+use super::message::{Notice, Request, decode, encode};
+use super::plan::{Job, PeerId, Plan, ServeQueue, Ticket};
+use super::{PIECES, Parcel, Shelf};
+use crate::{Error, Result};
+
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// How many reads, and how many writes, use the disk at once. Each queue is first come, first served.
+const DISK_DEPTH: usize = 16;
+
+/// Fetches parcels from any peers that have them, and serves what is on the shelf.
+#[derive(Clone)]
+pub struct Swarm(Arc<Inner>);
+
+struct Inner {
+    shelf: Shelf,
+    plan: Mutex<Plan>,
+    reads: Semaphore,
+    writes: Semaphore,
+}
+
+impl Swarm {
+    /// `seed` decides which pieces this replica takes from a depot first. Neighbours need different seeds.
+    pub fn new(shelf: Shelf, seed: u64) -> Swarm {
+        let (reads, writes) = (Semaphore::new(DISK_DEPTH), Semaphore::new(DISK_DEPTH));
+        Swarm(Arc::new(Inner { shelf, plan: Mutex::new(Plan::new(seed)), reads, writes }))
+    }
+
+    /// Makes a peer a source of pieces until its link closes.
+    pub fn add_peer(&self, name: &str, is_depot: bool, caller: Caller) {
+        self.step(|plan| {
+            let (id, _) = self.peer_on(plan, &caller);
+            plan.introduce(id, name, is_depot);
+        });
+    }
+
+    /// Takes a message that arrived on [`PIECES`]. It returns without waiting for a piece to be sent.
+    pub async fn answer(&self, from: &Caller, request: Incoming) {
+        let understood = match request.reply {
+            Some(reply) => decode(&request.body).map(|request: Request| {
+                self.step(|plan| _ = self.peer_on(plan, from).1.send((request, reply)));
+            }),
+            None => match decode(&request.body) {
+                Some(notice) => self.hear(from, notice).await,
+                None => None,
+            },
+        };
+        if understood.is_none() {
+            from.close_because("the peer sent a malformed message about parcels");
+        }
+    }
+
+    /// Starts to fetch a parcel. Earlier fetches go first. `holder` names a peer that is believed to have it,
+    /// which is asked at once and again whenever it reconnects; other sources are discovered.
+    pub fn fetch(&self, parcel: Parcel, holder: &str) -> Fetch {
+        let (done, outcome) = oneshot::channel();
+        let ticket = match Layout::of(parcel.bytes) {
+            Ok(layout) => Some(self.step(|plan| plan.want(parcel, layout, holder, done))),
+            Err(error) => done.send(Err(error)).ok().and(None),
+        };
+        Fetch { swarm: self.clone(), parcel, ticket, outcome }
+    }
+
+    /// The bytes held and the bytes wanted, over the fetches since there last were none.
+    pub fn progress(&self) -> (u64, u64) {
+        self.0.plan.lock().progress()
+    }
+
+    async fn hear(&self, from: &Caller, notice: Notice) -> Option<()> {
+        let (id, _) = self.peer_on(&mut self.0.plan.lock(), from);
+        match notice {
+            Notice::Share(salt) => self.step(|plan| plan.share(id, salt)),
+            Notice::Have { label, runs } => self.step(|plan| plan.have(id, label, runs)),
+            Notice::Watch { parcel, label } => {
+                let pieces = Layout::of(parcel.bytes).ok()?.pieces();
+                self.step(|plan| plan.watch(id, parcel, label));
+                if self.on_shelf(&self.0.reads, move |shelf| shelf.has(parcel)).await {
+                    self.step(|plan| plan.spread_whole(parcel, pieces));
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// A peer may speak before it has been added, so either event starts its server.
+    fn peer_on<'a>(&self, plan: &'a mut Plan, caller: &Caller) -> (PeerId, &'a ServeQueue) {
+        plan.peer_on(caller, |id| {
+            let (queue, requests) = mpsc::unbounded_channel();
+            let (swarm, caller) = (self.clone(), caller.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = caller.closed() => {}
+                    () = swarm.serve(&caller, requests) => {}
+                }
+                swarm.step(|plan| plan.forget(id));
+            });
+            queue
+        })
+    }
+
+    /// Reads each piece only when the link is ready for it. So a peer holds a few pieces of our memory and one
+    /// place in the disk's queue, however much it asks and however slowly it reads.
+    async fn serve(&self, caller: &Caller, mut requests: mpsc::UnboundedReceiver<(Request, Reply)>) {
+        while let Some((Request { parcel, piece }, reply)) = requests.recv().await {
+            caller.room_for_answers(PIECES).await;
+            if reply.is_cancelled() {
+                continue;
+            }
+            let read = self.on_shelf(&self.0.reads, move |shelf| shelf.piece(parcel, piece)).await;
+            let found = read.inspect_err(|error| tracing::warn!("cannot read parcel {}: {error}", parcel.id));
+            reply.send(found.ok().flatten().ok_or_else(|| "not here".into()));
+        }
+    }
+
+    /// Changes the plan, and starts the jobs that follow.
+    fn step<T>(&self, change: impl FnOnce(&mut Plan) -> T) -> T {
+        let mut plan = self.0.plan.lock();
+        let value = change(&mut plan);
+        let jobs = std::mem::take(&mut plan.jobs);
+        drop(plan);
+        jobs.into_iter().for_each(|job| _ = tokio::spawn(self.clone().run(job)));
+        value
+    }
+
+    async fn run(self, job: Job) {
+        let writes = &self.0.writes;
+        match job {
+            Job::Ask { caller, peer, turn, parcel, piece, cancelled } => tokio::select! {
+                biased;
+                _ = cancelled => {}
+                answer = caller.call(PIECES, encode(&Request { parcel, piece })) => {
+                    self.step(|plan| plan.answered(peer, turn, piece, answer));
+                }
+            },
+            Job::Store(parcel, arrival) => {
+                let (piece, bytes) = (arrival.piece, arrival.bytes.clone());
+                let outcome = self.on_shelf(writes, move |shelf| shelf.store(parcel, piece, &bytes)).await;
+                self.step(|plan| plan.stored(arrival, outcome));
+            }
+            Job::Settle(turn, parcel) => {
+                let outcome = self.on_shelf(writes, move |shelf| shelf.settle(parcel)).await;
+                self.step(|plan| plan.settled(turn, outcome));
+            }
+            Job::Flush(parcel) => {
+                // A failure discards the file, which the next piece or the final check notices.
+                if let Err(error) = self.on_shelf(writes, move |shelf| shelf.flush(parcel)).await {
+                    tracing::warn!("cannot save part of parcel {}: {error}", parcel.id);
+                }
+            }
+            Job::StartReviews => {
+                while self.step(Plan::review) {
+                    tokio::time::sleep(REVIEW_EVERY).await;
+                }
+            }
+        }
+    }
+
+    async fn on_shelf<T: Send + 'static>(
+        &self,
+        queue: &Semaphore,
+        f: impl FnOnce(&Shelf) -> T + Send + 'static,
+    ) -> T {
+        let _turn = queue.acquire().await;
+        let shelf = self.0.shelf.clone();
+        work(move || f(&shelf)).await
+    }
+}
+
+/// Ready when the parcel is whole and durable. Dropping it cancels the fetch, and keeps what has arrived.
+#[must_use = "dropping a fetch cancels it"]
+pub struct Fetch {
+    swarm: Swarm,
+    parcel: Parcel,
+    ticket: Option<Ticket>,
+    outcome: oneshot::Receiver<Result<()>>,
+}
+
+impl Future for Fetch {
+    type Output = Result<()>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<()>> {
+        let id = self.parcel.id;
+        self.outcome.poll_unpin(context).map(|outcome| outcome.unwrap_or(Err(Error::Unavailable(id))))
+    }
+}
+
+impl Drop for Fetch {
+    fn drop(&mut self) {
+        if let Some(ticket) = self.ticket {
+            self.swarm.0.plan.lock().give_up(self.parcel, ticket);
+        }
+    }
+}
