@@ -23,6 +23,9 @@ impl Tree {
         let Some(mut link) = self.top()? else { return Ok(None) };
         loop {
             let node = read_one(nodes, &link)?;
+            if node.level() <= 1 {
+                node.warm_keys();
+            }
             if node.level() == 0 {
                 return Ok(node.find(key).map(|index| Value::copied_from(&node, index)));
             }

@@ -28,9 +28,10 @@ impl Node {
         }
         let entries = ((first - HEADER) / ENTRY_OVERHEAD) as u16;
         let count = (bytes.len() - HEADER) as u64;
-        let mut node = Node { bytes, entries, level, kind, count, places: Box::default(), hash };
+        let mut node = Node { bytes, entries, keys_end: 0, level, kind, count, places: Box::default(), hash };
         if !is_piece {
             node.check_offsets()?;
+            node.keys_end = node.offset(node.entry_count()) as u16;
             node.count = node.check_links()?;
         }
         Ok(node)

@@ -60,6 +60,7 @@ impl Node {
             end += entry.key.len();
             bytes.extend((end as u16).to_le_bytes());
         }
+        let keys_end = end as u16;
         for entry in entries {
             end += entry.payload.len();
             bytes.extend(((end | entry.place.map_or(0, |_| IS_LINK)) as u16).to_le_bytes());
@@ -69,7 +70,7 @@ impl Node {
 
         let count = if level > 0 { below } else { entries.len() as u64 };
         let (hash, entries) = (Hash::of(&bytes), entries.len() as u16);
-        Node { bytes: bytes.into(), entries, level, kind, count, places: places.into(), hash }
+        Node { bytes: bytes.into(), entries, keys_end, level, kind, count, places: places.into(), hash }
     }
 
     /// A piece of a large value.
@@ -78,7 +79,7 @@ impl Node {
         let (hash, count) = (Hash::of(&bytes), data.len() as u64);
         Node {
             bytes: bytes.into(),
-            entries: 0,
+            entries: 0, keys_end: 0,
             level: 0,
             kind: Kind::Value,
             count,

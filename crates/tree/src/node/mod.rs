@@ -27,12 +27,14 @@ pub(crate) const MAX_BODY: usize = MAX_NODE - HEADER;
 /// The two offsets of an entry.
 const ENTRY_OVERHEAD: usize = 4;
 const IS_LINK: usize = 0x8000;
+const CACHE_LINE: usize = 64;
 
 /// A leaf, an inner node or a part of a large value: canonical bytes, and the places of its children.
 #[derive(Clone)]
 pub struct Node {
     bytes: Bytes,
     entries: u16,
+    keys_end: u16,
     level: u8,
     kind: Kind,
     count: u64,
@@ -184,7 +186,14 @@ impl Node {
     /// The first entry whose key is not below `key`.
     #[inline]
     pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
-        self.partition_point(|other| other < key)
+        self.partition_point(|other| precedes(other, key))
+    }
+
+    /// Asks memory for all the offsets and keys at once. A search would otherwise wait for each line in turn.
+    #[inline]
+    pub(crate) fn warm_keys(&self) {
+        let lines = self.bytes[..usize::from(self.keys_end)].iter().step_by(CACHE_LINE);
+        std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
     }
 
     /// The entries that may hold keys of `range`.
@@ -246,6 +255,18 @@ impl Node {
     fn damaged(&self, reason: &'static str) -> Error {
         Error::Damaged { hash: self.hash, reason }
     }
+}
+
+/// `left < right`, a word at a time. Keys are short, so a call to `memcmp` costs more than the comparison.
+#[inline]
+fn precedes(mut left: &[u8], mut right: &[u8]) -> bool {
+    while let (Some((a, more_left)), Some((b, more_right))) = (left.split_first_chunk(), right.split_first_chunk()) {
+        if a != b {
+            return u64::from_be_bytes(*a) < u64::from_be_bytes(*b);
+        }
+        (left, right) = (more_left, more_right);
+    }
+    left.iter().lt(right)
 }
 
 impl fmt::Debug for Node {
