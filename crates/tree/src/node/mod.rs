@@ -12,13 +12,15 @@
 
 mod check;
 mod encode;
+mod search;
 
 use std::{fmt, ops::Range};
 
 use bytes::Bytes;
 pub(crate) use encode::{Entry, MAX_ENTRY};
+pub(crate) use search::precedes;
 
-use crate::{Error, Hash, KeyRange, Kind, Link, MAX_NODE, Place, Result};
+use crate::{Error, Hash, Kind, Link, MAX_NODE, Place, Result};
 
 /// The level, the kind and the first offset.
 pub(crate) const HEADER: usize = 4;
@@ -27,7 +29,6 @@ pub(crate) const MAX_BODY: usize = MAX_NODE - HEADER;
 /// The two offsets of an entry.
 const ENTRY_OVERHEAD: usize = 4;
 const IS_LINK: usize = 0x8000;
-const CACHE_LINE: usize = 64;
 
 /// A leaf, an inner node or a part of a large value: canonical bytes, and the places of its children.
 #[derive(Clone)]
@@ -58,7 +59,7 @@ impl Node {
     }
 
     /// Takes back bytes that a store kept under its own checksum, and trusts that they have this `hash`.
-    /// Only the layout is checked, so that no later call can panic.
+    /// Only the layout is checked.
     pub fn from_stored(
         hash: Hash,
         canonical: impl Into<Bytes>,
@@ -172,56 +173,6 @@ impl Node {
         self.bytes.slice(self.span(self.entry_count() + index))
     }
 
-    /// How many of the keys come before some point, given a test for that.
-    #[inline]
-    pub(crate) fn partition_point(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
-        let (mut low, mut high) = (0, self.entry_count());
-        while low < high {
-            let middle = (low + high) / 2;
-            if is_before(self.key(middle)) { low = middle + 1 } else { high = middle }
-        }
-        low
-    }
-
-    /// The first entry whose key is not below `key`.
-    #[inline]
-    pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
-        self.partition_point(|other| precedes(other, key))
-    }
-
-    /// Asks memory for all the offsets and keys at once. A search would otherwise wait for each line in turn.
-    #[inline]
-    pub(crate) fn warm_keys(&self) {
-        let lines = self.bytes[..usize::from(self.keys_end)].iter().step_by(CACHE_LINE);
-        std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
-    }
-
-    /// The entries that may hold keys of `range`.
-    pub(crate) fn entries_in(&self, range: &KeyRange) -> Range<usize> {
-        let count = self.entry_count();
-        let start = if range.starts_after(self.key(0)) {
-            self.partition_point(|key| range.starts_after(key))
-        } else {
-            0
-        };
-        if !range.ends_before(self.last_key()) {
-            return start..count;
-        }
-        // The first child that ends beyond the range may begin inside it.
-        start..self.partition_point(|key| !range.ends_before(key)) + usize::from(self.level > 0)
-    }
-
-    #[inline]
-    pub(crate) fn last_key(&self) -> &[u8] {
-        self.key(self.entry_count() - 1)
-    }
-
-    /// The entry with this key.
-    #[inline]
-    pub(crate) fn find(&self, key: &[u8]) -> Option<usize> {
-        Some(self.lower_bound(key)).filter(|&index| index < self.entry_count() && self.key(index) == key)
-    }
-
     #[inline]
     pub(crate) fn is_link(&self, index: usize) -> bool {
         self.offset(self.entry_count() + index + 1) & IS_LINK != 0
@@ -255,18 +206,6 @@ impl Node {
     fn damaged(&self, reason: &'static str) -> Error {
         Error::Damaged { hash: self.hash, reason }
     }
-}
-
-/// `left < right`, a word at a time. Keys are short, so a call to `memcmp` costs more than the comparison.
-#[inline]
-fn precedes(mut left: &[u8], mut right: &[u8]) -> bool {
-    while let (Some((a, more_left)), Some((b, more_right))) = (left.split_first_chunk(), right.split_first_chunk()) {
-        if a != b {
-            return u64::from_be_bytes(*a) < u64::from_be_bytes(*b);
-        }
-        (left, right) = (more_left, more_right);
-    }
-    left.iter().lt(right)
 }
 
 impl fmt::Debug for Node {

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Hash, Link, Node, Result, Tree,
     boundary::{self, beats_following, beats_preceding},
-    node::Entry,
+    node::{Entry, precedes},
 };
 
 /// A task takes at least this many touched nodes, and reads them as one batch.
@@ -165,7 +165,8 @@ impl<'a> Task<'a> {
     fn merge(&mut self, old: impl Iterator<Item = Entry<'a>>, changes: &[Change<'a>]) {
         let mut old = old.peekable();
         for change in changes {
-            self.entries.extend(std::iter::from_fn(|| old.next_if(|entry| entry.key < change.entry.key)));
+            self.entries
+                .extend(std::iter::from_fn(|| old.next_if(|entry| precedes(entry.key, change.entry.key))));
             old.next_if(|entry| entry.key == change.entry.key);
             if !change.is_removal {
                 self.entries.push(change.entry);

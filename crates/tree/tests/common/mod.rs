@@ -1,7 +1,7 @@
 //! A map to compare trees with, and seeded data of many shapes.
 #![allow(dead_code, clippy::unwrap_used)]
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Bound};
 
 use bytes::Bytes;
 use larch_tree::{Difference, Edit, KeyRange, Kind, Link, MAX_KEY, MAX_NODE, MemoryNodes, Node, Nodes, Tree};
@@ -89,6 +89,19 @@ impl Shape {
             (self.key(number), (!random.random_bool(deletes)).then(|| self.value(random)))
         };
         (start..start + count).map(edit).collect()
+    }
+
+    /// Any range, empty and inverted ones too.
+    pub fn range(self, random: &mut Random, universe: u32) -> KeyRange {
+        let [start, end] = [(); 2].map(|()| {
+            let key = self.key(random.random_range(0..universe));
+            match random.random_range(0..5) {
+                0 => Bound::Unbounded,
+                1 | 2 => Bound::Included(key),
+                _ => Bound::Excluded(key),
+            }
+        });
+        KeyRange { start, end }
     }
 
     pub fn model(self, random: &mut Random, universe: u32) -> Model {

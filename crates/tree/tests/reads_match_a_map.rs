@@ -1,0 +1,83 @@
+//! Every way of reading gives what a `BTreeMap` gives.
+
+mod common;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use common::*;
+use larch_tree::{KeyRange, MemoryNodes, Tree};
+use rand::Rng;
+
+fn for_each_tree(check: impl Fn(&mut Random, Shape, u32, &MemoryNodes, Tree, &Model)) {
+    for (seed, shape) in (0..).zip(SHAPES) {
+        for universe in [0, 3, 60, 3000] {
+            let (mut random, nodes) = (random(seed), MemoryNodes::new());
+            let model = shape.model(&mut random, universe);
+            check(&mut random, shape, universe + 2, &nodes, import(&nodes, &model), &model);
+        }
+    }
+}
+
+#[test]
+fn lookups_by_key_and_by_rank() {
+    for_each_tree(|_, shape, universe, nodes, tree, model| {
+        for step in [1, 2, 301] {
+            let keys: Vec<Bytes> =
+                (0..2 * universe).step_by(step).map(|number| shape.key(number / 2)).collect();
+            let values: Vec<Option<Bytes>> = keys.iter().map(|key| model.get(key).cloned()).collect();
+            assert!(tree.get_many(nodes, &keys).unwrap() == values);
+            assert!(keys.iter().map(|key| tree.get(nodes, key).unwrap()).eq(values));
+
+            let entries = Vec::from_iter(model.clone());
+            let ranks = keys.iter().map(|key| entries.partition_point(|entry| entry.0 < key) as u64);
+            assert!(ranks.eq(tree.ranks(nodes, &keys).unwrap()));
+            let ranks: Vec<u64> = (0..tree.len()).step_by(step).collect();
+            assert!(entries.into_iter().step_by(step).eq(tree.select_many(nodes, &ranks).unwrap()));
+        }
+    });
+}
+
+#[test]
+fn ranges_from_both_ends_and_their_counts() {
+    for_each_tree(|random, shape, universe, nodes, tree, model| {
+        for _ in 0..120 {
+            let range = shape.range(random, universe);
+            let mut expected: VecDeque<_> =
+                model.clone().into_iter().filter(|(key, _)| range.contains(key)).collect();
+            assert_eq!(tree.count(nodes, range.clone()).unwrap(), expected.len() as u64);
+            let (mut scan, forwards) = (tree.range(nodes, range), [0.0, 0.5, 1.0][random.random_range(0..3)]);
+            for _ in 0..expected.len() + 2 {
+                if !random.random_bool(forwards) {
+                    assert!(scan.next_back().transpose().unwrap() == expected.pop_back());
+                } else if random.random() {
+                    assert!(scan.next().transpose().unwrap() == expected.pop_front());
+                } else {
+                    let next = expected.pop_front();
+                    assert!(
+                        scan.next_borrowed().transpose().unwrap()
+                            == next.as_ref().map(|(key, value)| (&key[..], &value[..]))
+                    );
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn keys_that_are_prefixes_of_each_other() {
+    let (mut random, nodes) = (random(1), MemoryNodes::new());
+    let mut ragged = || {
+        let stem = vec![u8::MAX; random.random_range(0..20)];
+        let tail: Vec<u8> =
+            (0..random.random_range(0..7)).map(|_| [0, 1, 128, u8::MAX][random.random_range(0..4)]).collect();
+        Bytes::from([stem, tail].concat())
+    };
+    let model: Model = (0..5000).map(|number| (ragged(), key(number))).collect();
+    let tree = import(&nodes, &model);
+    for probe in (0..2000).map(|_| ragged()) {
+        assert_eq!(tree.get(&nodes, &probe).unwrap().as_ref(), model.get(&probe));
+        let expected = model.range(probe.clone()..).take_while(|(key, _)| key.starts_with(&probe)).count();
+        assert_eq!(tree.count(&nodes, KeyRange::prefix(&probe)).unwrap(), expected as u64);
+    }
+}
