@@ -22,6 +22,8 @@ struct Queue {
     messages: VecDeque<(Header, Bytes)>,
     bytes: usize,
     last_turn: u64,
+    /// Whether part of the first message has gone.
+    started: bool,
 }
 
 impl Outbox {
@@ -50,7 +52,12 @@ impl Outbox {
             if body.is_empty() {
                 queue.bytes -= BOOKKEEPING;
                 finished(header);
+                // No part of a record can be read before all of it has come, so a long answer ends one.
+                if std::mem::take(&mut queue.started) && header.lane().1 {
+                    return;
+                }
             } else {
+                queue.started = true;
                 queue.messages.push_front((header, body));
             }
         }

@@ -92,5 +92,8 @@ fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     // The kernel would take seconds of bulk on a thin link, and nothing could overtake it there.
     #[cfg(target_os = "linux")]
     SockRef::from(&stream).set_tcp_notsent_lowat(2 * crate::frame::RECORD as u32)?;
+    // CUBIC takes a radio's random loss for congestion. A kernel that refuses BBR keeps its default.
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(&stream).set_tcp_congestion(b"bbr");
     Ok(stream)
 }

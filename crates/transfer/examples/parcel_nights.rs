@@ -5,7 +5,7 @@
 #[path = "../tests/parcels/rig/mod.rs"]
 mod rig;
 
-use rig::night::{Links, Night};
+use rig::night::{Links, Night, Outcome};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let argument =
@@ -13,15 +13,26 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (bytes, vans, largest_parcel) =
         (argument(1, 170)? * rig::MB, argument(2, 5)?, argument(3, 8000)? * 1000);
     println!("| Links | Round trip, ms | Loss | Time | Download | Upload |\n|---|---|---|---|---|---|");
+    let paths = [(50, 0.0), (50, 0.01), (600, 0.0), (600, 0.01)];
     for links in [Links::One, Links::Three, Links::Radio] {
-        for (round_trip_ms, loss) in [(50, 0.0), (50, 0.01), (600, 0.0), (600, 0.01)] {
-            let runtime =
-                tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
-            let night =
-                runtime.block_on(Night { links, vans, bytes, largest_parcel, round_trip_ms, loss }.run());
-            let (time, down, up) = (night.time, night.download, night.upload);
-            println!("| {links:?} | {round_trip_ms} | {loss} | {time:.3} | {down:.4} | {up:.4} |");
+        let nights = paths.map(|(round_trip_ms, loss)| Night {
+            links,
+            vans,
+            bytes,
+            largest_parcel,
+            round_trip_ms,
+            loss,
+        });
+        for thread in nights.map(|night| std::thread::spawn(move || row(night))) {
+            println!("{}", thread.join().map_err(|_| "a night failed")?);
         }
     }
     Ok(())
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn row(night: Night) -> String {
+    let Outcome { time, download, upload } = night.run().await;
+    let Night { links, round_trip_ms, loss, .. } = night;
+    format!("| {links:?} | {round_trip_ms} | {loss} | {time:.3} | {download:.4} | {upload:.4} |")
 }

@@ -20,8 +20,8 @@ pub use swarm::{Fetch, Swarm};
 
 /// The channel on which swarms talk.
 pub const PIECES: u8 = 1;
-/// The size of a piece: what a cut costs, and 130 ms of a 2 Mbit/s link.
-pub const PIECE: usize = 32 << 10;
+/// The size of a piece: what a cut costs. It fits in two TLS records, with room for small messages.
+pub const PIECE: usize = 32_000;
 /// The largest parcel.
 pub const MAX_PARCEL: u64 = 1 << 40;
 /// The largest block in a parcel.

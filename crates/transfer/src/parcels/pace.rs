@@ -14,18 +14,26 @@ const MAX_SLACK_BYTES: f64 = (32 * PIECE) as f64;
 /// However fast the link once was, no more is asked than it now carries in this long, or in three round trips.
 const MAX_DEPTH: Duration = Duration::from_secs(2);
 
-/// Bytes over time, mostly of the last eight pieces or the last second, whichever is more.
+/// Bytes over time, mostly of the last `PIECES` pieces or the last second, whichever is more.
 #[derive(Clone, Copy, Default)]
-pub struct Rate {
+pub struct Rate<const PIECES: usize> {
     bytes: f64,
     seconds: f64,
+    jitter: f64,
 }
 
-impl Rate {
-    pub fn add(&mut self, bytes: usize, took: Duration) {
-        let excess = (self.bytes / (8 * PIECE) as f64).min(self.seconds).max(1.0);
-        self.bytes = self.bytes / excess + bytes as f64;
+impl<const PIECES: usize> Rate<PIECES> {
+    pub fn add(&mut self, bytes: f64, took: Duration) {
+        let excess = (self.bytes / (PIECES * PIECE) as f64).min(self.seconds).max(1.0);
+        self.bytes = self.bytes / excess + bytes;
         self.seconds = self.seconds / excess + took.as_secs_f64();
+        let expected = self.seconds * bytes / self.bytes.max(1.0);
+        self.jitter = (self.jitter / excess).max(took.as_secs_f64() - expected);
+    }
+
+    /// How much longer than its share a recent piece has taken, as when TCP repairs a loss.
+    pub fn jitter(&self) -> Duration {
+        Duration::from_secs_f64(self.jitter)
     }
 
     pub fn per_second(&self) -> f64 {
@@ -39,7 +47,7 @@ impl Rate {
 
 #[derive(Default)]
 pub struct Pace {
-    rate: Rate,
+    rate: Rate<8>,
     peak: f64,
     last_arrival: Option<Instant>,
     delivered: usize,
@@ -52,7 +60,7 @@ impl Pace {
     pub fn arrived(&mut self, bytes: usize, asked: Instant, round_trip: Duration) -> Duration {
         let now = Instant::now();
         let took = now - (asked + round_trip).max(self.last_arrival.replace(now).unwrap_or(asked));
-        self.rate.add(bytes, took);
+        self.rate.add(bytes as f64, took);
         self.delivered = self.delivered.saturating_add(bytes);
         if self.rate.rests_on(4, Duration::ZERO) {
             self.peak = self.peak.max(self.rate.per_second());
@@ -78,8 +86,9 @@ impl Pace {
         // Sized from the peak: a window that is too small lowers the rate, which must not lower the window.
         let rate = self.rate.per_second();
         let best = self.peak.max(rate);
-        let needed =
-            best * 1.25 * round_trip.as_secs_f64() + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
+        let needed = best
+            * (1.25 * round_trip.as_secs_f64() + self.rate.jitter.min(round_trip.as_secs_f64()))
+            + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
         let deepest = rate * MAX_DEPTH.max(round_trip * 3).as_secs_f64();
         // One early arrival can suggest any rate, so the window grows no faster than answers bear it out.
         (needed.min(deepest) as usize).min(self.delivered.saturating_mul(2).saturating_add(FIRST_WINDOW))

@@ -12,9 +12,12 @@ use super::PIECE;
 use super::pace::Rate;
 
 /// What a relayed byte earns. Each byte that the depot falls short costs one.
-const WORTH: f64 = 0.5;
+const WORTH: f64 = 0.35;
 const MAX_DEBT: f64 = (3 * PIECE) as f64;
-const MAX_CREDIT: f64 = (32 * PIECE) as f64;
+const MAX_CREDIT: f64 = (64 * PIECE) as f64;
+const LEAST_MEASURE: Duration = Duration::from_millis(400);
+/// The rates here rest on this many pieces at most.
+const MEMORY: usize = 64;
 /// Either verdict is tested again after this long, and then after four times as long.
 const FIRST_TERM: Duration = Duration::from_secs(60);
 const LONGEST_TERM: Duration = Duration::from_secs(16 * 60);
@@ -23,9 +26,12 @@ const LONGEST_TERM: Duration = Duration::from_secs(16 * 60);
 pub struct Relaying {
     phase: Phase,
     /// The depot's rate with no van sending.
-    alone: Rate,
-    /// All peers' rate with vans sending.
-    together: Rate,
+    alone: Rate<MEMORY>,
+    /// The depot's rate with vans sending, plus what their bytes are worth.
+    together: Rate<MEMORY>,
+
+    /// Bytes from vans since the depot's last piece.
+    relayed: usize,
     term: Duration,
 }
 
@@ -53,46 +59,53 @@ impl Relaying {
         !matches!(self.phase, Phase::Off { .. })
     }
 
-    /// A piece came from the depot, with no van sending.
-    pub fn depot_alone(&mut self, bytes: usize, took: Duration) {
+    /// A piece came from a van while the depot was sending.
+    pub fn van_sent(&mut self, bytes: usize) {
+        self.relayed += bytes;
+    }
+
+    /// A piece came from the depot, whose link worked on it for `took`.
+    pub fn depot_sent(&mut self, bytes: usize, took: Duration, vans_sending: bool) {
+        let relayed = std::mem::take(&mut self.relayed);
+        if vans_sending || relayed > 0 {
+            self.judge_vans(bytes as f64 + WORTH * relayed as f64, took);
+        } else {
+            self.measure_depot(bytes as f64, took);
+        }
+    }
+
+    fn measure_depot(&mut self, bytes: f64, took: Duration) {
         self.alone.add(bytes, took);
+
         let now = Instant::now();
         match self.phase {
-            Phase::Measuring if self.alone.rests_on(4, Duration::from_millis(400)) => {
+            Phase::Measuring if self.alone.rests_on(4, LEAST_MEASURE.max(self.alone.jitter() * 3)) => {
                 self.term = (self.term * 4).clamp(FIRST_TERM, LONGEST_TERM);
                 self.try_vans(now);
             }
-            // The vans were blamed for a depot that had slowed down by itself.
+            // A longer look shows that the vans were blamed for the depot's own slowness.
             Phase::Off { .. }
-                if self.alone.rests_on(8, Duration::from_secs(1))
-                    && self.alone.per_second() < 0.6 * self.together.per_second() =>
+                if self.alone.rests_on(8, self.alone.jitter() * 6)
+                    && self.alone.per_second() < self.together.per_second() =>
             {
                 self.try_vans(now);
             }
-            Phase::Off { until } if now >= until => self.enter(Phase::Measuring),
+            Phase::Off { until } if now >= until => self.phase = Phase::Measuring,
             _ => {}
         }
     }
 
-    /// A piece came from the depot while vans were sending.
-    pub fn depot_with_vans(&mut self, bytes: usize, took: Duration) {
-        self.account(bytes, took, bytes as f64 - self.alone.per_second() * took.as_secs_f64());
-    }
-
-    /// A piece came from a van while the depot was sending.
-    pub fn van_with_depot(&mut self, bytes: usize) {
-        self.account(bytes, Duration::ZERO, WORTH * bytes as f64);
-    }
-
-    fn account(&mut self, bytes: usize, took: Duration, gain: f64) {
+    fn judge_vans(&mut self, earned: f64, took: Duration) {
         let Phase::On { credit, until } = self.phase else { return };
-        self.together.add(bytes, took);
-        let credit = (credit + gain).min(MAX_CREDIT);
-        if credit < -MAX_DEBT {
+        self.together.add(earned, took);
+        let alone = self.alone.per_second();
+        let credit = (credit + earned - alone * took.as_secs_f64()).min(MAX_CREDIT);
+        let now = Instant::now();
+        if credit < -MAX_DEBT - alone * 2.0 * self.alone.jitter().as_secs_f64() {
             tracing::debug!("other vans add no speed; fetching from the depot alone");
-            self.enter(Phase::Off { until: Instant::now() + self.term });
-        } else if Instant::now() >= until {
-            self.enter(Phase::Measuring);
+            (self.phase, self.alone) = (Phase::Off { until: now + self.term }, Rate::default());
+        } else if now >= until {
+            (self.phase, self.alone) = (Phase::Measuring, Rate::default());
         } else {
             self.phase = Phase::On { credit, until };
         }
@@ -105,10 +118,5 @@ impl Relaying {
         );
         self.together = Rate::default();
         self.phase = Phase::On { credit: 0.0, until: now + self.term };
-    }
-
-    fn enter(&mut self, phase: Phase) {
-        self.alone = Rate::default();
-        self.phase = phase;
     }
 }

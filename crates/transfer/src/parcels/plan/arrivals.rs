@@ -138,18 +138,17 @@ impl Plan {
 
     fn weigh_relaying(&mut self, id: PeerId, bytes: usize, took: Duration) {
         let Some(peer) = self.peers.get(&id) else { return };
-        let mut others = self.peers.iter().filter(|(other, _)| **other != id);
-        if !peer.is_depot {
-            if others.any(|(_, other)| other.is_depot && other.is_sending()) {
-                self.relaying.van_with_depot(bytes);
+        let sending = |depot: bool| {
+            let mut others = self.peers.iter().filter(|(other, _)| **other != id);
+            others.find(|(_, other)| other.is_depot == depot && other.is_sending()).map(|(&other, _)| other)
+        };
+        match (peer.is_depot, sending(true)) {
+            (false, Some(_)) => self.relaying.van_sent(bytes),
+            // Of several depots, the first stands for all.
+            (true, other) if peer.pace.is_warm() && other.is_none_or(|other| id < other) => {
+                self.relaying.depot_sent(bytes, took, sending(false).is_some());
             }
-        } else if others.clone().any(|(&earlier, other)| earlier < id && other.is_depot && other.is_sending())
-        {
-            // One depot stands for them all.
-        } else if others.any(|(_, other)| other.is_van() && other.is_sending()) {
-            self.relaying.depot_with_vans(bytes, took);
-        } else if peer.pace.is_warm() {
-            self.relaying.depot_alone(bytes, took);
+            _ => {}
         }
     }
 }

@@ -1,0 +1,63 @@
+//! Links stay full across parcels, and relays are used exactly where they add speed.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::rig::night::{Links, Night, Outcome};
+use crate::rig::wire::Way;
+use crate::rig::{MB, Replica};
+
+async fn night(links: Links, round_trip_ms: u64) -> Outcome {
+    Night { links, vans: 4, bytes: 40 * MB, largest_parcel: 8 * MB, round_trip_ms, loss: 0.0 }.run().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_link_is_kept_full_for_under_one_percent() {
+    for round_trip_ms in [50, 600] {
+        let night = night(Links::One, round_trip_ms).await;
+        assert!(night.time < 1.03 && night.download + night.upload < 1.01, "{night:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_links_take_two_fifths_of_the_time_and_fetch_nothing_twice() {
+    for round_trip_ms in [50, 600] {
+        let night = night(Links::Three, round_trip_ms).await;
+        assert!(night.time < 0.4 && night.download < 1.01, "{night:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_radio_is_not_spent_on_relaying() {
+    for round_trip_ms in [50, 600] {
+        let night = night(Links::Radio, round_trip_ms).await;
+        assert!(night.time < 1.03 && night.upload < 0.04, "{night:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fast_links_are_filled_too() {
+    for (mbit, round_trip_ms) in [(1000.0, 1), (100.0, 50)] {
+        let (depot, van) = (Replica::new("depot"), Replica::new("van"));
+        let parcel = depot.put(50 * MB, 1);
+        van.dial_at(&depot, mbit, round_trip_ms).await;
+        let start = Instant::now();
+        van.swarm.fetch(parcel, "depot").await.unwrap();
+        assert!(start.elapsed().as_secs_f64() < 1.2 * 400.0 / mbit, "{:?} at {mbit}", start.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_fetches_go_first_and_a_dropped_one_stops() {
+    let (depot, van) = (Replica::new("depot"), Replica::new("van"));
+    let down = Way::new(2.0, 50);
+    van.dial(&depot, Way::new(2.0, 50), down.clone()).await;
+    let [first, second] = [1, 2].map(|seed| van.swarm.fetch(depot.put(2 * MB, seed), "depot"));
+    first.await.unwrap();
+    let (held, wanted) = van.swarm.progress();
+    assert!((2_000_000..2_100_000).contains(&held) && wanted == 4_000_008, "{held} of {wanted}");
+    drop(second);
+    sleep(Duration::from_secs(20)).await;
+    assert!(down.carried() < 2_200_000);
+}
