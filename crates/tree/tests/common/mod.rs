@@ -105,9 +105,8 @@ impl Shape {
     }
 
     pub fn model(self, random: &mut Random, universe: u32) -> Model {
-        (0..universe)
-            .filter_map(|number| random.random_bool(0.7).then(|| (self.key(number), self.value(random))))
-            .collect()
+        let numbers: Vec<u32> = (0..universe).filter(|_| random.random_bool(0.7)).collect();
+        numbers.into_iter().map(|number| (self.key(number), self.value(random))).collect()
     }
 }
 
