@@ -1,11 +1,15 @@
 //! JSON that keeps the text of its numbers, and the one spelling in which Larch stores it.
 
+mod changes;
+
 use std::borrow::Cow;
 use std::fmt;
 
 use serde::Deserialize;
 use serde::de::{Deserializer, Error as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
+
+pub use changes::{FieldChange, changed_fields};
 
 const MAX_DEPTH: usize = 64;
 
