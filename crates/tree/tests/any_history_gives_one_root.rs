@@ -55,3 +55,14 @@ fn streams_of_many_rounds_match_a_fresh_import_at_every_density() {
     assert_is_sound(&nodes, tree);
     assert!(contents(&nodes, tree) == Vec::from_iter(model));
 }
+
+/// Dense edits make the writer take a long batch, and the sparse ones in it then need several rounds.
+#[test]
+fn a_stream_that_turns_from_dense_to_sparse_matches_a_fresh_import() {
+    let (mut random, nodes, mut model) = (random(1), MemoryNodes::new(), numbered(250_000));
+    let tree = import(&nodes, &model);
+    let numbers = (0..9000).chain((9000..500_000).step_by(41));
+    let edits =
+        numbers.map(|number| (key(number), (number % 3 > 0).then(|| Shape::Records.value(&mut random))));
+    assert_is_fresh_import(edit(&nodes, tree, &mut model, edits), &model);
+}
