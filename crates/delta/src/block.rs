@@ -5,15 +5,14 @@ use larch_tree::{Difference, MAX_VALUE, Nodes, Tree};
 
 use crate::error::require;
 use crate::sites::{self, Step};
-use crate::streams::{self, Layout};
-use crate::{Effort, Error, Result};
+use crate::streams::{self, Layout, Streams};
+use crate::{Effort, Error, Result, model};
 
 /// The most that a block weighs, unless it holds a single edit.
 pub const BLOCK_WEIGHT: usize = 8 << 20;
 /// What an edit weighs beyond its bytes. It bounds the number of edits in a block.
 const EDIT_WEIGHT: usize = 128;
 const LARGEST_SCALE: u32 = (2 * MAX_VALUE).ilog2() + 1;
-const FAST_LEVEL: i32 = 3;
 
 pub fn weight_of(change: &Difference) -> usize {
     let length = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
@@ -24,6 +23,7 @@ pub fn weight_of(change: &Difference) -> usize {
 enum Method {
     Columns,
     Rows,
+    Model,
 }
 
 /// The first byte of a block: three bits of method, and five of scale.
@@ -40,6 +40,7 @@ impl Header {
         let method = match byte >> 5 {
             0 => Method::Columns,
             1 => Method::Rows,
+            2 => Method::Model,
             unknown => return Err(Error::UnknownMethod(unknown)),
         };
         let scale = u32::from(byte & 31);
@@ -71,6 +72,9 @@ impl Budget {
 
     pub fn spend_on_edits(&mut self, count: usize) -> Result<()> {
         require((1..=BLOCK_WEIGHT / EDIT_WEIGHT).contains(&count), "a block has no edits or too many")?;
+        if count > 1 {
+            self.0 = self.0.min(BLOCK_WEIGHT);
+        }
         self.spend(count * EDIT_WEIGHT)
     }
 }
@@ -80,7 +84,7 @@ pub fn encode(
     base: Tree,
     changes: &[Difference],
     steps: &[Step],
-    _effort: Effort,
+    effort: Effort,
 ) -> Result<Bytes> {
     let scale = changes.iter().map(weight_of).sum::<usize>().next_power_of_two().ilog2();
     let sites = sites::read(nodes, base, steps, &mut Budget::new(1 << scale))
@@ -88,19 +92,39 @@ pub fn encode(
     if !sites.iter().zip(changes).all(|(site, change)| site.suits(change)) {
         return Err(Error::WrongBase);
     }
-    let mut block = Header { method: Method::Columns, scale }.start_block();
-    streams::write(steps, &sites, changes, Layout::Columns).pack(FAST_LEVEL, &mut block)?;
-    Ok(block.into())
+    let pack = |method, streams: &Streams, effort| {
+        let mut block = Header { method, scale }.start_block();
+        streams.pack(effort, &mut block).map(|()| block)
+    };
+    let columns = streams::write(steps, &sites, changes, Layout::Columns);
+    let mut rival = (pack(Method::Columns, &columns, Effort::Fast)?, Method::Columns, columns);
+    if effort == Effort::Fast {
+        return Ok(rival.0.into());
+    }
+    let rows = streams::write(steps, &sites, changes, Layout::Rows);
+    let packed_rows = pack(Method::Rows, &rows, Effort::Fast)?;
+    if packed_rows.len() < rival.0.len() {
+        rival = (packed_rows, Method::Rows, rows);
+    }
+
+    let (aside, coded) = model::write(steps, &sites, changes, scale)?;
+    let modelled = [pack(Method::Model, &aside, Effort::Strong)?, coded].concat();
+    let (quick, method, streams) = rival;
+    // zstd's strong level is slower than the model, so it runs only where it might win.
+    if quick.len() * 2 / 3 >= modelled.len() {
+        return Ok(modelled.into());
+    }
+    Ok(std::cmp::min_by_key(pack(method, &streams, Effort::Strong)?, modelled, Vec::len).into())
 }
 
 pub fn decode(nodes: &dyn Nodes, base: Tree, block: &[u8]) -> Result<Vec<Difference>> {
     let header = Header::of(block)?;
-    let mut budget = Budget(header.weight_limit());
-    let (streams, rest) = streams::Streams::unpack(&block[1..], header.weight_limit())?;
+    let (streams, coded) = Streams::unpack(&block[1..], header.weight_limit().min(MAX_VALUE + BLOCK_WEIGHT))?;
     let layout = match header.method {
         Method::Columns => Layout::Columns,
         Method::Rows => Layout::Rows,
+        Method::Model => return model::read(nodes, base, &streams, coded, header.scale),
     };
-    require(rest.is_empty(), "a block has bytes left over")?;
-    streams::read(nodes, base, &streams, layout, &mut budget)
+    require(coded.is_empty(), "a block has bytes left over")?;
+    streams::read(nodes, base, &streams, layout, &mut Budget::new(header.weight_limit()))
 }

@@ -41,6 +41,7 @@ fn window(blocks: &mut impl Iterator<Item = Result<Bytes>>) -> Result<Vec<Bytes>
         let block = block?;
         weight += Header::of(&block)?.weight_limit().max(BLOCK_WEIGHT);
         window.push(block);
+        // Asking rayon anything starts its threads, which a lone block must not do.
         if window.len() > 1 && weight >= rayon::current_num_threads().min(MOST_AT_ONCE) * BLOCK_WEIGHT {
             break;
         }

@@ -12,6 +12,7 @@ mod decode;
 mod encode;
 mod error;
 mod keys;
+mod model;
 mod moves;
 mod sites;
 mod streams;

@@ -6,11 +6,14 @@
 use zstd::zstd_safe::CParameter;
 
 use crate::error::require;
-use crate::{Error, Result};
+use crate::{Effort, Error, Result};
 
 /// Every zstd frame starts with this, so it is left out.
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 const SHORTEST_TO_COMPRESS: usize = 24;
+const SHORTEST_FOR_STRONG_LEVEL: usize = 200;
+const FAST_LEVEL: i32 = 3;
+const STRONG_LEVEL: i32 = 19;
 const COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
@@ -37,10 +40,10 @@ impl Streams {
         put_varint(&mut self.0[stream as usize], number);
     }
 
-    pub fn pack(&self, level: i32, block: &mut Vec<u8>) -> Result<()> {
+    pub fn pack(&self, effort: Effort, block: &mut Vec<u8>) -> Result<()> {
         block.push(self.0.iter().rev().fold(0, |present, bytes| present << 1 | u8::from(!bytes.is_empty())));
         for bytes in self.0.iter().filter(|bytes| !bytes.is_empty()) {
-            let frame = compress(bytes, level).map_err(|error| Error::Other(error.into()))?;
+            let frame = compress(bytes, effort).map_err(|error| Error::Other(error.into()))?;
             put_varint(block, (bytes.len() as u64) << 1 | u64::from(frame.is_some()));
             if let Some(frame) = &frame {
                 put_varint(block, frame.len() as u64);
@@ -75,16 +78,26 @@ impl Streams {
     }
 }
 
-fn compress(bytes: &[u8], level: i32) -> std::io::Result<Option<Vec<u8>>> {
+/// The frame for `bytes`, if it is shorter than they are.
+fn compress(bytes: &[u8], effort: Effort) -> std::io::Result<Option<Vec<u8>>> {
     if bytes.len() < SHORTEST_TO_COMPRESS {
         return Ok(None);
     }
+    let mut frame = frame_at(FAST_LEVEL, bytes)?;
+    let is_noise = frame.len() > bytes.len() - bytes.len() / 128;
+    if effort == Effort::Strong && bytes.len() >= SHORTEST_FOR_STRONG_LEVEL && !is_noise {
+        frame = std::cmp::min_by_key(frame, frame_at(STRONG_LEVEL, bytes)?, Vec::len);
+    }
+    Ok((frame.len() + 2 < bytes.len()).then_some(frame))
+}
+
+fn frame_at(level: i32, bytes: &[u8]) -> std::io::Result<Vec<u8>> {
     let mut compressor = zstd::bulk::Compressor::new(level)?;
     compressor.set_parameter(CParameter::ContentSizeFlag(false))?;
     compressor.set_parameter(CParameter::WindowLog(23))?;
     let mut frame = compressor.compress(bytes)?;
     frame.drain(..ZSTD_MAGIC.len());
-    Ok((frame.len() + 2 < bytes.len()).then_some(frame))
+    Ok(frame)
 }
 
 /// The unread part of each stream.

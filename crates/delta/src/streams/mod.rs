@@ -1,7 +1,7 @@
 //! The fast methods: edits as patches, in streams of like things under zstd.
 
 mod container;
-mod copies;
+pub mod copies;
 mod patch;
 
 use bytes::Bytes;

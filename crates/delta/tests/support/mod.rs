@@ -1,6 +1,7 @@
 //! Bases and changes of many shapes, for the tests and the `table` example.
 #![allow(dead_code, reason = "each test uses a part")]
 
+pub mod awkward;
 pub mod ranges;
 pub mod records;
 
@@ -61,4 +62,9 @@ impl Case {
             self.changes.iter().flat_map(|change| [&change.key[..], change.new.as_deref().unwrap_or(&[])]);
         parts.collect::<Vec<_>>().concat()
     }
+}
+
+/// How many seeds a property runs on: `usual`, times `LARCH_SOAK` if that is set.
+pub fn seeds(usual: u64) -> u64 {
+    usual * std::env::var("LARCH_SOAK").ok().and_then(|times| times.parse().ok()).unwrap_or(1)
 }

@@ -1,0 +1,124 @@
+//! The strong method: every part of an edit under a model that learns from the block and the base.
+//!
+//! All of it is integer arithmetic, and all of it is the format: a change to any context, table or
+//! constant here needs a new method number.
+
+mod binary;
+mod key;
+mod outline;
+mod predictor;
+mod text;
+mod value;
+
+use bytes::Bytes;
+use larch_tree::{Difference, Nodes, Tree};
+
+use crate::Result;
+use crate::block::Budget;
+use crate::error::require;
+use crate::keys::KeyTrail;
+use crate::sites::{self, Action, Site, Step};
+use crate::streams::{Reader, Streams};
+use predictor::{Coder, Predictor};
+use value::Values;
+
+/// Longer values go aside as patches.
+const LONGEST_MODELLED: usize = 32 << 10;
+
+/// What a value's reference is to it.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Relation {
+    #[default]
+    OldSelf,
+    Neighbour,
+}
+
+/// The streams for what the model would be slow on and gain little from.
+enum Aside<'a> {
+    Writing(&'a mut Streams),
+    Reading(Reader<'a>),
+}
+
+impl Aside<'_> {
+    fn patch(&mut self, old: &[u8], new: &[u8], budget: &mut Budget) -> Result<Vec<u8>> {
+        match self {
+            Aside::Writing(streams) => {
+                streams.put_patch(old, new);
+                Ok(new.to_vec())
+            }
+            Aside::Reading(reader) => reader.patched(old, budget),
+        }
+    }
+}
+
+/// Returns what was set aside, and the coded bytes.
+pub fn write(
+    steps: &[Step],
+    sites: &[Site],
+    changes: &[Difference],
+    scale: u32,
+) -> Result<(Streams, Vec<u8>)> {
+    let (mut predictor, mut streams) = (Predictor::new(Coder::writing(), scale), Streams::default());
+    let budget = &mut Budget::new(1 << scale);
+    outline::code(&mut predictor, steps, budget)?;
+    code_edits(&mut predictor, &mut Aside::Writing(&mut streams), sites, changes, scale, budget)?;
+    Ok((streams, predictor.coder.finish()))
+}
+
+pub fn read(
+    nodes: &dyn Nodes,
+    base: Tree,
+    streams: &Streams,
+    coded: &[u8],
+    scale: u32,
+) -> Result<Vec<Difference>> {
+    let (mut predictor, mut aside) =
+        (Predictor::new(Coder::reading(coded), scale), Aside::Reading(streams.reader()));
+    let budget = &mut Budget::new(1 << scale);
+    let steps = outline::code(&mut predictor, &[], budget)?;
+    let sites = sites::read(nodes, base, &steps, budget)?;
+    let changes = code_edits(&mut predictor, &mut aside, &sites, &[], scale, budget)?;
+    require(matches!(aside, Aside::Reading(reader) if reader.is_finished()), "a stream has bytes left over")?;
+    Ok(changes)
+}
+
+/// Writes `given`, or reads the edits if it is empty. Returns what was read.
+fn code_edits(
+    predictor: &mut Predictor,
+    aside: &mut Aside,
+    sites: &[Site],
+    given: &[Difference],
+    scale: u32,
+    budget: &mut Budget,
+) -> Result<Vec<Difference>> {
+    let (mut values, mut trail) = (Values::new(scale), KeyTrail::default());
+    let given_value = |index: usize| given.get(index).and_then(|change| change.new.as_deref()).unwrap_or(&[]);
+    values.prime(predictor, sites, (0..given.len()).map(given_value))?;
+    let (mut changes, mut last_value) = (Vec::new(), Bytes::new());
+    for (index, site) in sites.iter().enumerate() {
+        let key = match site.action.adds_key() {
+            true => {
+                key::code(predictor, aside, &trail, site, given.get(index).map_or(&[], |c| &c.key))?.into()
+            }
+            false => site.key.clone(),
+        };
+        let is_beside_last =
+            site.value.is_empty() || trail.floor(site) > &site.key[..] || site.below.is_none();
+        trail.accept(site, &key, budget)?;
+        let reference = match site.action {
+            Action::Update => Some((&site.value, Relation::OldSelf)),
+            Action::Insert if is_beside_last && !last_value.is_empty() => {
+                Some((&last_value, Relation::Neighbour))
+            }
+            Action::Insert => Some((&site.value, Relation::Neighbour)),
+            Action::Delete | Action::Move => None,
+        };
+        if let Some((reference, relation)) = reference {
+            last_value = values
+                .code(predictor, aside, &key, (reference, relation), given_value(index), budget)?
+                .into();
+        }
+        changes.extend(given.is_empty().then(|| site.change(key, last_value.clone())));
+    }
+    Ok(changes)
+}

@@ -1,0 +1,43 @@
+//! Codes which entries a block edits, and how.
+
+use super::predictor::{Predictor, Topic, context};
+use crate::Result;
+use crate::block::Budget;
+use crate::sites::{Action, Step};
+use crate::streams::{unzigzag, zigzag};
+
+pub fn code(predictor: &mut Predictor, given: &[Step], budget: &mut Budget) -> Result<Vec<Step>> {
+    let count = predictor.number(Topic::Size.given(0u8, [0]), given.len() as u64);
+    let count = usize::try_from(count).unwrap_or(usize::MAX);
+    budget.spend_on_edits(count)?;
+    let mut steps = Vec::with_capacity(count);
+    let (mut next_rank, mut source) = (0u64, 0u64);
+    // The latest actions and the bit lengths of the latest gaps, a byte each, and their running mean.
+    let (mut actions, mut lengths, mut mean_length, mut last_gap) = (0u32, 0u32, 0u32, 0u64);
+    for index in 0..count {
+        let given = given.get(index).copied().unwrap_or_default();
+        let contexts = [
+            context!(lengths as u16 == 0, actions as u8 == (actions >> 8) as u8),
+            context!(mean_length >> 4),
+            context!(lengths as u8, actions as u8),
+            context!(last_gap),
+        ];
+        let gap = predictor.number(Topic::Gap.given(0u8, contexts), given.rank.wrapping_sub(next_rank));
+        let length = u64::BITS - gap.leading_zeros();
+        (lengths, mean_length, last_gap) = (lengths << 8 | length, (3 * mean_length + 16 * length) / 4, gap);
+
+        let contexts = [context!(gap == 0, actions as u8), context!(), context!(gap == 0, actions)];
+        let code = predictor.bits(Topic::Action.given(0u8, contexts), 2, given.action as u64);
+        let action = Action::from_code(code as usize);
+        actions = actions << 8 | code as u32;
+        if action == Action::Move {
+            let distance = zigzag(given.source.wrapping_sub(source) as i64);
+            source =
+                source.wrapping_add_signed(unzigzag(predictor.number(Topic::Size.given(1u8, [1]), distance)));
+        }
+        let step = Step { rank: next_rank.saturating_add(gap), action, source };
+        next_rank = step.next_rank();
+        steps.push(step);
+    }
+    Ok(steps)
+}

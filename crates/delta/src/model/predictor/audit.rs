@@ -1,0 +1,42 @@
+//! Decides where mixing is worth its time.
+//!
+//! Most digits of real numbers are noise, which no context predicts, and most structure is certain
+//! from the first context. Mixing gains nothing on either, and takes most of the time.
+
+/// The gain is averaged over about this many mixed symbols.
+const MEMORY: i32 = 128;
+/// A symbol must gain this many 256ths of a bit to be worth mixing.
+const LEAST_GAIN: i32 = 4;
+/// The rest between trials grows by one for this many of them, up to the longest.
+const TRIALS_PER_REST: u16 = 24;
+const LONGEST_REST: u16 = 22;
+
+/// What mixing has saved on the symbols of one context.
+#[derive(Clone, Copy, Default)]
+pub struct Audit {
+    /// A decaying sum, in 256ths of a bit.
+    gain: i32,
+    /// How many symbols were mixed.
+    mixed: u16,
+    /// How many more may pass before the next is mixed.
+    rest: u16,
+}
+
+impl Audit {
+    /// Whether to mix the next symbol.
+    #[inline(always)]
+    pub fn is_due(&mut self) -> bool {
+        let is_due = self.rest == 0;
+        self.rest = self.rest.saturating_sub(1);
+        is_due
+    }
+
+    #[inline(always)]
+    pub fn record(&mut self, gain: i32) {
+        self.gain += gain - self.gain / MEMORY;
+        self.mixed = self.mixed.saturating_add(1);
+        if self.gain < LEAST_GAIN * MEMORY {
+            self.rest = (self.mixed / TRIALS_PER_REST).min(LONGEST_REST);
+        }
+    }
+}

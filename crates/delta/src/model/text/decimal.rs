@@ -1,0 +1,115 @@
+//! Words that are decimal numbers, and one as a difference from another.
+
+use crate::Result;
+use crate::error::require;
+use crate::model::predictor::{Predictor, Topic, context};
+use crate::streams::{unzigzag, zigzag};
+
+/// With this many digits, and as many again from scaling, a difference fits 128 bits with ease.
+const MOST_DIGITS: usize = 18;
+
+#[derive(Clone, Copy, Default)]
+pub struct Decimal {
+    /// The digits, as if there were no point.
+    pub digits: i64,
+    /// How many are after the point.
+    scale: u32,
+    /// How many are before it, if the first is a needless zero; otherwise 0.
+    padded_width: u32,
+}
+
+impl Decimal {
+    pub fn parse(word: &[u8]) -> Option<Decimal> {
+        let unsigned = word.strip_prefix(b"-").unwrap_or(word);
+        if !unsigned.first()?.is_ascii_digit() || unsigned.len() > MOST_DIGITS {
+            return None;
+        }
+        let (mut digits, mut point) = (0, None);
+        for (at, &byte) in unsigned.iter().enumerate() {
+            match byte {
+                b'0'..=b'9' => digits = digits * 10 + i64::from(byte - b'0'),
+                b'.' if point.is_none() && at + 1 < unsigned.len() => point = Some(at),
+                _ => return None,
+            }
+        }
+        let width = point.unwrap_or(unsigned.len());
+        let is_negative = unsigned.len() < word.len();
+        (!is_negative || digits != 0).then_some(Decimal {
+            digits: if is_negative { -digits } else { digits },
+            scale: point.map_or(0, |point| (unsigned.len() - point - 1) as u32),
+            padded_width: if width > 1 && unsigned[0] == b'0' { width as u32 } else { 0 },
+        })
+    }
+
+    /// `self - origin`, in units of the last digit of the finer one.
+    pub fn minus(self, origin: Decimal) -> Option<i64> {
+        let scale = self.scale.max(origin.scale);
+        self.at_scale(scale)?.checked_sub(origin.at_scale(scale)?)
+    }
+
+    fn at_scale(self, scale: u32) -> Option<i64> {
+        self.digits.checked_mul(10i64.checked_pow(scale.checked_sub(self.scale)?)?)
+    }
+
+    fn write(self, word: &mut Vec<u8>) {
+        let (mut left, mut written) = (self.digits.unsigned_abs(), 0);
+        while left > 0 || written < self.scale + self.padded_width.max(1) {
+            word.extend((written == self.scale && written > 0).then_some(b'.'));
+            word.push(b'0' + (left % 10) as u8);
+            (left, written) = (left / 10, written + 1);
+        }
+        word.extend((self.digits < 0).then_some(b'-'));
+        word.reverse();
+    }
+}
+
+/// Remembers the last differences, which often predict the next.
+#[derive(Default)]
+pub struct Differences {
+    latest: [u64; 2],
+}
+
+impl Differences {
+    /// Codes `target` as a difference from `origin`, and writes it to the empty `word`.
+    pub fn code(
+        &mut self,
+        predictor: &mut Predictor,
+        family: u64,
+        origin: Decimal,
+        target: Decimal,
+        word: &mut Vec<u8>,
+    ) -> Result<()> {
+        let format = |part: u8, detail: u32| {
+            Topic::Format.given(part, [context!(part, family, detail), context!(part, detail)])
+        };
+        let mut found = Decimal { scale: origin.scale, ..Decimal::default() };
+        let finer = target.scale.saturating_sub(origin.scale);
+        if predictor.flag(format(0, origin.scale), finer > 0 || target.padded_width > 0) {
+            found.scale += predictor.bits(format(1, origin.scale), 5, finer.into()) as u32;
+            found.padded_width = predictor.bits(format(2, 0), 5, target.padded_width.into()) as u32;
+        }
+        let start = origin.at_scale(found.scale);
+        let lengths = self.latest.map(u64::leading_zeros);
+        let contexts = [
+            context!(family, found.scale),
+            context!(family, start.unwrap_or(0) as u64),
+            context!(family, self.latest[0]),
+            context!(family, self.latest[1]),
+            context!(family, lengths[0], lengths[1]),
+        ];
+        let difference = zigzag(target.minus(origin).unwrap_or(0));
+        let difference = predictor.number(Topic::Difference.given(family, contexts), difference);
+        self.latest = [difference, self.latest[0]];
+        let digits = start.and_then(|start| start.checked_add(unzigzag(difference)));
+        require(digits.is_some(), "a number is too large")?;
+        found.digits = digits.unwrap_or(0);
+        while found.scale > 0
+            && found.digits % 10 == 0
+            && predictor.flag(format(3, found.scale), target.scale < found.scale)
+        {
+            (found.digits, found.scale) = (found.digits / 10, found.scale - 1);
+        }
+        found.write(word);
+        Ok(())
+    }
+}

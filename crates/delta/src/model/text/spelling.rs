@@ -1,0 +1,156 @@
+//! Codes words and separators letter by letter.
+
+use super::tokens::{Piece, Place};
+use crate::Result;
+use crate::error::require;
+use crate::model::key::byte_at;
+use crate::model::predictor::{Predictor, Topic, context};
+use crate::model::{LONGEST_MODELLED, Relation};
+
+const VOWEL: u8 = 1;
+const CONSONANT: u8 = 2;
+const CAPITAL: u8 = 3;
+const DIGIT: u8 = 4;
+const MINUS: u8 = 5;
+const POINT: u8 = 6;
+const OTHER: u8 = 7;
+
+/// A word's run of classes is its shape.
+static CLASS: [u8; 256] = {
+    let (mut table, mut byte) = ([0; 256], 0);
+    while byte < 256 {
+        table[byte] = match byte as u8 {
+            b'a' | b'e' | b'i' | b'o' | b'u' => VOWEL,
+            b'a'..=b'z' => CONSONANT,
+            b'0'..=b'9' => DIGIT,
+            b'A'..=b'Z' => CAPITAL,
+            b'-' => MINUS,
+            b'.' => POINT,
+            _ => OTHER,
+        };
+        byte += 1;
+    }
+    table
+};
+
+/// What a word is spelled beside.
+pub struct Setting<'a> {
+    pub place: Place,
+    pub relation: Relation,
+    /// The word that it replaces.
+    pub replaced: &'a [u8],
+    pub previous_word: u32,
+}
+
+/// Follows the replaced word through the new one, and finds its place again after a difference.
+struct Shadow<'a> {
+    replaced: &'a [u8],
+    at: usize,
+    /// How many bytes in a row it has foretold.
+    run: u8,
+}
+
+impl Shadow<'_> {
+    /// In shorter words a lost place is not looked for.
+    const LONG_WORD: usize = 24;
+    const REACH: usize = 48;
+
+    fn pass(&mut self, found: &[u8]) {
+        self.run = if self.replaced.get(self.at) == found.last() { self.run.saturating_add(1) } else { 0 };
+        self.at += 1;
+        if self.run < 4
+            && self.replaced.len() > Self::LONG_WORD
+            && let Some(last) = found.last_chunk::<4>()
+        {
+            let from = self.at.saturating_sub(Self::REACH).min(self.replaced.len());
+            if let Some(offset) =
+                self.replaced[from..].array_windows().take(2 * Self::REACH).position(|bytes| bytes == last)
+            {
+                (self.at, self.run) = (from + offset + last.len(), 4);
+            }
+        }
+    }
+}
+
+pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mut Vec<u8>) -> Result<()> {
+    let Setting { place: Place { kin, name, .. }, relation, replaced, previous_word } = setting;
+    let mut shadow = Shadow { replaced, at: 0, run: 0 };
+    let (mut prefix, mut shape, mut recent, mut classes, mut switches) = (0u64, 0u64, 0u32, 0u8, 0u32);
+    loop {
+        let (old, last_class) = (byte_at(replaced, shadow.at), classes & 7);
+        let contexts = [
+            context!(kin, shape),
+            context!(kin, prefix),
+            match last_class {
+                DIGIT | MINUS | POINT => context!(kin, shape, recent as u8),
+                _ => context!(name, recent as u8, classes & 63),
+            },
+            match shadow.run {
+                12.. => context!(old),
+                run if usize::from(run) == found.len() => context!(kin, relation as u8, old, run),
+                2.. => context!(relation as u8, old, shadow.run.min(4)),
+                _ => context!(name, classes & 63),
+            },
+            context!(recent << 8),
+            context!(previous_word, prefix),
+        ];
+        let Some(byte) = predictor.letter(Topic::Letter.given(kin, contexts), word.get(found.len()).copied())
+        else {
+            return Ok(());
+        };
+        require(found.len() < LONGEST_MODELLED, "a word is too long for the model")?;
+        found.push(byte);
+        shadow.pass(found);
+        let class = CLASS[usize::from(byte)];
+        (prefix, recent, classes) =
+            (context!(prefix, byte), recent << 8 | u32::from(byte), classes << 3 | class);
+        // A code that keeps switching between digits and letters has no shape but its length.
+        switches +=
+            u32::from(matches!((class, last_class), (DIGIT, VOWEL..=CAPITAL) | (VOWEL..=CAPITAL, DIGIT)));
+        let is_shapeless = switches >= 2 || found.len() > 24;
+        shape = if is_shapeless {
+            context!(1u8, found.len().min(64) as u32 + 256)
+        } else {
+            context!(shape, class)
+        };
+    }
+}
+
+/// `guess` is the token that the word came from or replaces, and `source` says which.
+pub fn separator(
+    predictor: &mut Predictor,
+    place: Place,
+    guess: Piece,
+    source: u8,
+    word_hash: u32,
+    separator: &[u8],
+    found: &mut Vec<u8>,
+) -> Result<()> {
+    let guessed = guess.token.separator_hash;
+    let contexts = [
+        context!(place.field, source, guessed),
+        context!(place.kin, source, guessed),
+        context!(word_hash, guessed),
+    ];
+    if predictor.flag(Topic::SameSeparator.given(0u8, contexts), separator == guess.separator) {
+        found.extend_from_slice(guess.separator);
+        return Ok(());
+    }
+    let mut prefix = 0u64;
+    loop {
+        let contexts = [
+            context!(prefix, place.kin, guessed),
+            context!(prefix, place.field),
+            context!(prefix, word_hash),
+            prefix,
+        ];
+        let Some(byte) =
+            predictor.letter(Topic::Separator.given(0u8, contexts), separator.get(found.len()).copied())
+        else {
+            return Ok(());
+        };
+        require(found.len() < LONGEST_MODELLED, "a separator is too long for the model")?;
+        prefix = context!(prefix, byte);
+        found.push(byte);
+    }
+}

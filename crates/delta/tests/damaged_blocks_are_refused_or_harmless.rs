@@ -1,0 +1,124 @@
+//! Any bytes decode to an error or to a well-formed change of bounded size.
+
+mod support;
+
+use anyhow::Result;
+use bytes::Bytes;
+use larch_delta::{Effort, Error};
+use larch_tree::{Edit, MAX_VALUE};
+use larch_workload::Random;
+use support::records::random_bytes;
+use support::{Case, awkward, ranges, records};
+
+/// Returns whether the block decoded.
+fn check(case: &Case, block: Vec<u8>) -> Result<bool> {
+    let scale = block.first().map_or(0, |header| header & 31);
+    let changes = match case.decode(&[block.into()]) {
+        Err(Error::Malformed(_) | Error::UnknownMethod(_)) => return Ok(false),
+        other => other?,
+    };
+    assert!(changes.is_sorted_by(|a, b| a.key < b.key));
+    let mut size = 0;
+    for change in changes {
+        assert_eq!(change.old, case.base.get(&case.nodes, &change.key)?);
+        size += change.key.len() + change.old.iter().chain(&change.new).map(Bytes::len).sum::<usize>();
+        Edit::from(change).check()?;
+    }
+    assert!(size <= 1 << scale);
+    Ok(true)
+}
+
+fn damage(random: &mut Random, block: &[u8]) -> Vec<u8> {
+    let mut block = block.to_vec();
+    let at = random.below(block.len() as u64) as usize;
+    match random.below(5) {
+        0 => block.truncate(at),
+        1 => block[at] = random.pick(&[0, 1, 0x7f, 0x80, 0xff]),
+        2 => drop(block.splice(at..at, [0xff; 9])),
+        3 => block[at..].fill(random.pick(&[0x01, 0x55, 0xff])),
+        _ => block[at] ^= 1 << random.below(8),
+    }
+    block
+}
+
+#[test]
+fn mutated_blocks() -> Result<()> {
+    let (mut decoded, mut refused) = (0, 0);
+    for seed in 0..support::seeds(60) {
+        let random = &mut Random::new(seed);
+        let case = match seed % 10 {
+            0 => records::JSON.case(30)?,
+            1 => records::PACKED.case(30)?,
+            _ => awkward::case(seed)?,
+        };
+        for block in [case.encode(Effort::Fast)?, case.encode(Effort::Strong)?].concat() {
+            for _ in 0..25 {
+                *(if check(&case, damage(random, &block))? { &mut decoded } else { &mut refused }) += 1;
+            }
+        }
+    }
+    // Both outcomes must be common, or the mutations are not reaching past the header.
+    assert!(decoded > 100 && refused > 100, "{decoded} decoded, {refused} refused");
+    Ok(())
+}
+
+#[test]
+fn random_blocks() -> Result<()> {
+    let case = records::CSV.case(100)?;
+    let random = &mut Random::new(1);
+    for _ in 0..support::seeds(3000) {
+        let (method, scale, length) =
+            (random.below(3) << 5, random.pick(&[7, 12, 12, 16, 16, 28]), random.below(300));
+        let streams = random.pick(&[0, 0, 0xff, 0x33]);
+        check(
+            &case,
+            [vec![(method | scale) as u8, streams], random_bytes(random, length as usize)].concat(),
+        )?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_block_that_understates_its_size_is_refused() -> Result<()> {
+    for case in [ranges::wipe(500)?, ranges::restore(500)?, ranges::large_value(1 << 20)?] {
+        for effort in [Effort::Fast, Effort::Strong] {
+            let mut block = case.encode(effort)?[0].to_vec();
+            block[0] -= 2;
+            assert!(!check(&case, block)?);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_patch_cannot_grow_past_the_largest_value() -> Result<()> {
+    let case = ranges::large_value(1 << 20)?;
+    let block_of = |copies: usize| {
+        let stream = |bytes: Vec<u8>| {
+            let tagged = bytes.len() << 1;
+            [vec![tagged as u8 | 0x80, (tagged >> 7) as u8], bytes].concat()
+        };
+        // Each copy is of the whole old value, so all but the first step back by 1 MiB.
+        let steps = [&[1, 0][..], &[1, 0xff, 0xff, 0x7f].repeat(copies - 1), &[0]].concat();
+        [vec![28, 0b11_0011], stream(vec![0]), stream(vec![0]), stream(vec![0; copies + 1]), stream(steps)]
+            .concat()
+    };
+    assert!(check(&case, block_of(MAX_VALUE >> 20))?);
+    assert!(!check(&case, block_of((MAX_VALUE >> 20) + 1))?);
+    Ok(())
+}
+
+#[test]
+fn a_repeated_block_is_refused() -> Result<()> {
+    let case = records::CSV.case(10)?;
+    let block = case.encode(Effort::Strong)?.remove(0);
+    assert!(matches!(case.decode(&[block.clone(), block]), Err(Error::Malformed(_))));
+    Ok(())
+}
+
+#[test]
+fn a_later_method_asks_for_an_upgrade() -> Result<()> {
+    let outcome = records::CSV.case(1)?.decode(&[Bytes::from_static(&[7 << 5, 0])]);
+    assert!(outcome.is_err_and(|error| error.to_string().contains("upgrade")));
+    Ok(())
+}
