@@ -7,6 +7,9 @@ use tokio::time::Instant;
 use super::PIECE;
 
 const FIRST_WINDOW: usize = 4 * PIECE;
+const YOUNG: usize = 16 * PIECE;
+/// 2 Mbit/s, in bytes a second.
+const USUAL_RATE: f64 = 250e3;
 /// Covers the time that a request waits behind our own uploads, and the peer's disk.
 const SLACK: Duration = Duration::from_millis(300);
 /// On a fast link that slack would be far more than a disk needs.
@@ -85,11 +88,13 @@ impl Pace {
         }
         // Sized from the peak: a window that is too small lowers the rate, which must not lower the window.
         let rate = self.rate.per_second();
-        let best = self.peak.max(rate);
+        // Until TCP has found the link's rate, it is taken for a van's usual link.
+        let (guess, round_trips) = if self.delivered < YOUNG { (USUAL_RATE, 6) } else { (0.0, 3) };
+        let best = self.peak.max(rate).max(guess);
         let needed = best
             * (1.25 * round_trip.as_secs_f64() + self.rate.jitter.min(round_trip.as_secs_f64()))
             + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
-        let deepest = rate * MAX_DEPTH.max(round_trip * 3).as_secs_f64();
+        let deepest = rate * MAX_DEPTH.max(round_trip * round_trips).as_secs_f64();
         // One early arrival can suggest any rate, so the window grows no faster than answers bear it out.
         (needed.min(deepest) as usize).min(self.delivered.saturating_mul(2).saturating_add(FIRST_WINDOW))
             + PIECE

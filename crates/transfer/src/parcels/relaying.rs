@@ -15,12 +15,15 @@ use super::pace::Rate;
 const WORTH: f64 = 0.35;
 const MAX_DEBT: f64 = (3 * PIECE) as f64;
 const MAX_CREDIT: f64 = (64 * PIECE) as f64;
+/// If a trial after a hasty measure has not earned this much in this time, the measure is doubted.
+const CLEAR_CREDIT: f64 = (16 * PIECE) as f64;
+const DOUBT_AFTER: Duration = Duration::from_secs(10);
 const LEAST_MEASURE: Duration = Duration::from_millis(400);
 /// The rates here rest on this many pieces at most.
 const MEMORY: usize = 64;
-/// Either verdict is tested again after this long, and then after four times as long.
+/// Either verdict is tested again after a term, and each term is four times the one before.
 const FIRST_TERM: Duration = Duration::from_secs(60);
-const LONGEST_TERM: Duration = Duration::from_secs(16 * 60);
+const MAX_TERMS: u32 = 2;
 
 #[derive(Default)]
 pub struct Relaying {
@@ -29,19 +32,22 @@ pub struct Relaying {
     alone: Rate<MEMORY>,
     /// The depot's rate with vans sending, plus what their bytes are worth.
     together: Rate<MEMORY>,
-
     /// Bytes from vans since the depot's last piece.
     relayed: usize,
-    term: Duration,
+    last_relayed: Option<Instant>,
+    terms_served: u32,
 }
 
 #[derive(Clone, Copy, Default)]
 enum Phase {
+    /// Measuring the depot alone, briefly, because the other links stand idle meanwhile.
     #[default]
+    Glancing,
     Measuring,
     On {
         credit: f64,
         until: Instant,
+        doubt_at: Option<Instant>,
     },
     Off {
         until: Instant,
@@ -54,6 +60,11 @@ impl Relaying {
         matches!(self.phase, Phase::On { .. })
     }
 
+    /// Whether vans have yet to show that they add speed.
+    pub fn is_on_trial(&self) -> bool {
+        matches!(self.phase, Phase::On { credit, .. } if credit < MAX_DEBT)
+    }
+
     /// Whether to prepare for trading with vans.
     pub fn is_likely(&self) -> bool {
         !matches!(self.phase, Phase::Off { .. })
@@ -62,61 +73,78 @@ impl Relaying {
     /// A piece came from a van while the depot was sending.
     pub fn van_sent(&mut self, bytes: usize) {
         self.relayed += bytes;
+        self.last_relayed = Some(Instant::now());
     }
 
     /// A piece came from the depot, whose link worked on it for `took`.
-    pub fn depot_sent(&mut self, bytes: usize, took: Duration, vans_sending: bool) {
+    pub fn depot_sent(&mut self, bytes: usize, took: Duration, round_trip: Duration, vans_sending: bool) {
         let relayed = std::mem::take(&mut self.relayed);
-        if vans_sending || relayed > 0 {
-            self.judge_vans(bytes as f64 + WORTH * relayed as f64, took);
-        } else {
+        // A stall and the burst after it must be booked together, or the depot would look faster alone.
+        let lately =
+            self.is_on() && self.last_relayed.is_some_and(|at| at.elapsed() < round_trip * 2 + LEAST_MEASURE);
+        if vans_sending || relayed > 0 || lately {
+            self.judge_vans(bytes as f64 + WORTH * relayed as f64, took, round_trip);
+        } else if !self.is_on() {
             self.measure_depot(bytes as f64, took);
         }
     }
 
     fn measure_depot(&mut self, bytes: f64, took: Duration) {
         self.alone.add(bytes, took);
-
-        let now = Instant::now();
+        let rests_on =
+            |pieces, stalls| self.alone.rests_on(pieces, LEAST_MEASURE.max(self.alone.jitter() * stalls));
+        let (glanced, measured, now) = (rests_on(4, 3), rests_on(32, 6), Instant::now());
         match self.phase {
-            Phase::Measuring if self.alone.rests_on(4, LEAST_MEASURE.max(self.alone.jitter() * 3)) => {
-                self.term = (self.term * 4).clamp(FIRST_TERM, LONGEST_TERM);
-                self.try_vans(now);
-            }
+            Phase::Glancing if glanced => self.try_vans(Some(now + DOUBT_AFTER)),
+            Phase::Measuring if measured => self.try_vans(None),
             // A longer look shows that the vans were blamed for the depot's own slowness.
-            Phase::Off { .. }
-                if self.alone.rests_on(8, self.alone.jitter() * 6)
-                    && self.alone.per_second() < self.together.per_second() =>
-            {
-                self.try_vans(now);
+            Phase::Off { .. } if measured && self.alone.per_second() < self.together.per_second() => {
+                self.try_vans(None)
             }
-            Phase::Off { until } if now >= until => self.phase = Phase::Measuring,
+            Phase::Off { until } if now >= until => {
+                self.terms_served += 1;
+                self.phase = Phase::Measuring;
+            }
             _ => {}
         }
     }
 
-    fn judge_vans(&mut self, earned: f64, took: Duration) {
-        let Phase::On { credit, until } = self.phase else { return };
+    fn judge_vans(&mut self, earned: f64, took: Duration, round_trip: Duration) {
         self.together.add(earned, took);
-        let alone = self.alone.per_second();
+        let Phase::On { credit, until, doubt_at } = self.phase else { return };
+        let (alone, now) = (self.alone.per_second(), Instant::now());
         let credit = (credit + earned - alone * took.as_secs_f64()).min(MAX_CREDIT);
-        let now = Instant::now();
-        if credit < -MAX_DEBT - alone * 2.0 * self.alone.jitter().as_secs_f64() {
+        let doubt_at = doubt_at.filter(|_| credit < CLEAR_CREDIT);
+        // One lost packet holds the depot's pieces back for a round trip.
+        let stall = round_trip.max(self.alone.jitter());
+        if credit < -MAX_DEBT - alone * stall.as_secs_f64() {
             tracing::debug!("other vans add no speed; fetching from the depot alone");
-            (self.phase, self.alone) = (Phase::Off { until: now + self.term }, Rate::default());
+            self.stop_vans(Phase::Off { until: self.end_of_term() });
+        } else if doubt_at.is_some_and(|at| now >= at) {
+            self.stop_vans(Phase::Measuring);
         } else if now >= until {
-            (self.phase, self.alone) = (Phase::Measuring, Rate::default());
+            self.terms_served += 1;
+            self.stop_vans(Phase::Glancing);
         } else {
-            self.phase = Phase::On { credit, until };
+            self.phase = Phase::On { credit, until, doubt_at };
         }
     }
 
-    fn try_vans(&mut self, now: Instant) {
+    fn try_vans(&mut self, doubt_at: Option<Instant>) {
         tracing::debug!(
             "the depot alone gives {:.0} bytes a second; trying other vans",
             self.alone.per_second()
         );
         self.together = Rate::default();
-        self.phase = Phase::On { credit: 0.0, until: now + self.term };
+        self.phase = Phase::On { credit: 0.0, until: self.end_of_term(), doubt_at };
+    }
+
+    fn stop_vans(&mut self, phase: Phase) {
+        self.alone = Rate::default();
+        self.phase = phase;
+    }
+
+    fn end_of_term(&self) -> Instant {
+        Instant::now() + FIRST_TERM * 4u32.pow(self.terms_served.min(MAX_TERMS))
     }
 }

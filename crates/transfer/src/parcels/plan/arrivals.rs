@@ -146,7 +146,7 @@ impl Plan {
             (false, Some(_)) => self.relaying.van_sent(bytes),
             // Of several depots, the first stands for all.
             (true, other) if peer.pace.is_warm() && other.is_none_or(|other| id < other) => {
-                self.relaying.depot_sent(bytes, took, sending(false).is_some());
+                self.relaying.depot_sent(bytes, took, peer.caller.round_trip(), sending(false).is_some());
             }
             _ => {}
         }

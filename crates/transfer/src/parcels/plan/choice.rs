@@ -12,9 +12,12 @@ use tokio::time::Instant;
 use super::peer::{Ask, Peer};
 use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
+use crate::parcels::PIECE;
 
 /// How many pieces past the first open one a choice may reach. No parcel is held up by more.
 pub const HORIZON: u64 = 128;
+/// What is asked of a van when its trial fails was uploaded for nothing.
+const TRIAL_WINDOW: usize = 4 * PIECE;
 
 /// Lower is asked for sooner. Ties go to the earlier piece.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +36,11 @@ enum Preference {
 impl Plan {
     /// Fills a peer's window.
     pub(super) fn ask_more(&mut self, id: PeerId) {
-        let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(Peer::has_room);
+        let on_trial = self.relaying.is_on_trial()
+            && self.peers.get(&id).is_some_and(Peer::is_van)
+            && self.peers.values().any(|peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty());
+        let limit = if on_trial { TRIAL_WINDOW } else { usize::MAX };
+        let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(limit));
         let mut asked = true;
         while std::mem::take(&mut asked) && has_room(self) {
             for (_, turn, piece) in self.candidates(id) {
@@ -86,7 +93,7 @@ impl Plan {
         if piece < want.layout.data().start {
             return Preference::Manifest;
         }
-        if !self.relaying.is_likely() {
+        if !self.relaying.is_likely() || !want.is_worth_trading() {
             return Preference::Own;
         }
         let is_van = |id: &PeerId| self.peers.get(id).is_some_and(Peer::is_van);

@@ -8,15 +8,14 @@ use tokio::time::Instant;
 
 use super::choice::HORIZON;
 use super::{PeerId, Plan, Turn};
+use crate::parcels::Parcel;
 use crate::parcels::message::{MAX_RUNS, Notice};
-use crate::parcels::{PIECE, Parcel};
 
 /// The most parcels that one peer may watch.
 const MAX_WATCHED: usize = 4096;
 /// With more vans than this, as at a depot, they are asked only about a parcel that has no source.
 const FEW_VANS: usize = 8;
-/// A smaller parcel is not worth the messages that finding a second source takes.
-const WORTH_TRADING: u64 = PIECE as u64 / 2;
+
 /// A holder that lacks its parcel may be about to write it, which it would tell nobody.
 const ASK_HOLDER_AGAIN: Duration = Duration::from_secs(2);
 
@@ -92,7 +91,7 @@ impl Plan {
         for (&turn, want) in self.wants.iter_mut().filter(|(_, want)| !want.settling) {
             let mut sources = want.offers.iter().filter_map(|(id, offer)| Some((self.peers.get(id)?, offer)));
             let stranded = !sources.any(|(peer, offer)| !peer.is_benched() && want.open.is_subset(offer));
-            let soon = ahead < 2 * HORIZON && want.parcel.bytes >= WORTH_TRADING;
+            let soon = ahead < 2 * HORIZON && want.is_worth_trading();
             if !stranded {
                 ahead += want.missing();
             }

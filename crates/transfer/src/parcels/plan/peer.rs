@@ -81,10 +81,9 @@ impl Peer {
         self.name.is_some() && !self.is_depot
     }
 
-    pub fn has_room(&self) -> bool {
-        self.asks.len() < MAX_CALLS
-            && self.asks.values().map(|ask| ask.bytes).sum::<usize>()
-                < self.pace.window(self.caller.round_trip())
+    pub fn has_room(&self, limit: usize) -> bool {
+        let window = self.pace.window(self.caller.round_trip()).min(limit);
+        self.asks.len() < MAX_CALLS && self.asks.values().map(|ask| ask.bytes).sum::<usize>() < window
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -80,6 +80,11 @@ impl Want {
         self.layout.parent(piece).is_none_or(|(parent, _)| self.held.contains(parent))
     }
 
+    /// Whether it is large enough to pay for the messages that finding a second source takes.
+    pub fn is_worth_trading(&self) -> bool {
+        self.parcel.bytes >= PIECE as u64 / 4
+    }
+
     pub fn missing(&self) -> u64 {
         self.layout.pieces().len() as u64 - self.held.len()
     }
