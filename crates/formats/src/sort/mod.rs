@@ -1,7 +1,6 @@
 //! An external sort: piles that fit in memory become sorted runs in one file, which one pass merges.
 
 mod chunk;
-#[cfg_attr(feature = "heap-merge", path = "heap_merge.rs")]
 mod merge;
 mod pile;
 mod sorted;
