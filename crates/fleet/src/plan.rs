@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
@@ -9,6 +10,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{files, scenario::Scenario, topology::Member};
+
+/// Any free port, for this host alone.
+pub(crate) const LOOPBACK: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 /// A scenario, laid out over hosts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,8 +86,8 @@ impl Plan {
     }
 
     /// What `member` binds: its port on every interface, unless its address names one.
-    pub fn bind_address(&self, member: Member) -> std::net::SocketAddr {
-        let Some(address) = self.address(member) else { return ([127, 0, 0, 1], 0).into() };
+    pub fn bind_address(&self, member: Member) -> SocketAddr {
+        let Some(address) = self.address(member) else { return LOOPBACK };
         address.parse().unwrap_or(([0, 0, 0, 0], port_of(address).unwrap_or(0)).into())
     }
 }

@@ -15,6 +15,7 @@ use crate::{
     files,
     host::{Host, for_each},
     model::Source,
+    plan::LOOPBACK,
     rows,
     server::Server,
     topology::Member,
@@ -60,7 +61,7 @@ impl Host {
         };
         let by_name = for_each(invited, invite).await?.into_iter().collect();
 
-        let mut server = self.serve_founder(([127, 0, 0, 1], 0).into())?;
+        let mut server = self.serve_founder(LOOPBACK)?;
         let (_, mainline) = server.ready().await?;
         server.end(Signal::TERM).await?;
         files::write_json(&self.invitations, &Invitations { base_commits: mainline.commits, by_name })?;

@@ -53,9 +53,9 @@ pub struct Server {
 
 impl Server {
     /// The process's own log is appended to `stderr`.
-    pub fn start(larch: &Larch, listen: SocketAddr, peers: &[SocketAddr], stderr: &Path) -> Result<Server> {
+    pub fn start(larch: &Larch, listen: SocketAddr, peers: &[String], stderr: &Path) -> Result<Server> {
         let mut command = Command::from(larch.command(["serve", "--json", "--listen", &listen.to_string()]));
-        command.args(peers.iter().flat_map(|peer| ["--peer".to_owned(), peer.to_string()]));
+        command.args(peers.iter().flat_map(|peer| ["--peer", peer]));
         command.stdout(Stdio::piped()).stderr(fs::File::options().create(true).append(true).open(stderr)?);
         // A runner that is killed outright must leave no server behind to hold its ports.
         // SAFETY: the closure makes one system call and does not allocate.

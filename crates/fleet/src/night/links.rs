@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use super::{Night, Tasks, sleep_seconds};
 use crate::{
     link::{self, Lane, Relay, Shape, Wire},
+    plan::LOOPBACK,
     topology::Member,
 };
 
@@ -23,47 +24,56 @@ fn radio(rate: f64) -> Radio {
     [(); 2].map(|()| Arc::new(Wire::new(rate)))
 }
 
+fn fixed<T>(value: T) -> watch::Receiver<T> {
+    watch::channel(value).1
+}
+
 impl Night {
-    /// Starts every relay, and returns the addresses that each replica is to dial.
-    pub(super) fn lay_links(
+    /// Starts every relay, and returns each replica's `--peer` options.
+    pub(super) fn lay_links(self: &Arc<Self>, tasks: &mut Tasks) -> Result<BTreeMap<Member, Vec<String>>> {
+        let scenario = self.scenario();
+        let (mut radios, mut local) = (BTreeMap::new(), BTreeMap::new());
+        for (&member, replica) in &self.replicas {
+            let own_radio = radios.entry(member).or_insert(radio(scenario.rate));
+            let mut address = replica.listening.subscribe();
+            if member.is_van() && scenario.van_links > 0 {
+                address = fixed(self.lay_front(tasks, member, own_radio)?.to_string());
+            }
+            local.insert(member, address);
+        }
+        let mut options = BTreeMap::new();
+        for (&dialler, own_radio) in &radios {
+            let (mut peers, mut alternatives) = (Vec::new(), Vec::new());
+            for peer in scenario.dials(dialler) {
+                let target = match (self.host.plan.address(peer), local.get(&peer)) {
+                    (None, Some(address)) => address.clone(),
+                    (address, _) => fixed(address.unwrap_or_default().to_owned()),
+                };
+                let address = self.lay_link(tasks, dialler, peer, own_radio, target)?.to_string();
+                if dialler.is_van() && !peer.is_van() { &mut alternatives } else { &mut peers }.push(address);
+            }
+            // A van keeps one link to a depot, and fails over to the next.
+            peers.extend((!alternatives.is_empty()).then(|| alternatives.join(",")));
+            options.insert(dialler, peers);
+        }
+        Ok(options)
+    }
+
+    fn lay_link(
         self: &Arc<Self>,
         tasks: &mut Tasks,
-    ) -> Result<BTreeMap<Member, Vec<SocketAddr>>> {
-        let scenario = self.scenario();
-        let radios: BTreeMap<_, _> =
-            self.replicas.keys().map(|&member| (member, radio(scenario.rate))).collect();
-        let mut targets = BTreeMap::new();
-        for (&member, replica) in &self.replicas {
-            let mut target = replica.listening.subscribe();
-            if member.is_van() && scenario.van_links > 0 {
-                let address = self.lay_front(tasks, member, &radios[&member])?.to_string();
-                target = watch::channel(address).1;
-            }
-            targets.insert(member, target);
-        }
-        let mut peers = BTreeMap::<_, Vec<_>>::new();
-        for &dialler in self.replicas.keys() {
-            for peer in scenario.dials(dialler) {
-                let target = match self.host.plan.address(peer) {
-                    Some(address) => watch::channel(address.to_owned()).1,
-                    None => targets.get(&peer).cloned().unwrap_or_else(|| watch::channel(String::new()).1),
-                };
-                let shape = self.shape(dialler, peer);
-                let shares_radio = dialler.is_van() && (scenario.one_radio || !peer.is_van());
-                let [forth, back] = self
-                    .lanes(dialler, if shares_radio { radios[&dialler].clone() } else { radio(shape.rate) });
-                let random = peer.fork(dialler.fork(Random::new(scenario.seed))).fork(self.number as u64);
-                let outages = self.schedule_outages(tasks, dialler, peer, random.clone().fork(0));
-                let relay = Relay { shape, forth, back, target, outages };
-                peers.entry(dialler).or_default().push(start(
-                    tasks,
-                    relay,
-                    ([127, 0, 0, 1], 0).into(),
-                    random,
-                )?);
-            }
-        }
-        Ok(peers)
+        dialler: Member,
+        peer: Member,
+        own_radio: &Radio,
+        target: watch::Receiver<String>,
+    ) -> Result<SocketAddr> {
+        let (scenario, shape) = (self.scenario(), self.shape(dialler, peer));
+        let shares_radio = dialler.is_van() && (scenario.one_radio || !peer.is_van());
+        let wires = if shares_radio { own_radio.clone() } else { radio(shape.rate) };
+        let [forth, back] = self.lanes(dialler, wires);
+        let random = peer.fork(dialler.fork(Random::new(scenario.seed))).fork(self.number as u64);
+        let outages = self.schedule_outages(tasks, dialler, peer, random.clone().fork(0));
+        start(tasks, Relay { shape, forth, back, target, outages }, LOOPBACK, random)
     }
 
     fn lay_front(&self, tasks: &mut Tasks, van: Member, own_radio: &Radio) -> Result<SocketAddr> {
@@ -71,7 +81,7 @@ impl Night {
         let shape = Shape { round_trip: Duration::ZERO, loss: 0.0, ..self.shape(van, van) };
         // Without a shared radio each dialler's relay is the bottleneck, and this one only counts.
         let [back, forth] = self.lanes(van, if scenario.one_radio { own_radio.clone() } else { radio(1e6) });
-        let outages = watch::channel(0).1;
+        let outages = fixed(0);
         let relay = Relay { shape, forth, back, target: self.replicas[&van].listening.subscribe(), outages };
         start(tasks, relay, self.host.plan.bind_address(van), Random::new(0))
     }

@@ -1,6 +1,6 @@
 //! Keeping one replica's server running, and striking it when the scenario says so.
 
-use std::{net::SocketAddr, os::unix::process::ExitStatusExt, sync::Arc, time::Duration};
+use std::{os::unix::process::ExitStatusExt, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use super::{DEPOTS_MEET, HEAD_START, Night, sleep_seconds};
 use crate::{
     log::{Event, unix_now},
+    plan::LOOPBACK,
     prepare::replacement_name,
     scenario::Fault,
     server::{Announcement, Server, Usage},
@@ -25,7 +26,7 @@ impl Night {
     pub(super) async fn supervise(
         self: Arc<Self>,
         member: Member,
-        peers: Vec<SocketAddr>,
+        peers: Vec<String>,
         at: Option<f64>,
     ) -> Result<()> {
         let scenario = self.scenario();
@@ -78,7 +79,7 @@ impl Night {
         }
     }
 
-    async fn start(&self, member: Member, peers: &[SocketAddr]) -> Result<Server> {
+    async fn start(&self, member: Member, peers: &[String]) -> Result<Server> {
         let host = &self.host;
         if !host.has_joined(member) {
             let replaceable = !member.is_van() && member != Member::FOUNDER;
@@ -90,8 +91,7 @@ impl Night {
             host.join(member, &replacement_name(member, self.number), &founder, &self.invitations, None)
                 .await?;
         }
-        let listen =
-            if member.is_van() { ([127, 0, 0, 1], 0).into() } else { host.plan.bind_address(member) };
+        let listen = if member.is_van() { LOOPBACK } else { host.plan.bind_address(member) };
         Server::start(&host.larch(member), listen, peers, &host.stderr_path(member))
     }
 
