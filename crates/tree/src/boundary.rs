@@ -10,7 +10,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::node::MAX_BODY;
+use crate::node::{Entry, MAX_BODY};
 
 /// How far a firm cut must be the lowest, and so the least size of a node that is not a root.
 pub const WINDOW: usize = 2048;
@@ -98,10 +98,15 @@ fn close_gap(marks: &[Mark], after: usize, cuts: &mut Vec<Cut>) {
     }
 }
 
-/// Whether a cut of this priority still beats the window after it. `entries` run away from the cut.
-pub(crate) fn beats_following(priority: u64, entries: impl Iterator<Item = (usize, u64)>) -> bool {
-    let mut distance = 0;
-    for (size, other) in entries {
+/// The sizes and priorities of `entries`.
+pub(crate) fn weigh(level: u8, entries: &[Entry]) -> impl DoubleEndedIterator<Item = (usize, u64)> {
+    entries.iter().map(move |entry| (entry.size(), priority(entry.key, level)))
+}
+
+/// Whether a cut after `key` beats the whole window after it, which `entries` begin.
+pub(crate) fn start_holds(level: u8, key: &[u8], entries: &[Entry]) -> bool {
+    let (priority, mut distance) = (priority(key, level), 0);
+    for (size, other) in weigh(level, entries) {
         distance += size;
         if distance >= WINDOW || other < priority {
             return distance >= WINDOW;
@@ -110,11 +115,15 @@ pub(crate) fn beats_following(priority: u64, entries: impl Iterator<Item = (usiz
     false
 }
 
-/// Whether the first of `entries`, which run backwards, still beats the window before its end.
-pub(crate) fn beats_preceding(mut entries: impl Iterator<Item = (usize, u64)>) -> bool {
-    let Some((mut distance, priority)) = entries.next() else { return false };
+/// Whether `entries` end with `key`, and a cut after it beats the whole window before it.
+pub(crate) fn end_holds(level: u8, key: &[u8], entries: &[Entry]) -> bool {
+    let Some((last, earlier)) = entries.split_last().filter(|(last, _)| last.key == key) else {
+        return false;
+    };
+    let (priority, mut distance) = (priority(key, level), last.size());
+    let mut earlier = weigh(level, earlier).rev();
     while distance < WINDOW {
-        match entries.next() {
+        match earlier.next() {
             Some((size, other)) if other > priority => distance += size,
             _ => return false,
         }

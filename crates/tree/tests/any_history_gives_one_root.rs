@@ -2,8 +2,9 @@
 
 mod common;
 
+use bytes::Bytes;
 use common::*;
-use larch_tree::{KeyRange, MemoryNodes, Tree};
+use larch_tree::{KeyRange, MemoryNodes, Tree, boundary::priority};
 use rand::Rng;
 
 #[test]
@@ -65,4 +66,24 @@ fn a_stream_that_turns_from_dense_to_sparse_matches_a_fresh_import() {
     let edits =
         numbers.map(|number| (key(number), (number % 3 > 0).then(|| Shape::Records.value(&mut random))));
     assert_is_fresh_import(edit(&nodes, tree, &mut model, edits), &model);
+}
+
+/// Keys are picked so that their priorities rise in long runs. Most cuts are then soft, and no task may end at one.
+#[test]
+fn keys_that_make_long_gaps_match_a_fresh_import() {
+    let rising = |number: u32| {
+        let candidates = (0u32..).map(|suffix| [&key(number)[..], &suffix.to_le_bytes()].concat());
+        candidates.map(Bytes::from).find(|key| priority(key, 0) >> 57 == u64::from(number % 128)).unwrap()
+    };
+    let keys: Vec<Bytes> = (0..12_000).map(rising).collect();
+    let (mut random, nodes, mut model, mut tree) = (random(1), MemoryNodes::new(), Model::new(), Tree::EMPTY);
+    for step in [1, 31, 47, 61, 97, 200, 1000] {
+        let edits = keys
+            .iter()
+            .step_by(step)
+            .map(|key| (key.clone(), random.random_bool(0.9).then(|| Shape::Records.value(&mut random))));
+        tree = edit(&nodes, tree, &mut model, edits);
+        assert_is_fresh_import(tree, &model);
+    }
+    assert_is_sound(&nodes, tree);
 }

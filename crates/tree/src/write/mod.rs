@@ -3,12 +3,15 @@
 //! Edits are applied in rounds, each of which makes a whole canonical tree. A round goes up a level at a time:
 //! the changes to one level's entries rewrite some of its nodes, and those are the changes to the level above.
 
+mod change;
 mod large_value;
 mod old_tree;
 mod rewrite;
 mod save;
 mod spot;
+mod tasks;
 
+use change::Change;
 use old_tree::OldTree;
 use rewrite::{Outcome, rewrite};
 
@@ -18,23 +21,6 @@ use crate::{Edit, Error, Nodes, Result, Tree, node::Entry, threads::Threads};
 const MAX_ROUND_LEAVES: usize = 4096;
 const MAX_BATCH_EDITS: usize = 32 * 1024;
 const MAX_BATCH_BYTES: usize = 8 << 20;
-
-/// A new entry for one level, or the removal of one.
-#[derive(Clone, Copy)]
-struct Change<'a> {
-    entry: Entry<'a>,
-    is_removal: bool,
-}
-
-impl<'a> Change<'a> {
-    fn put(entry: Entry<'a>) -> Change<'a> {
-        Change { entry, is_removal: false }
-    }
-
-    fn remove(key: &'a [u8]) -> Change<'a> {
-        Change { entry: Entry { key, payload: &[], place: None }, is_removal: true }
-    }
-}
 
 impl Tree {
     /// The tree that results from `edits`, whose keys must be strictly ascending.

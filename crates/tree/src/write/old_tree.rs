@@ -3,22 +3,42 @@
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use super::{
-    Change,
+    change::Change,
     spot::{Parent, Spot},
 };
 use crate::{
     Hash, Link, Node, Nodes, Result, Tree,
+    node::precedes,
     nodes::{read_all, read_one},
     threads::Threads,
 };
 
-const READS_PER_TASK: usize = 64;
+const READS_PER_TASK: usize = 48;
 
 /// A node in which some changes fall.
 pub(super) struct Touched {
     pub spot: Spot,
     /// Which of the level's changes.
     pub changes: Range<usize>,
+}
+
+impl Touched {
+    /// Shares its changes among the children of its `node`.
+    fn children(&self, node: Arc<Node>, changes: &[Change]) -> Vec<Touched> {
+        let last = node.entry_count() - 1;
+        let parent = Arc::new(Parent { node, spot: self.spot.clone() });
+        let (mut children, mut rest) = (Vec::new(), self.changes.clone());
+        while !rest.is_empty() {
+            // Keys beyond the tree's last go to its last node.
+            let index = parent.node.lower_bound(changes[rest.start].entry.key).min(last);
+            let is_here =
+                |change: &Change| index == last || !precedes(parent.node.key(index), change.entry.key);
+            let end = rest.start + 1 + changes[rest.start + 1..rest.end].partition_point(is_here);
+            children.push(Touched { spot: Spot::child(&parent, index), changes: rest.start..end });
+            rest.start = end;
+        }
+        children
+    }
 }
 
 /// Holds the inner nodes above the edits, so that a round reads each of them once, whatever the store caches.
@@ -39,24 +59,17 @@ impl<'a> OldTree<'a> {
         let Some(root) = self.tree.root().filter(|root| root.level >= level) else { return Ok(Vec::new()) };
         let mut touched = vec![Touched { spot: Spot::root(root), changes: 0..changes.len() }];
         for _ in level..root.level {
-            let links: Vec<Link> = touched.iter().map(|parent| parent.spot.link).collect();
-            let parents = self.read_all(&links)?;
-            self.held.extend(parents.iter().map(|node| (node.hash(), node.clone())));
-            for (node, Touched { spot, changes: mut rest }) in
-                parents.into_iter().zip(std::mem::take(&mut touched))
-            {
-                let last = node.entry_count() - 1;
-                let parent = Arc::new(Parent { node, spot });
-                while !rest.is_empty() && touched.len() < limit {
-                    // Keys beyond the tree's last go to its last node.
-                    let index = parent.node.lower_bound(changes[rest.start].entry.key).min(last);
-                    let is_here =
-                        |change: &Change| index == last || change.entry.key <= parent.node.key(index);
-                    let end = rest.start + 1 + changes[rest.start + 1..rest.end].partition_point(is_here);
-                    touched.push(Touched { spot: Spot::child(&parent, index), changes: rest.start..end });
-                    rest.start = end;
-                }
+            let routed = self.threads.flat_map(&touched, READS_PER_TASK, |parents| {
+                let links: Vec<Link> = parents.iter().map(|parent| parent.spot.link).collect();
+                let read = self.read_all(&links)?.into_iter().zip(parents);
+                Ok(read.map(|(node, parent)| (node.clone(), parent.children(node, changes))).collect())
+            })?;
+            touched.clear();
+            for (node, mut children) in routed {
+                self.held.insert(node.hash(), node);
+                touched.append(&mut children);
             }
+            touched.truncate(limit);
         }
         Ok(touched)
     }

@@ -9,19 +9,17 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 use typed_arena::Arena;
 
 use super::{
-    Change,
+    change::{Change, merge},
     old_tree::{OldTree, Touched},
     save::{Child, save},
     spot::Spot,
+    tasks::independent_tasks,
 };
 use crate::{
     Hash, Link, Node, Result, Tree,
-    boundary::{self, beats_following, beats_preceding},
-    node::{Entry, precedes},
+    boundary::{self, end_holds, start_holds, weigh},
+    node::Entry,
 };
-
-/// A task takes at least this many touched nodes, and reads them as one batch.
-const NODES_PER_TASK: usize = 40;
 
 pub(super) enum Outcome {
     /// The level has one node or none.
@@ -32,10 +30,7 @@ pub(super) enum Outcome {
 
 /// Rewrites the `touched` nodes of `level`, and any neighbours whose cuts move.
 pub(super) fn rewrite(old: &OldTree, level: u8, touched: &[Touched], changes: &[Change]) -> Result<Outcome> {
-    if touched.len() <= NODES_PER_TASK {
-        return run_task(old, level, touched, changes);
-    }
-    let tasks = independent_tasks(old, touched)?;
+    let tasks = independent_tasks(old, level, touched, changes)?;
     let outcomes =
         old.threads.flat_map(&tasks, 1, |task| Ok(vec![run_task(old, level, task[0], changes)?]))?;
     let mut all = Vec::with_capacity(touched.len());
@@ -46,28 +41,6 @@ pub(super) fn rewrite(old: &OldTree, level: u8, touched: &[Touched], changes: &[
         }
     }
     Ok(Outcome::Children(all))
-}
-
-/// Divides the work at firm cuts between two untouched nodes: no change can move those, so no stretch crosses one.
-fn independent_tasks<'a>(old: &OldTree, mut touched: &'a [Touched]) -> Result<Vec<&'a [Touched]>> {
-    let mut tasks = Vec::new();
-    let mut length = NODES_PER_TASK;
-    while let Some(following) = touched.get(length) {
-        let mut between = touched[length - 1].spot.next(old)?;
-        let mut after_firm_cut = false;
-        length += 1;
-        while let Some(spot) = between.filter(|spot| !spot.is(&following.spot)) {
-            if after_firm_cut {
-                tasks.extend(touched.split_off(..length - 1));
-                length = NODES_PER_TASK;
-                break;
-            }
-            after_firm_cut = spot.firm;
-            between = spot.next(old)?;
-        }
-    }
-    tasks.push(touched);
-    Ok(tasks)
 }
 
 fn run_task(old: &OldTree, level: u8, mut touched: &[Touched], changes: &[Change]) -> Result<Outcome> {
@@ -82,7 +55,7 @@ fn run_task(old: &OldTree, level: u8, mut touched: &[Touched], changes: &[Change
     let mut task = Task { old, level, changes, read, arena: &arena, entries, replaced, planned };
     let mut is_whole_level = touched.is_empty();
     if is_whole_level {
-        task.merge(std::iter::empty(), changes);
+        merge(std::iter::empty(), changes, &mut task.entries);
         task.cut(0);
     }
     while !touched.is_empty() {
@@ -121,20 +94,15 @@ impl<'a> Task<'a> {
             }
             *touched = &touched[usize::from(own.is_some())..];
             let last_key = self.absorb(spot, &self.changes[own.clone().unwrap_or_default()])?;
-            let stretch = &self.entries[start..];
-            cut_holds = spot.firm
-                && (own.is_none()
-                    || stretch.last().is_some_and(|last| last.key == last_key)
-                        && beats_preceding(self.weigh(stretch).rev()));
+            cut_holds =
+                spot.firm && (own.is_none() || end_holds(self.level, last_key, &self.entries[start..]));
             next = spot.next(self.old)?;
         }
 
         let mut first_is_touched = true;
         while let Some(spot) = &previous {
-            let priority = boundary::priority(spot.last_key().unwrap_or_default(), self.level);
-            if spot.firm
-                && (!first_is_touched || beats_following(priority, self.weigh(&self.entries[start..])))
-            {
+            let key = spot.last_key().unwrap_or_default();
+            if spot.firm && (!first_is_touched || start_holds(self.level, key, &self.entries[start..])) {
                 break;
             }
             let length = self.entries.len();
@@ -157,33 +125,15 @@ impl<'a> Task<'a> {
         };
         let node: &'a Node = self.arena.alloc(node);
         self.entries.reserve(node.entry_count() + changes.len());
-        self.merge(node.entries(), changes);
+        merge(node.entries(), changes, &mut self.entries);
         self.replaced.push((node.last_key(), spot.clone()));
         Ok(node.last_key())
-    }
-
-    fn merge(&mut self, old: impl Iterator<Item = Entry<'a>>, changes: &[Change<'a>]) {
-        let mut old = old.peekable();
-        for change in changes {
-            self.entries
-                .extend(std::iter::from_fn(|| old.next_if(|entry| precedes(entry.key, change.entry.key))));
-            old.next_if(|entry| entry.key == change.entry.key);
-            if !change.is_removal {
-                self.entries.push(change.entry);
-            }
-        }
-        self.entries.extend(old);
-    }
-
-    /// The sizes and priorities of `entries`.
-    fn weigh(&self, entries: &[Entry]) -> impl DoubleEndedIterator<Item = (usize, u64)> {
-        entries.iter().map(|entry| (entry.size(), boundary::priority(entry.key, self.level)))
     }
 
     /// Plans nodes for the entries from `start` on.
     fn cut(&mut self, start: usize) {
         let mut first = start;
-        for cut in boundary::cuts(&boundary::marks(self.weigh(&self.entries[start..]))) {
+        for cut in boundary::cuts(&boundary::marks(weigh(self.level, &self.entries[start..]))) {
             self.planned.push((first..start + cut.after, cut.firm));
             first = start + cut.after;
         }
