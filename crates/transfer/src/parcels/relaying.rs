@@ -115,8 +115,8 @@ impl Relaying {
         let (alone, now) = (self.alone.per_second(), Instant::now());
         let credit = (credit + earned - alone * took.as_secs_f64()).min(MAX_CREDIT);
         let doubt_at = doubt_at.filter(|_| credit < CLEAR_CREDIT);
-        // One lost packet holds the depot's pieces back for a round trip.
-        let stall = round_trip.max(self.alone.jitter());
+        // One lost packet holds the depot's pieces back for a round trip, and a glance may have met none.
+        let stall = doubt_at.map_or(Duration::ZERO, |_| round_trip).max(self.alone.jitter());
         if credit < -MAX_DEBT - alone * stall.as_secs_f64() {
             tracing::debug!("other vans add no speed; fetching from the depot alone");
             self.stop_vans(Phase::Off { until: self.end_of_term() });

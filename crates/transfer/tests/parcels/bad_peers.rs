@@ -117,7 +117,7 @@ async fn nonsense_harms_only_its_own_link() {
         let sized =
             Parcel { bytes: [parcel.bytes, 0, 1 << 40, u64::MAX][random.random_range(0..4)], ..parcel };
         let notices =
-            [postcard::to_stdvec(&(0u8, sized, label)), postcard::to_stdvec(&(1u8, label, vec![a..b]))];
+            [postcard::to_stdvec(&(0u8, sized, label)), postcard::to_stdvec(&(1u8, label, vec![(a, b)]))];
         let _ = far.caller.call(PIECES, postcard::to_stdvec(&(sized, a)).unwrap().into()).await;
         sleep(Duration::from_millis(20)).await;
         notices.into_iter().for_each(|notice| far.caller.notify(PIECES, notice.unwrap().into()));

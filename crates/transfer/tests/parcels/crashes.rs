@@ -13,7 +13,7 @@ use crate::rig::{MB, Replica, noise, shelf_on};
 async fn finish(disk: &MemoryDisk, depot: &Replica, parcel: Parcel) -> usize {
     let van = Replica::on("van", disk.process());
     let down = van.dial_at(depot, 2.0, 50).await;
-    van.swarm.fetch(parcel, "depot").await.unwrap();
+    van.swarm.fetch(parcel, "depot").await.expect("a sound disk");
     van.assert_holds(parcel);
     down.carried() as usize
 }
