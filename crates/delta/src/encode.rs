@@ -1,14 +1,15 @@
 //! Cuts a change into blocks, and encodes a window of them at a time.
 
 use bytes::Bytes;
+use itertools::{Itertools, izip};
 use larch_tree::{Difference, Edit, Nodes, Tree};
 
 use crate::block::{self, BLOCK_WEIGHT, weight_of};
-use crate::moves::Departures;
 use crate::sites::{Action, Step};
+use crate::sources::{Fingerprints, Sources};
 use crate::{Effort, Result, by_windows, each_block};
 
-/// Moves are found within a window, so it is fixed: the bytes must not depend on the core count.
+/// Sources are found within a window, so it is fixed: the bytes must not depend on the core count.
 const WINDOW_WEIGHT: usize = 16 * BLOCK_WEIGHT;
 
 /// Encodes `changes`, which ascend and whose `old` values are those of `base`.
@@ -22,22 +23,26 @@ pub fn encode<'a>(
     effort: Effort,
 ) -> impl Iterator<Item = Result<Bytes>> + 'a {
     let mut cutter = Cutter { changes: changes.fuse(), held: None, last_key: None };
-    let mut departures = Departures::default();
+    let mut sources = Sources::default();
     by_windows(move || {
         let window = cutter.window()?;
         let outlines = each_block(&window, |changes| outline(nodes, base, changes));
-        let mut blocks: Vec<(&[Difference], Vec<Step>)> = Vec::new();
-        for (changes, steps) in window.iter().zip(outlines) {
-            blocks.push((changes, steps?));
+        let mut outlines: Vec<Vec<_>> = outlines.into_iter().try_collect()?;
+        sources.bound_memory();
+        outlines.iter().flatten().for_each(|(step, fingerprints)| sources.remember(*step, fingerprints));
+        for ((step, fingerprints), change) in izip!(outlines.iter_mut().flatten(), window.iter().flatten()) {
+            sources.assign(step, change, fingerprints);
         }
-        departures.mark_moves(&mut blocks);
+        let steps =
+            outlines.into_iter().map(|outline| outline.into_iter().map(|(step, _)| step).collect_vec());
+        let blocks = izip!(window, steps).collect_vec();
         let encoded =
             each_block(&blocks, |(changes, steps)| block::encode(nodes, base, changes, steps, effort));
         encoded.into_iter().collect()
     })
 }
 
-fn outline(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<Step>> {
+fn outline(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<(Step, Fingerprints)>> {
     let keys: Vec<Bytes> = changes.iter().map(|change| change.key.clone()).collect();
     let step = |(rank, change): (u64, &Difference)| {
         let action = match (&change.old, &change.new) {
@@ -45,7 +50,7 @@ fn outline(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<
             (_, None) => Action::Delete,
             _ => Action::Update,
         };
-        Step { rank, action, source: rank }
+        (Step { rank, action, source: rank }, Fingerprints::of(change))
     };
     Ok(base.ranks(nodes, &keys)?.into_iter().zip(changes).map(step).collect())
 }

@@ -13,8 +13,8 @@ mod encode;
 mod error;
 mod keys;
 mod model;
-mod moves;
 mod sites;
+mod sources;
 mod streams;
 
 pub use decode::decode;

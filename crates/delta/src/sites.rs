@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use larch_tree::{Difference, Nodes, Tree};
 
-use crate::Result;
 use crate::block::{BLOCK_WEIGHT, Budget};
 use crate::error::require;
+use crate::{Error, Result};
 
 /// Ranks are looked up this many at a time, which bounds the leaves in memory.
 const RANKS_AT_ONCE: usize = 2048;
@@ -20,11 +20,22 @@ pub enum Action {
     Insert,
     /// An insert whose value is that of another entry of the base.
     Move,
+    /// An update whose value is that of another entry of the base.
+    Overwrite,
 }
 
 impl Action {
-    pub fn from_code(code: usize) -> Action {
-        [Action::Update, Action::Delete, Action::Insert, Action::Move][code & 3]
+    pub fn from_code(code: usize) -> Result<Action> {
+        let all = [Action::Update, Action::Delete, Action::Insert, Action::Move, Action::Overwrite];
+        all.get(code).copied().ok_or(Error::Malformed("an edit is of no known kind"))
+    }
+
+    pub fn has_source(self) -> bool {
+        matches!(self, Action::Move | Action::Overwrite)
+    }
+
+    pub fn sends_value(self) -> bool {
+        matches!(self, Action::Update | Action::Insert)
     }
 
     pub fn adds_key(self) -> bool {
@@ -38,7 +49,7 @@ pub struct Step {
     /// How many keys of the base are below the edited key.
     pub rank: u64,
     pub action: Action,
-    /// For a move, the rank that the value comes from.
+    /// The rank that the value comes from, if the action has a source.
     pub source: u64,
 }
 
@@ -56,6 +67,8 @@ pub struct Site {
     /// The edited entry, the source of a move, or a neighbour of an insert.
     pub key: Bytes,
     pub value: Bytes,
+    /// The value of the source, if the action has one.
+    pub copied: Bytes,
     /// The keys of the base on either side of a new key.
     pub below: Option<Bytes>,
     pub above: Option<Bytes>,
@@ -64,15 +77,29 @@ pub struct Site {
 impl Site {
     /// The edit that happens here, given what had to be sent: a key if new, and a value if needed.
     pub fn change(&self, key: Bytes, new: Bytes) -> Difference {
-        let known = Some(self.value.clone());
-        match self.action {
-            Action::Update => Difference { key, old: known, new: Some(new) },
-            Action::Delete => Difference { key, old: known, new: None },
-            Action::Insert => Difference { key, old: None, new: Some(new) },
-            Action::Move => Difference { key, old: None, new: known },
+        let old = (!self.action.adds_key()).then(|| self.value.clone());
+        let new = if self.action.has_source() { self.copied.clone() } else { new };
+        Difference { key, old, new: (self.action != Action::Delete).then_some(new) }
+    }
+
+    fn take(&mut self, need: Need, key: &Bytes, value: &Bytes, is_example: bool) {
+        match need {
+            Need::Edited => {}
+            Need::Source => self.copied = value.clone(),
+            Need::Below => self.below = Some(key.clone()),
+            Need::Above => self.above = Some(key.clone()),
+        }
+        let is_subject = match self.action {
+            Action::Insert => is_example && self.value.is_empty(),
+            Action::Move => need == Need::Source,
+            _ => need == Need::Edited,
+        };
+        if is_subject {
+            (self.key, self.value) = (key.clone(), value.clone());
         }
     }
 
+    /// Whether the base bears out what `change` says was there.
     pub fn suits(&self, change: &Difference) -> bool {
         match self.action.adds_key() {
             true => self.above.as_ref() != Some(&change.key),
@@ -83,57 +110,47 @@ impl Site {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
-    Entry,
+    Edited,
+    Source,
     Below,
     Above,
 }
 
-/// Reads the site of each step. The entries that the edits will hold are charged to `budget`.
-pub fn read(nodes: &dyn Nodes, base: Tree, steps: &[Step], budget: &mut Budget) -> Result<Vec<Site>> {
+/// Each rank to read, with the index of the step that needs it and why, in order.
+fn needs(steps: &[Step], base_length: u64) -> Vec<(u64, usize, Need)> {
     let mut needs = Vec::with_capacity(steps.len());
     for (index, step) in steps.iter().enumerate() {
-        match step.action {
-            Action::Update | Action::Delete => needs.push((step.rank, index, Need::Entry)),
-            Action::Move => needs.push((step.source, index, Need::Entry)),
-            Action::Insert => {}
-        }
         if step.action.adds_key() {
             needs.extend(step.rank.checked_sub(1).map(|below| (below, index, Need::Below)));
-            needs.extend((step.rank != base.len()).then_some((step.rank, index, Need::Above)));
+            needs.extend((step.rank != base_length).then_some((step.rank, index, Need::Above)));
+        } else {
+            needs.push((step.rank, index, Need::Edited));
         }
+        needs.extend(step.action.has_source().then_some((step.source, index, Need::Source)));
     }
     needs.sort();
-    require(needs.last().is_none_or(|need| need.0 < base.len()), "a rank is beyond the base")?;
+    needs
+}
 
+/// Reads the site of each step. The values that the edits will hold are charged to `budget`.
+pub fn read(nodes: &dyn Nodes, base: Tree, steps: &[Step], budget: &mut Budget) -> Result<Vec<Site>> {
+    let needs = needs(steps, base.len());
+    require(needs.last().is_none_or(|need| need.0 < base.len()), "a rank is beyond the base")?;
     let mut sites: Vec<Site> =
         steps.iter().map(|step| Site { action: step.action, ..Site::default() }).collect();
-    let groups: Vec<_> = needs.chunk_by(|a, b| a.0 == b.0).collect();
+    let by_rank: Vec<_> = needs.chunk_by(|a, b| a.0 == b.0).collect();
     let mut room_for_neighbours = BLOCK_WEIGHT;
-    for groups in groups.chunks(RANKS_AT_ONCE) {
-        let ranks: Vec<u64> = groups.iter().map(|group| group[0].0).collect();
-        for (group, (key, stored)) in groups.iter().zip(base.select_entries(nodes, &ranks)?) {
-            let length = stored.len();
-            let mut loaded = None;
-            for &(_, index, need) in *group {
-                let site = &mut sites[index];
-                match need {
-                    Need::Entry => budget.spend(length)?,
-                    Need::Below => site.below = Some(key.clone()),
-                    Need::Above => site.above = Some(key.clone()),
-                }
-                let is_example = site.action == Action::Insert
-                    && site.value.is_empty()
-                    && length <= LONGEST_NEIGHBOUR.min(room_for_neighbours);
-                if is_example && loaded.is_none() {
-                    room_for_neighbours -= length;
-                }
-                if need == Need::Entry || is_example {
-                    site.key = key.clone();
-                    site.value = match &loaded {
-                        Some(value) => Bytes::clone(value),
-                        None => loaded.insert(stored.clone().load(nodes)?).clone(),
-                    };
-                }
+    for by_rank in by_rank.chunks(RANKS_AT_ONCE) {
+        let ranks: Vec<u64> = by_rank.iter().map(|needs| needs[0].0).collect();
+        for (needs, (key, stored)) in by_rank.iter().zip(base.select_entries(nodes, &ranks)?) {
+            let holders = needs.iter().filter(|need| matches!(need.2, Need::Edited | Need::Source)).count();
+            budget.spend(stored.len().saturating_mul(holders))?;
+            let is_example =
+                needs.len() > holders && stored.len() <= LONGEST_NEIGHBOUR.min(room_for_neighbours);
+            room_for_neighbours -= if is_example { stored.len() } else { 0 };
+            let value = if holders > 0 || is_example { stored.load(nodes)? } else { Bytes::new() };
+            for &(_, index, need) in *needs {
+                sites[index].take(need, &key, &value, is_example);
             }
         }
     }

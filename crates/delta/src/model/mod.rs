@@ -111,7 +111,7 @@ fn code_edits(
                 Some((&last_value, Relation::Neighbour))
             }
             Action::Insert => Some((&site.value, Relation::Neighbour)),
-            Action::Delete | Action::Move => None,
+            Action::Delete | Action::Move | Action::Overwrite => None,
         };
         if let Some((reference, relation)) = reference {
             last_value = values

@@ -1,11 +1,14 @@
 //! Codes which entries a block edits, and how.
 
-use super::predictor::{Predictor, Topic, context};
+use super::predictor::{Alphabet, Predictor, Topic, context};
 use crate::Result;
 use crate::block::Budget;
 use crate::sites::{Action, Step};
 use crate::streams::{unzigzag, zigzag};
 
+static ACTIONS: Alphabet = Alphabet::asking(&[1, 2, 3, 4]);
+
+/// Writes `given`, or reads if it is empty.
 pub fn code(predictor: &mut Predictor, given: &[Step], budget: &mut Budget) -> Result<Vec<Step>> {
     let count = predictor.number(Topic::Size.given(0u8, [0]), given.len() as u64);
     let count = usize::try_from(count).unwrap_or(usize::MAX);
@@ -27,10 +30,10 @@ pub fn code(predictor: &mut Predictor, given: &[Step], budget: &mut Budget) -> R
         (lengths, mean_length, last_gap) = (lengths << 8 | length, (3 * mean_length + 16 * length) / 4, gap);
 
         let contexts = [context!(gap == 0, actions as u8), context!(), context!(gap == 0, actions)];
-        let code = predictor.bits(Topic::Action.given(0u8, contexts), 2, given.action as u64);
-        let action = Action::from_code(code as usize);
+        let code = predictor.symbol(Topic::Action.given(0u8, contexts), &ACTIONS, given.action as usize);
+        let action = Action::from_code(code)?;
         actions = actions << 8 | code as u32;
-        if action == Action::Move {
+        if action.has_source() {
             let distance = zigzag(given.source.wrapping_sub(source) as i64);
             source =
                 source.wrapping_add_signed(unzigzag(predictor.number(Topic::Size.given(1u8, [1]), distance)));

@@ -45,7 +45,7 @@ pub fn write(steps: &[Step], sites: &[Site], changes: &[Difference], layout: Lay
         streams.put_number(Stream::Actions, step.action as u64);
         streams.put_number(Stream::Gaps, step.rank - next_rank);
         next_rank = step.next_rank();
-        if step.action == Action::Move {
+        if step.action.has_source() {
             streams.put_number(Stream::Gaps, zigzag(step.source.wrapping_sub(last_source) as i64));
             last_source = step.source;
         }
@@ -53,7 +53,7 @@ pub fn write(steps: &[Step], sites: &[Site], changes: &[Difference], layout: Lay
             write_key(&mut streams, &trail, site, &change.key, layout);
         }
         trail.follow(site, &change.key);
-        if let (Action::Update | Action::Insert, Some(new)) = (step.action, &change.new) {
+        if let Some(new) = change.new.as_ref().filter(|_| step.action.sends_value()) {
             streams.put_patch(if layout == Layout::Rows { &[] } else { patch_base(site) }, new);
         }
     }
@@ -77,9 +77,9 @@ pub fn read(
             false => site.key.clone(),
         };
         trail.accept(site, &key, budget)?;
-        let new = match site.action {
-            Action::Update | Action::Insert => reader.patched(patch_base(site), budget)?.into(),
-            Action::Delete | Action::Move => Bytes::new(),
+        let new = match site.action.sends_value() {
+            true => reader.patched(patch_base(site), budget)?.into(),
+            false => Bytes::new(),
         };
         changes.push(site.change(key, new));
     }
@@ -88,7 +88,7 @@ pub fn read(
 }
 
 /// What a value is patched against. zstd does better on a whole insert than a patch on a short neighbour.
-pub fn patch_base(site: &Site) -> &[u8] {
+fn patch_base(site: &Site) -> &[u8] {
     if site.action == Action::Update { &site.value } else { &[] }
 }
 
@@ -98,9 +98,9 @@ fn read_steps(reader: &mut Reader, budget: &mut Budget) -> Result<Vec<Step>> {
     let mut steps = Vec::with_capacity(actions.len());
     let (mut next_rank, mut source) = (0u64, 0u64);
     for &action in actions {
-        let action = Action::from_code(action.into());
+        let action = Action::from_code(action.into())?;
         let rank = next_rank.saturating_add(reader.number(Stream::Gaps)?);
-        if action == Action::Move {
+        if action.has_source() {
             source = source.wrapping_add_signed(unzigzag(reader.number(Stream::Gaps)?));
         }
         let step = Step { rank, action, source };

@@ -92,7 +92,8 @@ pub fn case(seed: u64) -> Result<Case> {
         after.extend(match random.below(8) {
             0 => None,
             1 if key.len() < 1000 => Some(([b"moved", &key[..]].concat(), old.clone())),
-            2..6 => Some((key.clone(), edited(random, values, old))),
+            2 => before.values().nth(random.below(8) as usize).map(|other| (key.clone(), other.clone())),
+            3..7 => Some((key.clone(), edited(random, values, old))),
             _ => Some((key.clone(), old.clone())),
         });
     }

@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test uses a part")]
 
 pub mod awkward;
+pub mod held_out;
 pub mod ranges;
 pub mod records;
 

@@ -52,6 +52,13 @@ pub fn range_leaves(edits: usize, new_prefix: Option<&str>) -> Result<Case> {
     Case::between(before, &after)
 }
 
+/// Every value passes to the next key, as when a line is added to a file that is keyed by line number.
+pub fn rows_shift(edits: usize) -> Result<Case> {
+    let before = parcels(edits + 1);
+    let after = before.keys().skip(1).cloned().zip(before.values().cloned()).collect();
+    Case::between(before, &after)
+}
+
 pub fn wipe(edits: usize) -> Result<Case> {
     Case::between(parcels(edits), &Entries::new())
 }

@@ -34,6 +34,17 @@ impl Fields {
 }
 
 impl Records {
+    /// Inserts rows into an empty base.
+    pub fn import(self, rows: u64) -> Result<Case> {
+        let mut random = Random::new(7);
+        let entry = |row| {
+            let key = (self.key)(&mut random, row);
+            let value = (self.value)(&mut Fields { old: Random::new(random.bits()), edit: None }, &key, row);
+            (key, value)
+        };
+        Case::between(Entries::new(), &(0..rows).map(entry).collect())
+    }
+
     /// Edits one row in ten: 75% updates, 15% inserts and 10% deletes.
     pub fn case(self, edits: usize) -> Result<Case> {
         let mut random = Random::new(7);
@@ -92,6 +103,11 @@ pub const JSON_RANDOM_KEYS: Records = Records { key: random_key, value: json };
 pub const CSV: Records = Records { key: ordered_key, value: csv };
 pub const CSV_LONG_KEYS: Records = Records { key: long_key, value: csv };
 pub const PACKED: Records = Records { key: binary_key, value: packed };
+/// Binary values that repeat their random keys.
+pub const KEYS_IN_VALUES: Records = Records {
+    key: |random, _| random_bytes(random, 40),
+    value: |fields, key, _| [key, &[fields.counter(200, 1) as u8]].concat(),
+};
 pub const RANDOM: Records = Records {
     key: |random, _| random_bytes(random, 16),
     value: |fields, _, _| {

@@ -3,9 +3,10 @@
 //! Priming runs this at both ends, so it is part of the format. Prices are rough, in bits.
 
 use super::decimal::Decimal;
+use super::origin::{Choice, Origin};
 use super::sightings::Sightings;
 use super::tokens::{Piece, Token, Tokens};
-use super::{Origin, TextModel, Walk};
+use super::{TextModel, Walk};
 use crate::model::predictor::context;
 
 /// How far from the cursor every token is looked at. Beyond, only runs of three are found.
@@ -13,15 +14,6 @@ const REACH: usize = 128;
 /// How far back in its own value a word is looked for, and a number that it is near.
 const REACH_BACK: usize = 64;
 const REACH_BACK_FOR_NUMBERS: usize = 6;
-
-/// A source for a word: itself, or a number that it is near.
-#[derive(Clone, Copy, Default)]
-pub struct Choice {
-    pub origin: Origin,
-    pub is_near: bool,
-    /// For `Jump`, the offset from the cursor. For `Back` and `Key`, how far from the end.
-    pub distance: i64,
-}
 
 /// What is worked out about a reference when a search first needs it.
 #[derive(Default)]

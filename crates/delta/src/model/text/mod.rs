@@ -5,49 +5,22 @@
 
 mod choice;
 mod decimal;
+mod origin;
 mod sightings;
 mod spelling;
 mod tokens;
 
-use choice::{Choice, Lookout};
+use choice::Lookout;
 use decimal::{Decimal, Differences};
+use origin::{Choice, Origin};
 use sightings::Sightings;
 use spelling::Setting;
-use tokens::{Piece, Place, Tokens};
+use tokens::{Place, Tokens};
 
-use super::predictor::{Alphabet, Predictor, Topic, context};
+use super::predictor::{Predictor, context};
 use super::{LONGEST_MODELLED, Relation};
 use crate::error::require;
-use crate::streams::{unzigzag, zigzag};
 use crate::{Error, Result};
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Origin {
-    /// The token at the cursor, separator and all.
-    Kept,
-    #[default]
-    Spelled,
-    /// The word at the cursor.
-    Cursor,
-    /// A word elsewhere in the reference, where the cursor then goes.
-    Jump,
-    /// An earlier word of this value.
-    Back,
-    /// The word that this field last had, in any value.
-    Field,
-    /// The word that followed the last two tokens when they last occurred.
-    Echo,
-    /// A word of the key.
-    Key,
-}
-
-const ORIGINS: [Origin; 8] = {
-    use Origin::*;
-    [Kept, Spelled, Cursor, Jump, Back, Field, Echo, Key]
-};
-
-/// `Kept`, `Spelled`, and then each other origin twice: exact and near.
-static SOURCES: Alphabet = Alphabet::asking(&[1, 2, 6, 4, 3, 5, 8, 7, 10, 9, 12, 11, 13]);
 
 /// Only this much of the end of a key is a source of words.
 const KEY_TAIL: usize = 128;
@@ -118,6 +91,7 @@ impl TextModel {
         }
     }
 
+    /// Writes `value`, or ignores it and reads one. `reference` is at most `LONGEST_MODELLED` long.
     pub fn code(
         &mut self,
         predictor: &mut Predictor,
@@ -161,55 +135,6 @@ impl TextModel {
             }
         }
         Ok(self.history.text_from(walk.start).to_vec())
-    }
-
-    fn code_choice(&self, predictor: &mut Predictor, walk: &mut Walk, given: Choice) -> Choice {
-        let Place { field, kin, .. } = walk.place;
-        let expected = self.reference.list[walk.cursor];
-        let verdict = |index: usize| match self.history.list.get(index) {
-            Some(token) if index > 0 => 1 + u8::from(token.hash() == expected.hash()),
-            _ => 0,
-        };
-        let votes = verdict(walk.echo) * 3 + verdict(self.memory_of(walk).last as usize);
-        let is_aligned = expected.field == field;
-        let state = context!(
-            walk.relation as u8 * 4 + u8::from(is_aligned) * 2 + u8::from(expected.is_end()),
-            walk.sources & 15
-        );
-        let contexts = [
-            context!(state, field),
-            context!(state, field, walk.changed),
-            context!(state, field, walk.change_count),
-            context!(state, kin, walk.sources, walk.jumps[0] as u64, expected.separator_hash),
-            context!(state, expected.hash()),
-            context!(state, kin, votes, walk.echo_length),
-        ];
-        let symbol = match given.origin {
-            Origin::Kept | Origin::Spelled => given.origin as usize,
-            origin => 2 * (origin as usize - 1) + usize::from(given.is_near),
-        };
-        let symbol = predictor.symbol(
-            Topic::Source.given(context!(kin, walk.relation as u8), contexts),
-            &SOURCES,
-            symbol,
-        );
-        let origin = ORIGINS[if symbol < 2 { symbol } else { symbol / 2 + 1 }];
-        let mut found = Choice { origin, is_near: symbol > 2 && symbol % 2 == 1, distance: 0 };
-        if matches!(origin, Origin::Jump | Origin::Back | Origin::Key) {
-            let kind = context!(symbol as u8 / 2, walk.relation as u8);
-            let left = (self.reference.list.len() - walk.cursor) as u32;
-            let contexts = [
-                context!(kind, kin, symbol as u8, walk.sources as u8),
-                context!(kind, kin, walk.jumps[0] as u64),
-                context!(kind, field, left),
-                context!(kind, kin, expected.field, left),
-                context!(kind, field, symbol as u8, (self.history.list.len() - walk.start) as u32),
-            ];
-            found.distance =
-                unzigzag(predictor.number(Topic::Distance.given(kind, contexts), zigzag(given.distance)));
-        }
-        walk.sources = walk.sources << 4 | symbol as u16;
-        found
     }
 
     fn code_token(
@@ -258,20 +183,6 @@ impl TextModel {
         )?;
         self.differences = differences;
         Ok(())
-    }
-
-    #[inline]
-    fn source(&self, walk: &Walk, origin: Origin, distance: i64) -> Option<Piece<'_>> {
-        let before = |end: usize| end.checked_sub(usize::try_from(distance).ok()?)?.checked_sub(1);
-        match origin {
-            Origin::Kept | Origin::Spelled | Origin::Cursor | Origin::Jump => {
-                self.reference.get(walk.cursor.checked_add_signed(isize::try_from(distance).ok()?)?)
-            }
-            Origin::Back => self.history.get(before(self.history.list.len())?),
-            Origin::Field => self.history.get(self.memory_of(walk).last as usize),
-            Origin::Echo => self.history.get(walk.echo).filter(|_| walk.echo > 0),
-            Origin::Key => self.key.get(before(self.key.list.len() - 1)?),
-        }
     }
 
     /// Learns from the token just added to the history, and returns whether more follow.

@@ -55,6 +55,11 @@ impl Shadow<'_> {
     const LONG_WORD: usize = 24;
     const REACH: usize = 48;
 
+    /// Whether it is right so often that one question should replace the spelling of a letter.
+    fn is_trusted(&self) -> bool {
+        self.run >= 8 && self.replaced.len() > Self::LONG_WORD
+    }
+
     fn pass(&mut self, found: &[u8]) {
         self.run = if self.replaced.get(self.at) == found.last() { self.run.saturating_add(1) } else { 0 };
         self.at += 1;
@@ -86,7 +91,6 @@ pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mu
                 _ => context!(name, recent as u8, classes & 63),
             },
             match shadow.run {
-                12.. => context!(old),
                 run if usize::from(run) == found.len() => context!(kin, relation as u8, old, run),
                 2.. => context!(relation as u8, old, shadow.run.min(4)),
                 _ => context!(name, classes & 63),
@@ -94,10 +98,21 @@ pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mu
             context!(recent << 8),
             context!(previous_word, prefix),
         ];
-        let Some(byte) = predictor.letter(Topic::Letter.given(kin, contexts), word.get(found.len()).copied())
-        else {
-            return Ok(());
+        let letter = word.get(found.len()).copied();
+        let foretold = replaced.get(shadow.at).copied().filter(|_| shadow.is_trusted());
+        let trust = Topic::SameByte.given(
+            3u8,
+            [
+                context!(3u8, relation as u8, kin, shadow.run.leading_zeros()),
+                context!(3u8, kin, shadow.at as u32),
+                context!(3u8, old),
+            ],
+        );
+        let letter = match foretold.is_some() && predictor.flag(trust, letter == foretold) {
+            true => foretold,
+            false => predictor.letter(Topic::Letter.given(kin, contexts), letter),
         };
+        let Some(byte) = letter else { return Ok(()) };
         require(found.len() < LONGEST_MODELLED, "a word is too long for the model")?;
         found.push(byte);
         shadow.pass(found);

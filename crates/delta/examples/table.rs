@@ -1,18 +1,22 @@
 //! Prints the size and time of each effort beside zstd -19, and checks every round trip.
 //!
-//! `cargo run --release -p larch-delta --example table -- [WORDS_IN_A_ROW] [OLD.geojson NEW.geojson]`
+//! `cargo run --release -p larch-delta --example table -- [WORDS_IN_A_ROW] [OLD NEW]`
+//!
+//! The words may be several, with `|` between. OLD and NEW add the row "editions": they are two
+//! GeoJSON files of Cambridge parcels, or two folders.
 //!
 //! Everything runs on one thread, so times are processor time. They include reading the base.
 
-#[path = "../../tests/support/mod.rs"]
+#[path = "../tests/support/mod.rs"]
 mod support;
 
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use larch_delta::Effort;
 use larch_workload::Kind;
-use support::{Case, Entries, ranges, records};
+use support::{Case, Entries, held_out, ranges, records};
 
 const EDITS: usize = 10_000;
 
@@ -22,8 +26,8 @@ fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let mut rows = rows();
     if let [_, old, new] = &arguments[..] {
-        let (old, new) = (old.clone(), new.clone());
-        rows.push(("cambridge".into(), Box::new(move || Case::between(features(&old)?, &features(&new)?))));
+        let (old, new) = (PathBuf::from(old), PathBuf::from(new));
+        rows.push(("editions".into(), Box::new(move || Case::between(edition(&old)?, &edition(&new)?))));
     }
     let filters = arguments.first().map_or("", String::as_str);
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
@@ -64,9 +68,14 @@ fn rows() -> Vec<Row> {
     add("range deleted", Box::new(|| ranges::range_leaves(100_000, None)));
     add("range moved to lower keys", Box::new(|| ranges::range_leaves(100_000, Some("archive"))));
     add("range moved to higher keys", Box::new(|| ranges::range_leaves(100_000, Some("sold"))));
+    add("rows shifted by one key", Box::new(|| ranges::rows_shift(100_000)));
     add("wipe", Box::new(|| ranges::wipe(50_000)));
     add("restore, or an empty base", Box::new(|| ranges::restore(50_000)));
     add("small edit in a 64 MiB value", Box::new(|| ranges::large_value(64 << 20)));
+    for (name, records) in held_out::SHAPES {
+        add(&format!("held out: {name}"), Box::new(move || records.case(EDITS)));
+    }
+    add("held out: blobs from a pool, empty base", Box::new(|| held_out::POOLED.import(50_000)));
     rows
 }
 
@@ -102,9 +111,28 @@ fn measure(case: &Case, effort: Effort) -> Result<(usize, String)> {
     Ok((size, format!("{encoding:.1} / {decoding:.1}")))
 }
 
+/// A folder's files by their paths within it, or a file's features.
+fn edition(path: &Path) -> Result<Entries> {
+    if !path.is_dir() {
+        return features(path);
+    }
+    let (mut entries, mut left) = (Entries::new(), vec![path.to_owned()]);
+    while let Some(next) = left.pop() {
+        if next.is_dir() {
+            left.extend(next.read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?);
+        } else {
+            entries.insert(
+                next.strip_prefix(path)?.as_os_str().as_encoded_bytes().into(),
+                std::fs::read(&next)?,
+            );
+        }
+    }
+    Ok(entries)
+}
+
 /// The features of a GeoJSON file that has one to a line, by their property `ML`. The last one wins.
-fn features(path: &str) -> Result<Entries> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+fn features(path: &Path) -> Result<Entries> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let entry = |line: &str| {
         let feature: serde_json::Value = serde_json::from_str(line).ok()?;
         Some((feature["properties"]["ML"].as_str()?.into(), line.into()))

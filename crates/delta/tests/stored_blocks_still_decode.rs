@@ -1,0 +1,51 @@
+//! Blocks written by the first release must decode in every later one, on every processor.
+//!
+//! If this fails, the format changed: undo that, or give the new format a new method number. The
+//! cases below, and the generators that they call, are part of the fixture.
+
+mod support;
+
+use std::collections::BTreeSet;
+use std::io::Write;
+
+use anyhow::Result;
+use bytes::Bytes;
+use larch_delta::Effort;
+use support::{Case, awkward, held_out, records};
+
+const FIXTURE: &str = "tests/golden/methods-0-to-2.postcard";
+
+fn cases() -> Result<Vec<(Case, Effort)>> {
+    let mut cases =
+        vec![(records::CSV.case(20_000)?, Effort::Strong), (records::JSON.case(200)?, Effort::Fast)];
+    for shape in [records::JSON_RANDOM_KEYS, records::PACKED] {
+        cases.push((shape.case(1000)?, Effort::Strong));
+    }
+    for shape in held_out::SHAPES.map(|(_, shape)| shape).into_iter().chain([records::CSV_LONG_KEYS]) {
+        cases.push((shape.case(15)?, Effort::Strong));
+    }
+    for seed in 0..24 {
+        cases.push((awkward::case(seed)?, if seed % 4 == 0 { Effort::Fast } else { Effort::Strong }));
+    }
+    cases.push((records::KEYS_IN_VALUES.import(40)?, Effort::Strong));
+    Ok(cases)
+}
+
+#[test]
+fn every_method() -> Result<()> {
+    let stored: Vec<Vec<Bytes>> = postcard::from_bytes(&std::fs::read(FIXTURE)?)?;
+    for (index, ((case, _), blocks)) in itertools::zip_eq(cases()?, &stored).enumerate() {
+        assert!(case.decode(blocks)? == case.changes, "case {index}");
+    }
+    let methods: BTreeSet<u8> = stored.iter().flatten().map(|block| block[0] >> 5).collect();
+    assert_eq!(methods, [0, 1, 2].into());
+    Ok(())
+}
+
+#[test]
+#[ignore = "writes the fixture, if there is none"]
+fn write_the_fixture() -> Result<()> {
+    let blocks: larch_delta::Result<Vec<_>> =
+        cases()?.iter().map(|(case, effort)| case.encode(*effort)).collect();
+    Ok(std::fs::File::create_new(FIXTURE)?.write_all(&postcard::to_stdvec(&blocks?)?)?)
+}
