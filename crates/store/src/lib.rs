@@ -1,5 +1,53 @@
 //! Durable nodes and records, with online collection.
+//!
+//! A [`Store`] keeps the nodes of trees in append-only segments, and named [`Record`]s that hold the trees'
+//! roots. Any number of processes may open one directory, and all may write. `docs/storage.md` gives the
+//! file format, and why a save and a collection are safe.
+//!
+//! ```
+//! use std::{path::Path, sync::Arc};
+//! use larch_store::{Batch, MemoryDisk, Record, Store};
+//! use larch_tree::{Edit, Tree};
+//!
+//! let store = Store::create(Arc::new(MemoryDisk::new()), Path::new("/store"))?;
+//! let session = store.session()?;
+//! let tree = Tree::EMPTY.apply(&session, [Ok(Edit::put("parcel/7", "orchard"))])?;
+//!
+//! let mut batch = Batch::default();
+//! batch.expect("head", None);
+//! batch.set("head", Record { trees: vec![tree], ..Record::default() });
+//! session.commit(batch)?;
+//!
+//! assert_eq!(store.session()?.get(b"head")?.unwrap().trees, [tree]);
+//! # Ok::<(), larch_store::Error>(())
+//! ```
 
+mod adopt;
+mod catalog;
+mod collect;
+mod directory;
 mod disk;
+mod error;
+mod log;
+mod nodes;
+mod options;
+mod processes;
+mod record;
+mod repair;
+mod reserve;
+mod segment;
+mod session;
+mod store;
+mod usage;
+mod walk;
 
+pub use collect::Collected;
 pub use disk::{Access, Disk, DiskFile, Lock, MemoryDisk, OsDisk, SharedWords};
+pub use error::{Error, Result};
+pub use options::Options;
+pub use processes::Guard;
+pub use record::{Batch, Record};
+pub use repair::{Damage, Scrub, Verified};
+pub use session::Session;
+pub use store::Store;
+pub use usage::Usage;

@@ -92,6 +92,16 @@ pub trait DiskFile: Send + Sync {
     /// Maps the file as memory that all processes share. It holds anything at all after a power loss.
     fn share(&self) -> io::Result<Box<dyn SharedWords>>;
 
+    /// Extends the file to `len` bytes that take up room on the disk.
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        self.set_len(len)
+    }
+
+    /// How many names the file has.
+    fn links(&self) -> io::Result<u64> {
+        Ok(1)
+    }
+
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         if self.read_at(buffer, offset)? < buffer.len() {

@@ -97,6 +97,10 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
+    fn links(&self) -> io::Result<u64> {
+        Ok(self.state()?.names.values().filter(|file| **file == self.file).count() as u64)
+    }
+
     fn lock(&self, kind: Lock) -> io::Result<()> {
         let mut state = self.state()?;
         while !self.set_lock(&mut state, Some(kind)) {

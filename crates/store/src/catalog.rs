@@ -1,0 +1,151 @@
+//! All records at one moment: a tree of the older ones, under a small map of recent changes.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use larch_tree::{Edit, KeyRange, Nodes, Tree};
+use rpds::RedBlackTreeMapSync;
+use serde::{Deserialize, Serialize};
+
+use crate::record::weight;
+use crate::{Batch, Error, Options, Record, Result};
+
+/// Past this many recent changes, they are folded into the tree.
+const MAX_RECENT: usize = 512;
+
+/// Every record as of one commit.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Fold {
+    pub sequence: u64,
+    pub tree: Tree,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Change {
+    sequence: u64,
+    pub record: Option<Record>,
+}
+
+/// What the log holds: one step from a catalog to the next.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Update {
+    sequence: u64,
+    pub fold: Option<Fold>,
+    pub changes: Vec<(Bytes, Change)>,
+}
+
+impl From<Fold> for Update {
+    fn from(fold: Fold) -> Update {
+        Update { fold: Some(fold), ..Update::default() }
+    }
+}
+
+/// Cloning is cheap, and shares the recent changes.
+#[derive(Clone, Default)]
+pub(crate) struct Catalog {
+    pub sequence: u64,
+    pub fold: Fold,
+    recent: RedBlackTreeMapSync<Bytes, Change>,
+    recent_bytes: usize,
+}
+
+impl Catalog {
+    pub fn apply(&mut self, update: Update) {
+        self.sequence = self.sequence.max(update.sequence);
+        if let Some(fold) = update.fold.filter(|fold| fold.sequence > self.fold.sequence) {
+            let recent = std::mem::take(&mut self.recent);
+            (self.fold, self.recent_bytes) = (fold, 0);
+            for (name, change) in recent.iter().filter(|(_, change)| change.sequence > fold.sequence) {
+                self.insert(name.clone(), change.clone());
+            }
+        }
+        for (name, change) in update.changes {
+            self.insert(name, change);
+        }
+    }
+
+    fn insert(&mut self, name: Bytes, change: Change) {
+        self.recent_bytes += weight(&name, change.record.as_ref());
+        self.recent_bytes -= self.recent.get(&name).map_or(0, |old| weight(&name, old.record.as_ref()));
+        self.recent.insert_mut(name, change);
+    }
+
+    /// The update that turns an empty catalog into this one.
+    pub fn checkpoint(&self) -> Update {
+        let changes = self.recent.iter().map(|(name, change)| (name.clone(), change.clone())).collect();
+        Update { sequence: self.sequence, fold: Some(self.fold), changes }
+    }
+
+    /// The update that commits `batch` next, or `Changed` if an expectation fails.
+    pub fn admit(&self, nodes: &dyn Nodes, batch: Batch) -> Result<Update> {
+        for (name, expected) in batch.expected {
+            if self.get(nodes, &name)? != expected {
+                return Err(Error::Changed { name });
+            }
+        }
+        let sequence = self.sequence + 1;
+        let changes = batch.changes.into_iter().map(|(name, record)| (name, Change { sequence, record }));
+        Ok(Update { sequence, fold: None, changes: changes.collect() })
+    }
+
+    pub fn needs_folding(&self, options: &Options) -> bool {
+        self.recent.size() > MAX_RECENT || self.recent_bytes > options.log_bytes as usize / 16
+    }
+
+    /// Writes the tree that holds the recent changes too.
+    pub fn folded(&self, nodes: &dyn Nodes) -> Result<Fold> {
+        let edits = self.recent.iter().map(|(name, change)| {
+            let value = change.record.as_ref().map(postcard::to_stdvec).transpose().map_err(Error::from)?;
+            Ok(Edit { key: name.clone(), value: value.map(Bytes::from) })
+        });
+        Ok(Fold { sequence: self.sequence, tree: self.fold.tree.apply(nodes, edits)? })
+    }
+
+    pub fn get(&self, nodes: &dyn Nodes, name: &[u8]) -> Result<Option<Record>> {
+        match self.recent.get(name) {
+            Some(change) => Ok(change.record.clone()),
+            None => self.fold.tree.get(nodes, name)?.map(|value| self.decode(&value)).transpose(),
+        }
+    }
+
+    /// The records whose names begin with `prefix` and are not below `start`, in order.
+    pub fn scan<'a>(
+        &'a self,
+        nodes: &'a dyn Nodes,
+        prefix: &[u8],
+        start: &[u8],
+    ) -> impl Iterator<Item = Result<(Bytes, Record)>> + Send + use<'a> {
+        let start = Bytes::copy_from_slice(start.max(prefix));
+        let range = KeyRange { start: Bound::Included(start.clone()), ..KeyRange::prefix(prefix) };
+        let older = self.fold.tree.range(nodes, range.clone());
+        let recent = self.recent.range(start..).take_while(move |(name, _)| range.contains(name));
+        let merged = older.merge_join_by(recent, |older, (recent, _)| match older {
+            Ok((name, _)) => name.cmp(recent),
+            Err(_) => std::cmp::Ordering::Less,
+        });
+        merged.filter_map(|pair| match pair {
+            EitherOrBoth::Left(Ok((name, value))) => Some(self.decode(&value).map(|record| (name, record))),
+            EitherOrBoth::Left(Err(error)) => Some(Err(error.into())),
+            EitherOrBoth::Right((name, change)) | EitherOrBoth::Both(_, (name, change)) => {
+                change.record.clone().map(|record| Ok((name.clone(), record)))
+            }
+        })
+    }
+
+    /// Every name whose record may differ between the two, found without reading what they share.
+    pub fn differences<'a>(
+        &'a self,
+        nodes: &'a dyn Nodes,
+        other: &'a Catalog,
+    ) -> impl Iterator<Item = Result<Bytes>> + 'a {
+        let older = self.fold.tree.diff(nodes, other.fold.tree, KeyRange::ALL).map(|found| Ok(found?.key));
+        older.chain(self.recent.keys().chain(other.recent.keys()).cloned().map(Ok))
+    }
+
+    fn decode(&self, value: &[u8]) -> Result<Record> {
+        let damaged =
+            || larch_tree::Error::Damaged { hash: self.fold.tree.hash(), reason: "it holds a bad record" };
+        postcard::from_bytes(value).map_err(|_| damaged().into())
+    }
+}

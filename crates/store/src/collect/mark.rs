@@ -1,0 +1,90 @@
+//! Finding every node that anyone can still reach.
+
+use std::collections::BTreeSet;
+
+use super::Room;
+use crate::catalog::Catalog;
+use crate::log::{History, Position};
+use crate::processes::Pinned;
+use crate::segment::{Segment, SegmentId};
+use crate::store::Core;
+use crate::walk::{Marks, Walk};
+use crate::{Error, Result, Store};
+
+/// The records and the pins of one moment.
+pub(super) struct Roots {
+    end: Position,
+    pinned: Pinned,
+    /// Sealed logs that sessions may still be reading.
+    pinned_logs: Vec<SegmentId>,
+}
+
+impl Roots {
+    /// Adds the log that it seals to `segments`.
+    pub fn take(core: &Core, room: &mut Room, segments: &mut BTreeSet<SegmentId>) -> Result<Roots> {
+        // No commit can happen while the pins are read, so nothing moves from a pin to a record unseen.
+        let appender = core.log.appender()?;
+        segments.insert(appender.end().log);
+        match room.run(|| appender.catch_up().and_then(|()| appender.seal())) {
+            // All that the log ever held then stays, but older garbage can still go.
+            Err(Error::Full) => appender.catch_up()?,
+            outcome => outcome?,
+        }
+        let (end, pinned) = (appender.end(), core.log.pinned()?);
+        drop(appender);
+        // Listed again, since a log that was sealed after the first listing may hold roots too.
+        let logs = core.log.directory.segments()?.into_iter().filter(|id| id.is_log());
+        let is_read = |id: &SegmentId| (pinned.oldest.log..end.log).contains(id) && pinned.contains(*id);
+        Ok(Roots { end, pinned_logs: logs.filter(is_read).collect(), pinned })
+    }
+
+    pub fn keeps_whole(&self, id: SegmentId) -> bool {
+        id == self.end.log || self.pinned.contains(id)
+    }
+
+    pub fn mark(&self, store: &Store) -> Result<Marks> {
+        let (directory, nodes) = (&store.core.log.directory, &store.session()?);
+        let mut walk = Walk::marking(&store.core);
+        // A session may begin in the current log at any time, so all of it counts, whatever the pins say.
+        let current = History::read(directory, self.end.at(0), self.end)?;
+        walk.mark(&[current.first.fold.tree])?;
+        for found in current.first.scan(nodes, b"", b"") {
+            walk.mark(&found?.1.trees)?;
+        }
+        mark_updates(&mut walk, &current)?;
+
+        for &log in &self.pinned_logs {
+            let end = Position { log, offset: Segment::open(directory, log)?.trailer.frames_end };
+            // With no frames left it was swept before, so its pin is a collision.
+            if end.offset > 0 {
+                let history = History::read(directory, self.pinned.oldest, end)?;
+                mark_differences(&mut walk, nodes, &current.first, &history.first)?;
+                mark_updates(&mut walk, &history)?;
+            }
+        }
+        Ok(walk.marks)
+    }
+}
+
+fn mark_differences(
+    walk: &mut Walk,
+    nodes: &crate::Session,
+    marked: &Catalog,
+    catalog: &Catalog,
+) -> Result<()> {
+    walk.mark(&[catalog.fold.tree])?;
+    for name in marked.differences(nodes, catalog) {
+        walk.mark(&catalog.get(nodes, &name?)?.unwrap_or_default().trees)?;
+    }
+    Ok(())
+}
+
+fn mark_updates(walk: &mut Walk, history: &History) -> Result<()> {
+    for update in &history.updates {
+        walk.mark(&[update.fold.unwrap_or_default().tree])?;
+        for record in update.changes.iter().filter_map(|(_, change)| change.record.as_ref()) {
+            walk.mark(&record.trees)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! Online collection: mark what records and sessions reach, then sweep one segment at a time.
+
+mod mark;
+mod sweep;
+
+use std::collections::BTreeSet;
+
+pub(crate) use sweep::copy_live;
+
+use crate::reserve::{Released, Reserve};
+use crate::segment::REWRITE;
+use crate::{Error, Result, Store};
+
+/// What a collection did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Collected {
+    /// By how much the store's segments shrank.
+    pub freed_bytes: u64,
+    /// How many nodes are still reachable.
+    pub live_nodes: u64,
+    /// Segments that held nothing live.
+    pub removed_segments: u64,
+    /// Segments that were written again without their dead nodes.
+    pub rewritten_segments: u64,
+    /// Segments that hold live nodes but are missing or unreadable, and were left for repair.
+    pub damaged_segments: u64,
+}
+
+impl Store {
+    /// Frees the room of nodes that no record and no session of any process can reach.
+    ///
+    /// Readers and writers carry on meanwhile. It works on a full disk. If any node that it must read is
+    /// damaged, it fails before it has removed anything.
+    pub fn collect(&self) -> Result<Collected> {
+        let core = &*self.core;
+        let _rewriting = core.rewrite_lock.lock()?;
+        let mut room = Room { reserve: &core.log.reserve, released: None };
+        core.log.directory.remove(REWRITE)?;
+        core.bulk.abandon_unused();
+
+        // Listed before the pins are read: a segment is pinned before it exists, and until it is sealed.
+        let mut segments: BTreeSet<_> = core.log.directory.segments()?.into_iter().collect();
+        let roots = mark::Roots::take(core, &mut room, &mut segments)?;
+        let marks = roots.mark(self)?;
+        let unpinned = segments.iter().copied().filter(|id| !roots.keeps_whole(*id));
+        let swept = sweep::sweep(core, &mut room, unpinned, &marks);
+        core.log.directory.remove(REWRITE)?;
+
+        let mut collected = swept?;
+        collected.live_nodes = marks.0.values().map(|ordinals| ordinals.count() as u64).sum();
+        let missing = marks.0.keys().filter(|id| !segments.contains(id) && !roots.keeps_whole(**id));
+        collected.damaged_segments += missing.count() as u64;
+        room.run(|| crate::usage::record_baseline(&core.log.directory))?;
+        Ok(collected)
+    }
+}
+
+/// Lets the collector, and only it, fall back on the reserve.
+struct Room<'a> {
+    reserve: &'a Reserve,
+    released: Option<Released>,
+}
+
+impl Room<'_> {
+    fn run<T>(&mut self, mut step: impl FnMut() -> Result<T>) -> Result<T> {
+        match step() {
+            Err(Error::Full) if self.released.is_none() => {
+                self.released = Some(self.reserve.release()?);
+                step()
+            }
+            outcome => outcome,
+        }
+    }
+}

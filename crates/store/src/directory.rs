@@ -1,0 +1,125 @@
+//! The names of a store's files, and small files that are replaced whole.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::segment::SegmentId;
+use crate::{Access, Disk, DiskFile, Error, Result};
+
+const MAGIC: [u8; 8] = *b"larchdb\n";
+const FORMAT: u32 = 1;
+const MAX_SMALL_FILE: u64 = 4096;
+
+pub(crate) const SEGMENTS: &str = "segments";
+/// Holds only what running processes tell each other. Nothing in it outlives them.
+pub(crate) const RUN: &str = "run";
+
+#[derive(Clone)]
+pub(crate) struct Directory {
+    pub disk: Arc<dyn Disk>,
+    pub root: PathBuf,
+}
+
+impl Directory {
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.join(name)
+    }
+
+    pub fn open(&self, name: &str, access: Access) -> Result<Arc<dyn DiskFile>> {
+        let path = self.path(name);
+        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        Ok(self.disk.open(&path, access).map_err(named)?.into())
+    }
+
+    /// Creates an empty file. An old one is unlinked, not truncated, since it may have other names.
+    pub fn create_afresh(&self, name: &str) -> Result<Arc<dyn DiskFile>> {
+        self.remove(name)?;
+        self.open(name, Access::CreateNew)
+    }
+
+    /// The size of a file, if it is there.
+    pub fn size(&self, name: &str) -> Result<Option<u64>> {
+        unless_missing(self.disk.file_len(&self.path(name)))
+    }
+
+    /// Removes a file, if it is there.
+    pub fn remove(&self, name: &str) -> Result<()> {
+        unless_missing(self.disk.remove(&self.path(name))).map(drop)
+    }
+
+    pub fn rename(&self, from: &str, to: &str) -> Result<()> {
+        Ok(self.disk.rename(&self.path(from), &self.path(to))?)
+    }
+
+    pub fn sync_root(&self) -> Result<()> {
+        Ok(self.disk.sync_dir(&self.root)?)
+    }
+
+    pub fn sync_segments(&self) -> Result<()> {
+        Ok(self.disk.sync_dir(&self.path(SEGMENTS))?)
+    }
+
+    /// Every segment, sealed or not, in ascending order.
+    pub fn segments(&self) -> Result<Vec<SegmentId>> {
+        Ok(self.disk.list(&self.path(SEGMENTS))?.iter().filter_map(|name| SegmentId::parse(name)).collect())
+    }
+
+    pub fn corrupt(&self, name: &str, reason: &'static str) -> Error {
+        Error::Corrupt { path: self.path(name), reason }
+    }
+
+    /// Durably writes the next contents of a small file, which [`Directory::install`] puts in place.
+    pub fn prepare(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let mut bytes = postcard::to_extend(value, [&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let file = self.create_afresh(&format!("{name}.new"))?;
+        file.write_at(&bytes, 0)?;
+        Ok(file.sync()?)
+    }
+
+    pub fn install(&self, name: &str) -> Result<()> {
+        self.rename(&format!("{name}.new"), name)?;
+        self.sync_root()
+    }
+
+    /// Reads a small file, if it is there.
+    pub fn load<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let corrupt = || self.corrupt(name, "bad checksum");
+        let bytes = match self.disk.read(&self.path(name), MAX_SMALL_FILE) {
+            Err(error) if error.kind() == ErrorKind::FileTooLarge => return Err(corrupt()),
+            outcome => unless_missing(outcome)?,
+        };
+        let Some(bytes) = bytes else { return Ok(None) };
+        let (format, payload) = (bytes.split_last_chunk())
+            .filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum)
+            .and_then(|(body, _)| body.strip_prefix(&MAGIC)?.split_first_chunk())
+            .ok_or_else(corrupt)?;
+        match u32::from_le_bytes(*format) {
+            FORMAT => postcard::from_bytes(payload).map(Some).map_err(|_| corrupt()),
+            newer => Err(Error::NewerFormat(newer)),
+        }
+    }
+
+    pub fn new(disk: Arc<dyn Disk>, root: &Path) -> Directory {
+        Directory { disk, root: root.into() }
+    }
+}
+
+fn unless_missing<T>(outcome: io::Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => Ok(Some(outcome?)),
+    }
+}
+
+/// Reads `len` bytes, which the caller has bounded.
+pub(crate) fn read_range(file: &dyn DiskFile, offset: u32, len: u32) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; len as usize];
+    file.read_exact_at(&mut bytes, offset.into())?;
+    Ok(bytes)
+}

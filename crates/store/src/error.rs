@@ -1,0 +1,108 @@
+//! What can go wrong.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+
+/// The result of any operation on a store.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why an operation on a store failed. No failure loses a commit that was acknowledged.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A record was not as a batch expected, so nothing was committed.
+    #[error("record {} changed meanwhile: read it again and retry", name.escape_ascii())]
+    Changed {
+        /// The record's name.
+        name: Bytes,
+    },
+    /// There is no room on the disk. The store stays usable, and can still collect.
+    #[error("the disk is full: free some space or collect garbage, then try again")]
+    Full,
+    /// The disk failed. A commit that fails this way may still take effect, as a whole.
+    #[error("disk error: {0}")]
+    Io(io::Error),
+    /// The directory holds no store.
+    #[error("there is no store in {0}")]
+    NotAStore(PathBuf),
+    /// The directory already holds a store.
+    #[error("there is already a store in {0}")]
+    Exists(PathBuf),
+    /// A later release wrote the store.
+    #[error("the store has format {0}, which is newer than this program: upgrade Larch")]
+    NewerFormat(u32),
+    /// One of the store's own files is damaged.
+    #[error("{path} is damaged ({reason}): if reopening does not help, restore a copy or clone again")]
+    Corrupt {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: &'static str,
+    },
+    /// A name, a record or a batch is over its limit.
+    #[error("{what} is too large: the limit is {limit} bytes")]
+    TooLarge {
+        /// What was too large.
+        what: &'static str,
+        /// The limit.
+        limit: usize,
+    },
+    /// A node is damaged, or a tree refused its input.
+    #[error(transparent)]
+    Tree(larch_tree::Error),
+    /// A value could not be serialised.
+    #[error("cannot encode a record: {0}")]
+    Encoding(#[from] postcard::Error),
+}
+
+impl Error {
+    /// Whether stored bytes are missing, unreadable or wrong.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Error::Corrupt { .. } | Error::Tree(larch_tree::Error::Damaged { .. }) => true,
+            Error::Io(error) => {
+                matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+                    || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Turns damage into `None`, and keeps every other error.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_damage() => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Error::Full,
+            _ => Error::Io(error),
+        }
+    }
+}
+
+impl From<larch_tree::Error> for Error {
+    fn from(error: larch_tree::Error) -> Error {
+        match error {
+            larch_tree::Error::Other(inner) => {
+                inner.downcast().map_or_else(|inner| Error::Tree(larch_tree::Error::Other(inner)), |own| *own)
+            }
+            error => Error::Tree(error),
+        }
+    }
+}
+
+impl From<Error> for larch_tree::Error {
+    fn from(error: Error) -> larch_tree::Error {
+        match error {
+            Error::Tree(error) => error,
+            error => larch_tree::Error::other(error),
+        }
+    }
+}

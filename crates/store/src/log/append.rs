@@ -1,0 +1,143 @@
+//! Appending to the log.
+
+use std::sync::Arc;
+
+use larch_tree::Place;
+
+use super::frame::{Commit, Cursor, HEADER, Kind};
+use super::{Log, Position};
+use crate::catalog::{Catalog, Update};
+use crate::processes::Word;
+use crate::segment::{Entry, MAX_FILE};
+use crate::{DiskFile, Error, Guard, Result};
+
+static ZEROS: [u8; 64 << 10] = [0; _];
+
+/// Writes real zeros. A sync then has no size or block map to record, so it skips the file system's journal.
+pub(super) fn write_zeros(file: &dyn DiskFile, from: u32, to: u32, step: u32) -> Result<()> {
+    let step = ZEROS.len().min(step as usize);
+    for offset in (from..to).step_by(step) {
+        file.write_at(&ZEROS[..step.min((to - offset) as usize)], offset.into())?;
+    }
+    Ok(())
+}
+
+/// The right to append. While it lasts, the tail holds the whole log.
+pub(crate) struct Appender<'a> {
+    pub(super) log: &'a Log,
+    _guard: Guard,
+}
+
+impl Log {
+    pub fn appender(&self) -> Result<Appender<'_>> {
+        let appender = Appender { log: self, _guard: self.append_lock.lock()? };
+        appender.catch_up()?;
+        Ok(appender)
+    }
+}
+
+impl Appender<'_> {
+    pub fn end(&self) -> Position {
+        self.log.tail.lock().end()
+    }
+
+    /// The catalog with every commit so far, durable or not.
+    pub fn newest(&self) -> Arc<Catalog> {
+        self.log.tail.lock().newest.clone()
+    }
+
+    pub fn append_nodes(&self, entries: &[Entry]) -> Result<Vec<Place>> {
+        self.rotate_if_full()?;
+        let (mut cursor, first) = {
+            let tail = self.log.tail.lock();
+            (tail.cursor, tail.rows.len())
+        };
+        let durable = self.durable_offset();
+        let places: Vec<Place> = (first..first + entries.len()).map(|n| cursor.at.log.place(n)).collect();
+        let mut bytes =
+            Vec::with_capacity(entries.iter().map(|entry| HEADER + 8 + usize::from(entry.size())).sum());
+        for (entry, place) in entries.iter().zip(&places) {
+            cursor.write(&mut bytes, Kind::Node, durable, |body| {
+                body.extend(entry.fingerprint.to_le_bytes());
+                entry.write(*place, body);
+            });
+        }
+        // Nodes leave room for commits, which on a full disk are how data is let go.
+        self.append(&bytes, self.log.options.log_step())?;
+        Ok(places)
+    }
+
+    pub fn append_update(&self, update: Update) -> Result<Position> {
+        match self.rotate_if_full() {
+            Err(Error::Full) => self.catch_up()?,
+            outcome => outcome?,
+        }
+        let mut cursor = self.log.tail.lock().cursor;
+        let next_segment = self.log.shared.get(Word::NextSegment);
+        self.append(&commit_frame(&mut cursor, self.durable_offset(), next_segment, update)?, 0)?;
+        Ok(cursor.at)
+    }
+
+    /// Records how much is durable, so that rot in the last commit cannot pass for a torn write.
+    pub(super) fn append_mark(&self) -> Result<()> {
+        let (mut cursor, mut bytes) = (self.log.tail.lock().cursor, Vec::new());
+        cursor.write(&mut bytes, Kind::Mark, self.durable_offset(), |_| {});
+        self.append(&bytes, 0)
+    }
+
+    fn durable_offset(&self) -> u32 {
+        self.log.shared.position(Word::Durable).offset
+    }
+
+    fn append(&self, frames: &[u8], slack: u32) -> Result<()> {
+        let Log { shared, tail, .. } = self.log;
+        let (file, start, known_size) = {
+            let tail = tail.lock();
+            (tail.file.clone(), tail.end(), tail.known_size)
+        };
+        if start.offset as usize + frames.len() > MAX_FILE as usize / 2 {
+            return Err(Error::TooLarge { what: "the log", limit: MAX_FILE as usize / 2 });
+        }
+        let end = start.at(start.offset + frames.len() as u32);
+        if end.offset + slack > known_size {
+            let size = self.grow(&*file, end.offset + slack)?;
+            tail.lock().known_size = size;
+        }
+        shared.set(Word::Appending, 1);
+        file.write_at(frames, start.offset.into())?;
+        let mut tail = tail.lock();
+        tail.accept(frames, shared.position(Word::Durable));
+        tail.require(&self.log.directory, end)?;
+        shared.advance(Word::End, end);
+        shared.set(Word::Appending, 0);
+        Ok(())
+    }
+
+    /// Makes the file at least `needed` bytes long, and returns its size.
+    fn grow(&self, file: &dyn DiskFile, needed: u32) -> Result<u32> {
+        let size = || Ok::<_, Error>(file.size()?.min(MAX_FILE.into()) as u32);
+        let (old, options) = (size()?, &self.log.options);
+        if old >= needed {
+            return Ok(old);
+        }
+        self.log.reserve.provide_for(0)?;
+        let step = options.log_step();
+        let generous = (2 * old).min(options.log_bytes + step).max(needed).next_multiple_of(step);
+        match write_zeros(file, old, generous, step) {
+            Err(Error::Full) if size()? >= needed => size(),
+            outcome => outcome.map(|()| generous),
+        }
+    }
+}
+
+pub(super) fn commit_frame(
+    cursor: &mut Cursor,
+    durable: u32,
+    next_segment: u64,
+    update: Update,
+) -> Result<Vec<u8>> {
+    let body = postcard::to_stdvec(&Commit { next_segment, update })?;
+    let mut bytes = Vec::with_capacity(HEADER + body.len());
+    cursor.write(&mut bytes, Kind::Commit, durable, |out| out.extend(body));
+    Ok(bytes)
+}

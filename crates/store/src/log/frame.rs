@@ -1,0 +1,154 @@
+//! The frames that a log is made of.
+//!
+//! ```text
+//! kind: 2 bits, length: 30 bits | durable: u32 | body checksum: u64 | header checksum: u64 | body
+//! ```
+//!
+//! The body's checksum is seeded with that of the frame before, so a frame that outlived its predecessor
+//! in a crash never attaches to another. The header's is seeded with the position, so a header can be
+//! recognised alone. `durable` says how much of this log had been synced when the frame was written.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::catalog::Update;
+use crate::segment::SegmentId;
+
+pub(super) const HEADER: usize = 24;
+const LENGTH_BITS: u32 = 30;
+
+/// A point in the sequence of logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub log: SegmentId,
+    pub offset: u32,
+}
+
+impl Position {
+    pub fn to_word(self) -> u64 {
+        u64::from(self.log.0) << 32 | u64::from(self.offset)
+    }
+
+    pub fn from_word(word: u64) -> Position {
+        Position { log: SegmentId((word >> 32) as u32), offset: word as u32 }
+    }
+
+    pub fn at(self, offset: u32) -> Position {
+        Position { offset, ..self }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    /// A node's fingerprint, then its entry.
+    Node = 1,
+    /// A [`Commit`].
+    Commit = 2,
+    /// Nothing but the header, to record how much is durable.
+    Mark = 3,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Commit {
+    /// No segment that this commit reaches has this number or a higher one.
+    pub next_segment: u64,
+    pub update: Update,
+}
+
+struct Header {
+    kind: Kind,
+    len: usize,
+    durable: u32,
+    checksum: u64,
+}
+
+impl Header {
+    fn parse(bytes: &[u8], at: Position) -> Option<Header> {
+        let (fields, rest) = bytes.split_first_chunk::<16>()?;
+        let [a, b, c, d, e, f, g, h, checksum @ ..] = *fields;
+        let tagged = u32::from_le_bytes([a, b, c, d]);
+        let kind =
+            [None, Some(Kind::Node), Some(Kind::Commit), Some(Kind::Mark)][(tagged >> LENGTH_BITS) as usize]?;
+        let (len, durable) = (tagged % (1 << LENGTH_BITS), u32::from_le_bytes([e, f, g, h]));
+        (durable <= at.offset
+            && *rest.first_chunk()? == xxh3_64_with_seed(fields, at.to_word()).to_le_bytes())
+        .then_some(Header { kind, len: len as usize, durable, checksum: u64::from_le_bytes(checksum) })
+    }
+}
+
+pub(super) struct Frame<'a> {
+    pub kind: Kind,
+    pub body: &'a [u8],
+    /// Just after the frame.
+    pub after: Cursor,
+}
+
+/// The point between two frames.
+#[derive(Clone, Copy)]
+pub(super) struct Cursor {
+    pub at: Position,
+    chain: u64,
+}
+
+impl Cursor {
+    pub fn start(log: SegmentId) -> Cursor {
+        Cursor { at: Position { log, offset: 0 }, chain: 0 }
+    }
+
+    fn pass(&mut self, body_len: usize, checksum: u64) {
+        self.at.offset += (HEADER + body_len) as u32;
+        self.chain = checksum;
+    }
+
+    /// Appends a frame to `out`.
+    pub fn write(&mut self, out: &mut Vec<u8>, kind: Kind, durable: u32, body: impl FnOnce(&mut Vec<u8>)) {
+        let start = out.len();
+        out.extend([0; HEADER]);
+        body(out);
+        let (header, body) = out[start..].split_at_mut(HEADER);
+        let checksum = xxh3_64_with_seed(body, self.chain);
+        header[..4].copy_from_slice(&((kind as u32) << LENGTH_BITS | body.len() as u32).to_le_bytes());
+        header[4..8].copy_from_slice(&durable.to_le_bytes());
+        header[8..16].copy_from_slice(&checksum.to_le_bytes());
+        let own = xxh3_64_with_seed(&header[..16], self.at.to_word());
+        header[16..].copy_from_slice(&own.to_le_bytes());
+        self.pass(body.len(), checksum);
+    }
+
+    /// The sound frames at the front of `bytes`. A node that ends by `trusted` counts as sound whatever
+    /// it holds: it cannot be torn, and rot in it is found, and mended, like rot in any other node.
+    pub fn frames(mut self, mut bytes: &[u8], trusted: u32) -> impl Iterator<Item = Frame<'_>> {
+        std::iter::from_fn(move || {
+            let header = Header::parse(bytes, self.at)?;
+            let (body, rest) = bytes[HEADER..].split_at_checked(header.len)?;
+            let seed = self.chain;
+            self.pass(body.len(), header.checksum);
+            bytes = rest;
+            let is_trusted = header.kind == Kind::Node && self.at.offset <= trusted;
+            (is_trusted || xxh3_64_with_seed(body, seed) == header.checksum).then_some(Frame {
+                kind: header.kind,
+                body,
+                after: self,
+            })
+        })
+    }
+}
+
+/// How much of a log is known to have been durable, by any header in it, even past a damaged one.
+pub(super) fn known_durable(bytes: &[u8], start: Position) -> u32 {
+    let (mut offset, mut durable) = (0, start.offset);
+    let used = used_bytes(bytes);
+    while offset < used {
+        match Header::parse(&bytes[offset..], start.at(offset as u32)) {
+            Some(header) => (offset, durable) = (offset + HEADER + header.len, durable.max(header.durable)),
+            None => offset += 1,
+        }
+    }
+    durable
+}
+
+/// The length without the zeros at the end.
+pub(super) fn used_bytes(bytes: &[u8]) -> usize {
+    let blank_blocks = bytes.rchunks_exact(64).take_while(|block| **block == [0; 64]).count();
+    bytes[..bytes.len() - 64 * blank_blocks].iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)
+}

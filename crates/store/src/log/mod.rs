@@ -1,0 +1,95 @@
+//! The log: the one unsealed segment that all processes append small writes and commits to.
+//!
+//! Appending takes one lock and syncing another, so commits from any threads and processes share a sync.
+//! Readers take neither, and read only up to the shared durable position.
+
+mod append;
+mod frame;
+mod history;
+mod recover;
+mod rotate;
+mod sync;
+mod tail;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::{Condvar, Mutex};
+
+pub(crate) use frame::Position;
+pub(crate) use history::History;
+pub(crate) use rotate::{HEAD, create_first};
+use tail::Tail;
+
+use crate::catalog::Catalog;
+use crate::directory::Directory;
+use crate::processes::{FairLock, Pin, Pinned, Pins, Shared, Word};
+use crate::reserve::Reserve;
+use crate::segment::{Row, SegmentId};
+use crate::{DiskFile, Options, Result};
+
+pub(crate) struct Log {
+    pub directory: Directory,
+    pub options: Options,
+    pub reserve: Reserve,
+    pub shared: Arc<Shared>,
+    pub pins: Arc<Pins>,
+    /// Held to join the processes that have the store open, or to count them.
+    door: FairLock,
+    append_lock: FairLock,
+    sync_lock: FairLock,
+    tail: Mutex<Tail>,
+    /// Whether a thread of this process is syncing for the others.
+    has_leader: Mutex<bool>,
+    synced: Condvar,
+    has_synced: AtomicBool,
+}
+
+impl Log {
+    /// The newest durable catalog, and the pin that keeps all that it reaches.
+    pub fn snapshot(&self) -> Result<(Pin, Arc<Catalog>)> {
+        loop {
+            let durable = self.shared.position(Word::Durable);
+            let pin = self.pins.snapshot(durable);
+            let mut tail = self.tail.lock();
+            // A collector keeps the current log, and reads the pins after it has made another current.
+            // So if this log is current still, any collector either keeps it or will see the pin.
+            if self.shared.position(Word::Durable).log == durable.log {
+                self.follow(&mut tail, durable, durable)?;
+                return Ok((pin, tail.visible(durable).clone()));
+            }
+        }
+    }
+
+    /// Reads on to `end`, in a later log if need be.
+    fn follow(&self, tail: &mut Tail, end: Position, durable: Position) -> Result<()> {
+        if tail.end().log < end.log {
+            let mut next = Tail::open(&self.directory, end.log)?;
+            next.read_to(&self.directory, end, durable)?;
+            *tail = next;
+        }
+        tail.read_to(&self.directory, end, durable)
+    }
+
+    fn file(&self) -> Arc<dyn DiskFile> {
+        self.tail.lock().file.clone()
+    }
+
+    /// Where a node lies, if `id` is the log that this process is reading.
+    pub fn locate(&self, id: SegmentId, ordinal: usize) -> Option<(Arc<dyn DiskFile>, Row)> {
+        let tail = self.tail.lock();
+        (tail.end().log == id)
+            .then(|| (tail.file.clone(), tail.rows.get(ordinal).copied().unwrap_or_default()))
+    }
+
+    /// The current log, with the rows that this process has read.
+    pub fn rows(&self) -> (SegmentId, Vec<Row>) {
+        let tail = self.tail.lock();
+        (tail.end().log, tail.rows.clone())
+    }
+
+    pub fn pinned(&self) -> Result<Pinned> {
+        let _door = self.door.lock()?;
+        Pinned::read(&self.directory)
+    }
+}

@@ -1,0 +1,117 @@
+//! Opening the log, and carrying on after a process or the machine died.
+
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+
+use super::append::{Appender, write_zeros};
+use super::frame::{known_durable, used_bytes};
+use super::rotate::read_head;
+use super::{Log, Tail};
+use crate::directory::{Directory, RUN};
+use crate::processes::{FairLock, Pinned, Pins, Shared, Word};
+use crate::reserve::Reserve;
+use crate::{Options, Result};
+
+impl Log {
+    pub fn open(directory: Directory, options: Options) -> Result<Log> {
+        // Nothing is created in a directory that is not a store.
+        read_head(&directory)?;
+        directory.disk.create_dir_all(&directory.path(RUN))?;
+        let shared = Arc::new(Shared::open(&directory)?);
+        let door = FairLock::open(&directory, &shared, "door")?;
+
+        let entering = door.lock()?;
+        // A process claims its slot only once the shared words are right, so they are if any slot is held.
+        let is_first = Pinned::read(&directory)?.processes == 0;
+        let recovered = is_first.then(|| recover(&directory, &options, &shared)).transpose()?;
+        let pins = Pins::claim(&directory)?;
+        drop(entering);
+
+        let tail = match recovered {
+            Some(tail) => tail,
+            None => open_current(&directory, &shared)?,
+        };
+        Ok(Log {
+            append_lock: FairLock::open(&directory, &shared, "append")?,
+            sync_lock: FairLock::open(&directory, &shared, "sync")?,
+            reserve: Reserve { directory: directory.clone(), options },
+            tail: Mutex::new(tail),
+            has_leader: Mutex::new(false),
+            synced: Condvar::new(),
+            has_synced: false.into(),
+            directory,
+            options,
+            shared,
+            pins,
+            door,
+        })
+    }
+}
+
+fn open_current(directory: &Directory, shared: &Shared) -> Result<Tail> {
+    loop {
+        let log = shared.position(Word::Durable).log;
+        let tail = Tail::open(directory, log);
+        // Otherwise it may have been collected just now.
+        if shared.position(Word::Durable).log == log {
+            return tail;
+        }
+    }
+}
+
+/// Finds the end of the log with nothing but the disk to go by, and sets the shared words.
+/// It changes no byte of a sound frame, so it can be cut short and run again.
+fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<Tail> {
+    let start = read_head(directory)?;
+    let mut tail = Tail::open(directory, start.log)?;
+    let bytes = tail.rest(directory)?;
+    let mut durable = start.at(known_durable(&bytes, start));
+    tail.accept(&bytes, durable);
+    tail.require(directory, durable)?;
+    if tail.checkpoint_end != start.offset {
+        return Err(tail.corrupt(directory));
+    }
+
+    let (end, used) = (tail.end(), used_bytes(&bytes) as u32);
+    if tail.last_commit_end > durable.offset || used > end.offset {
+        // The last commits may be in memory only, and even marked clean there by a sync that failed.
+        tail.file.write_at(&bytes[durable.offset as usize..end.offset as usize], durable.offset.into())?;
+        write_zeros(&*tail.file, end.offset, used, options.log_step())?;
+        tail.file.sync()?;
+        durable = end;
+    }
+    shared.set(Word::Durable, durable.to_word());
+    shared.set(Word::End, end.to_word());
+    shared.set(Word::Syncing, u64::from(durable < end));
+    shared.set(Word::Appending, u64::from(end == start));
+    shared.set(Word::NextSegment, tail.next_segment);
+    shared.set(Word::Waiters, 0);
+    Ok(tail)
+}
+
+impl Appender<'_> {
+    /// Reads what others appended, and finishes or forgets what the last holder of the lock left half done.
+    pub fn catch_up(&self) -> Result<()> {
+        let Log { directory, shared, tail, .. } = self.log;
+        let was_interrupted = shared.get(Word::Appending) != 0;
+        if was_interrupted {
+            let start = read_head(directory)?;
+            // Nothing is appended to a log before the head that names it is durable.
+            if start >= shared.position(Word::End) {
+                directory.sync_root()?;
+                self.publish(start)?;
+            }
+        }
+        let mut tail = tail.lock();
+        let durable = shared.position(Word::Durable);
+        self.log.follow(&mut tail, shared.position(Word::End), durable)?;
+        if was_interrupted {
+            let rest = tail.rest(directory)?;
+            tail.accept(&rest, durable);
+            shared.advance(Word::End, tail.end());
+            shared.set(Word::Appending, 0);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! Making the log durable, once for all who wait.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::MutexGuard;
+
+use super::append::Appender;
+use super::frame::Cursor;
+use super::{Log, Position};
+use crate::directory::read_range;
+use crate::processes::Word;
+use crate::{DiskFile, Guard, Result};
+
+impl Log {
+    fn is_durable(&self, position: Position) -> bool {
+        self.shared.position(Word::Durable) >= position
+    }
+
+    /// Returns once the log is durable, and visible, up to `position`.
+    pub fn sync_to(&self, position: Position) -> Result<()> {
+        let mut has_leader = self.has_leader.lock();
+        while !self.is_durable(position) {
+            if *has_leader {
+                self.synced.wait(&mut has_leader);
+                continue;
+            }
+            *has_leader = true;
+            let outcome = MutexGuard::unlocked(&mut has_leader, || self.lead(position));
+            *has_leader = false;
+            self.synced.notify_all();
+            outcome?;
+        }
+        Ok(())
+    }
+
+    fn lead(&self, position: Position) -> Result<()> {
+        let guard = self.sync_lock.lock()?;
+        if self.is_durable(position) {
+            return Ok(());
+        }
+        if self.shared.get(Word::Syncing) != 0 {
+            drop(guard);
+            return self.appender()?.sync().map(drop);
+        }
+        // Rotation makes all durable, and needs the lock held here, so the tail's file is the current log.
+        self.sync_file(&*self.file())
+    }
+
+    /// The caller holds the sync lock.
+    fn sync_file(&self, file: &dyn DiskFile) -> Result<()> {
+        let end = self.shared.position(Word::End);
+        self.shared.set(Word::Syncing, 1);
+        file.sync()?;
+        self.shared.advance(Word::Durable, end);
+        self.shared.set(Word::Syncing, 0);
+        self.has_synced.store(true, Relaxed);
+        Ok(())
+    }
+}
+
+impl Appender<'_> {
+    /// Makes the whole log durable, even after a sync that failed, and returns the sync lock.
+    pub(super) fn sync(&self) -> Result<Guard> {
+        let log = self.log;
+        let guard = log.sync_lock.lock()?;
+        let (file, end) = (log.file(), self.end());
+        let durable = log.shared.position(Word::Durable);
+        if durable >= end {
+            return Ok(guard);
+        }
+        if log.shared.get(Word::Syncing) != 0 {
+            // A failed sync marks pages clean without writing them, so a second sync alone would lie.
+            // They are written again, if the system has not yet replaced them with what the disk holds.
+            let bytes = read_range(&*file, 0, end.offset)?;
+            let sound = Cursor::start(end.log).frames(&bytes, durable.offset).last();
+            if sound.is_none_or(|frame| frame.after.at != end) {
+                return Err(log.tail.lock().corrupt(&log.directory));
+            }
+            file.write_at(&bytes[durable.offset as usize..], durable.offset.into())?;
+        }
+        log.sync_file(&*file)?;
+        Ok(guard)
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        if self.has_synced.load(Relaxed) {
+            // The mark only sharpens the diagnosis of later damage. Nothing is lost without it.
+            let _ = self.appender().and_then(|appender| appender.append_mark());
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Records, and batches of changes to them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use larch_tree::{MAX_KEY, MAX_VALUE, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+const MAX_BATCH: usize = 256 << 20;
+/// More than any encoded tree, length or sequence number takes.
+const FIELD_BYTES: usize = 64;
+
+/// What a name holds. Records are the only roots of collection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// The trees that it keeps alive.
+    pub trees: Vec<Tree>,
+    /// Anything else.
+    pub data: Bytes,
+}
+
+/// An upper bound on the stored size of a change.
+pub(crate) fn weight(name: &[u8], record: Option<&Record>) -> usize {
+    name.len() + FIELD_BYTES + record.map_or(0, |record| record.data.len() + record.trees.len() * FIELD_BYTES)
+}
+
+/// Changes that take effect together, if every expectation holds.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    pub(crate) expected: Vec<(Bytes, Option<Record>)>,
+    pub(crate) changes: BTreeMap<Bytes, Option<Record>>,
+}
+
+impl Batch {
+    /// Commits only if `name` holds `record` at that moment. Trees compare by hash.
+    pub fn expect(&mut self, name: impl AsRef<[u8]>, record: Option<Record>) {
+        self.expected.push((Bytes::copy_from_slice(name.as_ref()), record));
+    }
+
+    /// Makes `name` hold `record`. The last change to a name wins.
+    pub fn set(&mut self, name: impl AsRef<[u8]>, record: Record) {
+        self.changes.insert(Bytes::copy_from_slice(name.as_ref()), Some(record));
+    }
+
+    /// Removes `name`, if it is there.
+    pub fn remove(&mut self, name: impl AsRef<[u8]>) {
+        self.changes.insert(Bytes::copy_from_slice(name.as_ref()), None);
+    }
+
+    /// Whether it changes nothing. It may still have expectations.
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    pub(crate) fn trees(&self) -> impl Iterator<Item = &Tree> {
+        self.changes.values().flatten().flat_map(|record| &record.trees)
+    }
+
+    pub(crate) fn check_limits(&self) -> Result<()> {
+        let within =
+            |size, what, limit| if size > limit { Err(Error::TooLarge { what, limit }) } else { Ok(()) };
+        let mut total = 0;
+        for (name, record) in &self.changes {
+            let size = weight(name, record.as_ref());
+            within(name.len(), "a record's name", MAX_KEY)?;
+            within(size, "a record", MAX_VALUE)?;
+            total += size;
+        }
+        within(total, "a batch of records", MAX_BATCH)
+    }
+}

@@ -1,0 +1,24 @@
+//! Finding damaged nodes, and mending them with bytes from a peer.
+
+mod mend;
+mod scrub;
+mod verify;
+
+use bytes::Bytes;
+use larch_tree::{Link, Tree};
+
+pub use scrub::Scrub;
+pub use verify::Verified;
+
+/// A node that cannot be read, and how to name it to a peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    /// The node.
+    pub link: Link,
+    /// A tree that reaches it.
+    pub root: Tree,
+    /// From the root down, the index into `Node::children` at each step.
+    pub path: Vec<u32>,
+    /// The name of a record that holds the tree. Empty for the catalog of records, which no peer has.
+    pub record: Bytes,
+}

@@ -1,0 +1,18 @@
+//! Segments: files of compressed nodes, which never change once they are sealed.
+
+mod bulk;
+mod entry;
+mod footer;
+mod id;
+mod sealed;
+mod writer;
+
+pub(crate) use bulk::Bulk;
+pub(crate) use entry::{Entry, fingerprint};
+pub(crate) use footer::{Row, footer_bytes, write_footer};
+pub(crate) use id::{MAX_ORDINALS, SegmentId, split};
+pub(crate) use sealed::{Segment, Segments};
+pub(crate) use writer::{REWRITE, Rewrite};
+
+/// No segment is larger, so a file that claims to be is refused before it is read.
+pub(crate) const MAX_FILE: u32 = 1 << 30;

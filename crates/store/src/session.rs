@@ -1,0 +1,174 @@
+//! Reading a snapshot, writing nodes, and committing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use larch_tree::{Link, Node, Nodes, Place};
+use parking_lot::Mutex;
+
+use crate::catalog::Catalog;
+use crate::nodes::map_batch;
+use crate::processes::Pin;
+use crate::segment::{Entry, SegmentId};
+use crate::store::Core;
+use crate::{Batch, Error, Record, Result};
+
+/// The most nodes in one append, which bounds both its memory and the time that it holds a lock.
+const WRITE_BATCH: usize = 512;
+
+/// A snapshot of all records, and the way to read and write nodes. Clones share everything.
+///
+/// Whatever its records reach, and whatever is written through it, is safe from collection until the last
+/// clone is dropped. So keep a session until every tree that uses its nodes is committed.
+#[derive(Clone)]
+pub struct Session(Arc<State>);
+
+struct State {
+    core: Arc<Core>,
+    catalog: Arc<Catalog>,
+    snapshot: Pin,
+    written: Mutex<BTreeMap<SegmentId, Arc<Pin>>>,
+    /// Stored bytes since the last commit.
+    uncommitted: AtomicU64,
+    /// Records may be secret, and only bulk segments are ever shared with another store.
+    is_folding: bool,
+}
+
+impl Session {
+    pub(crate) fn begin(core: Arc<Core>) -> Result<Session> {
+        core.segments.close_if_rewritten();
+        Session::new(core, false)
+    }
+
+    fn new(core: Arc<Core>, is_folding: bool) -> Result<Session> {
+        let (snapshot, catalog) = core.log.snapshot()?;
+        let (written, uncommitted) = Default::default();
+        Ok(Session(Arc::new(State { core, catalog, snapshot, written, uncommitted, is_folding })))
+    }
+
+    pub(crate) fn catalog(&self) -> &Catalog {
+        &self.0.catalog
+    }
+
+    /// The record of that name.
+    pub fn get(&self, name: &[u8]) -> Result<Option<Record>> {
+        self.0.catalog.get(self, name)
+    }
+
+    /// The records whose names begin with `prefix`, in order.
+    pub fn scan<'a>(
+        &'a self,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = Result<(Bytes, Record)>> + Send + use<'a> {
+        self.scan_from(prefix, prefix)
+    }
+
+    /// As [`Session::scan`], from the first name that is not below `start`, which is a whole name.
+    pub fn scan_from<'a>(
+        &'a self,
+        prefix: &[u8],
+        start: &[u8],
+    ) -> impl Iterator<Item = Result<(Bytes, Record)>> + Send + use<'a> {
+        self.0.catalog.scan(self, prefix, start)
+    }
+
+    /// How many commits the snapshot holds.
+    pub fn sequence(&self) -> u64 {
+        self.0.catalog.sequence
+    }
+
+    /// Commits a batch atomically and durably, with every node that it reaches.
+    ///
+    /// Expectations are checked against the newest records, not the snapshot. The batch may name any tree
+    /// from any session of this store that is still alive. Only later sessions see the commit.
+    pub fn commit(&self, batch: Batch) -> Result<()> {
+        let core = &self.0.core;
+        batch.check_limits()?;
+        if let Some(last) = core.bulk.last_holding(batch.trees().filter_map(|tree| Some(tree.root()?.place)))
+        {
+            core.bulk.seal_through(last)?;
+        }
+        let appender = core.log.appender()?;
+        let admitted = appender.newest().admit(self, batch);
+        let outcome = match admitted {
+            Ok(update) if update.changes.is_empty() => Ok(()),
+            Ok(update) => Ok(appender.append_update(update).map(drop)?),
+            Err(changed @ Error::Changed { .. }) => Err(changed),
+            Err(error) => return Err(error),
+        };
+        let (end, needs_folding) = (appender.end(), appender.newest().needs_folding(&core.log.options));
+        drop(appender);
+        // A refusal waits too: it tells of a commit, which a retry must be able to see.
+        core.log.sync_to(end)?;
+        outcome?;
+        self.0.uncommitted.store(0, Relaxed);
+        if needs_folding && let Err(error) = Session::fold(core) {
+            tracing::warn!(%error, "could not fold the catalog; the next commit tries again");
+        }
+        Ok(())
+    }
+
+    /// Moves the recent changes into the catalog's tree, while others go on committing.
+    fn fold(core: &Arc<Core>) -> Result<()> {
+        let Some(_folding) = core.folding.try_lock() else { return Ok(()) };
+        let session = Session::new(core.clone(), true)?;
+        let fold = session.catalog().folded(&session)?;
+        let appender = core.log.appender()?;
+        appender.append_update(fold.into())?;
+        appender.rotate_if_full()
+    }
+
+    fn write_batch(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
+        let State { core, snapshot, written, uncommitted, is_folding, .. } = &*self.0;
+        let entries = map_batch(nodes, |node| Entry::encode(node)).into_iter().collect::<Result<Vec<_>>>()?;
+        let size = entries.iter().map(|entry| u64::from(entry.size())).sum();
+        let is_large =
+            uncommitted.fetch_add(size, Relaxed) + size > core.log.options.bulk_threshold() && !is_folding;
+        let children = nodes.iter().flat_map(|node| node.places()).copied();
+
+        let places = if is_large || core.bulk.last_holding(children).is_some() {
+            let (pin, places) = core.bulk.append(&entries)?;
+            written.lock().insert(pin.segment, pin);
+            places
+        } else {
+            let appender = core.log.appender()?;
+            let places = appender.append_nodes(&entries)?;
+            let log = appender.end().log;
+            if log != snapshot.segment {
+                written.lock().entry(log).or_insert_with(|| core.log.pins.segment(log).into());
+            }
+            places
+        };
+        for (node, place) in nodes.iter().zip(&places).filter(|(node, _)| !is_large || node.level() > 0) {
+            core.cache.insert(*place, node.clone());
+        }
+        Ok(places)
+    }
+}
+
+impl Nodes for Session {
+    fn read(&self, link: &Link) -> larch_tree::Result<Arc<Node>> {
+        Ok(self.0.core.read(link)?)
+    }
+
+    fn read_many(&self, links: &[Link]) -> larch_tree::Result<Vec<Arc<Node>>> {
+        Ok(self.0.core.read_many(links)?)
+    }
+
+    fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
+        let mut places = Vec::with_capacity(nodes.len());
+        for batch in nodes.chunks(WRITE_BATCH) {
+            places.extend(self.write_batch(batch)?);
+        }
+        Ok(places)
+    }
+}
+
+impl std::fmt::Debug for Session {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Session").field(&self.sequence()).finish()
+    }
+}

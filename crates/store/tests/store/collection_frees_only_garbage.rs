@@ -1,0 +1,118 @@
+//! Collection frees what nothing reaches, and keeps what any record or any process's session does.
+
+use larch_store::{Batch, Disk};
+use larch_tree::Tree;
+
+use crate::support::*;
+
+#[test]
+fn nights_of_scattered_edits_stay_within_half_again_of_the_live_data() {
+    let (_, store) = new_store();
+    let mut expected = entries(0..10_000, 0);
+    save(&store, "head", &expected).unwrap();
+    store.collect().unwrap();
+    let live = store.usage().unwrap().disk_bytes;
+    for night in 1..=30 {
+        let edits = entries((0..40).map(|n| (n * 7919 + night * 104_729) % 10_000), night.into());
+        save(&store, "head", &edits).unwrap();
+        expected.extend(edits);
+        let before = store.usage().unwrap();
+        assert!(before.written_since_collection > 0);
+        store.collect().unwrap();
+        assert!(store.usage().unwrap().disk_bytes < live * 3 / 2);
+    }
+    assert_eq!(load(&store, "head").unwrap(), expected);
+    assert_sound(&store);
+}
+
+#[test]
+fn large_values_live_and_die_with_their_leaf() {
+    let (_, store) = new_store();
+    let large: Vec<u8> = entries(0..2000, 0).into_values().flatten().collect();
+    let contents = Contents::from([("large".into(), large.into())]);
+    save(&store, "head", &contents).unwrap();
+    store.collect().unwrap();
+    assert_eq!(load(&store, "head").unwrap(), contents);
+    remove(&store, "head").unwrap();
+    assert!(store.collect().unwrap().freed_bytes > 200_000);
+}
+
+#[test]
+fn a_session_of_another_process_keeps_its_snapshot_and_no_more() {
+    let (disk, store) = new_store();
+    let other = open(&disk).unwrap();
+    save(&store, "head", &entries(0..2000, 0)).unwrap();
+    let one_version = store.usage().unwrap().disk_bytes;
+    let session = other.session().unwrap();
+    for version in 1..10 {
+        save(&store, "head", &entries(0..2000, version)).unwrap();
+        store.collect().unwrap();
+    }
+    assert!(store.usage().unwrap().disk_bytes < 4 * one_version);
+    assert_eq!(read(&session, tree_of(&session, "head").unwrap()).unwrap(), entries(0..2000, 0));
+    drop(session);
+    assert!(store.collect().unwrap().freed_bytes > one_version / 2);
+}
+
+#[test]
+fn it_may_run_between_the_last_write_and_the_commit() {
+    for keys in [10, 2000] {
+        let (disk, store) = new_store();
+        let collector = open(&disk).unwrap();
+        let session = store.session().unwrap();
+        // The session's writes then land in a later log than its snapshot.
+        set(&collector.session().unwrap(), "other", data(1)).unwrap();
+        collector.collect().unwrap();
+        let tree = write(&session, Tree::EMPTY, &entries(0..keys, 0)).unwrap();
+        collector.collect().unwrap();
+        store.collect().unwrap();
+        set(&session, "head", holding(tree)).unwrap();
+        disk.crash(0);
+        assert_eq!(load(&open(&disk).unwrap(), "head").unwrap(), entries(0..keys, 0));
+    }
+}
+
+#[test]
+fn a_tree_that_only_a_session_holds_can_become_a_record_again() {
+    let (disk, store) = new_store();
+    let tree = save(&store, "old", &entries(0..2000, 0)).unwrap();
+    // Enough records that the tree is found through the folded catalog.
+    let mut batch = Batch::default();
+    (0..600).for_each(|n| batch.set(format!("filler/{n}"), data(n)));
+    store.session().unwrap().commit(batch).unwrap();
+    store.collect().unwrap();
+    let session = store.session().unwrap();
+    remove(&store, "old").unwrap();
+    open(&disk).unwrap().collect().unwrap();
+    set(&session, "new", holding(tree)).unwrap();
+    drop(session);
+    store.collect().unwrap();
+    assert_eq!(load(&store, "new").unwrap(), entries(0..2000, 0));
+}
+
+#[test]
+fn what_a_killed_process_left_is_removed() {
+    let (disk, store) = new_store();
+    let process = disk.process();
+    let session = open(&process).unwrap().session().unwrap();
+    write(&session, Tree::EMPTY, &entries(0..5000, 0)).unwrap();
+    store.collect().unwrap();
+    assert!(segments(&disk).len() > 3);
+    process.kill();
+    store.collect().unwrap();
+    assert_eq!(segments(&disk).len(), 1);
+}
+
+#[test]
+fn an_error_while_marking_removes_nothing() {
+    let (disk, store) = new_store();
+    save(&store, "head", &entries(0..3000, 0)).unwrap();
+    save(&store, "garbage", &entries(0..3000, 1)).unwrap();
+    let root = tree_of(&store.session().unwrap(), "head").unwrap().root().unwrap();
+    remove(&store, "garbage").unwrap();
+    disk.remove(format!("{DIR}/segments/{:010}", root.place.0 >> 20).as_ref()).unwrap();
+    store.release_memory();
+    let before = segments(&disk);
+    assert!(store.collect().unwrap_err().is_damage());
+    assert!(before.iter().all(|segment| segments(&disk).contains(segment)));
+}
