@@ -35,10 +35,3 @@ pub struct Parcel {
     /// The size of its blocks, with 4 bytes of length for each.
     pub bytes: u64,
 }
-
-/// Whether `LARCH_RIVAL` selects a rival design, for comparison.
-fn rival(name: &str) -> bool {
-    static RIVAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("LARCH_RIVAL").unwrap_or_default());
-    *RIVAL == name
-}

@@ -83,12 +83,6 @@ impl Pace {
     }
 
     pub fn window(&self, round_trip: Duration) -> usize {
-        if super::rival("window-4") {
-            return 4 * PIECE;
-        }
-        if super::rival("window-32") {
-            return 32 * PIECE;
-        }
         if self.delivered < PIECE {
             return FIRST_WINDOW;
         }

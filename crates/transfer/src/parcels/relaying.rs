@@ -57,7 +57,7 @@ enum Phase {
 impl Relaying {
     /// Whether to ask vans for pieces that a depot has.
     pub fn is_on(&self) -> bool {
-        matches!(self.phase, Phase::On { .. }) || super::rival("always-relay")
+        matches!(self.phase, Phase::On { .. })
     }
 
     /// Whether vans have yet to show that they add speed.
@@ -78,9 +78,6 @@ impl Relaying {
 
     /// A piece came from the depot, whose link worked on it for `took`.
     pub fn depot_sent(&mut self, bytes: usize, took: Duration, round_trip: Duration, vans_sending: bool) {
-        if super::rival("always-relay") {
-            return;
-        }
         let relayed = std::mem::take(&mut self.relayed);
         // A stall and the burst after it must be booked together, or the depot would look faster alone.
         let lately =

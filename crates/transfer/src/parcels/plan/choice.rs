@@ -57,13 +57,7 @@ impl Plan {
         let shares: Vec<u64> =
             self.peers.values().filter(|peer| peer.is_van()).filter_map(|van| van.share).collect();
         let mut candidates = Vec::new();
-        let mut reach = if crate::parcels::rival("horizon-32") {
-            32
-        } else if crate::parcels::rival("horizon-256") {
-            256
-        } else {
-            HORIZON as u32
-        };
+        let mut reach = HORIZON as u32;
         for (turn, want) in peer.offering.iter().filter_map(|&turn| Some((turn, self.wants.get(&turn)?))) {
             let pieces = self.askable(id, peer, turn, want);
             // A large manifest is fetched whole before the data, so the horizon starts at its first open piece.
@@ -106,15 +100,6 @@ impl Plan {
         let relayed =
             want.offers.iter().any(|(other, has)| *other != id && has.contains(piece) && is_van(other));
         let own = score(self.salt, want, piece);
-        if !is_van(&id) && !relayed && crate::parcels::rival("random") {
-            return Preference::Neighbours(own as usize, Reverse((turn, piece)));
-        }
-        if crate::parcels::rival("in-order") {
-            return Preference::Own;
-        }
-        if is_van(&id) && crate::parcels::rival("vans-in-order") {
-            return Preference::Own;
-        }
         match (is_van(&id), relayed, shares.iter().filter(|&&salt| score(salt, want, piece) > own).count()) {
             (true, true, _) => Preference::Common,
             (false, true, _) => Preference::Relayed(Reverse((turn, piece))),
