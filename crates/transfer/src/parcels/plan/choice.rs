@@ -14,8 +14,9 @@ use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
 use crate::parcels::PIECE;
 
-/// How many pieces past the first open one a choice may reach. No parcel is held up by more.
-pub const HORIZON: u64 = 128;
+/// The horizon in windows, and its least and greatest number of pieces.
+const HORIZON_WINDOWS: usize = 24;
+const HORIZON: (usize, usize) = (96, 320);
 /// What is asked of a van when its trial fails was uploaded for nothing.
 const TRIAL_WINDOW: usize = 4 * PIECE;
 
@@ -27,15 +28,25 @@ enum Preference {
     Own,
     /// This many neighbours have a better claim. They work from the front, so we start at the back.
     Neighbours(usize, Reverse<(Turn, u32)>),
-    /// Another van has it too.
-    Common,
+
     /// A van has it, and is asked from the front.
     Relayed(Reverse<(Turn, u32)>),
 }
 
 impl Plan {
+    /// How many pieces past the first open one a choice may reach. It must cover the time that a piece takes
+    /// to travel a few hops, and no more, because a parcel can be held up by that many pieces of later ones.
+    pub(super) fn horizon(&self) -> u32 {
+        let depots = self.peers.values().filter(|peer| peer.is_depot);
+        let window = depots.map(|depot| depot.pace.window(depot.caller.round_trip())).max().unwrap_or(0);
+        (window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, HORIZON.1) as u32
+    }
+
     /// Fills a peer's window.
     pub(super) fn ask_more(&mut self, id: PeerId) {
+        if self.peers.get(&id).is_none_or(|peer| peer.offering.is_empty()) {
+            return;
+        }
         let on_trial = self.relaying.is_on_trial()
             && self.peers.get(&id).is_some_and(Peer::is_van)
             && self.peers.values().any(|peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty());
@@ -57,7 +68,7 @@ impl Plan {
         let shares: Vec<u64> =
             self.peers.values().filter(|peer| peer.is_van()).filter_map(|van| van.share).collect();
         let mut candidates = Vec::new();
-        let mut reach = HORIZON as u32;
+        let mut reach = self.horizon();
         for (turn, want) in peer.offering.iter().filter_map(|&turn| Some((turn, self.wants.get(&turn)?))) {
             let pieces = self.askable(id, peer, turn, want);
             // A large manifest is fetched whole before the data, so the horizon starts at its first open piece.
@@ -93,18 +104,17 @@ impl Plan {
         if piece < want.layout.data().start {
             return Preference::Manifest;
         }
-        if !self.relaying.is_likely() || !want.is_worth_trading() {
+        let is_van = |id: &PeerId| self.peers.get(id).is_some_and(Peer::is_van);
+        if is_van(&id) || !self.relaying.is_likely() || !want.is_worth_trading() {
             return Preference::Own;
         }
-        let is_van = |id: &PeerId| self.peers.get(id).is_some_and(Peer::is_van);
-        let relayed =
-            want.offers.iter().any(|(other, has)| *other != id && has.contains(piece) && is_van(other));
+        if want.offers.iter().any(|(other, offer)| offer.contains(piece) && is_van(other)) {
+            return Preference::Relayed(Reverse((turn, piece)));
+        }
         let own = score(self.salt, want, piece);
-        match (is_van(&id), relayed, shares.iter().filter(|&&salt| score(salt, want, piece) > own).count()) {
-            (true, true, _) => Preference::Common,
-            (false, true, _) => Preference::Relayed(Reverse((turn, piece))),
-            (true, false, _) | (false, false, 0) => Preference::Own,
-            (false, false, claims) => Preference::Neighbours(claims, Reverse((turn, piece))),
+        match shares.iter().filter(|&&salt| score(salt, want, piece) > own).count() {
+            0 => Preference::Own,
+            claims => Preference::Neighbours(claims, Reverse((turn, piece))),
         }
     }
 

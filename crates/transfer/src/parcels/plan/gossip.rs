@@ -6,7 +6,6 @@ use std::time::Duration;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
-use super::choice::HORIZON;
 use super::{PeerId, Plan, Turn};
 use crate::parcels::Parcel;
 use crate::parcels::message::{MAX_RUNS, Notice};
@@ -87,11 +86,11 @@ impl Plan {
     pub(super) fn look_for_sources(&mut self) {
         let trading =
             self.relaying.is_likely() && self.peers.values().filter(|p| p.is_van()).count() <= FEW_VANS;
-        let mut ahead = 0;
+        let (mut ahead, horizon) = (0, u64::from(self.horizon()));
         for (&turn, want) in self.wants.iter_mut().filter(|(_, want)| !want.settling) {
             let mut sources = want.offers.iter().filter_map(|(id, offer)| Some((self.peers.get(id)?, offer)));
             let stranded = !sources.any(|(peer, offer)| !peer.is_benched() && want.open.is_subset(offer));
-            let soon = ahead < 2 * HORIZON && want.is_worth_trading();
+            let soon = ahead < 2 * horizon && want.is_worth_trading();
             if !stranded {
                 ahead += want.missing();
             }
