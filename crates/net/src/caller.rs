@@ -193,6 +193,11 @@ impl Reply {
         self.answer = Some(answer.and_then(checked));
     }
 
+    /// The link that the call came on.
+    pub fn caller(&self) -> &Caller {
+        &self.link
+    }
+
     /// Whether nobody waits for the answer any more.
     pub fn is_cancelled(&self) -> bool {
         self.link.is_closed()

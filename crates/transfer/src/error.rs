@@ -28,6 +28,27 @@ pub enum Error {
         /// Its limit in bytes.
         limit: u64,
     },
+    /// The link closed, or the peer refused.
+    #[error(transparent)]
+    Net(#[from] larch_net::Error),
+    /// A node could not be read or written.
+    #[error(transparent)]
+    Tree(#[from] larch_tree::Error),
+    /// The store failed.
+    #[error(transparent)]
+    Store(#[from] larch_store::Error),
+    /// Entries could not be compressed.
+    #[error(transparent)]
+    Delta(#[from] larch_delta::Error),
+    /// The peer sent something that no sound replica of this version sends.
+    #[error("the other end broke the protocol: {0}; check that both run the same version of Larch")]
+    Protocol(&'static str),
+    /// The server does not offer this tree.
+    #[error("tree {0} is no longer kept there; sync again to get a newer one")]
+    NoSuchTree(larch_tree::Hash),
+    /// What the peer sent is not the tree that was asked for.
+    #[error("what the peer sent does not add up to tree {0}; run `larch verify` there, or use another peer")]
+    WrongRoot(larch_tree::Hash),
     /// A failure in the caller's own input or storage.
     #[error(transparent)]
     Other(Box<dyn std::error::Error + Send + Sync>),

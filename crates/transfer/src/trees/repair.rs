@@ -1,0 +1,133 @@
+//! Mends damaged nodes with a peer's copies.
+//!
+//! No replica has an index by hash, so a node is named by a key that lies below it. That finds it in any
+//! version that shares it, and the peer tries the versions that it keeps.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use itertools::Itertools;
+use larch_net::{Caller, work};
+use larch_store::{Damage, Session, Store};
+use larch_tree::{Hash, Kind, Link, MAX_KEY, Nodes, Tree};
+
+use super::{
+    walk,
+    wire::{self, Ask, NodePath, Request, require},
+};
+use crate::{Error, Result};
+
+/// The most nodes in one request.
+const MAX_PATHS: usize = 32;
+/// A server searches the trees of this many records of each kind, and of no more kinds than this.
+const RECORDS_OF_A_KIND: usize = 32;
+const MAX_KINDS: usize = 64;
+
+/// Mends those of the `damaged` nodes that `peer` has, and returns how many that was.
+///
+/// Damage below a damaged node shows only once that is mended, so verify again after any success.
+pub async fn repair(store: &Store, peer: &Caller, damaged: &[Damage]) -> Result<usize> {
+    let batches = damaged.chunk_by(|a, b| a.root == b.root).flat_map(|same_root| same_root.chunks(MAX_PATHS));
+    let batches: Vec<Vec<Damage>> = batches.map(<[Damage]>::to_vec).collect();
+    let mut replies =
+        futures::stream::iter(batches).map(|batch| mend(store, peer, batch)).buffer_unordered(16);
+    let mut mended = 0;
+    while let Some(count) = replies.next().await {
+        mended += count?;
+    }
+    Ok(mended)
+}
+
+async fn mend(store: &Store, peer: &Caller, batch: Vec<Damage>) -> Result<usize> {
+    let (session, root) = (store.session()?, batch[0].root.hash());
+    // A node whose path cannot be read lies below other damage, or in a tree that has been collected since.
+    let name = move |damage: Damage| Some((path_to(&session, &damage)?, damage));
+    let (paths, batch): (Vec<_>, Vec<_>) = work(|| batch.into_iter().filter_map(name).unzip()).await;
+    let request = Request { root, keep: false, ask: Ask::Nodes(paths) };
+    let (found, _): (Vec<Option<Bytes>>, _) = wire::call(peer, &request).await?;
+    let store = store.clone();
+    work(move || {
+        let mut mended = 0;
+        for (damage, canonical) in
+            batch.iter().zip(found).filter_map(|(damage, found)| Some((damage, found?)))
+        {
+            require(Hash::of(&canonical) == damage.link.hash, "a node does not have the hash asked for")?;
+            store.mend(damage, canonical)?;
+            mended += 1;
+        }
+        Ok::<_, Error>(mended)
+    })
+    .await
+}
+
+/// Turns the indexes of children, which hold for one version only, into a key and an offset.
+fn path_to(nodes: &dyn Nodes, damage: &Damage) -> Option<NodePath> {
+    let mut path = NodePath { key: Bytes::new(), offset: None, hash: damage.link.hash };
+    let mut link = damage.root.root()?;
+    for &step in &damage.path {
+        let node = nodes.read(&link).ok()?;
+        let mut children = walk::spans(node.clone(), path.offset.unwrap_or(0))
+            .filter_map(|(index, span)| Some((index, span.start, node.child(index)?)));
+        let (index, start, child) = children.nth(step as usize)?;
+        if link.kind == Kind::Value {
+            path.offset = Some(start);
+        } else {
+            path.key = Bytes::copy_from_slice(node.key(index));
+            path.offset = (child.kind == Kind::Value).then_some(0);
+        }
+        link = child;
+    }
+    Some(path)
+}
+
+/// The server's half: the canonical bytes at each path, from `asked` or else from any likely tree.
+pub fn look_up(session: &Session, asked: Option<Tree>, paths: &[NodePath]) -> Result<Vec<Option<Bytes>>> {
+    let is_bounded = paths.len() <= MAX_PATHS && paths.iter().all(|path| path.key.len() <= MAX_KEY);
+    require(is_bounded, "a request asks for too much")?;
+    let find = |tree: &Tree, path| follow(session, tree.root()?, path);
+    let mut found = paths.iter().map(|path| find(asked.as_ref()?, path)).collect_vec();
+    if found.contains(&None) {
+        let trees = likely_trees(session)?;
+        for (path, found) in paths.iter().zip(&mut found).filter(|(_, found)| found.is_none()) {
+            *found = trees.iter().find_map(|tree| find(tree, path));
+        }
+    }
+    Ok(found)
+}
+
+/// The trees of the first few records of each kind, a kind being a name up to its first slash. A depot has
+/// millions of commits but few heads, tags and pins, and this reaches those without reading the rest.
+fn likely_trees(session: &Session) -> Result<Vec<Tree>> {
+    let (mut trees, mut start) = (Vec::new(), Vec::new());
+    for _ in 0..MAX_KINDS {
+        let Some((first, _)) = session.scan_from(b"", &start).next().transpose()? else { break };
+        let kind = first.split_inclusive(|&byte| byte == b'/').next().unwrap_or_default();
+        for record in session.scan(kind).take(RECORDS_OF_A_KIND) {
+            trees.extend(record?.1.trees);
+        }
+        start = match kind.strip_suffix(b"/") {
+            Some(stem) => [stem, &[b'/' + 1]].concat(),
+            None => [kind, &[0]].concat(),
+        };
+    }
+    Ok(trees.into_iter().unique_by(Tree::hash).collect())
+}
+
+/// Descends towards the path's key and offset until the node turns up. Our own damage is just a miss.
+fn follow(nodes: &dyn Nodes, mut link: Link, path: &NodePath) -> Option<Bytes> {
+    let mut first = 0;
+    loop {
+        let node = nodes.read(&link).ok()?;
+        if link.hash == path.hash {
+            return Some(node.canonical().clone());
+        }
+        let index = if link.kind == Kind::Value {
+            let offset = path.offset?;
+            let (index, span) = walk::spans(node.clone(), first).find(|(_, span)| span.contains(&offset))?;
+            first = span.start;
+            index
+        } else {
+            (0..node.entry_count()).find(|&index| node.key(index) >= &path.key[..])?
+        };
+        link = node.child(index)?;
+    }
+}
