@@ -1,0 +1,154 @@
+//! What can go wrong, and what a caller can do about it.
+
+use std::path::PathBuf;
+
+use larch_tree::Hash;
+use larch_trust::Refusal;
+
+use crate::history::CommitId;
+
+/// The result of any Larch operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failed operation. Unless the disk itself failed, nothing was changed.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum Error {
+    #[error("the clone in {} is unfinished; run the same clone again to resume it", .0.display())]
+    UnfinishedClone(PathBuf),
+    #[error("the branch is at {found}, not at {expected}; read it again and retry")]
+    HeadMoved { expected: Hash, found: Hash },
+    #[error("no {kind} is called {name:?}")]
+    NotFound { kind: &'static str, name: String },
+    #[error("a {kind} called {name:?} already exists")]
+    Exists { kind: &'static str, name: String },
+    #[error("{0} is no longer retained on this replica; a depot keeps more history")]
+    NotRetained(String),
+    #[error("the change of commit {0} has not reached this replica; sync with one that has it")]
+    MissingChange(CommitId),
+    #[error("{0} rests on mainline work that this replica lacks; sync with a depot, then try again")]
+    MainlineBehind(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("malformed {0}")]
+    Malformed(String),
+    #[error("{0}")]
+    Peer(String),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Tree(larch_tree::Error),
+    #[error(transparent)]
+    Store(#[from] larch_store::Error),
+    #[error(transparent)]
+    Net(#[from] larch_net::Error),
+    #[error(transparent)]
+    Delta(larch_delta::Error),
+    #[error(transparent)]
+    Transfer(larch_transfer::Error),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// One failure that several callers were waiting on.
+    #[error(transparent)]
+    Shared(std::sync::Arc<Error>),
+}
+
+/// The broad cause of an [`Error`], for exit codes and status codes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The input or the request is wrong.
+    Invalid,
+    /// The replica, branch, tag or commit is not here.
+    NotFound,
+    /// The head was not the expected one.
+    HeadMoved,
+    /// This replica or its peer is not allowed to do that.
+    Refused,
+    /// A peer could not be reached, or could not supply something.
+    Peer,
+    /// Stored data fails its checks.
+    Damaged,
+    /// The disk is full or failing.
+    Disk,
+}
+
+impl Error {
+    /// The broad cause.
+    pub fn kind(&self) -> ErrorKind {
+        use larch_store::Error::{Changed, Exists, NewerFormat, NotAStore, TooLarge};
+        match self {
+            Error::Transfer(larch_transfer::Error::Shelf(_)) => ErrorKind::Disk,
+            Error::Shared(error) => error.kind(),
+            Error::HeadMoved { .. } => ErrorKind::HeadMoved,
+            Error::UnfinishedClone(_)
+            | Error::NotFound { .. }
+            | Error::NotRetained(_)
+            | Error::MissingChange(_)
+            | Error::MainlineBehind(_) => ErrorKind::NotFound,
+            Error::Exists { .. } | Error::Invalid(_) => ErrorKind::Invalid,
+            Error::Refused(_) => ErrorKind::Refused,
+            Error::Peer(_) | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
+            Error::Malformed(_) | Error::Delta(_) | Error::Tree(larch_tree::Error::Damaged { .. }) => {
+                ErrorKind::Damaged
+            }
+            Error::Tree(_) => ErrorKind::Invalid,
+            Error::Store(error) if error.is_damage() => ErrorKind::Damaged,
+            Error::Store(NotAStore(_)) => ErrorKind::NotFound,
+            Error::Store(Exists(_) | NewerFormat(_) | TooLarge { .. }) => ErrorKind::Invalid,
+            Error::Store(Changed { .. }) => ErrorKind::HeadMoved,
+            Error::Store(_) | Error::Io(_) => ErrorKind::Disk,
+        }
+    }
+}
+
+type Boxed = Box<dyn std::error::Error + Send + Sync>;
+
+/// Errors pass through the lower layers' streams boxed, and are unboxed here so that they keep their kind.
+fn unbox(inner: Boxed) -> Error {
+    fn attempt<E: std::error::Error + Into<Error> + 'static>(inner: Boxed) -> Result<Error, Boxed> {
+        inner.downcast::<E>().map(|error| (*error).into())
+    }
+    attempt::<Error>(inner)
+        .or_else(attempt::<larch_store::Error>)
+        .or_else(attempt::<larch_transfer::Error>)
+        .unwrap_or_else(|inner| Error::Tree(larch_tree::Error::Other(inner)))
+}
+
+impl From<larch_tree::Error> for Error {
+    fn from(error: larch_tree::Error) -> Error {
+        match error {
+            larch_tree::Error::Other(inner) => unbox(inner),
+            error => Error::Tree(error),
+        }
+    }
+}
+
+impl From<larch_delta::Error> for Error {
+    fn from(error: larch_delta::Error) -> Error {
+        match error {
+            larch_delta::Error::Other(inner) => unbox(inner),
+            larch_delta::Error::Tree(error) => error.into(),
+            error => Error::Delta(error),
+        }
+    }
+}
+
+impl From<larch_transfer::Error> for Error {
+    fn from(error: larch_transfer::Error) -> Error {
+        match error {
+            larch_transfer::Error::Other(inner) => unbox(inner),
+            larch_transfer::Error::Net(error) => error.into(),
+            larch_transfer::Error::Tree(error) => error.into(),
+            larch_transfer::Error::Store(error) => error.into(),
+            larch_transfer::Error::Delta(error) => error.into(),
+            error => Error::Transfer(error),
+        }
+    }
+}
+
+impl From<Error> for larch_tree::Error {
+    fn from(error: Error) -> larch_tree::Error {
+        larch_tree::Error::Other(Box::new(error))
+    }
+}

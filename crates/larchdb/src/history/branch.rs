@@ -1,0 +1,176 @@
+//! A branch: a mainline, the commits that it lacks, and saves that are not yet a commit.
+
+use std::collections::BTreeSet;
+
+use larch_store::Session;
+use larch_tree::Tree;
+use larch_trust::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::change::Measured;
+use super::index::Writers;
+use super::latest_writes::{Contest, keys_of, writes_by_key};
+use super::sight::Sight;
+use super::{Change, Commit, CommitId, HeldCommit, Mainline, Side, State, Stored, Summary, Version};
+use crate::Result;
+
+/// The mainline covers the ledger of every pending commit. So a commit made here has seen the
+/// values of every commit that it claims to have seen.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BranchHead {
+    #[serde(skip)]
+    pub mainline: Mainline,
+    /// The newest of the commits that the mainline lacks, ascending. The rest are their ancestors.
+    pub tips: Vec<CommitId>,
+    /// The mainline with those commits.
+    #[serde(skip)]
+    pub sealed: Version,
+    /// That, with the saves since the last commit.
+    #[serde(skip)]
+    pub working: Version,
+    /// How many moves of this head can still be, or once could be, undone.
+    pub moves: u64,
+}
+
+impl Stored for BranchHead {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.mainline.trees_mut().chain(self.sealed.trees_mut()).chain(self.working.trees_mut()).collect()
+    }
+}
+
+impl BranchHead {
+    pub fn at(mainline: Mainline) -> BranchHead {
+        BranchHead {
+            mainline,
+            tips: Vec::new(),
+            sealed: mainline.version,
+            working: mainline.version,
+            moves: 0,
+        }
+    }
+
+    pub fn has_saves(&self) -> bool {
+        self.sealed != self.working
+    }
+
+    /// Every commit on the branch that its mainline lacks.
+    pub fn pending(&self, session: &Session, fresh: &[HeldCommit]) -> Result<BTreeSet<CommitId>> {
+        beyond(&mut Sight::new(session, fresh), self.mainline, &self.tips)
+    }
+
+    /// Folds the saves into a commit, which the caller must store along with the head.
+    pub fn seal(
+        &mut self,
+        session: &Session,
+        identity: &Identity,
+        summary: Summary,
+        writes_off: Vec<CommitId>,
+    ) -> Result<HeldCommit> {
+        let Measured { change, edits, bulk } = Change::between(session, self.sealed, self.working)?;
+        let ledger = self.mainline.ledger;
+        let commit = Commit {
+            height: ledger.next_height(session, &self.tips)?,
+            mainline: self.mainline.id(),
+            ledger: ledger.hash(),
+            parents: self.tips.clone(),
+            change: Change::digest(&change.roots()),
+            bulk,
+            writes_off,
+            certificate: identity.certificate.clone(),
+            summary: Summary { edits, ..summary },
+        };
+        let (id, signature, arrived) = (commit.id(), commit.sign(identity), commit.summary.time);
+        self.tips = vec![id];
+        self.sealed = self.working;
+        Ok(HeldCommit { id, commit, signature, arrived, change, ledger })
+    }
+
+    /// This branch, which has no saves, moved onto `mainline` and joined with the commits up to
+    /// `tips`. `fresh` are commits that `session` does not hold yet.
+    pub fn joined(
+        &self,
+        session: &Session,
+        fresh: &[HeldCommit],
+        mainline: Mainline,
+        tips: &[CommitId],
+    ) -> Result<BranchHead> {
+        debug_assert!(!self.has_saves());
+        let mut sight = Sight::new(session, fresh);
+        let pending = beyond(&mut sight, mainline, &[&self.tips, tips].concat())?;
+        let (mut version, applied) = if mainline == self.mainline {
+            (self.sealed, beyond(&mut sight, mainline, &self.tips)?)
+        } else {
+            (mainline.version, BTreeSet::new())
+        };
+        let new = pending.difference(&applied).map(|&id| Ok(HeldCommit::clone(&*sight.commit(id)?)));
+        let new = new.collect::<Result<Vec<_>>>()?;
+        let mainline_moved = new.iter().any(|held| held.ledger != mainline.ledger);
+
+        let earlier_writers = Writers::direct(&mut sight, applied)?;
+        for batch in writes_by_key(session, &new) {
+            let batch = batch?;
+            let keys = keys_of(&batch);
+            let earlier = earlier_writers.of(session, &keys)?;
+            let mut on_mainline =
+                if mainline_moved { mainline.version.states(session, &keys)? } else { Vec::new() }
+                    .into_iter();
+            let states = batch.into_iter().zip(earlier).map(|(writes, earlier)| {
+                let contest = Contest { writes, earlier };
+                let unseen =
+                    on_mainline.next().map(|state| unseen_sides(&mut sight, &contest, mainline, &state));
+                contest.settle(&mut sight, unseen.transpose()?.unwrap_or_default())
+            });
+            version = version.apply(session, states)?;
+        }
+        Ok(BranchHead {
+            mainline,
+            tips: sight.latest(pending)?,
+            sealed: version,
+            working: version,
+            moves: self.moves,
+        })
+    }
+}
+
+/// `tips` and their ancestors, less those in `mainline`.
+fn beyond(sight: &mut Sight, mainline: Mainline, tips: &[CommitId]) -> Result<BTreeSet<CommitId>> {
+    let (mut found, mut frontier) = (BTreeSet::new(), tips.to_vec());
+    while let Some(id) = frontier.pop() {
+        if !found.contains(&id) && !mainline.ledger.lists(sight.session, id)? {
+            found.insert(id);
+            frontier.extend(&sight.commit(id)?.commit.parents);
+        }
+    }
+    Ok(found)
+}
+
+/// The sides of a key's state on mainline that no pending write replaced. Only a depot knows who
+/// wrote them, so this goes by values, and a branch's view is provisional until a depot merges it.
+fn unseen_sides(
+    sight: &mut Sight,
+    contest: &Contest,
+    mainline: Mainline,
+    on_mainline: &State,
+) -> Result<Vec<Side>> {
+    if let ([only], []) = (&contest.writes[..], &contest.earlier[..])
+        && only.update.old == *on_mainline
+    {
+        return Ok(Vec::new());
+    }
+    let mut sides = on_mainline.sides(None);
+    for writer in contest.writers() {
+        if sight.commit(writer)?.ledger == mainline.ledger {
+            return Ok(Vec::new());
+        }
+        let mut replaced = contest.update_by(sight, writer)?.old.sides(None);
+        // A value that came from another pending write says nothing about mainline.
+        for other in contest.writers() {
+            if sight.saw(writer, other)? {
+                let written = contest.update_by(sight, other)?;
+                replaced.retain(|side| !written.new.holds(&side.value));
+            }
+        }
+        sides.retain(|side| replaced.iter().all(|gone| gone.value != side.value));
+    }
+    Ok(sides)
+}

@@ -1,0 +1,95 @@
+//! A change, stored as two versions whose difference it is.
+
+use bytes::Bytes;
+use larch_tree::{Hash, KeyRange, Nodes, Tree};
+
+use super::{Update, Version};
+use crate::Result;
+use crate::encoding::digest;
+use crate::streams::batches;
+
+/// A change is bulk when it has more edits than this, and edits over a quarter of the keys.
+const FEWEST_BULK_EDITS: u64 = 100_000;
+
+/// Usually `before` and `after` hold only the keys that changed. A bulk change keeps the whole
+/// versions instead, so that its data is not stored twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Change {
+    pub before: Version,
+    pub after: Version,
+}
+
+/// A change with its size.
+pub struct Measured {
+    pub change: Change,
+    pub edits: u64,
+    pub bulk: bool,
+}
+
+impl Change {
+    /// The stored form of the change from `before` to `after`.
+    pub fn between(nodes: &dyn Nodes, before: Version, after: Version) -> Result<Measured> {
+        let whole = Change { before, after };
+        if before.is_empty() {
+            let edits = whole.count(nodes)?;
+            return Ok(Measured { change: whole, edits, bulk: edits > FEWEST_BULK_EDITS });
+        }
+        let most_sparse_edits = FEWEST_BULK_EDITS.max(before.contents.len().max(after.contents.len()) / 4);
+        let (mut sparse, mut edits) = (Change::default(), 0);
+        for batch in batches(whole.updates(nodes), Update::weight) {
+            let batch = batch?;
+            edits += batch.len() as u64;
+            if edits <= most_sparse_edits {
+                sparse = sparse.with(nodes, &batch)?;
+            }
+        }
+        let bulk = edits > most_sparse_edits;
+        Ok(Measured { change: if bulk { whole } else { sparse }, edits, bulk })
+    }
+
+    /// This sparse change with more updates, whose keys ascend.
+    pub fn with(self, nodes: &dyn Nodes, updates: &[Update]) -> Result<Change> {
+        Ok(Change {
+            before: self.before.apply(nodes, updates.iter().map(|u| Ok((u.key.clone(), u.old.clone()))))?,
+            after: self.after.apply(nodes, updates.iter().map(|u| Ok((u.key.clone(), u.new.clone()))))?,
+        })
+    }
+
+    pub fn updates(self, nodes: &dyn Nodes) -> impl Iterator<Item = Result<Update>> {
+        self.before.diff(nodes, self.after, KeyRange::ALL)
+    }
+
+    /// How many keys it changes.
+    pub fn count(self, nodes: &dyn Nodes) -> Result<u64> {
+        if self.before.is_empty() {
+            return Ok(self.after.contents.len());
+        }
+        self.updates(nodes).try_fold(0, |count, update| update.map(|_| count + 1))
+    }
+
+    /// What the change does to each of `sorted_keys`, if anything.
+    pub fn updates_of(&self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<Option<Update>>> {
+        let old = self.before.states(nodes, sorted_keys)?;
+        let new = self.after.states(nodes, sorted_keys)?;
+        let update =
+            |(key, old, new): (&Bytes, _, _)| (old != new).then(|| Update { key: key.clone(), old, new });
+        Ok(itertools::izip!(sorted_keys, old, new).map(update).collect())
+    }
+
+    pub fn reversed(self) -> Change {
+        Change { before: self.after, after: self.before }
+    }
+
+    pub fn roots(&self) -> [[Hash; 3]; 2] {
+        [self.before.roots(), self.after.roots()]
+    }
+
+    /// What a commit's id covers, given its change's [`roots`](Change::roots).
+    pub fn digest(roots: &[[Hash; 3]; 2]) -> Hash {
+        digest("larch change", roots)
+    }
+
+    pub fn trees_mut(&mut self) -> impl Iterator<Item = &mut Tree> {
+        self.before.trees_mut().into_iter().chain(self.after.trees_mut())
+    }
+}

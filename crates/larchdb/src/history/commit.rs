@@ -1,0 +1,167 @@
+//! Commits: signed changes that name everything their author had seen.
+
+use std::fmt;
+use std::str::FromStr;
+
+use larch_tree::{Hash, Tree};
+use larch_trust::{Certificate, FleetId, Identity, Refusal, Role, Signature};
+use serde::{Deserialize, Serialize};
+
+use super::{Change, Ledger, MainlineId, Stored};
+use crate::encoding::digest;
+use crate::{Error, Result, names};
+
+/// The longest commit message, in bytes.
+pub const MAX_MESSAGE: usize = 4096;
+const MOST_PARENTS: usize = 4096;
+const SIGNED_AS: &str = "larch commit";
+
+/// The name of a commit, shown as `17-9f3a…`. A commit is higher than every commit that it saw,
+/// so ids sort in an order that history agrees with.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CommitId {
+    /// One more than the height of the highest commit that this one saw.
+    pub height: u32,
+    /// Covers the commit's change, author, message and ancestry.
+    pub hash: Hash,
+}
+
+impl CommitId {
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
+        [&self.height.to_be_bytes()[..], &self.hash.0].concat()
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Result<CommitId> {
+        let parts =
+            bytes.split_first_chunk().and_then(|(height, hash)| Some((*height, hash.try_into().ok()?)));
+        let (height, hash) = parts.ok_or_else(|| Error::Malformed("commit id".into()))?;
+        Ok(CommitId { height: u32::from_be_bytes(height), hash: Hash(hash) })
+    }
+
+    /// The id with the first 12 digits of its hash, which is enough to name it as a revision.
+    pub fn short(&self) -> String {
+        format!("{}-{}", self.height, hex::encode(&self.hash.0[..6]))
+    }
+}
+
+impl fmt::Display for CommitId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}-{}", self.height, self.hash)
+    }
+}
+
+impl fmt::Debug for CommitId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.short())
+    }
+}
+
+impl FromStr for CommitId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<CommitId> {
+        let parse = |(height, hash): (&str, &str)| {
+            Some(CommitId { height: height.parse().ok()?, hash: hash.parse().ok()? })
+        };
+        text.split_once('-')
+            .and_then(parse)
+            .ok_or_else(|| Error::Invalid(format!("{text:?} is not a full commit id")))
+    }
+}
+
+/// What every replica knows about a commit in mainline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The replica that made it.
+    pub author: String,
+    /// The branch that it was made on.
+    pub branch: String,
+    /// Unix seconds by the author's clock. Nothing depends on it.
+    pub time: u64,
+    /// Empty unless the author gave one.
+    pub message: String,
+    /// How many keys it changes.
+    pub edits: u64,
+}
+
+/// The part of a commit that its id covers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub height: u32,
+    pub summary: Summary,
+    /// The mainline that the author's branch rested on, and the root of that mainline's ledger.
+    pub mainline: MainlineId,
+    pub ledger: Hash,
+    /// The newest commits that the branch held beyond that mainline.
+    pub parents: Vec<CommitId>,
+    pub change: Hash,
+    pub bulk: bool,
+    /// Lost commits that mainline should stop waiting for. Only a depot names any.
+    pub writes_off: Vec<CommitId>,
+    pub certificate: Certificate,
+}
+
+impl Commit {
+    pub fn id(&self) -> CommitId {
+        CommitId { height: self.height, hash: digest(SIGNED_AS, self) }
+    }
+
+    pub fn sign(&self, identity: &Identity) -> Signature {
+        identity.sign(SIGNED_AS, &self.id().hash.0)
+    }
+
+    /// Checks everything about a received commit that needs neither its change nor its ledger.
+    pub fn check(&self, fleet: FleetId, signature: &Signature) -> Result<()> {
+        let Summary { author, branch, message, .. } = &self.summary;
+        self.certificate.check(fleet)?;
+        self.certificate.verify(SIGNED_AS, &self.id().hash.0, signature)?;
+        if author != self.certificate.name() {
+            return Err(Refusal::BadSignature.into());
+        }
+        names::check(branch)?;
+        names::check_owner(&self.certificate, branch)?;
+        if !self.writes_off.is_empty() && self.certificate.role() != Role::Depot {
+            return Err(Refusal::NotADepot { name: author.clone() }.into());
+        }
+        if message.len() > MAX_MESSAGE || self.parents.len() + self.writes_off.len() > MOST_PARENTS {
+            return Err(Error::Malformed("commit: it is too large".into()));
+        }
+        Ok(())
+    }
+
+    /// Names the point in history that the commit was made at. Only a replica restored from a
+    /// copy makes two commits at one point.
+    pub fn slot(&self) -> Hash {
+        Commit::slot_of(&self.summary.author, &self.summary.branch, self.mainline, &self.parents)
+    }
+
+    pub fn slot_of(author: &str, branch: &str, mainline: MainlineId, parents: &[CommitId]) -> Hash {
+        digest("larch commit slot", &(author, branch, mainline, parents))
+    }
+}
+
+/// A commit with everything that is needed to merge it or pass it on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldCommit {
+    pub id: CommitId,
+    pub commit: Commit,
+    pub signature: Signature,
+    /// When it came to this replica, by this replica's clock.
+    pub arrived: u64,
+    #[serde(skip)]
+    pub change: Change,
+    #[serde(skip)]
+    pub ledger: Ledger,
+}
+
+impl HeldCommit {
+    pub fn author(&self) -> &str {
+        &self.commit.summary.author
+    }
+}
+
+impl Stored for HeldCommit {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.change.trees_mut().chain([&mut self.ledger.0]).collect()
+    }
+}

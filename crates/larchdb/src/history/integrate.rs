@@ -1,0 +1,112 @@
+//! Merging commits into mainline.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use larch_store::Session;
+use larch_tree::Hash;
+
+use super::index::{Run, Writers};
+use super::latest_writes::{Contest, keys_of, writes_by_key};
+use super::ledger::LedgerDifference;
+use super::sight::Sight;
+use super::{CommitId, HeldCommit, Ledger, Mainline, tables};
+use crate::{Error, Result};
+
+/// The inbox, sorted into what a mainline can take and what must wait.
+#[derive(Default)]
+pub struct Inbox {
+    /// Every commit here comes after those that it depends on.
+    pub ready: Vec<HeldCommit>,
+    /// Each with the commits that it needs and that this replica lacks or cannot merge yet.
+    pub waiting: Vec<(HeldCommit, Vec<CommitId>)>,
+}
+
+impl Inbox {
+    pub fn read(session: &Session, ledger: Ledger) -> Result<Inbox> {
+        Inbox::sort(session, ledger, tables::INBOX.keys(session)?)
+    }
+
+    /// Sorts `ascending`, which must all be held.
+    pub fn sort(session: &Session, ledger: Ledger, ascending: Vec<CommitId>) -> Result<Inbox> {
+        let mut gaps = Gaps::new(ledger);
+        let (mut inbox, mut accepted) = (Inbox::default(), BTreeSet::new());
+        for id in ascending {
+            if ledger.has_merged(session, id)? {
+                continue;
+            }
+            let held = tables::COMMITS.get(session, &id)?.ok_or(Error::MissingChange(id))?;
+            let mut missing = Vec::new();
+            for needed in gaps.of(session, &held)?.lost.iter().chain(&held.commit.parents) {
+                if !accepted.contains(needed) && !ledger.lists(session, *needed)? {
+                    missing.push(*needed);
+                }
+            }
+            if missing.is_empty() {
+                accepted.insert(id);
+                inbox.ready.push(held);
+            } else {
+                inbox.waiting.push((held, missing));
+            }
+        }
+        Ok(inbox)
+    }
+}
+
+/// How the ledger that a commit saw differs from mainline's. A night's commits name few ledgers,
+/// so each gap is worked out once.
+struct Gaps {
+    ledger: Ledger,
+    known: BTreeMap<Hash, LedgerDifference>,
+}
+
+impl Gaps {
+    fn new(ledger: Ledger) -> Gaps {
+        Gaps { ledger, known: BTreeMap::new() }
+    }
+
+    fn of(&mut self, session: &Session, held: &HeldCommit) -> Result<&LedgerDifference> {
+        Ok(match self.known.entry(held.commit.ledger) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(slot) => slot.insert(held.ledger.difference(session, self.ledger)?),
+        })
+    }
+}
+
+/// Merges `commits`, a prefix of [`Inbox::ready`], in one sorted pass. Also returns the index's new run.
+pub fn integrate(
+    session: &Session,
+    mainline: Mainline,
+    commits: &[HeldCommit],
+) -> Result<(Mainline, Option<Run>)> {
+    let ledger = mainline.ledger.with(session, commits)?;
+    if let [only] = commits
+        && (only.commit.bulk || mainline.version.is_empty())
+        && only.ledger == mainline.ledger
+        && only.change.before == mainline.version
+    {
+        return Ok((Mainline { version: only.change.after, ledger }, None));
+    }
+
+    let mut sight = Sight::new(session, commits);
+    let mut gaps = Gaps::new(mainline.ledger);
+    for held in commits {
+        gaps.of(session, held)?;
+    }
+    let unseen = gaps.known.values().flat_map(|gap| gap.gained.iter().copied()).collect();
+    let earlier_writers = Writers::indexed(&mut sight, unseen)?;
+
+    // A lone commit's change serves as its own run.
+    let mut run = (commits.len() > 1).then(|| Run::new(commits.iter().map(|held| held.id).collect()));
+    let mut version = mainline.version;
+    for batch in writes_by_key(session, commits) {
+        let batch = batch?;
+        if let Some(run) = &mut run {
+            run.extend(session, &batch)?;
+        }
+        let earlier = earlier_writers.of(session, &keys_of(&batch))?;
+        let contests = batch.into_iter().zip(earlier).map(|(writes, earlier)| Contest { writes, earlier });
+        version = version.apply(session, contests.map(|contest| contest.settle(&mut sight, Vec::new())))?;
+    }
+    Ok((Mainline { version, ledger }, run))
+}

@@ -1,0 +1,119 @@
+//! The ledger: the set of commits in a mainline, as a tree, so that equal sets have equal roots
+//! and two sets are compared in time proportional to their difference.
+
+use bytes::Bytes;
+use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
+
+use super::{CommitId, HeldCommit, Stored, Summary};
+use crate::Result;
+use crate::encoding::{decode, encode};
+
+/// Commit ids with their summaries. A commit that was written off has an empty entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Ledger(pub Tree);
+
+/// How another ledger differs from this one. All lists ascend.
+#[derive(Default)]
+pub struct LedgerDifference {
+    /// Commits that only the other ledger has merged.
+    pub gained: Vec<CommitId>,
+    /// Commits that only this ledger lists.
+    pub lost: Vec<CommitId>,
+    /// Commits that this ledger merged and the other wrote off.
+    pub written_off: Vec<CommitId>,
+}
+
+impl Ledger {
+    pub fn hash(&self) -> Hash {
+        self.0.hash()
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// Whether the commit is merged or written off.
+    pub fn lists(&self, nodes: &dyn Nodes, id: CommitId) -> Result<bool> {
+        Ok(self.0.get(nodes, &id.to_bytes())?.is_some())
+    }
+
+    /// The commit's summary, if it is merged.
+    pub fn summary(&self, nodes: &dyn Nodes, id: CommitId) -> Result<Option<Summary>> {
+        self.0.get(nodes, &id.to_bytes())?.map_or(Ok(None), |entry| read_entry(&entry))
+    }
+
+    pub fn has_merged(&self, nodes: &dyn Nodes, id: CommitId) -> Result<bool> {
+        Ok(self.summary(nodes, id)?.is_some())
+    }
+
+    /// The merged commits whose ids start with `prefix`, lowest first.
+    pub fn commits<'a>(
+        self,
+        nodes: &'a dyn Nodes,
+        prefix: &[u8],
+    ) -> impl DoubleEndedIterator<Item = Result<(CommitId, Summary)>> + use<'a> {
+        let read = |entry: larch_tree::Result<(Bytes, Bytes)>| {
+            let (key, value) = entry?;
+            read_entry(&value)?.map(|summary| Ok((CommitId::from_bytes(&key)?, summary))).transpose()
+        };
+        self.0.range(nodes, KeyRange::prefix(prefix)).filter_map(move |entry| read(entry).transpose())
+    }
+
+    /// The height of a commit that has seen this ledger and `parents`.
+    pub fn next_height(&self, nodes: &dyn Nodes, parents: &[CommitId]) -> Result<u32> {
+        let last = self.0.range(nodes, KeyRange::ALL).next_back().transpose()?;
+        let last = last.map(|(key, _)| CommitId::from_bytes(&key)).transpose()?;
+        Ok(parents.iter().chain(&last).map(|id| id.height).max().unwrap_or(0).saturating_add(1))
+    }
+
+    pub fn difference(self, nodes: &dyn Nodes, other: Ledger) -> Result<LedgerDifference> {
+        let mut found = LedgerDifference::default();
+        for difference in self.0.diff(nodes, other.0, KeyRange::ALL) {
+            let difference = difference?;
+            let id = CommitId::from_bytes(&difference.key)?;
+            match (difference.old, difference.new) {
+                (_, None) => found.lost.push(id),
+                (_, Some(entry)) if !entry.is_empty() => found.gained.push(id),
+                (Some(_), Some(_)) => found.written_off.push(id),
+                (None, Some(_)) => {}
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether every commit of `other` is listed here too.
+    pub fn covers(self, nodes: &dyn Nodes, other: Ledger) -> Result<bool> {
+        Ok(other.len() <= self.len() && other.difference(nodes, self)?.lost.is_empty())
+    }
+
+    /// This ledger with `commits` merged, and whatever they write off.
+    pub fn with(self, nodes: &dyn Nodes, commits: &[HeldCommit]) -> Result<Ledger> {
+        let mut entries = std::collections::BTreeMap::new();
+        for &lost in commits.iter().flat_map(|held| &held.commit.writes_off) {
+            if !self.lists(nodes, lost)? {
+                entries.insert(lost, Bytes::new());
+            }
+        }
+        entries.extend(commits.iter().map(|held| (held.id, encode(&held.commit.summary))));
+        let edit =
+            |(id, entry): (CommitId, Bytes)| Ok(Edit { key: id.to_bytes().into(), value: Some(entry) });
+        Ok(Ledger(self.0.apply(nodes, entries.into_iter().map(edit))?))
+    }
+}
+
+fn read_entry(entry: &[u8]) -> Result<Option<Summary>> {
+    (!entry.is_empty()).then(|| decode(entry)).transpose()
+}
+
+/// A ledger in a record of its own.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct KeptLedger {
+    #[serde(skip)]
+    pub ledger: Ledger,
+}
+
+impl Stored for KeptLedger {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        vec![&mut self.ledger.0]
+    }
+}

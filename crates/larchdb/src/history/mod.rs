@@ -1,0 +1,30 @@
+//! Versions, commits, branches and the rules that merge them. Nothing here locks or commits.
+
+mod branch;
+mod change;
+mod commit;
+mod conflict_entry;
+mod index;
+mod integrate;
+mod latest_writes;
+mod ledger;
+mod mainline;
+mod records;
+mod sight;
+mod state;
+mod three_way;
+mod version;
+
+pub use branch::BranchHead;
+pub use change::Change;
+pub use commit::{Commit, CommitId, HeldCommit, MAX_MESSAGE, Summary};
+pub use index::{Run, Writers};
+pub use integrate::{Inbox, integrate};
+pub use ledger::{KeptLedger, Ledger};
+pub use mainline::{Mainline, MainlineId, Retained};
+pub(crate) use records::plain_record;
+pub use records::{Stored, Table, tables};
+pub use sight::Sight;
+pub use state::{Side, State};
+pub use three_way::merge_three_way;
+pub use version::{Update, Version};

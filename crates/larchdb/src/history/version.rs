@@ -1,0 +1,177 @@
+//! A version: contents, and the conflicts that are open in them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use itertools::EitherOrBoth;
+use larch_tree::{Difference, Edit, Hash, KeyRange, Nodes, Tree};
+
+use super::{State, conflict_entry};
+use crate::Result;
+use crate::streams::{BATCH_WEIGHT, join};
+
+/// Contents with their open conflicts. A conflicted key holds its provisional value in `contents`.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Version {
+    pub contents: Tree,
+    pub conflicts: Tree,
+    pub long_sides: Tree,
+}
+
+/// How one key differs between two versions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Update {
+    /// The key.
+    pub key: Bytes,
+    /// Its state in the first version.
+    pub old: State,
+    /// Its state in the second.
+    pub new: State,
+}
+
+impl Update {
+    pub(crate) fn weight(&self) -> usize {
+        self.key.len() + self.old.weight() + self.new.weight()
+    }
+}
+
+impl Version {
+    pub fn from_trees([contents, conflicts, long_sides]: [Tree; 3]) -> Version {
+        Version { contents, conflicts, long_sides }
+    }
+
+    pub fn trees(&self) -> [Tree; 3] {
+        [self.contents, self.conflicts, self.long_sides]
+    }
+
+    pub fn trees_mut(&mut self) -> [&mut Tree; 3] {
+        [&mut self.contents, &mut self.conflicts, &mut self.long_sides]
+    }
+
+    pub fn roots(&self) -> [Hash; 3] {
+        self.trees().map(|tree| tree.hash())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.contents.is_empty() && self.conflicts.is_empty()
+    }
+
+    pub fn state(&self, nodes: &dyn Nodes, key: &[u8]) -> Result<State> {
+        match self.conflicts.get(nodes, key)? {
+            Some(entry) => self.conflict(nodes, &entry),
+            None => Ok(State::Settled(self.contents.get(nodes, key)?)),
+        }
+    }
+
+    pub fn states(&self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<State>> {
+        let entries = self.conflicts.get_many(nodes, sorted_keys)?;
+        let values = self.contents.get_many(nodes, sorted_keys)?;
+        entries.into_iter().zip(values).map(|(entry, value)| self.state_of(nodes, entry, value)).collect()
+    }
+
+    /// Reads an entry of this version's conflicts tree.
+    pub fn conflict(&self, nodes: &dyn Nodes, entry: &[u8]) -> Result<State> {
+        conflict_entry::read(nodes, self.long_sides, entry)
+    }
+
+    fn state_of(&self, nodes: &dyn Nodes, entry: Option<Bytes>, value: Option<Bytes>) -> Result<State> {
+        entry.map_or(Ok(State::Settled(value)), |entry| self.conflict(nodes, &entry))
+    }
+
+    /// Every key in `range` whose state differs in `new`, ascending.
+    pub fn diff(
+        self,
+        nodes: &dyn Nodes,
+        new: Version,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<Update>> {
+        let values = self.contents.diff(nodes, new.contents, range.clone());
+        let entries = self.conflicts.diff(nodes, new.conflicts, range);
+        join(values, entries, |value, entry| value.key.cmp(&entry.key)).map(move |pair| match pair? {
+            EitherOrBoth::Left(Difference { key, old, new }) => {
+                Ok(Update { key, old: State::Settled(old), new: State::Settled(new) })
+            }
+            EitherOrBoth::Both(value, entry) => Ok(Update {
+                key: entry.key,
+                old: self.state_of(nodes, entry.old, value.old)?,
+                new: new.state_of(nodes, entry.new, value.new)?,
+            }),
+            EitherOrBoth::Right(Difference { key, .. }) => {
+                Ok(Update { old: self.state(nodes, &key)?, new: new.state(nodes, &key)?, key })
+            }
+        })
+    }
+
+    /// This version with plain edits, whose keys ascend strictly. Each settles its key.
+    pub fn write(
+        self,
+        nodes: &dyn Nodes,
+        edits: impl Iterator<Item = larch_tree::Result<Edit>>,
+    ) -> Result<Version> {
+        self.apply(nodes, edits.map(|edit| Ok(edit.map(|edit| (edit.key, State::Settled(edit.value)))?)))
+    }
+
+    /// This version with the given states, whose keys ascend strictly.
+    pub fn apply(
+        self,
+        nodes: &dyn Nodes,
+        states: impl Iterator<Item = Result<(Bytes, State)>>,
+    ) -> Result<Version> {
+        let mut conflicts = ConflictWriter { version: self, ..ConflictWriter::default() };
+        let edits = states.map(|item| {
+            let (key, state) = item?;
+            if state.is_conflict() || !self.conflicts.is_empty() {
+                conflicts.set(nodes, &key, &state)?;
+            }
+            let value = match state {
+                State::Settled(value) => value,
+                conflict => conflict.value().cloned(),
+            };
+            Ok(Edit { key, value })
+        });
+        let contents = self.contents.apply(nodes, edits)?;
+        conflicts.flush(nodes)?;
+        Ok(Version { contents, ..conflicts.version })
+    }
+}
+
+/// Keeps the two conflict trees in step while the contents stream by.
+#[derive(Default)]
+struct ConflictWriter {
+    version: Version,
+    entries: Vec<Edit>,
+    long_sides: BTreeMap<Bytes, Option<Bytes>>,
+    weight: usize,
+}
+
+impl ConflictWriter {
+    fn set(&mut self, nodes: &dyn Nodes, key: &Bytes, state: &State) -> Result<()> {
+        let old = self.version.conflicts.get(nodes, key)?;
+        if let Some(old) = &old {
+            self.long_sides.extend(conflict_entry::long_names(old)?.map(|name| (name, None)));
+        }
+        let new = match state {
+            State::Settled(_) => None,
+            State::Conflict(sides) => Some(conflict_entry::write(key, sides, |name, value| {
+                self.long_sides.insert(name, Some(value));
+            })),
+        };
+        if old.is_some() || new.is_some() {
+            self.weight += key.len() + state.weight();
+            self.entries.push(Edit { key: key.clone(), value: new });
+        }
+        if self.weight > BATCH_WEIGHT { self.flush(nodes) } else { Ok(()) }
+    }
+
+    fn flush(&mut self, nodes: &dyn Nodes) -> Result<()> {
+        if self.entries.is_empty() {
+            return Ok(());
+        }
+        let long_sides = std::mem::take(&mut self.long_sides).into_iter();
+        self.version.conflicts = self.version.conflicts.apply(nodes, self.entries.drain(..).map(Ok))?;
+        self.version.long_sides =
+            self.version.long_sides.apply(nodes, long_sides.map(|(key, value)| Ok(Edit { key, value })))?;
+        self.weight = 0;
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! Larch is a versioned, ordered key-value store on prolly trees. Its replicas branch freely, then
+//! sync or merge with any peer by exchanging only what differs.
+//!
+//! Start at [`Replica`]. It is written through a [`Branch`] and read through a [`Snapshot`].
+//!
+//! ```
+//! use larchdb::{KeyRange, Replica};
+//!
+//! # let dir = tempfile::tempdir()?;
+//! let replica = Replica::init(dir.path().join("depot"), "depot-1")?;
+//! let main = replica.branch("main")?;
+//! main.put("parcel/1", "orchard")?;
+//!
+//! let survey = replica.create_branch("survey", "main")?;
+//! survey.put("parcel/2", "meadow")?;
+//! assert_eq!(main.snapshot()?.get("parcel/2")?, None);
+//!
+//! let merged = main.merge("survey")?;
+//! assert_eq!(merged.get("parcel/2")?.unwrap(), "meadow");
+//! assert_eq!(merged.count(KeyRange::prefix(b"parcel/"))?, 2);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod encoding;
+mod environment;
+mod error;
+mod history;
+mod names;
+mod replica;
+mod streams;
+pub mod sync;
+
+pub use bytes::Bytes;
+pub use environment::Environment;
+pub use error::{Error, ErrorKind, Result};
+pub use history::{CommitId, MAX_MESSAGE, MainlineId, Side, State, Summary, Update};
+pub use larch_store::{Collected, Usage, Verified};
+pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE, Proof};
+pub use larch_trust::{FleetId, Invitation, Refusal, Role};
+pub use replica::{
+    Branch, Changed, Choice, CommitView, Conflict, Integrated, KeyHistory, KeyWrite, LogEntry, Member,
+    Origin, Replica, Settings, Snapshot, Status, Transaction, Waiting, Watch,
+};

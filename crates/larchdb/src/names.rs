@@ -1,0 +1,39 @@
+//! The names of branches and tags, and who owns them.
+
+use larch_trust::{Certificate, Refusal, Role};
+
+use crate::{Error, Result};
+
+pub const MAIN: &str = "main";
+pub const CREW: &str = "crew/";
+const LONGEST: usize = 200;
+
+pub fn check(name: &str) -> Result<()> {
+    let allowed = |c: char| c.is_alphanumeric() || "-_./".contains(c);
+    if name.len() <= LONGEST && name.starts_with(char::is_alphanumeric) && name.chars().all(allowed) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{name:.LONGEST$?} is not a valid name: use up to {LONGEST} letters, digits and -_./, starting with a letter or digit"
+    )))
+}
+
+/// The branch whose commits go to mainline.
+pub fn home_branch(member: &Certificate) -> String {
+    match member.role() {
+        Role::Depot => MAIN.into(),
+        Role::Van => format!("{CREW}{}", member.name()),
+    }
+}
+
+/// Whether the name is some replica's home branch, as opposed to a local one.
+pub fn is_shared(branch: &str) -> bool {
+    branch == MAIN || branch.starts_with(CREW)
+}
+
+pub fn check_owner(member: &Certificate, branch: &str) -> Result<(), Refusal> {
+    if is_shared(branch) && branch != home_branch(member) {
+        return Err(Refusal::NotOwner { name: member.name().into(), branch: branch.into() });
+    }
+    Ok(())
+}

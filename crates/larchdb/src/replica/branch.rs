@@ -1,0 +1,157 @@
+//! Saving to a branch.
+
+use bytes::Bytes;
+use itertools::EitherOrBoth;
+use larch_tree::{Edit, Hash, KeyRange};
+
+use super::{Conflict, HeadEdit, Replica, Snapshot};
+use crate::history::{CommitId, Side, State, Version, tables};
+use crate::streams::join;
+use crate::{Error, Result, names};
+
+/// A branch that this replica may write. Every method that changes it is one atomic save, is durable
+/// when it returns, and gives back the branch as that save left it.
+#[derive(Clone, Debug)]
+pub struct Branch {
+    pub(super) replica: Replica,
+    pub(super) name: String,
+    expected: Option<Hash>,
+}
+
+/// Which side of a conflict to keep.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Choice {
+    /// The value that reads return now.
+    Provisional,
+    /// The side that this replica wrote. A conflict with no such side, or several, stays open.
+    Author(String),
+    /// The side at this position in [`Conflict::sides`], counting from 0.
+    Side(usize),
+}
+
+impl Choice {
+    fn pick<'a>(&self, sides: &'a [Side]) -> Option<&'a Side> {
+        match self {
+            Choice::Provisional => sides.last(),
+            Choice::Author(name) => {
+                itertools::Itertools::exactly_one(sides.iter().filter(|side| side.authors.contains(name)))
+                    .ok()
+            }
+            Choice::Side(position) => sides.get(*position),
+        }
+    }
+}
+
+impl Replica {
+    /// The branch called `name`, for writing. A van may not write `main` or another crew's branch.
+    pub fn branch(&self, name: &str) -> Result<Branch> {
+        names::check_owner(&self.0.identity.certificate, name)?;
+        if !tables::BRANCHES.has(&self.session()?, &name.into())? {
+            return Err(Error::NotFound { kind: "branch", name: name.into() });
+        }
+        Ok(Branch { replica: self.clone(), name: name.into(), expected: None })
+    }
+}
+
+impl Branch {
+    /// The branch's name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The branch as it stands.
+    pub fn snapshot(&self) -> Result<Snapshot> {
+        self.replica.snapshot(&self.name)
+    }
+
+    /// The same branch, whose saves fail with [`Error::HeadMoved`] unless its root is `root`.
+    pub fn expecting(&self, root: Hash) -> Branch {
+        Branch { expected: Some(root), ..self.clone() }
+    }
+
+    /// Sets one key. That also resolves any conflict on it.
+    pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<Snapshot> {
+        let value = Some(Bytes::copy_from_slice(value.as_ref()));
+        self.save([Edit { key: Bytes::copy_from_slice(key.as_ref()), value }])
+    }
+
+    /// Deletes one key, if it is there.
+    pub fn delete(&self, key: impl AsRef<[u8]>) -> Result<Snapshot> {
+        self.save([Edit { key: Bytes::copy_from_slice(key.as_ref()), value: None }])
+    }
+
+    /// Applies edits in any order. The last edit of a key wins.
+    pub fn save(&self, edits: impl IntoIterator<Item = Edit>) -> Result<Snapshot> {
+        let mut edits = Vec::from_iter(edits);
+        edits.reverse();
+        edits.sort_by(|left, right| left.key.cmp(&right.key));
+        edits.dedup_by(|next, kept| next.key == kept.key);
+        self.import(edits.into_iter().map(Ok))
+    }
+
+    /// Applies a stream of edits whose keys ascend strictly, in bounded memory. Any error saves nothing.
+    pub fn import(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
+        self.update(|edit| {
+            let version = edit.head.working.write(&edit.session, sorted.into_iter())?;
+            edit.save(version);
+            Ok(())
+        })
+    }
+
+    /// Makes the branch hold exactly the values in `sorted`, with no conflicts.
+    pub fn replace(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
+        self.update(|edit| {
+            let old = edit.head.working.contents;
+            let rows = join(old.range(&edit.session, KeyRange::ALL), sorted.into_iter(), |old, new| {
+                old.0.cmp(&new.key)
+            });
+            let edits = rows.filter_map(|pair| match pair {
+                Ok(EitherOrBoth::Left((key, _))) => Some(Ok(Edit { key, value: None })),
+                Ok(EitherOrBoth::Both((_, old), new)) if new.value.as_ref() == Some(&old) => None,
+                Ok(EitherOrBoth::Both(_, new) | EitherOrBoth::Right(new)) => Some(Ok(new)),
+                Err(error) => Some(Err(error)),
+            });
+            let contents = old.apply(&edit.session, edits)?;
+            edit.save(Version { contents, ..Version::default() });
+            Ok(())
+        })
+    }
+
+    /// Resolves the conflicts in `range` that have the chosen side, and says how many that was.
+    /// To resolve a key to some other value, [`put`](Branch::put) it.
+    pub fn resolve(&self, range: KeyRange, choice: &Choice) -> Result<(u64, Snapshot)> {
+        let mut resolved = 0;
+        let snapshot = self.update(|edit| {
+            let before = Snapshot::new(edit.session.clone(), edit.head.clone());
+            let choose =
+                |Conflict { key, sides }| Some((key, State::Settled(choice.pick(&sides)?.value.clone())));
+            let states = before.conflicts(range).filter_map(|conflict| conflict.map(choose).transpose());
+            let version = edit.head.working.apply(&edit.session, states.inspect(|_| resolved += 1))?;
+            edit.save(version);
+            Ok(())
+        })?;
+        Ok((resolved, snapshot))
+    }
+
+    /// Folds the saves since the last commit into one, with `message`. `None` if they change nothing.
+    pub fn commit(&self, message: &str) -> Result<Option<CommitId>> {
+        let mut sealed = None;
+        self.update(|edit| edit.seal(message).map(|id| sealed = id))?;
+        Ok(sealed)
+    }
+
+    pub(super) fn begin(&self) -> Result<HeadEdit<'_>> {
+        let edit = HeadEdit::begin(&self.replica, &self.name)?;
+        let found = edit.head.working.contents.hash();
+        match self.expected {
+            Some(expected) if expected != found => Err(Error::HeadMoved { expected, found }),
+            _ => Ok(edit),
+        }
+    }
+
+    pub(super) fn update(&self, change: impl FnOnce(&mut HeadEdit) -> Result<()>) -> Result<Snapshot> {
+        let mut edit = self.begin()?;
+        change(&mut edit)?;
+        edit.finish()
+    }
+}

@@ -1,0 +1,118 @@
+//! The one way that a branch's head moves: under its lock, by compare-and-swap, in one durable batch.
+
+use larch_store::{Batch, Guard, Session};
+
+use super::{Replica, Snapshot, undo};
+use crate::history::{
+    BranchHead, Change, CommitId, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version, tables,
+};
+use crate::{Error, Result};
+
+/// Changes to one head. Nothing is stored until [`finish`](HeadEdit::finish).
+pub struct HeadEdit<'a> {
+    replica: &'a Replica,
+    name: String,
+    pub session: Session,
+    pub head: BranchHead,
+    pub batch: Batch,
+    /// Commits sealed by this edit, which the session does not hold.
+    fresh: Vec<HeldCommit>,
+    original: BranchHead,
+    /// Makes writers take turns, where compare-and-swap alone would make the slow ones starve.
+    _turn: Guard,
+}
+
+impl<'a> HeadEdit<'a> {
+    pub fn begin(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+        let turn = replica.lock_branch(name)?;
+        let (session, name) = (replica.session()?, name.to_owned());
+        let head = tables::BRANCHES.get(&session, &name)?;
+        let head = head.ok_or_else(|| Error::NotFound { kind: "branch", name: name.clone() })?;
+        let (batch, original) = (Batch::default(), head.clone());
+        Ok(HeadEdit { replica, name, session, head, batch, fresh: Vec::new(), original, _turn: turn })
+    }
+
+    fn is_home(&self) -> bool {
+        self.name == self.replica.default_branch()
+    }
+
+    /// Makes `version` the branch's working version, as a move that can be undone.
+    pub fn save(&mut self, version: Version) {
+        self.note_move(self.head.working, version);
+        self.head.working = version;
+    }
+
+    pub fn note_move(&mut self, before: Version, after: Version) {
+        if before != after {
+            let change = Change { before, after };
+            undo::push(&mut self.batch, &self.name, self.head.moves, change, self.replica.now());
+            self.head.moves += 1;
+        }
+    }
+
+    /// Folds the saves into a commit, if there are any.
+    pub fn seal(&mut self, message: &str) -> Result<Option<CommitId>> {
+        self.head.has_saves().then(|| self.commit(message, Vec::new())).transpose()
+    }
+
+    /// Makes a commit even if it changes nothing.
+    pub fn commit(&mut self, message: &str, writes_off: Vec<CommitId>) -> Result<CommitId> {
+        if message.len() > MAX_MESSAGE {
+            return Err(Error::Invalid(format!("a commit message may have at most {MAX_MESSAGE} bytes")));
+        }
+        let summary = Summary {
+            author: self.replica.name().into(),
+            branch: self.name.clone(),
+            time: self.replica.now(),
+            message: message.into(),
+            edits: 0,
+        };
+        let held =
+            self.head.seal(&self.session, &self.replica.identity(&self.session)?, summary, writes_off)?;
+        let is_shared = self.is_home();
+        HeadEdit::store_commit(&mut self.batch, &held, is_shared);
+        self.fresh.push(held.clone());
+        Ok(held.id)
+    }
+
+    /// Stores a commit. One that `is_shared` goes in the inbox too.
+    pub fn store_commit(batch: &mut Batch, held: &HeldCommit, is_shared: bool) {
+        tables::COMMITS.set(batch, &held.id, held);
+        tables::SLOTS.set(batch, &held.commit.slot(), &held.id);
+        tables::LEDGERS.set(batch, &held.commit.ledger, &KeptLedger { ledger: held.ledger });
+        if held.commit.bulk {
+            tables::BULK.set(batch, &held.id, &());
+        }
+        if is_shared {
+            tables::INBOX.set(batch, &held.id, &());
+        }
+    }
+
+    /// Moves the branch onto `mainline` and merges the commits up to `tips`. Saves are sealed first,
+    /// because a commit must name the mainline that its edits were made on.
+    pub fn join(&mut self, mainline: Mainline, tips: &[CommitId]) -> Result<()> {
+        if mainline == self.head.mainline && tips.is_empty() {
+            return Ok(());
+        }
+        self.seal("")?;
+        self.head = self.head.joined(&self.session, &self.fresh, mainline, tips)?;
+        if self.is_home() && !tips.is_empty() {
+            for id in self.head.pending(&self.session, &self.fresh)? {
+                tables::INBOX.set(&mut self.batch, &id, &());
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the edit durable, and returns the branch as it then stood.
+    pub fn finish(mut self) -> Result<Snapshot> {
+        if self.head != self.original || !self.batch.is_empty() {
+            tables::BRANCHES.expect_unchanged(&mut self.batch, &self.session, &self.name)?;
+            tables::BRANCHES.set(&mut self.batch, &self.name, &self.head);
+            self.session.commit(self.batch)?;
+        }
+        // Only a new session holds the commits that were just sealed.
+        let session = if self.fresh.is_empty() { self.session } else { self.replica.session()? };
+        Ok(Snapshot::new(session, self.head))
+    }
+}

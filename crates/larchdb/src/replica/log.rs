@@ -1,0 +1,118 @@
+//! Reading history.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::KeyRange;
+
+use super::revision::{find_commit, held};
+use super::{Replica, Snapshot, current};
+use crate::history::{Change, CommitId, HeldCommit, MainlineId, Sight, Summary, Update, Writers, tables};
+use crate::{Error, Result};
+
+/// One commit in a log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogEntry {
+    /// The commit's id.
+    pub id: CommitId,
+    /// Its author, time, message and size.
+    pub summary: Summary,
+    /// False while it is only on the branch.
+    pub in_mainline: bool,
+}
+
+/// A commit, with its change where this replica keeps that.
+pub struct CommitView {
+    /// What the log says of it.
+    pub entry: LogEntry,
+    held: Option<HeldCommit>,
+    session: Session,
+}
+
+/// The commits that wrote one key.
+#[derive(Clone, Debug)]
+pub struct KeyHistory {
+    /// Newest first.
+    pub writes: Vec<KeyWrite>,
+    /// Commits that could not be searched. A van keeps few changes; a depot keeps them all.
+    pub commits_not_here: u64,
+}
+
+/// One commit's write to a key.
+#[derive(Clone, Debug)]
+pub struct KeyWrite {
+    /// The commit.
+    pub entry: LogEntry,
+    /// The key's state before and after it.
+    pub update: Update,
+}
+
+impl Replica {
+    /// The commit called `commit`, such as `17-9f3a`.
+    pub fn show(&self, commit: &str) -> Result<CommitView> {
+        let session = self.session()?;
+        let id = find_commit(&session, commit)?
+            .ok_or_else(|| Error::NotFound { kind: "commit", name: commit.into() })?;
+        let merged = current(&session)?.mainline.ledger.summary(&session, id)?;
+        let held = tables::COMMITS.get(&session, &id)?;
+        let in_mainline = merged.is_some();
+        let summary =
+            merged.or_else(|| Some(held.as_ref()?.commit.summary.clone())).ok_or(Error::MissingChange(id))?;
+        Ok(CommitView { entry: LogEntry { id, summary, in_mainline }, held, session })
+    }
+}
+
+impl CommitView {
+    /// The mainline and the further commits that it was made on, if its change is here.
+    pub fn base(&self) -> Option<(MainlineId, &[CommitId])> {
+        self.held.as_ref().map(|held| (held.commit.mainline, &held.commit.parents[..]))
+    }
+
+    /// What it did to the keys in `range`, ascending.
+    pub fn updates(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Update>> + Send> {
+        let Change { before, after } = self.change()?;
+        Ok(before.diff(&self.session, after, range))
+    }
+
+    pub(super) fn change(&self) -> Result<Change> {
+        let missing = || Error::NotRetained(format!("the change of commit {}", self.entry.id.short()));
+        self.held.as_ref().map(|held| held.change).ok_or_else(missing)
+    }
+}
+
+impl Snapshot {
+    /// The commits in this version. Each comes before every commit that it had seen.
+    pub fn log(&self) -> Result<impl Iterator<Item = Result<LogEntry>> + Send> {
+        let pending = self.head.pending(&self.session, &[])?.into_iter().rev().map(|id| {
+            Ok(LogEntry { id, summary: held(&self.session, id)?.commit.summary, in_mainline: false })
+        });
+        let merged = self.head.mainline.ledger.commits(&self.session, &[]).rev();
+        Ok(pending.chain(merged.map_ok(|(id, summary)| LogEntry { id, summary, in_mainline: true })))
+    }
+
+    /// The commits in this version that wrote `key`, with their authors.
+    pub fn history(&self, key: impl AsRef<[u8]>) -> Result<KeyHistory> {
+        let key = [Bytes::copy_from_slice(key.as_ref())];
+        let (mut searchable, mut commits_not_here) = (BTreeMap::new(), 0);
+        for entry in self.log()? {
+            let entry = entry?;
+            if tables::COMMITS.has(&self.session, &entry.id)? {
+                searchable.insert(entry.id, entry);
+            } else {
+                commits_not_here += 1;
+            }
+        }
+        let writers =
+            Writers::indexed(&mut Sight::new(&self.session, &[]), searchable.keys().copied().collect())?;
+        let mut writes = Vec::new();
+        for id in BTreeSet::from_iter(writers.of(&self.session, &key)?.concat()).into_iter().rev() {
+            if let Some(entry) = searchable.remove(&id) {
+                let update = held(&self.session, id)?.change.updates_of(&self.session, &key)?.remove(0);
+                writes.extend(update.map(|update| KeyWrite { entry, update }));
+            }
+        }
+        Ok(KeyHistory { writes, commits_not_here })
+    }
+}

@@ -1,0 +1,165 @@
+//! Moving this replica's mainline, and its default branch after it.
+
+use larch_store::{Batch, Guard, Session};
+use larch_trust::Refusal;
+
+use super::{HeadEdit, Replica, Snapshot};
+use crate::history::{
+    CommitId, HeldCommit, Inbox, KeptLedger, Mainline, MainlineId, Retained, Table, integrate, tables,
+};
+use crate::{Error, Result};
+
+/// On a depot: the mainline that followed each one.
+pub const NEXT: Table<MainlineId, MainlineId> = Table::new("next/");
+
+/// The bounds on the edits in one step of mainline. Large steps encode better, but a van can apply
+/// a step only when it has all of it, so steps shrink with the backlog and the last one is quick.
+pub const SMALLEST_STEP: u64 = 30_000;
+const LARGEST_STEP: u64 = 250_000;
+
+/// What [`Replica::integrate`] did.
+#[derive(Clone, Debug)]
+pub struct Integrated {
+    /// How many commits it merged.
+    pub commits: usize,
+    /// `main` afterwards.
+    pub main: Snapshot,
+}
+
+pub fn current(session: &Session) -> Result<Retained> {
+    Ok(tables::MAINLINE.get(session, &())?.unwrap_or_default())
+}
+
+/// The commits of the inbox that the next mainline should take.
+pub fn next_step(session: &Session, mainline: Mainline) -> Result<Vec<HeldCommit>> {
+    let mut ready = Inbox::read(session, mainline.ledger)?.ready;
+    let edits = |held: &HeldCommit| held.commit.summary.edits.min(LARGEST_STEP);
+    let room = (ready.iter().map(edits).sum::<u64>() / 4).clamp(SMALLEST_STEP, LARGEST_STEP);
+    let mut taken = 0;
+    let fitting = ready.iter().take_while(|held| {
+        taken += edits(held);
+        taken <= room && !held.commit.bulk
+    });
+    ready.truncate(fitting.count().max(1));
+    Ok(ready)
+}
+
+impl Replica {
+    /// Merges into mainline every commit that this depot has and can merge, its own saves included.
+    pub fn integrate(&self) -> Result<Integrated> {
+        self.require_depot()?;
+        self.seal_default_branch()?;
+        let mut commits = 0;
+        while let merged @ 1.. = self.advance_mainline(next_step)? {
+            commits += merged;
+        }
+        Ok(Integrated { commits, main: self.follow_mainline()? })
+    }
+
+    /// Stops mainline from waiting for commits that are lost for good, so that the commits made
+    /// after them can merge. One that turns up after all still merges, behind any later write.
+    pub fn write_off(&self, lost: &[CommitId]) -> Result<Integrated> {
+        self.require_depot()?;
+        let mut edit = HeadEdit::begin(self, self.default_branch())?;
+        let waiting = Inbox::read(&edit.session, current(&edit.session)?.mainline.ledger)?.waiting;
+        for id in lost {
+            if tables::COMMITS.has(&edit.session, id)? || !waiting.iter().any(|(_, needs)| needs.contains(id))
+            {
+                return Err(Error::Invalid(format!(
+                    "commit {} is not one that this depot lacks and waits for",
+                    id.short()
+                )));
+            }
+        }
+        edit.seal("")?;
+        edit.commit("Write off lost commits", lost.to_vec())?;
+        edit.finish()?;
+        self.integrate()
+    }
+
+    pub(crate) fn require_depot(&self) -> Result<()> {
+        if self.is_depot() { Ok(()) } else { Err(Refusal::NotADepot { name: self.name().into() }.into()) }
+    }
+
+    pub(crate) fn lock_mainline(&self) -> Result<Guard> {
+        Ok(self.store().lock("mainline")?)
+    }
+
+    pub(crate) fn seal_default_branch(&self) -> Result<Option<CommitId>> {
+        let head = tables::BRANCHES.get(&self.session()?, &self.default_branch().into())?;
+        if head.is_some_and(|head| head.has_saves()) {
+            self.branch(self.default_branch())?.commit("")
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// Merges the commits that `choose` picks as one step, and says how many there were.
+    pub(crate) fn advance_mainline(
+        &self,
+        choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
+    ) -> Result<usize> {
+        let _turn = self.lock_mainline()?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let old = current(&session)?;
+        let commits = choose(&session, old.mainline)?;
+        if commits.is_empty() {
+            return Ok(0);
+        }
+        let (new, run) = integrate(&session, old.mainline, &commits)?;
+        let retained = self.retain(&session, &mut batch, old.mainline, new)?;
+        self.install(&session, &mut batch, &retained)?;
+        NEXT.set(&mut batch, &old.mainline.id(), &new.id());
+        if let Some(run) = run {
+            tables::RUNS.set(&mut batch, &!retained.number, &run);
+        }
+        session.commit(batch)?;
+        Ok(commits.len())
+    }
+
+    /// Keeps `new`, which was made from `base`, among the recent mainlines.
+    pub(crate) fn retain(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        base: Mainline,
+        new: Mainline,
+    ) -> Result<Retained> {
+        const LAST_NUMBER: Table<(), u64> = Table::new("last-mainline");
+        let mut edits = 0u64;
+        for id in base.ledger.difference(session, new.ledger)?.gained {
+            edits = edits.saturating_add(new.ledger.summary(session, id)?.map_or(0, |summary| summary.edits));
+        }
+        let number = LAST_NUMBER.get(session, &())?.unwrap_or(0) + 1;
+        let retained = Retained { number, arrived: self.now(), edits, mainline: new };
+        LAST_NUMBER.set(batch, &(), &number);
+        tables::RETAINED.set(batch, &new.id(), &retained);
+        tables::LEDGERS.set(batch, &new.ledger.hash(), &KeptLedger { ledger: new.ledger });
+        Ok(retained)
+    }
+
+    /// Makes `new`, which covers the current mainline, the current one.
+    pub(crate) fn install(&self, session: &Session, batch: &mut Batch, new: &Retained) -> Result<()> {
+        tables::MAINLINE.expect_unchanged(batch, session, &())?;
+        tables::MAINLINE.set(batch, &(), new);
+        for id in tables::INBOX.keys(session)? {
+            if new.mainline.ledger.has_merged(session, id)? {
+                tables::INBOX.remove(batch, &id);
+            }
+        }
+        // A commit that was given up for lost goes round again if it is here after all.
+        for id in current(session)?.mainline.ledger.difference(session, new.mainline.ledger)?.written_off {
+            if tables::COMMITS.has(session, &id)? {
+                tables::INBOX.set(batch, &id, &());
+            }
+        }
+        Ok(())
+    }
+
+    /// Merges mainline into the default branch.
+    pub(crate) fn follow_mainline(&self) -> Result<Snapshot> {
+        let mut edit = HeadEdit::begin(self, self.default_branch())?;
+        edit.join(current(&edit.session)?.mainline, &[])?;
+        edit.finish()
+    }
+}

@@ -1,0 +1,68 @@
+//! Bringing other work into a branch.
+
+use super::revision::{Revision, base_for};
+use super::{Branch, Snapshot, current};
+use crate::history::{Change, Mainline, merge_three_way};
+use crate::{Error, Result, names};
+
+impl Branch {
+    /// Merges `revision` into this branch. It always finishes: keys that the two changed differently
+    /// become [conflicts](Snapshot::conflicts). On a depot, a merge into `main` also integrates.
+    pub fn merge(&self, revision: &str) -> Result<Snapshot> {
+        let commits = self.replica.lock_commits()?;
+        let sealed = self.replica.sealed(revision)?;
+        let mut edit = self.begin()?;
+        let session = edit.session.clone();
+        let source = sealed
+            .as_ref()
+            .map_or_else(|| Revision::parse(&session, revision), |it| Ok(Revision::Head(it.head.clone())))?;
+
+        let (ours, newest) = (edit.head.mainline, current(&session)?.mainline);
+        let (theirs, tips) = match source {
+            Revision::Head(head) => (head.mainline, head.tips),
+            Revision::Commit(id) => (ours, vec![id]),
+            Revision::Crew(ids) => (newest, ids),
+        };
+        let mut candidates = Vec::new();
+        for it in [ours, theirs, newest] {
+            let covers = |wider: Mainline, other: Mainline| wider.ledger.covers(&session, other.ledger);
+            if covers(it, ours)? && covers(it, theirs)? && covers(newest, it)? {
+                candidates.push(it);
+            }
+        }
+        let mainline =
+            base_for(&session, &candidates, &tips)?.ok_or_else(|| Error::MainlineBehind(revision.into()))?;
+        let before = edit.head.working;
+        edit.join(mainline, &tips)?;
+        edit.note_move(before, edit.head.working);
+        let merged = edit.finish()?;
+        drop(commits);
+
+        if self.name != names::MAIN {
+            return Ok(merged);
+        }
+        self.replica.integrate()?;
+        self.snapshot()
+    }
+
+    /// Saves the change that `commit` made, as a three-way merge.
+    pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
+        let commit = self.replica.show(commit)?;
+        self.merge_change(commit.change()?)
+    }
+
+    /// Saves the opposite of the change that `commit` made, as a three-way merge. Keys that have
+    /// changed again since become conflicts.
+    pub fn revert(&self, commit: &str) -> Result<Snapshot> {
+        let commit = self.replica.show(commit)?;
+        self.merge_change(commit.change()?.reversed())
+    }
+
+    fn merge_change(&self, change: Change) -> Result<Snapshot> {
+        self.update(|edit| {
+            let merged = merge_three_way(&edit.session, edit.head.working, change)?;
+            edit.save(merged);
+            Ok(())
+        })
+    }
+}

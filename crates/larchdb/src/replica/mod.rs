@@ -1,0 +1,179 @@
+//! The public API: every interface is a thin layer on [`Replica`].
+
+mod branch;
+mod head_edit;
+mod log;
+mod mainline;
+mod members;
+mod merging;
+mod refs;
+mod retention;
+mod revision;
+mod settings;
+mod snapshot;
+mod status;
+mod transaction;
+mod undo;
+mod watch;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub use branch::{Branch, Choice};
+pub(crate) use head_edit::HeadEdit;
+use larch_store::{Batch, Session, Store, Verified};
+use larch_trust::{FleetId, Identity, Role, SecretKey};
+pub use log::{CommitView, KeyHistory, KeyWrite, LogEntry};
+pub use mainline::Integrated;
+pub(crate) use mainline::{NEXT, SMALLEST_STEP, current, next_step};
+pub use members::Member;
+pub(crate) use retention::{MIRRORED, days};
+pub(crate) use revision::{base_for, held, retained};
+pub use settings::Settings;
+pub use snapshot::{Conflict, Origin, Snapshot};
+pub use status::{Status, Waiting};
+pub use transaction::Transaction;
+pub use watch::{Changed, Watch};
+
+use crate::history::{BranchHead, Retained, Table, plain_record, tables};
+use crate::{Environment, Error, Result, names};
+
+/// Written last by `init` and `clone`, so a replica without it answers no reads.
+pub(crate) const IDENTITY: Table<(), Identity> = Table::new("identity");
+plain_record!(Identity);
+
+/// One copy of a fleet's data, in a directory. Any number of threads and processes may use it at once.
+#[derive(Clone)]
+pub struct Replica(Arc<Shared>);
+
+struct Shared {
+    dir: PathBuf,
+    environment: Environment,
+    store: Store,
+    /// As it was at opening. Only the certificate's dates can change.
+    identity: Identity,
+    home_branch: String,
+    roster: members::RosterCache,
+}
+
+impl Replica {
+    /// Founds a fleet, with a new replica in `dir` as its first depot.
+    pub fn init(dir: impl AsRef<Path>, name: &str) -> Result<Replica> {
+        Replica::init_in(Environment::default(), dir.as_ref(), name)
+    }
+
+    /// [`init`](Replica::init), on another disk and clock.
+    pub fn init_in(environment: Environment, dir: &Path, name: &str) -> Result<Replica> {
+        let key = SecretKey::from_seed((environment.random)());
+        let identity = Identity::found(name, key, (environment.clock)())?;
+        let store = Store::create(environment.disk.clone(), dir)?;
+        let replica = Replica::assemble(environment, dir, store, identity);
+        let (session, mut batch) = (replica.session()?, Batch::default());
+        members::store_first_fact(&mut batch, &replica.0.identity.certificate);
+        replica.declare_ready(&session, &mut batch)?;
+        session.commit(batch)?;
+        Ok(replica)
+    }
+
+    /// Opens the replica in `dir`, whether or not it is being served.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Replica> {
+        Replica::open_in(Environment::default(), dir.as_ref())
+    }
+
+    /// [`open`](Replica::open), on another disk and clock.
+    pub fn open_in(environment: Environment, dir: &Path) -> Result<Replica> {
+        let store = Store::open(environment.disk.clone(), dir)?;
+        let identity =
+            IDENTITY.get(&store.session()?, &())?.ok_or_else(|| Error::UnfinishedClone(dir.into()))?;
+        Ok(Replica::assemble(environment, dir, store, identity))
+    }
+
+    pub(crate) fn assemble(
+        environment: Environment,
+        dir: &Path,
+        store: Store,
+        identity: Identity,
+    ) -> Replica {
+        let home_branch = names::home_branch(&identity.certificate);
+        let roster = members::RosterCache::new(identity.certificate.fleet());
+        Replica(Arc::new(Shared { dir: dir.into(), environment, store, identity, home_branch, roster }))
+    }
+
+    /// Adds the records that make the replica usable, with its home branch at its mainline.
+    pub(crate) fn declare_ready(&self, session: &Session, batch: &mut Batch) -> Result<()> {
+        let Retained { mainline, .. } = current(session)?;
+        IDENTITY.expect_unchanged(batch, session, &())?;
+        IDENTITY.set(batch, &(), &self.0.identity);
+        tables::BRANCHES.set(batch, &self.0.home_branch, &BranchHead::at(mainline));
+        Ok(())
+    }
+
+    /// This replica's name in its fleet.
+    pub fn name(&self) -> &str {
+        self.0.identity.certificate.name()
+    }
+
+    /// Whether this is a depot or a van.
+    pub fn role(&self) -> Role {
+        self.0.identity.certificate.role()
+    }
+
+    /// The fleet that this replica belongs to.
+    pub fn fleet(&self) -> FleetId {
+        self.0.identity.certificate.fleet()
+    }
+
+    /// The directory that holds the replica.
+    pub fn dir(&self) -> &Path {
+        &self.0.dir
+    }
+
+    /// The branch whose commits go to mainline: `main` on a depot, `crew/NAME` on a van.
+    pub fn default_branch(&self) -> &str {
+        &self.0.home_branch
+    }
+
+    /// Reads and rehashes everything that is retained.
+    pub fn verify(&self) -> Result<Verified> {
+        Ok(self.0.store.verify()?)
+    }
+
+    pub(crate) fn is_depot(&self) -> bool {
+        self.role() == Role::Depot
+    }
+
+    pub(crate) fn key(&self) -> larch_trust::PublicKey {
+        self.0.identity.certificate.key()
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub(crate) fn session(&self) -> Result<Session> {
+        Ok(self.0.store.session()?)
+    }
+
+    pub(crate) fn environment(&self) -> &Environment {
+        &self.0.environment
+    }
+
+    pub(crate) fn now(&self) -> u64 {
+        (self.0.environment.clock)()
+    }
+
+    /// The key, with the newest certificate.
+    pub(crate) fn identity(&self, session: &Session) -> Result<Identity> {
+        Ok(IDENTITY.get(session, &())?.unwrap_or_else(|| self.0.identity.clone()))
+    }
+}
+
+pub(crate) fn commit_if_any(session: &Session, batch: Batch) -> Result<()> {
+    if batch.is_empty() { Ok(()) } else { Ok(session.commit(batch)?) }
+}
+
+impl std::fmt::Debug for Replica {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "Replica({} in {})", self.name(), self.dir().display())
+    }
+}

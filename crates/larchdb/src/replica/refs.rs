@@ -1,0 +1,92 @@
+//! Making, listing and deleting branches and tags.
+
+use larch_store::{Batch, Guard};
+
+use super::{Branch, HeadEdit, Replica, Snapshot, undo};
+use crate::history::{BranchHead, Table, tables};
+use crate::{Error, Result, names};
+
+impl Replica {
+    /// Makes a local branch at `revision`. Its commits stay here until it is merged into the default branch.
+    pub fn create_branch(&self, name: &str, revision: &str) -> Result<Branch> {
+        self.create_ref(tables::BRANCHES, name, revision)?;
+        self.branch(name)
+    }
+
+    /// Names the version at `revision`, and keeps it until the tag is deleted. Tags are local.
+    pub fn tag(&self, name: &str, revision: &str) -> Result<Snapshot> {
+        self.create_ref(tables::TAGS, name, revision)
+    }
+
+    /// The names of this replica's branches, ascending.
+    pub fn branches(&self) -> Result<Vec<String>> {
+        let mut all = tables::BRANCHES.keys(&self.session()?)?;
+        all.extend((!self.is_depot()).then(|| names::MAIN.into()));
+        all.sort();
+        Ok(all)
+    }
+
+    /// The names of this replica's tags, ascending.
+    pub fn tags(&self) -> Result<Vec<String>> {
+        tables::TAGS.keys(&self.session()?)
+    }
+
+    /// Deletes a local branch, and returns it as it stood. Its commits can still be merged by id
+    /// for as long as changes are kept.
+    pub fn delete_branch(&self, name: &str) -> Result<Snapshot> {
+        if names::is_shared(name) {
+            return Err(Error::Invalid(format!("{name} belongs to the fleet and cannot be deleted")));
+        }
+        let mut edit = HeadEdit::begin(self, name)?;
+        edit.seal("")?;
+        tables::BRANCHES.remove(&mut edit.batch, &name.into());
+        undo::forget(&mut edit.batch, &edit.session, name)?;
+        edit.session.commit(std::mem::take(&mut edit.batch))?;
+        Ok(Snapshot::new(edit.session, edit.head))
+    }
+
+    /// Deletes a tag.
+    pub fn delete_tag(&self, name: &str) -> Result<()> {
+        let (session, mut batch, name) = (self.session()?, Batch::default(), name.to_owned());
+        if !tables::TAGS.has(&session, &name)? {
+            return Err(Error::NotFound { kind: "tag", name });
+        }
+        tables::TAGS.remove(&mut batch, &name);
+        Ok(session.commit(batch)?)
+    }
+
+    pub(super) fn lock_branch(&self, name: &str) -> Result<Guard> {
+        Ok(self.store().lock(&format!("branch/{name}"))?)
+    }
+
+    /// Held while a head takes on commits that are stored already, and while old commits are dropped.
+    pub(crate) fn lock_commits(&self) -> Result<Guard> {
+        Ok(self.store().lock("commits")?)
+    }
+
+    /// The version at `revision`, with its saves sealed if it is a branch.
+    pub(super) fn sealed(&self, revision: &str) -> Result<Option<Snapshot>> {
+        if !tables::BRANCHES.has(&self.session()?, &revision.into())? {
+            return Ok(None);
+        }
+        self.branch(revision)?.update(|edit| edit.seal("").map(drop)).map(Some)
+    }
+
+    fn create_ref(&self, table: Table<String, BranchHead>, name: &str, revision: &str) -> Result<Snapshot> {
+        names::check(name)?;
+        if names::is_shared(name) {
+            return Err(Error::Invalid(format!("{name} is reserved: main and crew/… belong to the fleet")));
+        }
+        let _commits = self.lock_commits()?;
+        let (session, mut batch, name) = (self.session()?, Batch::default(), name.to_owned());
+        for (kind, table) in [("branch", tables::BRANCHES), ("tag", tables::TAGS)] {
+            if table.has(&session, &name)? {
+                return Err(Error::Exists { kind, name });
+            }
+        }
+        let source = self.sealed(revision)?.map_or_else(|| self.snapshot(revision), Ok)?;
+        table.set(&mut batch, &name, &BranchHead { moves: 0, ..source.head.clone() });
+        source.session.commit(batch)?;
+        Ok(source)
+    }
+}

@@ -1,0 +1,121 @@
+//! Deciding what history to keep. The store then collects whatever no record reaches.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::{Batch, Collected, Usage};
+
+use super::{NEXT, Replica, Settings, commit_if_any, current, undo};
+use crate::Result;
+use crate::history::{KeptLedger, Retained, Table, tables};
+
+/// On a van: the newest ledger known to be on two depots, or on the only one.
+pub const MIRRORED: Table<(), KeptLedger> = Table::new("mirrored");
+
+/// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
+const BYTES_PER_EDIT: u64 = 6000;
+/// History may always take this much, however small the data.
+const LEAST_ALLOWANCE: u64 = 16 << 20;
+/// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
+const MOST_VAN_MAINLINES: usize = 64;
+
+pub fn days(count: u32) -> u64 {
+    u64::from(count) * 24 * 3600
+}
+
+impl Replica {
+    /// Drops history that is past its [`Settings`] or the disk's bounds, and frees its space. Reads,
+    /// saves and transfers go on meanwhile.
+    pub fn gc(&self) -> Result<Collected> {
+        // A full disk may refuse the records that drop history, and collecting is how it gets room.
+        let dropped = self.drop_old_history();
+        let collected = self.store().collect()?;
+        if dropped.is_ok() {
+            return Ok(collected);
+        }
+        self.drop_old_history()?;
+        Ok(self.store().collect()?)
+    }
+
+    fn drop_old_history(&self) -> Result<()> {
+        let (settings, usage, now) = (self.settings()?, self.store().usage()?, self.now());
+        let since = |count: u32| if count == 0 { u64::MAX } else { now.saturating_sub(days(count)) };
+        let Settings { version_days, change_days } = settings;
+        self.drop_mainlines(since(version_days), self.version_allowance(&usage))?;
+        undo::trim(self, since(change_days), since(version_days.min(change_days)))?;
+        self.drop_commits(since(change_days))?;
+        crate::sync::drop_old_parcels(self, since(change_days), &usage)
+    }
+
+    fn version_allowance(&self, usage: &Usage) -> u64 {
+        let share = if self.is_depot() { usage.disk_bytes / 4 * 3 } else { usage.disk_bytes / 8 };
+        share.max(LEAST_ALLOWANCE).min(usage.free_bytes / 2)
+    }
+
+    fn drop_mainlines(&self, oldest: u64, allowance: u64) -> Result<()> {
+        let _turn = self.lock_mainline()?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let newest = current(&session)?;
+        let mut all: Vec<Retained> = tables::RETAINED.all(&session).map_ok(|(_, it)| it).try_collect()?;
+        all.sort_by_key(|retained| Reverse(retained.number));
+        let most = if self.is_depot() { usize::MAX } else { MOST_VAN_MAINLINES };
+        let mut cost = 0u64;
+        // A mainline's age counts from when the next replaced it, and that step is what keeping it costs.
+        for (position, (later, retained)) in all.iter().tuple_windows().enumerate() {
+            let keys = retained.mainline.version.contents.len();
+            cost = cost.saturating_add(later.edits.min(keys).saturating_mul(BYTES_PER_EDIT));
+            let is_wanted = later.arrived >= oldest && cost <= allowance && position < most;
+            if !is_wanted && retained.number != newest.number {
+                tables::RETAINED.remove(&mut batch, &retained.mainline.id());
+                NEXT.remove(&mut batch, &retained.mainline.id());
+            }
+        }
+        commit_if_any(&session, batch)
+    }
+
+    fn drop_commits(&self, oldest: u64) -> Result<()> {
+        let _commits = self.lock_commits()?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let ledger = current(&session)?.mainline.ledger;
+        let mirrored = MIRRORED.get(&session, &())?.map(|kept| kept.ledger).unwrap_or_default();
+        let mut needed = BTreeSet::new();
+        for item in tables::BRANCHES.all(&session).chain(tables::TAGS.all(&session)) {
+            needed.extend(item?.1.pending(&session, &[])?);
+        }
+        for id in tables::INBOX.keys(&session)? {
+            if ledger.has_merged(&session, id)? {
+                tables::INBOX.remove(&mut batch, &id);
+            } else {
+                needed.insert(id);
+            }
+        }
+        let mut ledgers: BTreeSet<_> =
+            tables::RETAINED.all(&session).map_ok(|(_, it)| it.mainline.ledger.hash()).try_collect()?;
+        // Highest first, so that a commit of a deleted branch keeps its ancestors for as long as it stays.
+        let all: Vec<_> = tables::COMMITS.all(&session).try_collect()?;
+        for (id, held) in all.into_iter().rev() {
+            let is_own = held.author() == self.name();
+            let is_merged = ledger.lists(&session, id)?;
+            let is_safe_elsewhere = !self.is_depot() && mirrored.has_merged(&session, id)?;
+            let is_expired = held.arrived < oldest || !is_own;
+            if !needed.contains(&id) && is_expired && if is_merged { is_safe_elsewhere } else { is_own } {
+                tables::COMMITS.remove(&mut batch, &id);
+                tables::SLOTS.remove(&mut batch, &held.commit.slot());
+                tables::BULK.remove(&mut batch, &id);
+                continue;
+            }
+            ledgers.insert(held.commit.ledger);
+            if !is_merged {
+                needed.extend(held.commit.parents);
+            }
+        }
+        // A depot keeps every ledger, since a van that has been away may name any of them.
+        if !self.is_depot() {
+            for unused in tables::LEDGERS.keys(&session)?.iter().filter(|hash| !ledgers.contains(hash)) {
+                tables::LEDGERS.remove(&mut batch, unused);
+            }
+        }
+        commit_if_any(&session, batch)
+    }
+}

@@ -1,0 +1,158 @@
+//! Turning what a user typed into a version.
+
+use itertools::Itertools;
+use larch_store::Session;
+
+use super::{Replica, Snapshot, current};
+use crate::history::{BranchHead, CommitId, HeldCommit, Mainline, MainlineId, tables};
+use crate::{Error, Result, names};
+
+const SHORTEST_PREFIX: usize = 4;
+
+/// What a revision names.
+#[expect(clippy::large_enum_variant, reason = "short-lived, and never collected")]
+pub enum Revision {
+    /// A branch, a tag or a mainline, whose trees are here.
+    Head(BranchHead),
+    /// One commit.
+    Commit(CommitId),
+    /// Another crew's branch: those of its commits that are here and not in mainline.
+    Crew(Vec<CommitId>),
+}
+
+impl Replica {
+    /// The version that `revision` names: a branch, a tag, a commit such as `17-9f3a`, or the id or
+    /// root of a retained mainline. Hashes may be cut short.
+    pub fn snapshot(&self, revision: &str) -> Result<Snapshot> {
+        let session = self.session()?;
+        let head = Revision::parse(&session, revision)?.into_head(&session)?;
+        Ok(Snapshot::new(session, head))
+    }
+}
+
+impl Revision {
+    pub fn parse(session: &Session, text: &str) -> Result<Revision> {
+        let name = text.to_owned();
+        let unknown =
+            || Error::NotFound { kind: "branch, tag, commit or retained mainline", name: text.into() };
+        if names::check(text).is_err() {
+            return Err(unknown());
+        }
+        for table in [tables::BRANCHES, tables::TAGS] {
+            if let Some(head) = table.get(session, &name)? {
+                return Ok(Revision::Head(head));
+            }
+        }
+        if text == names::MAIN {
+            return Ok(Revision::Head(BranchHead::at(current(session)?.mainline)));
+        }
+        if text.starts_with(names::CREW) {
+            return crew_commits(session, text)?.map(Revision::Crew).ok_or_else(unknown);
+        }
+        if let Some(id) = find_commit(session, text)? {
+            return Ok(Revision::Commit(id));
+        }
+        find_mainline(session, text)?
+            .map(|mainline| Revision::Head(BranchHead::at(mainline)))
+            .ok_or_else(unknown)
+    }
+
+    /// Versions of commits are not stored, so they are rebuilt from their mainline and their changes.
+    pub fn into_head(self, session: &Session) -> Result<BranchHead> {
+        let (mainline, tips) = match self {
+            Revision::Head(head) => return Ok(head),
+            Revision::Commit(id) => {
+                let held = tables::COMMITS.get(session, &id)?;
+                let mainline =
+                    held.map(|held| retained(session, held.commit.mainline)).transpose()?.flatten();
+                (
+                    mainline
+                        .ok_or_else(|| Error::NotRetained(format!("the version at commit {}", id.short())))?,
+                    vec![id],
+                )
+            }
+            Revision::Crew(tips) => {
+                let mainline = base_for(session, &[current(session)?.mainline], &tips)?;
+                (mainline.ok_or_else(|| Error::MainlineBehind("that crew's branch".into()))?, tips)
+            }
+        };
+        BranchHead::at(mainline).joined(session, &[], mainline, &tips)
+    }
+}
+
+/// The first of `candidates` that holds all the mainline work that `tips` had seen.
+pub fn base_for(session: &Session, candidates: &[Mainline], tips: &[CommitId]) -> Result<Option<Mainline>> {
+    'candidates: for candidate in candidates {
+        for &tip in tips {
+            if !candidate.ledger.lists(session, tip)?
+                && !candidate.ledger.covers(session, held(session, tip)?.ledger)?
+            {
+                continue 'candidates;
+            }
+        }
+        return Ok(Some(*candidate));
+    }
+    Ok(None)
+}
+
+pub fn held(session: &Session, id: CommitId) -> Result<HeldCommit> {
+    tables::COMMITS.get(session, &id)?.ok_or(Error::MissingChange(id))
+}
+
+pub fn retained(session: &Session, id: MainlineId) -> Result<Option<Mainline>> {
+    if id == Mainline::default().id() {
+        return Ok(Some(Mainline::default()));
+    }
+    Ok(tables::RETAINED.get(session, &id)?.map(|retained| retained.mainline))
+}
+
+/// `None` if nothing of that branch has ever come here.
+fn crew_commits(session: &Session, branch: &str) -> Result<Option<Vec<CommitId>>> {
+    let mut commits = Vec::new();
+    for id in tables::INBOX.keys(session)? {
+        if held(session, id)?.commit.summary.branch == branch {
+            commits.push(id);
+        }
+    }
+    let merged = current(session)?.mainline.ledger.commits(session, &[]).rev();
+    let known = !commits.is_empty()
+        || merged.process_results(|mut all| all.any(|(_, summary)| summary.branch == branch))?;
+    Ok(known.then_some(commits))
+}
+
+/// The commit that `text`, such as `17-9f3a`, names.
+pub fn find_commit(session: &Session, text: &str) -> Result<Option<CommitId>> {
+    let parts = text.split_once('-').and_then(|(height, digits)| Some((height.parse::<u32>().ok()?, digits)));
+    let Some((height, digits)) = parts.filter(|(_, digits)| digits.len() >= SHORTEST_PREFIX) else {
+        return Ok(None);
+    };
+    let height = height.to_be_bytes();
+    let merged = current(session)?.mainline.ledger.commits(session, &height).map_ok(|(id, _)| id);
+    let here = tables::COMMITS.starting_with(session, &height).map_ok(|(id, _)| id);
+    let found = merged.chain(here).filter_ok(|id| id.hash.to_string().starts_with(digits));
+    only(text, found.collect::<Result<std::collections::BTreeSet<_>>>()?)
+}
+
+fn find_mainline(session: &Session, digits: &str) -> Result<Option<Mainline>> {
+    if digits.len() < SHORTEST_PREFIX {
+        return Ok(None);
+    }
+    let mut all: Vec<_> = tables::RETAINED.all(session).map_ok(|(_, retained)| retained).try_collect()?;
+    all.sort_by_key(|retained| std::cmp::Reverse(retained.number));
+    let matching_hash = |mainline: &Mainline| {
+        [mainline.id().0, mainline.version.contents.hash()]
+            .into_iter()
+            .find(|hash| hash.to_string().starts_with(digits))
+    };
+    // Several mainlines can share a root, and then it names the newest.
+    let found =
+        all.iter().map(|retained| retained.mainline).filter(|mainline| matching_hash(mainline).is_some());
+    only(digits, found.unique_by(matching_hash))
+}
+
+fn only<T>(text: &str, found: impl IntoIterator<Item = T>) -> Result<Option<T>> {
+    found
+        .into_iter()
+        .at_most_one()
+        .map_err(|_| Error::Invalid(format!("{text} is ambiguous; give more digits")))
+}

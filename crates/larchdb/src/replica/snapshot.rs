@@ -1,0 +1,132 @@
+//! Reading one version.
+
+use std::fmt;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::{Hash, KeyRange, Proof, Tree};
+
+use crate::Result;
+use crate::history::{BranchHead, CommitId, MainlineId, Side, State, Update};
+
+/// A version that never changes, whatever is saved or collected meanwhile. It keeps its data on
+/// disk until it is dropped.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(super) session: Session,
+    pub(super) head: BranchHead,
+}
+
+/// A key whose latest writes disagree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    /// The key.
+    pub key: Bytes,
+    /// In ascending order of value, with a deletion first. Reads return the last.
+    pub sides: Vec<Side>,
+}
+
+/// Where in history a snapshot stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// The mainline that it rests on.
+    pub mainline: MainlineId,
+    /// The newest commits that it holds beyond that mainline.
+    pub commits: Vec<CommitId>,
+    /// Whether it also holds saves that are not yet a commit.
+    pub has_saves: bool,
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let commits = self.commits.iter().format_with("", |id, write| write(&format_args!("+{id}")));
+        write!(out, "{}{commits}{}", self.mainline, if self.has_saves { "+saves" } else { "" })
+    }
+}
+
+impl Snapshot {
+    pub(super) fn new(session: Session, head: BranchHead) -> Snapshot {
+        Snapshot { session, head }
+    }
+
+    fn contents(&self) -> Tree {
+        self.head.working.contents
+    }
+
+    /// The hash of the contents. Equal contents have equal roots on every replica.
+    pub fn root(&self) -> Hash {
+        self.contents().hash()
+    }
+
+    /// Where in history this version stands.
+    pub fn origin(&self) -> Origin {
+        let head = &self.head;
+        Origin { mainline: head.mainline.id(), commits: head.tips.clone(), has_saves: head.has_saves() }
+    }
+
+    /// The number of keys.
+    pub fn len(&self) -> u64 {
+        self.contents().len()
+    }
+
+    /// Whether there are no keys.
+    pub fn is_empty(&self) -> bool {
+        self.contents().is_empty()
+    }
+
+    /// The key's value. For a key in conflict that is provisional; [`state`](Snapshot::state) tells.
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        Ok(self.contents().get(&self.session, key.as_ref())?)
+    }
+
+    /// The key's value, or the sides of its conflict.
+    pub fn state(&self, key: impl AsRef<[u8]>) -> Result<State> {
+        self.head.working.state(&self.session, key.as_ref())
+    }
+
+    /// The entries in `range`, ascending. Reverse the iterator to descend.
+    pub fn range(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<(Bytes, Bytes)>> + Send {
+        self.contents().range(&self.session, range).map(|entry| Ok(entry?))
+    }
+
+    /// The number of keys in `range`, without reading them.
+    pub fn count(&self, range: KeyRange) -> Result<u64> {
+        Ok(self.contents().count(&self.session, range)?)
+    }
+
+    /// The number of open conflicts.
+    pub fn conflict_count(&self) -> u64 {
+        self.head.working.conflicts.len()
+    }
+
+    /// The open conflicts in `range`, ascending.
+    pub fn conflicts(&self, range: KeyRange) -> impl Iterator<Item = Result<Conflict>> + Send {
+        let version = self.head.working;
+        version.conflicts.range(&self.session, range).map(move |entry| {
+            let (key, entry) = entry?;
+            Ok(Conflict { key, sides: version.conflict(&self.session, &entry)?.sides(None) })
+        })
+    }
+
+    /// The keys in `range` that differ in `new`, a snapshot of the same replica, ascending.
+    pub fn diff<'a>(
+        &'a self,
+        new: &'a Snapshot,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<Update>> + Send {
+        let newer = if new.session.sequence() >= self.session.sequence() { new } else { self };
+        self.head.working.diff(&newer.session, new.head.working, range)
+    }
+
+    /// Evidence of the key's value or absence, which anyone can check against [`root`](Snapshot::root).
+    pub fn prove(&self, key: impl AsRef<[u8]>) -> Result<Proof> {
+        Ok(self.contents().prove(&self.session, key.as_ref())?)
+    }
+}
+
+impl fmt::Debug for Snapshot {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "Snapshot({})", self.root())
+    }
+}

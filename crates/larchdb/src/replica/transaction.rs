@@ -1,0 +1,70 @@
+//! Several reads and writes as one save.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use larch_tree::Edit;
+
+use super::{Branch, Snapshot};
+use crate::{Error, Result};
+
+/// The reads and writes of one call to [`Branch::transaction`].
+pub struct Transaction {
+    start: Snapshot,
+    writes: BTreeMap<Bytes, Option<Bytes>>,
+}
+
+impl Branch {
+    /// Runs `work` while no one else can write the branch, and saves its writes together if it succeeds.
+    /// Readers do not wait. Inside `work`, write this branch only through the transaction.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let main = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?.branch("main")?;
+    /// main.put("parcel/1", "orchard")?;
+    /// let after = main.transaction(|moving| {
+    ///     let value = moving.get("parcel/1")?.unwrap_or_default();
+    ///     moving.delete("parcel/1");
+    ///     moving.put("parcel/2", value);
+    ///     Ok::<_, larchdb::Error>(())
+    /// })?;
+    /// assert_eq!(after.get("parcel/2")?.unwrap(), "orchard");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn transaction<E: From<Error>>(
+        &self,
+        work: impl FnOnce(&mut Transaction) -> Result<(), E>,
+    ) -> Result<Snapshot, E> {
+        let mut edit = self.begin()?;
+        let start = Snapshot::new(edit.session.clone(), edit.head.clone());
+        let mut transaction = Transaction { start, writes: BTreeMap::new() };
+        work(&mut transaction)?;
+        let edits = transaction.writes.into_iter().map(|(key, value)| Ok(Edit { key, value }));
+        let version = edit.head.working.write(&edit.session, edits)?;
+        edit.save(version);
+        Ok(edit.finish()?)
+    }
+}
+
+impl Transaction {
+    /// The branch as it was before this transaction's writes.
+    pub fn start(&self) -> &Snapshot {
+        &self.start
+    }
+
+    /// The key's value, with this transaction's writes.
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        self.writes.get(key.as_ref()).map_or_else(|| self.start.get(key), |written| Ok(written.clone()))
+    }
+
+    /// Sets a key.
+    pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        self.writes
+            .insert(Bytes::copy_from_slice(key.as_ref()), Some(Bytes::copy_from_slice(value.as_ref())));
+    }
+
+    /// Deletes a key.
+    pub fn delete(&mut self, key: impl AsRef<[u8]>) {
+        self.writes.insert(Bytes::copy_from_slice(key.as_ref()), None);
+    }
+}

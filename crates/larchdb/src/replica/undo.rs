@@ -1,0 +1,102 @@
+//! The local log of a branch's moves.
+
+use larch_store::{Batch, Session};
+use larch_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use super::{Branch, Replica, Snapshot};
+use crate::history::{Change, Stored, Table, merge_three_way};
+use crate::{Error, Result};
+
+const MOST_MOVES: u64 = 1000;
+const MOVES: Table<(String, u64), Move> = Table::new("undo/");
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Move {
+    time: u64,
+    /// A move starts as its two whole versions, which costs a save nothing. Collection cuts it down.
+    is_trimmed: bool,
+    #[serde(skip)]
+    change: Change,
+}
+
+impl Stored for Move {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.change.trees_mut().collect()
+    }
+}
+
+impl Branch {
+    /// Takes back the newest save or merge that has not been taken back, up to 1,000 of them. Work that
+    /// came from mainline since then stays, and where it changed the same key the key is a conflict.
+    pub fn undo(&self) -> Result<Snapshot> {
+        self.update(|edit| {
+            let key = (self.name.clone(), edit.head.moves.wrapping_sub(1));
+            let last = MOVES.get(&edit.session, &key)?;
+            let last =
+                last.ok_or_else(|| Error::Invalid(format!("nothing is left to undo on {}", self.name)))?;
+            edit.head.working = if edit.head.working == last.change.after && !last.is_trimmed {
+                last.change.before
+            } else {
+                merge_three_way(&edit.session, edit.head.working, last.change.reversed())?
+            };
+            edit.head.moves = key.1;
+            MOVES.remove(&mut edit.batch, &key);
+            Ok(())
+        })
+    }
+}
+
+pub fn push(batch: &mut Batch, branch: &str, number: u64, change: Change, time: u64) {
+    MOVES.set(batch, &(branch.into(), number), &Move { time, is_trimmed: false, change });
+    if let Some(oldest) = number.checked_sub(MOST_MOVES) {
+        MOVES.remove(batch, &(branch.into(), oldest));
+    }
+}
+
+pub fn forget(batch: &mut Batch, session: &Session, branch: &str) -> Result<()> {
+    for item in MOVES.starting_with(session, &[branch.as_bytes(), &[0]].concat()) {
+        MOVES.remove(batch, &item?.0);
+    }
+    Ok(())
+}
+
+/// Drops moves from before `oldest`, and makes the rest keep only the keys that they changed.
+/// A bulk move cannot be cut down, so it goes if it is from before `oldest_bulk`.
+pub fn trim(replica: &Replica, oldest: u64, oldest_bulk: u64) -> Result<()> {
+    let session = replica.session()?;
+    let mut trimmed = Vec::new();
+    for item in MOVES.all(&session) {
+        let (key, found) = item?;
+        if found.time < oldest {
+            trimmed.push((key, found.change, None));
+        } else if !found.is_trimmed {
+            let cut = Change::between(&session, found.change.before, found.change.after)?;
+            if !cut.bulk {
+                trimmed.push((
+                    key,
+                    found.change,
+                    Some(Move { is_trimmed: true, change: cut.change, ..found }),
+                ));
+            } else if found.time < oldest_bulk {
+                trimmed.push((key, found.change, None));
+            }
+        }
+    }
+    // Saves go on meanwhile, so each branch is locked only to swap in the moves that still stand.
+    for moves in trimmed.chunk_by(|left, right| left.0.0 == right.0.0) {
+        let _turn = replica.lock_branch(&moves[0].0.0)?;
+        let (latest, mut batch) = (replica.session()?, Batch::default());
+        for (key, change, replacement) in moves {
+            match (MOVES.get(&latest, key)?, replacement) {
+                (Some(found), Some(replacement)) if found.change == *change => {
+                    MOVES.set(&mut batch, key, replacement)
+                }
+                (Some(found), None) if found.change == *change => MOVES.remove(&mut batch, key),
+                _ => {}
+            }
+        }
+        latest.commit(batch)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,69 @@
+//! Following a branch as it moves.
+
+use std::time::{Duration, Instant};
+
+use super::{Replica, Snapshot};
+use crate::Result;
+
+/// Other processes write too, and the store is all that they share, so a watch polls it.
+const POLL_EVERY: Duration = Duration::from_millis(5);
+
+/// Reports each time that a branch's contents or conflicts have changed, whichever process changed them.
+pub struct Watch {
+    replica: Replica,
+    branch: String,
+    last: Snapshot,
+}
+
+/// A move of a watched branch. Saves that come quickly may be reported as one, but none is skipped:
+/// each `old` is the previous `new`. [`Snapshot::diff`] gives the keys.
+#[derive(Clone, Debug)]
+pub struct Changed {
+    /// The branch before.
+    pub old: Snapshot,
+    /// The branch after.
+    pub new: Snapshot,
+}
+
+impl Replica {
+    /// Watches `branch` from where it stands now.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// let mut watch = replica.watch("main")?;
+    /// replica.branch("main")?.put("parcel/1", "orchard")?;
+    /// let changed = watch.wait(std::time::Duration::from_secs(1))?.unwrap();
+    /// assert_eq!(changed.old.diff(&changed.new, larchdb::KeyRange::ALL).count(), 1);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn watch(&self, branch: &str) -> Result<Watch> {
+        Ok(Watch { replica: self.clone(), branch: branch.into(), last: self.snapshot(branch)? })
+    }
+}
+
+impl Watch {
+    /// The version that the next change will start from.
+    pub fn position(&self) -> &Snapshot {
+        &self.last
+    }
+
+    /// The change since the last one, if there is any yet.
+    pub fn poll(&mut self) -> Result<Option<Changed>> {
+        let new = self.replica.snapshot(&self.branch)?;
+        let old = std::mem::replace(&mut self.last, new.clone());
+        Ok((old.head.working != new.head.working).then_some(Changed { old, new }))
+    }
+
+    /// The next change, or `None` if `timeout` passes first.
+    pub fn wait(&mut self, timeout: Duration) -> Result<Option<Changed>> {
+        let started = Instant::now();
+        loop {
+            let changed = self.poll()?;
+            if changed.is_some() || started.elapsed() >= timeout {
+                return Ok(changed);
+            }
+            std::thread::sleep(POLL_EVERY);
+        }
+    }
+}

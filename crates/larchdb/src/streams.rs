@@ -1,0 +1,47 @@
+//! Adapters for long, fallible streams in key order.
+
+use std::cmp::Ordering;
+
+use itertools::{EitherOrBoth, Itertools};
+
+/// How much of a stream is held in memory at once, in bytes.
+pub const BATCH_WEIGHT: usize = 48 << 20;
+
+/// Cuts a stream into batches that each weigh about [`BATCH_WEIGHT`].
+pub fn batches<T, E>(
+    mut items: impl Iterator<Item = Result<T, E>>,
+    weigh: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = Result<Vec<T>, E>> {
+    std::iter::from_fn(move || {
+        let (mut batch, mut weight) = (Vec::new(), 0);
+        while weight < BATCH_WEIGHT {
+            match items.next() {
+                Some(Ok(item)) => {
+                    weight += weigh(&item);
+                    batch.push(item);
+                }
+                Some(Err(error)) => return Some(Err(error)),
+                None => break,
+            }
+        }
+        (!batch.is_empty()).then_some(Ok(batch))
+    })
+}
+
+/// Pairs up the items of two ascending streams. An error in either comes out at once.
+pub fn join<L, R, E>(
+    left: impl Iterator<Item = Result<L, E>>,
+    right: impl Iterator<Item = Result<R, E>>,
+    compare: impl Fn(&L, &R) -> Ordering,
+) -> impl Iterator<Item = Result<EitherOrBoth<L, R>, E>> {
+    left.merge_join_by(right, move |left, right| match (left, right) {
+        (Ok(left), Ok(right)) => compare(left, right),
+        (Err(_), _) => Ordering::Less,
+        (_, Err(_)) => Ordering::Greater,
+    })
+    .map(|pair| match pair {
+        EitherOrBoth::Left(left) => left.map(EitherOrBoth::Left),
+        EitherOrBoth::Right(right) => right.map(EitherOrBoth::Right),
+        EitherOrBoth::Both(left, right) => Ok(EitherOrBoth::Both(left?, right?)),
+    })
+}

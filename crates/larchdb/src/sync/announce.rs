@@ -1,0 +1,126 @@
+//! Deciding what to tell a peer.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_trust::Fact;
+use tokio::time::{Instant, timeout};
+
+use super::Node;
+use super::message::{News, Notice, tell};
+use super::peer::{Peer, Told, UNREACHED};
+use super::view::View;
+use crate::Result;
+use crate::history::{CommitId, MainlineId, tables};
+use crate::replica::current;
+
+/// How long a van gives its link to a depot to open, before it turns to other vans.
+pub const DEPOT_GRACE: Duration = Duration::from_secs(5);
+/// Vans only use the word to drop old changes, so it is not worth many bytes.
+const MIRRORED_EVERY: Duration = Duration::from_secs(300);
+
+impl Node {
+    /// Ends only if the peer is revoked.
+    pub(super) async fn keep_announcing(&self, peer: &Peer) -> Result<Infallible> {
+        loop {
+            let announcing = self.until(Some(peer), |view| {
+                let revoked = view.roster.standing(&peer.certificate).err();
+                revoked.is_none().then(|| self.announce(peer, view));
+                revoked
+            });
+            // Some of what a peer is told depends on time alone.
+            if let Ok(refusal) = timeout(DEPOT_GRACE, announcing).await {
+                return Err(refusal.into());
+            }
+        }
+    }
+
+    /// Sends whatever the peer has not been told, and returns how many `News` it has been sent.
+    pub(super) fn announce(&self, peer: &Peer, view: &View) -> u64 {
+        let mut told = peer.told.lock();
+        let mut news = News {
+            facts: self.untold_facts(peer, &mut told, view),
+            twin: told.twin.take(),
+            ..News::default()
+        };
+        news.head = view.head.filter(|head| told.head.replace(head.claim.to) != Some(head.claim.to));
+
+        let distance = (!self.replica.is_depot() && !peer.is_depot()).then(|| self.distance());
+        news.distance = distance.filter(|&links| told.distance.replace(links) != Some(links));
+        if self.replica.is_depot()
+            && !peer.is_depot()
+            && told.mirrored.is_none_or(|(_, at)| at.elapsed() > MIRRORED_EVERY)
+        {
+            news.mirrored = self.mirrored(view).filter(|id| told.mirrored.is_none_or(|(old, _)| old != *id));
+            told.mirrored = news.mirrored.map(|id| (id, Instant::now())).or(told.mirrored);
+        }
+
+        let carries_all = peer.is_depot() || distance.is_some_and(|links| self.should_hand_over(peer, links));
+        // A van gets other crews' work through mainline. Its own it may have lost, if it was restored.
+        let offered = view.inbox.iter().filter(|(_, commit)| carries_all || *commit.author == *peer.name());
+        news.offers = offered.map(|(id, _)| *id).filter(|id| told.offers.insert(*id)).collect();
+        if told.offers.len() > 2 * view.inbox.len() + 64 {
+            told.offers.retain(|id| view.inbox.contains_key(id));
+        }
+
+        if told.news_sent == 0 || news != News::default() {
+            told.news_sent += 1;
+            tell(&peer.caller, &Notice::News(Box::new(news)));
+        }
+        told.news_sent
+    }
+
+    /// Offers every commit that a van has kept, to a depot whose mainline lacks some of the van's.
+    pub(super) async fn offer_everything(&self, peer: &Peer) -> Result<()> {
+        let offers: Vec<CommitId> = self
+            .work(|node| {
+                let session = node.replica.session()?;
+                let ledger = current(&session)?.mainline.ledger;
+                let merged = |id| Ok(ledger.has_merged(&session, id)?.then_some(id));
+                tables::COMMITS
+                    .keys(&session)?
+                    .into_iter()
+                    .map(merged)
+                    .filter_map(Result::transpose)
+                    .collect::<Result<_>>()
+            })
+            .await?;
+        self.announce(peer, &self.view());
+        peer.told.lock().news_sent += 1;
+        tell(&peer.caller, &Notice::News(Box::new(News { offers, ..News::default() })));
+        Ok(())
+    }
+
+    fn untold_facts(&self, peer: &Peer, told: &mut Told, view: &View) -> Vec<Fact> {
+        let old = told.roster.replace(view.roster.clone());
+        if old.as_ref().is_some_and(|old| Arc::ptr_eq(old, &view.roster)) {
+            return Vec::new();
+        }
+        let is_relevant = |fact: &&Fact| peer.is_depot() || fact.for_vans();
+        let known: BTreeSet<_> =
+            old.iter().flat_map(|old| old.facts()).filter(is_relevant).map(Fact::id).collect();
+        view.roster.facts().filter(is_relevant).filter(|fact| !known.contains(&fact.id())).cloned().collect()
+    }
+
+    fn distance(&self) -> u8 {
+        let through = |peer: &Arc<Peer>| {
+            if peer.is_depot() { 1 } else { peer.state().distance.unwrap_or(UNREACHED) + 1 }
+        };
+        self.peers().iter().filter(|peer| !peer.is_brief).map(through).fold(UNREACHED, u8::min)
+    }
+
+    /// Work goes to vans that are nearer a depot, and to all of them when none is in reach.
+    fn should_hand_over(&self, van: &Peer, own_distance: u8) -> bool {
+        let theirs = van.state().distance.unwrap_or(UNREACHED);
+        let is_needed = theirs < own_distance || own_distance == UNREACHED;
+        self.is_brief || van.is_brief || (is_needed && van.since.elapsed() >= DEPOT_GRACE)
+    }
+
+    fn mirrored(&self, view: &View) -> Option<MainlineId> {
+        let is_mirrored = view.roster.depots().nth(1).is_none()
+            || self.depots().iter().any(|depot| depot.state().mainline() == view.mainline);
+        is_mirrored.then_some(view.mainline)
+    }
+}

@@ -1,0 +1,55 @@
+//! Answering an admitted peer's requests.
+
+use bytes::Bytes;
+use larch_store::Session;
+use larch_tree::{Hash, Tree};
+
+use super::Node;
+use super::message::Request;
+use super::peer::Peer;
+use crate::encoding::encode;
+use crate::history::tables;
+use crate::replica::{held, retained};
+use crate::{Error, Result};
+
+const MOST_ROUTE_STARTS: usize = 256;
+
+impl Node {
+    pub(super) async fn answer(&self, peer: &Peer, request: Request) -> Result<Bytes> {
+        Ok(match request {
+            Request::Commit { id, whole } => encode(&self.package(peer, id, whole).await?),
+            Request::Route { mut from } => {
+                from.truncate(MOST_ROUTE_STARTS);
+                encode(&self.route(from).await?)
+            }
+            Request::Plan { from } => encode(&self.work(move |node| node.plan_from(from)).await?),
+            Request::Roots { of } => {
+                let mainline = self.work(move |node| retained(&node.replica.session()?, of)).await?;
+                encode(&mainline.ok_or_else(|| Error::NotRetained(format!("mainline {of}")))?.roots())
+            }
+            Request::Settle => encode(&match self.settle(peer).await {
+                Err(Error::Refused(refusal)) => Err(refusal),
+                settled => Ok(settled?),
+            }),
+            Request::Join { .. } => return Err(Error::Malformed("request: a member asked to join".into())),
+        })
+    }
+}
+
+/// The trees that peers may fetch whole: ledgers, retained mainlines, and the changes of bulk commits.
+pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
+    let search = || -> Result<Option<Tree>> {
+        if let Some(kept) = tables::LEDGERS.get(session, &root)? {
+            return Ok(Some(kept.ledger.0));
+        }
+        let mut trees = Vec::new();
+        for item in tables::RETAINED.all(session) {
+            trees.extend(item?.1.mainline.trees());
+        }
+        for id in tables::BULK.keys(session)? {
+            trees.extend(held(session, id)?.change.trees_mut().map(|tree| *tree));
+        }
+        Ok(trees.into_iter().find(|tree| tree.hash() == root))
+    };
+    search().inspect_err(|error| tracing::warn!(%error, "could not look for a tree")).ok().flatten()
+}

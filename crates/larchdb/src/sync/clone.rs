@@ -1,0 +1,138 @@
+//! Joining a fleet and taking a first copy.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use larch_net::Link;
+use larch_store::{Batch, Session, Store};
+use larch_trust::{Certificate, Identity, Invitation, Refusal, SecretKey};
+use serde::{Deserialize, Serialize};
+
+use super::message::{Request, Welcome, ask};
+use super::{Node, Observer};
+use crate::history::{Mainline, Table, plain_record};
+use crate::replica::{IDENTITY, current};
+use crate::{Environment, Error, Replica, Result};
+
+const JOINING: Table<(), Joining> = Table::new("joining");
+const SEED: &[u8] = b"seed";
+plain_record!(Joining);
+
+/// The key is stored before the invitation is spent on it, so a clone can always resume.
+#[derive(Clone, Serialize, Deserialize)]
+struct Joining {
+    key: SecretKey,
+    certificate: Option<Certificate>,
+}
+
+/// How to clone.
+#[derive(Clone, Default)]
+pub struct CloneOptions {
+    /// Another replica of the fleet on this machine. Its mainline is hard-linked, or copied across
+    /// file systems, and only what is newer is fetched.
+    pub seed: Option<PathBuf>,
+    /// Is told of progress.
+    pub observer: Option<Observer>,
+}
+
+/// [`Replica::clone_from`], over the link that `connect` makes with the new replica's key.
+pub async fn clone_over(
+    environment: Environment,
+    dir: &Path,
+    invitation: &Invitation,
+    options: CloneOptions,
+    connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
+) -> Result<Replica> {
+    let store = open_or_create(&environment, dir, invitation, options.seed.as_deref())?;
+    let _alone = store
+        .try_lock("clone")?
+        .ok_or_else(|| Error::Invalid(format!("{} is being cloned already", dir.display())))?;
+    let session = store.session()?;
+    if IDENTITY.has(&session, &())? {
+        return Err(larch_store::Error::Exists(dir.into()).into());
+    }
+    let fresh = || Joining { key: SecretKey::from_seed((environment.random)()), certificate: None };
+    let mut joining = JOINING.get(&session, &())?.unwrap_or_else(fresh);
+    save(&session, &joining)?;
+
+    let link = connect(joining.key.clone()).await?;
+    let mut facts = Vec::new();
+    let certificate = match joining.certificate.clone() {
+        Some(certificate) => certificate,
+        None => {
+            let welcome = join(&link, invitation).await?;
+            facts = welcome.facts;
+            joining.certificate = Some(welcome.certificate.clone());
+            save(&session, &joining)?;
+            welcome.certificate
+        }
+    };
+    if (certificate.fleet(), certificate.name()) != (invitation.fleet, &invitation.name[..]) {
+        return Err(Error::Invalid(format!(
+            "{} is an unfinished clone of another invitation",
+            dir.display()
+        )));
+    }
+    drop(session);
+
+    let replica = Replica::assemble(environment, dir, store, Identity { key: joining.key, certificate });
+    replica.learn(facts)?;
+    plant_seed(&replica)?;
+    Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?.exchange(link).await?;
+
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    JOINING.remove(&mut batch, &());
+    replica.declare_ready(&session, &mut batch)?;
+    session.commit(batch)?;
+    Ok(replica)
+}
+
+fn save(session: &Session, joining: &Joining) -> Result<()> {
+    let mut batch = Batch::default();
+    JOINING.set(&mut batch, &(), joining);
+    Ok(session.commit(batch)?)
+}
+
+fn open_or_create(
+    environment: &Environment,
+    dir: &Path,
+    invitation: &Invitation,
+    seed: Option<&Path>,
+) -> Result<Store> {
+    let disk = environment.disk.clone();
+    Ok(match (Store::open(disk.clone(), dir), seed) {
+        (Err(larch_store::Error::NotAStore(_)), None) => Store::create(disk, dir)?,
+        (Err(larch_store::Error::NotAStore(_)), Some(seed)) => {
+            let source = Replica::open_in(environment.clone(), seed)?;
+            if source.fleet() != invitation.fleet {
+                return Err(Refusal::OtherFleet.into());
+            }
+            let session = source.session()?;
+            Store::adopt(disk, seed, dir, &current(&session)?.mainline.trees(), SEED)?
+        }
+        (opened, _) => opened?,
+    })
+}
+
+async fn join(link: &Link, invitation: &Invitation) -> Result<Welcome> {
+    // The secret goes only to the depot that made it.
+    if link.peer != invitation.issuer {
+        return Err(Refusal::InvitationUnknown.into());
+    }
+    let welcome: Result<Welcome, Refusal> =
+        ask(&link.caller, &Request::Join { secret: invitation.secret }).await?;
+    let welcome = welcome?;
+    welcome.certificate.check(invitation.fleet)?;
+    Ok(welcome)
+}
+
+/// Makes the seed's trees this replica's mainline.
+fn plant_seed(replica: &Replica) -> Result<()> {
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    let Some(seed) = session.get(SEED)? else { return Ok(()) };
+    let trees = seed.trees.try_into().map_err(|_| Error::Malformed("seed".into()))?;
+    let kept = replica.retain(&session, &mut batch, Mainline::default(), Mainline::from_trees(trees))?;
+    replica.install(&session, &mut batch, &kept)?;
+    batch.remove(SEED);
+    Ok(session.commit(batch)?)
+}

@@ -1,0 +1,216 @@
+//! How a van gets mainline: stored steps if a peer has them, and otherwise by comparing trees.
+//!
+//! A van never moves to a mainline that lacks a commit of its own mainline. When depots have gone
+//! different ways, it applies the other chain on the side until that has caught up.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_transfer::Fetch;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use super::announce::DEPOT_GRACE;
+use super::message::{Request, ask};
+use super::peer::Peer;
+use super::sections::Reader;
+use super::step::{HEAD, KeptStep, STEPS, Step};
+use super::view::View;
+use super::{Event, Node};
+use crate::history::{Ledger, Mainline, MainlineId, tables};
+use crate::replica::{current, retained};
+use crate::{Error, Result};
+
+/// How many steps may be downloading or waiting to be applied.
+const STEPS_AHEAD: usize = 48;
+const MOST_STARTS: usize = 64;
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+impl Node {
+    /// Downloads steps while it applies earlier ones. Returns when it must start again from what is stored.
+    pub(super) async fn follow(&self) -> Result<()> {
+        let (queue, mut queued) = mpsc::channel(STEPS_AHEAD);
+        let applying = async {
+            while let Some((step, mut fetch)) = queued.recv().await {
+                while timeout(REPORT_EVERY, &mut fetch).await.ok().transpose()?.is_none() {
+                    let (done, total) = self.swarm.progress();
+                    self.report(Event::Downloading { done, total });
+                }
+                self.write(move |node| node.apply_step(&step)).await?;
+            }
+            Ok(())
+        };
+        tokio::select! { biased; ended = applying => ended, ended = self.queue_steps(queue) => ended }
+    }
+
+    async fn queue_steps(&self, queue: mpsc::Sender<(Step, Fetch)>) -> Result<()> {
+        let mut queued: Vec<Step> = Vec::new();
+        loop {
+            let (peer, head) = self.until(None, |view| self.best_source(view, &queued)).await;
+            let view = self.view();
+            queued.retain(|step| !view.reached.contains(&step.claim.to));
+            if head.claim.to == view.mainline {
+                self.write(move |node| node.adopt_head(&head)).await?;
+                continue;
+            }
+            let last = queued.last().map(|step| step.claim.to);
+            let steps = match self.route_from(&peer, head, last).await {
+                Err(Error::Net(larch_net::Error::Closed(_))) if !self.is_brief => continue,
+                steps => steps.inspect_err(|_| self.give_up_on(&peer, head))?,
+            };
+            match (steps.first(), last) {
+                (None, _) if !peer.is_depot() && !self.is_last_resort(&peer).await => {
+                    self.give_up_on(&peer, head)
+                }
+                (None, None) => return self.fetch_mainline(&peer, head).await,
+                (None, Some(_)) => return Ok(()),
+                (Some(first), Some(last)) if first.claim.from != last && peer.is_depot() => return Ok(()),
+                (Some(first), Some(last)) if first.claim.from != last => self.give_up_on(&peer, head),
+                (Some(_), _) => {
+                    for step in steps {
+                        let Some((parcel, room)) = step.claim.parcel.zip(queue.reserve().await.ok()) else {
+                            return Ok(());
+                        };
+                        room.send((step, self.swarm.fetch(parcel, peer.name())));
+                        queued.push(step);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The peer with the furthest mainline that this van has neither reached nor queued.
+    fn best_source(&self, view: &View, queued: &[Step]) -> Option<(Arc<Peer>, Step)> {
+        let frontier = queued.last().map_or(0, |step| step.claim.commits).max(view.commits);
+        let offer = |peer: Arc<Peer>| {
+            let state = peer.state();
+            let head = state.head.filter(|head| state.out_of_reach != Some(head.claim.to))?;
+            let to = head.claim.to;
+            let is_new = head.claim.commits >= frontier
+                && !view.reached.contains(&to)
+                && queued.iter().all(|step| step.claim.to != to);
+            let vouches = to == view.mainline && !view.is_published();
+            drop(state);
+            (is_new || vouches).then_some((peer, head))
+        };
+        self.peers()
+            .into_iter()
+            .filter_map(offer)
+            .min_by_key(|(peer, head)| (Reverse(head.claim.commits), !peer.is_depot()))
+    }
+
+    /// Checked steps towards `head`, from `last` if possible and else from a mainline that is here.
+    async fn route_from(&self, peer: &Peer, head: Step, last: Option<MainlineId>) -> Result<Vec<Step>> {
+        let view = self.view();
+        if head.claim.parcel.is_some() && head.claim.from == last.unwrap_or(view.mainline) {
+            return Ok(vec![head]);
+        }
+        // The newest start nearly always serves, so the rest are listed only if it does not.
+        let mut starts = Vec::from_iter(last);
+        starts.extend(self.work(|node| newest_first(&node.replica.session()?)).await?);
+        let mut steps: Vec<Step> = ask(&peer.caller, &Request::Route { from: starts[..1].to_vec() }).await?;
+        if steps.is_empty() && starts.len() > 1 {
+            steps = ask(&peer.caller, &Request::Route { from: starts.clone() }).await?;
+        }
+        let is_chain = steps.first().is_none_or(|first| starts.contains(&first.claim.from))
+            && steps.iter().all(|step| step.claim.parcel.is_some())
+            && steps.iter().tuple_windows().all(|(earlier, later)| earlier.claim.to == later.claim.from);
+        if !is_chain {
+            return Err(Error::Malformed(format!("route from {}: its steps do not join up", peer.name())));
+        }
+        let roster = self.view().roster.clone();
+        let is_trusted = steps.iter().all(|step| step.check(&roster).is_ok());
+        Ok(if is_trusted { steps } else { Vec::new() })
+    }
+
+    /// Comparing trees costs ten times a delta's bytes, so a van asks that of another only with no depot in reach.
+    async fn is_last_resort(&self, van: &Peer) -> bool {
+        if !self.is_brief && !van.is_brief && self.depots().is_empty() {
+            sleep(DEPOT_GRACE.saturating_sub(van.since.elapsed())).await;
+        }
+        self.depots().is_empty()
+    }
+
+    fn give_up_on(&self, peer: &Peer, head: Step) {
+        self.update_peer(peer, |state| state.out_of_reach = Some(head.claim.to));
+    }
+
+    async fn fetch_mainline(&self, peer: &Peer, head: Step) -> Result<()> {
+        let [ledger, version @ ..] = self.roots_of(peer, head.claim.to).await?;
+        let mut sessions = vec![self.replica.session()?];
+        let ours = current(&sessions[0])?.mainline;
+        let ledger = Ledger(self.fetch_tree(peer, ledger, ours.ledger.0, &mut sessions).await?);
+        if !ledger.covers(&sessions[1], ours.ledger)? {
+            self.give_up_on(peer, head);
+            return Ok(());
+        }
+        let theirs = Mainline {
+            ledger,
+            version: self.fetch_version(peer, version, ours.version, &mut sessions).await?,
+        };
+        self.write(move |node| {
+            let arrived = node.arrive(ours, theirs, &head, false);
+            drop(sessions);
+            arrived
+        })
+        .await
+    }
+
+    pub(super) fn apply_step(&self, step: &Step) -> Result<()> {
+        let session = self.replica.session()?;
+        let (Some(parcel), None) = (step.claim.parcel, retained(&session, step.claim.to)?) else {
+            return Ok(());
+        };
+        let base = retained(&session, step.claim.from)?
+            .ok_or_else(|| Error::NotRetained(format!("mainline {}", step.claim.from)))?;
+        let (mut reader, mut new) = (Reader::open(&self.shelf, parcel)?, base);
+        for tree in new.trees_mut() {
+            *tree = reader.apply(&session, *tree)?;
+        }
+        if new.id() != step.claim.to {
+            self.shelf.remove(parcel.id)?;
+            return Err(Error::Malformed(format!("delta: it does not lead to mainline {}", step.claim.to)));
+        }
+        self.arrive(base, new, step, true)
+    }
+
+    /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
+    fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
+        let _turn = self.replica.lock_mainline()?;
+        let (session, mut batch) = (self.replica.session()?, Batch::default());
+        if tables::RETAINED.has(&session, &new.id())? {
+            return Ok(());
+        }
+        let kept = self.replica.retain(&session, &mut batch, base, new)?;
+        if has_parcel {
+            STEPS.set(&mut batch, &step.claim.from, &KeptStep { step: *step, arrived: kept.arrived });
+        }
+        if new.ledger.covers(&session, current(&session)?.mainline.ledger)? {
+            self.replica.install(&session, &mut batch, &kept)?;
+            HEAD.set(&mut batch, &(), step);
+        }
+        Ok(session.commit(batch)?)
+    }
+
+    /// A mainline that was seeded from a disk has no depot's word yet.
+    fn adopt_head(&self, head: &Step) -> Result<()> {
+        let _turn = self.replica.lock_mainline()?;
+        let (session, mut batch) = (self.replica.session()?, Batch::default());
+        if current(&session)?.mainline.id() == head.claim.to {
+            HEAD.set(&mut batch, &(), head);
+        }
+        crate::replica::commit_if_any(&session, batch)
+    }
+}
+
+fn newest_first(session: &Session) -> Result<Vec<MainlineId>> {
+    let all: Vec<_> =
+        tables::RETAINED.all(session).map_ok(|(id, it)| (Reverse(it.number), id)).try_collect()?;
+    let mut starts = all.into_iter().sorted().map(|(_, id)| id).take(MOST_STARTS).collect_vec();
+    starts.push(current(session)?.mainline.id());
+    starts.dedup();
+    Ok(starts)
+}

@@ -1,0 +1,146 @@
+//! When a depot merges. One depot sets the pace and the rest replay its steps, so that the fleet
+//! shares one chain of deltas. That is for speed only: any depot may merge at any time.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout_at};
+
+use super::Node;
+use super::budget::Budget;
+use super::message::PlanStep;
+use super::view::View;
+use crate::history::Inbox;
+use crate::replica::{SMALLEST_STEP, next_step};
+use crate::{Error, Result};
+
+/// A small step waits for this long a lull in arrivals, but no longer than `GATHER` in all.
+const LULL: Duration = Duration::from_millis(100);
+const GATHER: Duration = Duration::from_millis(1000);
+/// Small steps beyond a night's worth come no closer than this, so that a trickle of commits all
+/// day does not make a mainline a second.
+const SMALL_STEP_EVERY: Duration = Duration::from_secs(10);
+const SMALL_STEP_BURST: u32 = 40;
+/// A depot merges for itself when the leader has done nothing about its commits for this long.
+/// Each further depot waits a little longer, so that one takes over and not all.
+const PATIENCE: Duration = Duration::from_secs(20);
+const PATIENCE_PER_RANK: Duration = Duration::from_secs(4);
+
+impl Node {
+    pub(super) async fn lead_or_replay(&self) -> Result<()> {
+        let mut small_steps = Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY);
+        // The inbox and mainline when nothing could be merged, so that it is not tried again.
+        let mut stuck = None;
+        let fingerprint = |view: &View| (view.mainline, Vec::from_iter(view.inbox.keys().copied()));
+        loop {
+            self.until(None, |view| {
+                (!view.inbox.is_empty() && stuck != Some(fingerprint(view))).then_some(())
+            })
+            .await;
+            let replay = self.wait_for_turn(&small_steps).await;
+            let view = self.view();
+            let merged = match replay {
+                Some(step) => self.replay(step).await?,
+                None => self.write(|node| node.replica.advance_mainline(next_step)).await?,
+            };
+            if merged == 0 {
+                stuck = Some(fingerprint(&view));
+            } else if backlog(&view) < SMALLEST_STEP {
+                small_steps.spend();
+            }
+        }
+    }
+
+    /// Returns another depot's step that can be replayed, or `None` when it is time to make our own.
+    async fn wait_for_turn(&self, small_steps: &Budget) -> Option<PlanStep> {
+        let started = Instant::now();
+        let (mut arrivals, mut last_arrival) = (0, started);
+        let (mut lead, mut last_lead) = (0, started);
+        loop {
+            let (view, now) = (self.view(), Instant::now());
+            if let Some(step) = self.replayable(&view) {
+                return Some(step);
+            }
+            if view.inbox.len() != arrivals || !self.claims.lock().is_empty() {
+                (arrivals, last_arrival) = (view.inbox.len(), now);
+            }
+            // The leader is alive while its mainline grows, or while its commits are still arriving here.
+            let depots = self.depots();
+            let furthest = depots.iter().map(|depot| depot.state().commits()).max().unwrap_or(0);
+            if furthest != lead || depots.iter().any(|depot| !depot.state().has_nothing_to_pull()) {
+                (lead, last_lead) = (furthest, now);
+            }
+            let is_hurried = Arc::strong_count(&self.hurry) > 1;
+            let due = match self.rank(&view) {
+                0 if backlog(&view) >= SMALLEST_STEP || (is_hurried && self.claims.lock().is_empty()) => now,
+                0 if is_hurried => started + GATHER,
+                0 => (last_arrival + LULL).min(started + GATHER).max(small_steps.ready_at()),
+                rank => last_lead + PATIENCE + PATIENCE_PER_RANK * rank,
+            };
+            if due <= now || view.inbox.is_empty() {
+                return None;
+            }
+            let mut is_first_look = true;
+            let changed = self.until(None, |_| (!std::mem::take(&mut is_first_look)).then_some(()));
+            timeout_at(due.min(now + GATHER), changed).await.ok();
+        }
+    }
+
+    /// How many connected depots come before this one. The furthest leads, so that one that has just
+    /// come back catches up first; among equals, the lowest name.
+    fn rank(&self, view: &View) -> u32 {
+        let own = (Reverse(view.commits), self.replica.name(), self.replica.key());
+        let depots = self.depots();
+        let before =
+            depots.iter().filter(|it| (Reverse(it.state().commits()), it.name(), it.certificate.key()) < own);
+        before.count() as u32
+    }
+
+    fn replayable(&self, view: &View) -> Option<PlanStep> {
+        let is_ready = |step: &&PlanStep| {
+            step.from == view.mainline && step.commits.iter().all(|id| view.inbox.contains_key(id))
+        };
+        let depots = self.peers().into_iter().filter(|peer| peer.is_depot());
+        let steps = depots.filter_map(|depot| {
+            let state = depot.state();
+            Some((
+                Reverse(state.commits()),
+                depot.name().to_owned(),
+                state.plan.iter().find(is_ready)?.clone(),
+            ))
+        });
+        steps.min_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1))).map(|(.., step)| step)
+    }
+
+    async fn replay(&self, step: PlanStep) -> Result<usize> {
+        let (from, to) = (step.from, step.to);
+        let (merged, reached) = self
+            .write(move |node| {
+                let merged = node.replica.advance_mainline(|session, mainline| {
+                    Ok(if mainline.id() == from {
+                        Inbox::sort(session, mainline.ledger, step.commits)?.ready
+                    } else {
+                        Vec::new()
+                    })
+                })?;
+                Ok((merged, crate::replica::NEXT.get(&node.replica.session()?, &from)?))
+            })
+            .await?;
+        if reached != Some(to) {
+            self.peers()
+                .iter()
+                .for_each(|peer| self.update_peer(peer, |state| state.plan.retain(|step| step.to != to)));
+            if merged > 0 {
+                return Err(Error::Peer(format!(
+                    "merging the commits of mainline {to} gave another mainline here"
+                )));
+            }
+        }
+        Ok(merged.max(1))
+    }
+}
+
+fn backlog(view: &View) -> u64 {
+    view.inbox.values().fold(0, |sum, commit| sum.saturating_add(commit.edits))
+}

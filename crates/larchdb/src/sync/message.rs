@@ -1,0 +1,114 @@
+//! What peers say to each other. Pieces of parcels and whole trees have channels of their own.
+
+use bytes::Bytes;
+use larch_net::Caller;
+use larch_transfer::Parcel;
+use larch_tree::Hash;
+use larch_trust::{Certificate, Fact, Refusal, Signature};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::step::Step;
+use crate::Result;
+use crate::encoding::{decode, encode};
+use crate::history::{Commit, CommitId, MainlineId};
+
+pub const PROTOCOL: u32 = 1;
+pub const CONTROL: u8 = 0;
+/// Answers here can be large, so they stay out of the way of [`CONTROL`].
+pub const COMMITS: u8 = 3;
+
+/// One-way messages. `Hello` comes first, and its first field is the same in every protocol.
+#[derive(Serialize, Deserialize)]
+pub enum Notice {
+    Hello(u32, Bytes),
+    Refused(Refusal),
+    News(Box<News>),
+    Renewed(Certificate),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    pub certificate: Certificate,
+    /// Digests of the facts that vans need and of all facts. Facts are sent only if these differ.
+    pub facts: [[u8; 16]; 2],
+    /// The slot that a van's unsealed saves would take, so that a depot can say if it is taken.
+    pub open_slot: Option<Hash>,
+    /// Whether the sender will hang up after one exchange.
+    pub is_brief: bool,
+}
+
+/// What has changed since the last `News` on this link. The first is sent even if it is empty.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct News {
+    pub facts: Vec<Fact>,
+    /// The step that led to the sender's mainline.
+    pub head: Option<Step>,
+    /// Commits that the sender holds and the receiver may lack.
+    pub offers: Vec<CommitId>,
+    /// How many links lie between a van and the nearest depot.
+    pub distance: Option<u8>,
+    /// A mainline that two depots hold, or the only one.
+    pub mirrored: Option<MainlineId>,
+    /// The commit that already fills the receiver's open slot: it has been restored from a copy.
+    pub twin: Option<CommitId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Redeems an invitation, in place of a `Hello`. Answer: `Result<Welcome, Refusal>`.
+    Join { secret: [u8; 32] },
+    /// Answer: `Package`. Unless `whole`, the change may be patched against the commit's mainline.
+    Commit { id: CommitId, whole: bool },
+    /// Answer: `Vec<Step>`, to the head from the first of these that has any; empty if none has.
+    Route { from: Vec<MainlineId> },
+    /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
+    Plan { from: MainlineId },
+    /// Answer: `[Hash; 4]`, the roots of that mainline.
+    Roots { of: MainlineId },
+    /// Answered once all offers so far are pulled and, by a depot, merged. Answer: `Result<Settled, Refusal>`.
+    Settle,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Welcome {
+    pub certificate: Certificate,
+    pub facts: Vec<Fact>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Package {
+    pub commit: Commit,
+    pub signature: Signature,
+    pub cargo: Cargo,
+}
+
+/// How to get a commit's change.
+#[derive(Serialize, Deserialize)]
+pub enum Cargo {
+    Blocks { is_patched: bool, blocks: Vec<Bytes> },
+    Parcel { is_patched: bool, parcel: Parcel },
+    Trees([[Hash; 3]; 2]),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PlanStep {
+    pub from: MainlineId,
+    pub to: MainlineId,
+    pub commits: Vec<CommitId>,
+}
+
+/// An answer can overtake notices, so this says how many `News` came before it.
+#[derive(Serialize, Deserialize)]
+pub struct Settled {
+    pub news_sent: u64,
+}
+
+pub fn tell(caller: &Caller, notice: &Notice) {
+    caller.notify(CONTROL, encode(notice));
+}
+
+pub async fn ask<T: DeserializeOwned>(caller: &Caller, request: &Request) -> Result<T> {
+    let channel = if matches!(request, Request::Commit { .. }) { COMMITS } else { CONTROL };
+    decode(&caller.call(channel, encode(request)).await?)
+}

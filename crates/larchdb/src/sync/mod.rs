@@ -1,0 +1,41 @@
+//! Exchanging work with peers.
+//!
+//! Commits flow towards depots and mainlines flow towards vans. Each side says what it has, and the
+//! other pulls what it lacks, so a link may be cut or a process killed at any point.
+//!
+//! [`Replica::sync`](crate::Replica::sync) and [`Replica::clone_from`](crate::Replica::clone_from)
+//! do one exchange. A [`Node`] keeps a replica in sync for as long as it runs. It takes links from
+//! sockets or from a simulator, and reads the time only from Tokio.
+
+mod announce;
+mod answer;
+mod budget;
+mod clone;
+mod conversation;
+mod event;
+mod follow;
+mod housekeeping;
+mod lead;
+mod message;
+mod node;
+mod packing;
+mod parcels;
+mod peer;
+mod plan;
+mod publish;
+mod pull;
+mod sections;
+mod settle;
+mod sockets;
+mod step;
+mod tend;
+mod view;
+
+pub use clone::{CloneOptions, clone_over};
+pub use event::{Event, Observer};
+pub use larch_net::{Link, Traffic};
+pub use node::Node;
+pub(crate) use parcels::drop_old_parcels;
+pub use peer::PeerStatus;
+pub use settle::Synced;
+pub use sockets::ServeOptions;

@@ -1,0 +1,251 @@
+//! The state that a replica's sync tasks share, and how they wait for it to change.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, pending};
+use futures::{FutureExt, future::BoxFuture};
+use larch_transfer::{Shelf, Swarm, TreeServer};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::sleep;
+
+use super::peer::{Failure, Peer, PeerState, PeerStatus};
+use super::view::View;
+use super::{Event, Observer, answer, parcels};
+use crate::history::{CommitId, MainlineId};
+use crate::{Error, Replica, Result};
+
+/// Other processes write to the replica too, and only polling shows it.
+const POLL_EVERY: Duration = Duration::from_millis(100);
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const LAST_RETRY: Duration = Duration::from_secs(20);
+
+/// A replica that keeps itself in sync with whatever peers it is given.
+///
+/// Poll [`run`](Node::run), and [`converse`](Node::converse) for each link. [`serve`](Node::serve)
+/// does both over sockets. Dropping those futures stops the node safely at any point.
+#[derive(Clone)]
+pub struct Node(Arc<Shared>);
+
+#[doc(hidden)]
+pub struct Shared {
+    pub(super) replica: Replica,
+    /// Whether the node is for one exchange, and so should neither wait for better peers nor retry.
+    pub(super) is_brief: bool,
+    pub(super) shelf: Shelf,
+    pub(super) swarm: Swarm,
+    pub(super) trees: TreeServer,
+    pub(super) peers: Mutex<Vec<Arc<Peer>>>,
+    /// Commits that are being fetched, so that no second peer is asked for them.
+    pub(super) claims: Mutex<BTreeSet<CommitId>>,
+    /// Limits how many changes are encoded or decoded at once. Waiters go in turn.
+    pub(super) coders: Semaphore,
+    /// Held while a direct step is weighed or built. It remembers the pairs that were not worth one.
+    pub(super) direct: tokio::sync::Mutex<BTreeSet<(MainlineId, MainlineId)>>,
+    /// Counts failures of the node's own tasks, with the last.
+    pub(super) failure: Mutex<(u64, Option<Failure>)>,
+    /// Cloned by each peer that waits for its commits to merge.
+    pub(super) hurry: Arc<()>,
+    view: Mutex<Arc<View>>,
+    refreshing: tokio::sync::Mutex<()>,
+    changed: watch::Sender<()>,
+    observer: Observer,
+}
+
+impl std::ops::Deref for Node {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl Node {
+    /// A node for `replica` that tells `observer` what happens.
+    pub fn new(replica: &Replica, observer: Observer) -> Result<Node> {
+        Node::build(replica, observer, false)
+    }
+
+    /// A node for one [`exchange`](Node::exchange).
+    pub fn brief(replica: &Replica, observer: Observer) -> Result<Node> {
+        Node::build(replica, observer, true)
+    }
+
+    fn build(replica: &Replica, observer: Observer, is_brief: bool) -> Result<Node> {
+        let shelf = parcels::open_shelf(replica)?;
+        let seed = (replica.environment().random)().first_chunk().copied().unwrap_or_default();
+        Ok(Node(Arc::new(Shared {
+            replica: replica.clone(),
+            is_brief,
+            swarm: Swarm::new(shelf.clone(), u64::from_le_bytes(seed)),
+            shelf,
+            trees: TreeServer::new(replica.store().clone(), Arc::new(answer::find_tree)),
+            peers: Mutex::default(),
+            claims: Mutex::default(),
+            coders: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)),
+            direct: tokio::sync::Mutex::default(),
+            failure: Mutex::default(),
+            hurry: Arc::default(),
+            view: Mutex::new(Arc::new(View::read(replica, None)?)),
+            refreshing: tokio::sync::Mutex::default(),
+            changed: watch::Sender::new(()),
+            observer,
+        })))
+    }
+
+    /// The replica that this node serves.
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// The peers that are connected now.
+    pub fn peer_statuses(&self) -> Vec<PeerStatus> {
+        self.peers().iter().map(|peer| peer.status()).collect()
+    }
+
+    /// Does the replica's own part for ever: a depot merges and publishes, a van follows mainline,
+    /// and both seal their saves, collect garbage and repair damage.
+    pub async fn run(&self) -> Infallible {
+        self.report_mainline(&self.view());
+        let mut tasks: Vec<BoxFuture<Infallible>> = vec![
+            self.retrying("reading the replica", || self.poll_replica()).boxed(),
+            self.retrying("sharing saves", || self.tend_branch()).boxed(),
+            self.retrying("housekeeping", || self.keep_house()).boxed(),
+        ];
+        if self.replica.is_depot() {
+            tasks.push(self.retrying("merging", || self.lead_or_replay()).boxed());
+            tasks.push(self.retrying("publishing", || self.publish_steps()).boxed());
+        } else {
+            tasks.push(self.retrying("following mainline", || self.follow()).boxed());
+        }
+        join_all(tasks).await;
+        pending().await
+    }
+
+    /// Runs `task` again whenever it ends, and waits longer after each failure in a row.
+    pub(super) async fn retrying<F>(&self, name: &'static str, task: impl Fn() -> F) -> Infallible
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let mut pause = FIRST_RETRY;
+        loop {
+            let started = tokio::time::Instant::now();
+            let Err(error) = task().await else { continue };
+            self.report_failure(name, &error);
+            if !matches!(error, Error::Net(_)) {
+                let mut failure = self.failure.lock();
+                *failure = (failure.0 + 1, Some(error.into()));
+            }
+            self.wake();
+            pause = if started.elapsed() > LAST_RETRY { FIRST_RETRY } else { LAST_RETRY.min(pause * 2) };
+            sleep(pause).await;
+        }
+    }
+
+    async fn poll_replica(&self) -> Result<()> {
+        sleep(POLL_EVERY).await;
+        self.refresh().await
+    }
+
+    pub(super) fn view(&self) -> Arc<View> {
+        self.view.lock().clone()
+    }
+
+    /// Makes the view show everything that was committed before the call.
+    pub(super) async fn refresh(&self) -> Result<()> {
+        let sequence = self.replica.store().sequence()?;
+        let _alone = self.refreshing.lock().await;
+        let old = self.view();
+        if old.sequence >= sequence {
+            return Ok(());
+        }
+        let earlier = old.clone();
+        let new = Arc::new(self.work(move |node| View::read(&node.replica, Some(&earlier))).await?);
+        *self.view.lock() = new.clone();
+        if new.mainline != old.mainline {
+            self.report_mainline(&new);
+        }
+        if let Some(branch) = new.branch.filter(|it| old.branch.is_none_or(|old| old.mainline != it.mainline))
+        {
+            self.report(Event::Crew { mainline: branch.mainline, root: branch.root });
+        }
+        self.wake();
+        Ok(())
+    }
+
+    /// Runs `job`, which reads the disk or computes, off the network's threads.
+    pub(super) async fn work<T: Send + 'static>(&self, job: impl FnOnce(&Node) -> T + Send + 'static) -> T {
+        let node = self.clone();
+        larch_net::work(move || job(&node)).await
+    }
+
+    /// Like [`work`](Node::work), for a job that commits.
+    pub(super) async fn write<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Node) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let result = self.work(job).await?;
+        self.refresh().await?;
+        Ok(result)
+    }
+
+    pub(super) fn peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.lock().clone()
+    }
+
+    /// The connected depots that have said how they stand and will stay.
+    pub(super) fn depots(&self) -> Vec<Arc<Peer>> {
+        let is_steady_depot =
+            |peer: &&Arc<Peer>| peer.is_depot() && !peer.is_brief && peer.state().news_heard > 0;
+        self.peers.lock().iter().filter(is_steady_depot).cloned().collect()
+    }
+
+    pub(super) fn update_peer<T>(&self, peer: &Peer, change: impl FnOnce(&mut PeerState) -> T) -> T {
+        let result = change(&mut peer.state());
+        peer.changed.send_replace(());
+        // A depot's own tasks do not depend on any one van, and it has hundreds to wake.
+        if peer.is_depot() || !self.replica.is_depot() {
+            self.wake();
+        }
+        result
+    }
+
+    pub(super) fn wake(&self) {
+        self.changed.send_replace(());
+    }
+
+    /// Waits until `check` gives something. It is tried whenever the node, or `peer`, changes.
+    pub(super) async fn until<T>(&self, peer: Option<&Peer>, mut check: impl FnMut(&View) -> Option<T>) -> T {
+        let mut node_changed = self.changed.subscribe();
+        let mut peer_changed = peer.map_or(&self.changed, |peer| &peer.changed).subscribe();
+        loop {
+            node_changed.mark_unchanged();
+            peer_changed.mark_unchanged();
+            if let Some(found) = check(&self.view()) {
+                return found;
+            }
+            tokio::select! { biased; _ = node_changed.changed() => {}, _ = peer_changed.changed() => {} }
+        }
+    }
+
+    pub(super) fn report(&self, event: Event) {
+        (self.observer)(event);
+    }
+
+    pub(super) fn report_failure(&self, task: &'static str, error: &Error) {
+        let reason = error.to_string();
+        self.report(if matches!(error, Error::Refused(_)) {
+            Event::Refused { reason }
+        } else {
+            Event::Failed { task, reason }
+        });
+    }
+
+    fn report_mainline(&self, view: &View) {
+        self.report(Event::Mainline { id: view.mainline, root: view.root, commits: view.commits });
+    }
+}

@@ -1,0 +1,128 @@
+//! A commit's change, to a parcel and back.
+//!
+//! The first section brings the base up to the values that the change started from; it is empty
+//! unless the crew edited its own earlier edits. The second holds the edits, as patches. The last
+//! six hold, whole, the few updates that touch a conflict. With an empty base nothing need be shared.
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_transfer::{Parcel, Shelf};
+use larch_tree::{Difference, Edit, Tree};
+
+use super::Node;
+use super::message::{Cargo, Package};
+use super::parcels::{PACKED, Packed};
+use super::peer::Peer;
+use super::sections::{self, Reader, Section};
+use crate::history::{Change, Commit, CommitId, HeldCommit, State, Update};
+use crate::replica::{held, retained};
+use crate::streams::batches;
+use crate::{Error, Result};
+
+/// A parcel up to this size comes with its commit, which saves two round trips. A cut resends it whole.
+const LARGEST_INLINE: u64 = 32 << 10;
+
+impl Node {
+    pub(super) async fn package(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<Package> {
+        let _turn = self.coders.acquire().await;
+        // Depots keep many mainlines. A van is likely to have only the one that it reported.
+        let (their_mainline, is_depot) = (peer.state().mainline(), peer.is_depot());
+        self.work(move |node| {
+            let session = node.replica.session()?;
+            let held = held(&session, id)?;
+            let may_patch = !whole && (is_depot || their_mainline == held.commit.mainline);
+            let cargo = if held.commit.bulk {
+                Cargo::Trees(held.change.roots())
+            } else {
+                node.cargo(&session, &held, may_patch)?
+            };
+            Ok(Package { commit: held.commit, signature: held.signature, cargo })
+        })
+        .await
+    }
+
+    fn cargo(&self, session: &Session, held: &HeldCommit, may_patch: bool) -> Result<Cargo> {
+        let base =
+            retained(session, held.commit.mainline)?.filter(|_| may_patch).map(|it| it.version.contents);
+        let is_usable = |packed: &Packed| {
+            (if packed.is_patched { may_patch } else { base.is_none() }) && self.shelf.has(packed.parcel)
+        };
+        let Packed { is_patched, parcel, .. } = match PACKED.get(session, &held.id)?.filter(is_usable) {
+            Some(packed) => packed,
+            None => {
+                let parcel = pack(&self.shelf, session, base.unwrap_or_default(), held)?;
+                let (packed, mut batch) = (
+                    Packed { is_patched: base.is_some(), parcel, made: self.replica.now() },
+                    Batch::default(),
+                );
+                PACKED.set(&mut batch, &held.id, &packed);
+                session.commit(batch)?;
+                packed
+            }
+        };
+        if parcel.bytes > LARGEST_INLINE {
+            return Ok(Cargo::Parcel { is_patched, parcel });
+        }
+        Ok(Cargo::Blocks { is_patched, blocks: self.shelf.blocks(parcel)?.try_collect()? })
+    }
+}
+
+fn plain(update: Update) -> Result<Difference, Update> {
+    match update {
+        Update { key, old: State::Settled(old), new: State::Settled(new) } => {
+            Ok(Difference { key, old, new })
+        }
+        conflicted => Err(conflicted),
+    }
+}
+
+pub fn pack(shelf: &Shelf, session: &Session, base: Tree, held: &HeldCommit) -> Result<Parcel> {
+    let (mut start, mut conflicted) = (base, Change::default());
+    for batch in batches(held.change.updates(session), Update::weight) {
+        let (edits, others): (Vec<_>, Vec<_>) = batch?.into_iter().map(plain).partition_result();
+        conflicted = conflicted.with(session, &others)?;
+        let in_base = base.get_many(session, &edits.iter().map(|edit| edit.key.clone()).collect_vec())?;
+        let corrections = edits.into_iter().zip(in_base).filter(|(edit, in_base)| edit.old != *in_base);
+        start =
+            start.apply(session, corrections.map(|(edit, _)| Ok(Edit { key: edit.key, value: edit.old })))?;
+    }
+    let edits = held.change.updates(session).filter_map_ok(|update| plain(update).ok()).map(|edit| Ok(edit?));
+    let patches = [Section::between(session, base, start), Section { base: start, changes: Box::new(edits) }];
+    let whole = conflicted.trees_mut().map(|tree| Section::between(session, Tree::EMPTY, *tree));
+    sections::write(shelf, session, held.commit.summary.edits, patches.into_iter().chain(whole))
+}
+
+/// The change in `parcel`, checked against `commit`.
+pub fn unpack(
+    shelf: &Shelf,
+    session: &Session,
+    base: Tree,
+    parcel: Parcel,
+    commit: &Commit,
+) -> Result<Change> {
+    let mismatch =
+        || Error::Malformed(format!("commit {}: its change does not match it", commit.id().short()));
+    let mut reader = Reader::open(shelf, parcel)?;
+    let start = reader.apply(session, base)?;
+    let update =
+        |Difference { key, old, new }| Update { key, old: State::Settled(old), new: State::Settled(new) };
+    let (mut change, mut edits) = (Change::default(), 0);
+    let mut add = |updates: &mut dyn Iterator<Item = Result<Update>>| {
+        batches(updates, Update::weight).try_for_each(|batch| {
+            let batch = batch?;
+            edits += batch.len() as u64;
+            if edits > commit.summary.edits {
+                return Err(mismatch());
+            }
+            change = change.with(session, &batch)?;
+            Ok(())
+        })
+    };
+    add(&mut reader.changes(session, start).map_ok(update))?;
+    let mut conflicted = Change::default();
+    for tree in conflicted.trees_mut() {
+        *tree = reader.apply(session, Tree::EMPTY)?;
+    }
+    add(&mut conflicted.updates(session))?;
+    if Change::digest(&change.roots()) != commit.change { Err(mismatch()) } else { Ok(change) }
+}

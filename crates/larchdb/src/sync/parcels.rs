@@ -1,0 +1,86 @@
+//! Which parcels the shelf keeps, and for how long.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::{Batch, Usage};
+use larch_transfer::{Parcel, Shelf};
+use larch_tree::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::step::{HEAD, STEPS};
+use crate::history::{CommitId, Table, plain_record, tables};
+use crate::replica::{commit_if_any, days};
+use crate::{Replica, Result};
+
+/// Changes that are encoded already, so that each is encoded once however many peers ask.
+pub const PACKED: Table<CommitId, Packed> = Table::new("packed/");
+/// When a parcel that no record names was first seen. It may be a download that will resume.
+const STRAYS: Table<Hash, u64> = Table::new("stray/");
+plain_record!(Packed);
+
+/// A transfer on a thin link must outlast any setting, in seconds.
+const LEAST_LIFETIME: u64 = 6 * 3600;
+const STRAY_DAYS: u32 = 3;
+const LEAST_ALLOWANCE: u64 = 16 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Packed {
+    pub is_patched: bool,
+    pub parcel: Parcel,
+    pub made: u64,
+}
+
+pub fn open_shelf(replica: &Replica) -> Result<Shelf> {
+    Ok(Shelf::open(replica.environment().disk.clone(), &replica.dir().join("parcels"))?)
+}
+
+/// Drops steps from before `oldest` or beyond the disk's allowance, and whatever transfers left behind.
+pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result<()> {
+    let (shelf, now) = (open_shelf(replica)?, replica.now());
+    let shelved = shelf.list()?;
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    let recently = now.saturating_sub(LEAST_LIFETIME);
+    let (mut kept, mut dropped) = (BTreeSet::new(), BTreeSet::new());
+    kept.extend(HEAD.get(&session, &())?.and_then(|head| head.claim.parcel).map(|parcel| parcel.id));
+
+    let mut room = (usage.disk_bytes / if replica.is_depot() { 2 } else { 16 }).max(LEAST_ALLOWANCE);
+    let steps: Vec<_> = STEPS.all(&session).try_collect()?;
+    for (from, it) in steps.into_iter().sorted_by_key(|(_, it)| Reverse(it.step.claim.commits)) {
+        let parcel = it.step.claim.parcel;
+        if room > 0 && it.arrived >= oldest.min(recently) {
+            room = room.saturating_sub(parcel.map_or(0, |parcel| parcel.bytes));
+            kept.extend(parcel.map(|parcel| parcel.id));
+        } else {
+            STEPS.remove(&mut batch, &from);
+            dropped.extend(parcel.map(|parcel| parcel.id));
+        }
+    }
+    for item in PACKED.all(&session) {
+        let (id, packed) = item?;
+        if packed.made >= recently || tables::INBOX.has(&session, &id)? {
+            kept.insert(packed.parcel.id);
+        } else {
+            PACKED.remove(&mut batch, &id);
+            dropped.insert(packed.parcel.id);
+        }
+    }
+
+    let mut strays = BTreeSet::new();
+    for (id, _) in shelved.into_iter().filter(|(id, _)| !kept.contains(id)) {
+        let first_seen = STRAYS.get(&session, &id)?;
+        if dropped.contains(&id) || first_seen.is_some_and(|seen| seen.abs_diff(now) > days(STRAY_DAYS)) {
+            shelf.remove(id)?;
+        } else if strays.insert(id) && first_seen.is_none() {
+            STRAYS.set(&mut batch, &id, &now);
+        }
+    }
+    STRAYS
+        .keys(&session)?
+        .iter()
+        .filter(|id| !strays.contains(id))
+        .for_each(|id| STRAYS.remove(&mut batch, id));
+    commit_if_any(&session, batch)?;
+    Ok(larch_transfer::expire_pins(replica.store(), now)?)
+}

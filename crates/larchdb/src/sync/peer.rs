@@ -1,0 +1,150 @@
+//! What is known of one connected peer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use larch_net::{Caller, Traffic};
+use larch_trust::{Certificate, Refusal, Role, Roster};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::message::PlanStep;
+use super::step::Step;
+use crate::history::{CommitId, Mainline, MainlineId};
+use crate::{Error, Result};
+
+/// The distance of a van that knows no way to a depot.
+pub const UNREACHED: u8 = 8;
+
+pub struct Peer {
+    pub certificate: Certificate,
+    pub caller: Caller,
+    pub is_brief: bool,
+    pub since: Instant,
+    pub told: Mutex<Told>,
+    pub changed: watch::Sender<()>,
+    state: Mutex<PeerState>,
+}
+
+#[derive(Default)]
+pub struct PeerState {
+    pub news_heard: u64,
+    pub head: Option<Step>,
+    pub distance: Option<u8>,
+    pub mirrored: Option<MainlineId>,
+    /// This van's own commit that the peer holds, until it is here too.
+    pub twin: Option<CommitId>,
+    /// Commits to pull that have not been started, and those that have.
+    pub wanted: BTreeSet<CommitId>,
+    pub pulling: BTreeSet<CommitId>,
+    /// Commits of revoked authors, which are taken only if other work needs them.
+    pub withheld: BTreeSet<CommitId>,
+    /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
+    pub plan: Vec<PlanStep>,
+    pub planned: Option<(MainlineId, MainlineId)>,
+    /// A mainline of the peer's that this van could not get from it.
+    pub out_of_reach: Option<MainlineId>,
+    /// The last thing that went wrong with the peer's work, for whoever waits on it.
+    pub failure: Option<Failure>,
+}
+
+/// What this side has said on the link.
+#[derive(Default)]
+pub struct Told {
+    pub news_sent: u64,
+    pub roster: Option<Arc<Roster>>,
+    pub head: Option<MainlineId>,
+    pub offers: BTreeSet<CommitId>,
+    pub distance: Option<u8>,
+    pub mirrored: Option<(MainlineId, Instant)>,
+    pub twin: Option<CommitId>,
+}
+
+/// An error that several waiters can each be given.
+#[derive(Clone, Debug)]
+pub enum Failure {
+    Refused(Refusal),
+    Other(Arc<Error>),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        match error {
+            Error::Refused(refusal) => Failure::Refused(refusal),
+            error => Failure::Other(Arc::new(error)),
+        }
+    }
+}
+
+impl Failure {
+    pub fn raise<T>(self) -> Result<T> {
+        Err(match self {
+            Failure::Refused(refusal) => Error::Refused(refusal),
+            Failure::Other(error) => Error::Shared(error),
+        })
+    }
+}
+
+/// A connected peer, as an operator sees it.
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    /// Its name.
+    pub name: String,
+    /// Depot or van.
+    pub role: Role,
+    /// The mainline that it last reported.
+    pub mainline: MainlineId,
+    /// How many commits that holds.
+    pub commits: u64,
+    /// Commits still to be fetched from it.
+    pub pulling: usize,
+    /// Bytes on this link so far.
+    pub traffic: Traffic,
+}
+
+impl Peer {
+    pub fn new(certificate: Certificate, caller: Caller, is_brief: bool, told: Told) -> Peer {
+        let (changed, state) = (watch::Sender::new(()), Mutex::default());
+        Peer { certificate, caller, is_brief, since: Instant::now(), told: Mutex::new(told), changed, state }
+    }
+
+    pub fn name(&self) -> &str {
+        self.certificate.name()
+    }
+
+    pub fn is_depot(&self) -> bool {
+        self.certificate.role() == Role::Depot
+    }
+
+    /// For reading. Changes go through [`Node::update_peer`](super::Node::update_peer), which wakes those who wait.
+    pub fn state(&self) -> MutexGuard<'_, PeerState> {
+        self.state.lock()
+    }
+
+    pub fn status(&self) -> PeerStatus {
+        let state = self.state();
+        PeerStatus {
+            name: self.name().into(),
+            role: self.certificate.role(),
+            mainline: state.mainline(),
+            commits: state.commits(),
+            pulling: state.wanted.len() + state.pulling.len(),
+            traffic: self.caller.traffic(),
+        }
+    }
+}
+
+impl PeerState {
+    pub fn mainline(&self) -> MainlineId {
+        self.head.map_or_else(|| Mainline::default().id(), |head| head.claim.to)
+    }
+
+    pub fn commits(&self) -> u64 {
+        self.head.map_or(0, |head| head.claim.commits)
+    }
+
+    pub fn has_nothing_to_pull(&self) -> bool {
+        self.wanted.is_empty() && self.pulling.is_empty()
+    }
+}

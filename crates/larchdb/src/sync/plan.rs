@@ -1,0 +1,119 @@
+//! Noticing that a depot's mainline differs from ours, and finding the commits that make the difference.
+
+use std::time::Duration;
+
+use larch_tree::Hash;
+use tokio::time::sleep;
+
+use super::Node;
+use super::message::{PlanStep, Request, ask};
+use super::peer::Peer;
+use super::view::View;
+use crate::history::{Ledger, MainlineId, tables};
+use crate::replica::{NEXT, current, retained};
+use crate::{Error, Result};
+
+const MOST_PLANNED_COMMITS: usize = 20_000;
+/// A depot that replays another is often a moment behind its own vans.
+const LAG_GRACE: Duration = Duration::from_secs(3);
+
+impl Node {
+    pub(super) async fn compare_mainlines(&self, peer: &Peer) -> Result<()> {
+        match (self.replica.is_depot(), peer.is_depot()) {
+            (true, true) => self.learn_plan(peer).await,
+            (false, true) if !self.is_brief => self.make_up_for(peer).await,
+            _ => std::future::pending().await,
+        }
+    }
+
+    /// A depot that lacks part of a van's mainline may have lost it with its disk or with its leader.
+    async fn make_up_for(&self, depot: &Peer) -> Result<()> {
+        let lacks_some = |view: &View| {
+            let state = depot.state();
+            let is_apart = state.commits() <= view.commits || view.has_fork || state.out_of_reach.is_some();
+            state.news_heard > 0 && state.mainline() != view.mainline && is_apart
+        };
+        let before = self
+            .until(Some(depot), |view| lacks_some(view).then(|| (depot.state().mainline(), view.has_fork)))
+            .await;
+        sleep(if before.1 { Duration::ZERO } else { LAG_GRACE }).await;
+        let view = self.view();
+        if lacks_some(&view) && (view.has_fork || depot.state().mainline() == before.0) {
+            self.offer_everything(depot).await?;
+            self.until(Some(depot), |view| (!lacks_some(view)).then_some(())).await;
+        }
+        Ok(())
+    }
+
+    async fn learn_plan(&self, depot: &Peer) -> Result<()> {
+        let (ours, theirs) =
+            self.until(Some(depot), |view| Some((view.mainline, self.unplanned(depot, view)?))).await;
+        let has_been_there =
+            self.work(move |node| retained(&node.replica.session()?, theirs)).await?.is_some();
+        let (plan, commits) = if has_been_there {
+            (Vec::new(), Vec::new())
+        } else if let Some(plan) =
+            ask::<Option<Vec<PlanStep>>>(&depot.caller, &Request::Plan { from: ours }).await?
+        {
+            let commits = plan.iter().flat_map(|step| step.commits.iter().copied()).collect();
+            (plan, commits)
+        } else {
+            self.plan_by_ledger(depot, theirs).await?
+        };
+        self.update_peer(depot, |state| {
+            state.wanted.extend(commits);
+            (state.plan, state.planned) = (plan, Some((ours, theirs)));
+        });
+        Ok(())
+    }
+
+    /// The depot's mainline, if nothing that is known says how to get there from ours.
+    pub(super) fn unplanned(&self, depot: &Peer, view: &View) -> Option<MainlineId> {
+        let state = depot.state();
+        let theirs = state.mainline();
+        let is_planned = state.plan.iter().any(|step| step.from == view.mainline)
+            && state.planned.is_some_and(|(_, target)| target == theirs);
+        (theirs != view.mainline && !is_planned && state.planned != Some((view.mainline, theirs)))
+            .then_some(theirs)
+    }
+
+    /// With no mainline in common, the two ledgers tell which commits are missing.
+    async fn plan_by_ledger(
+        &self,
+        depot: &Peer,
+        to: MainlineId,
+    ) -> Result<(Vec<PlanStep>, Vec<crate::CommitId>)> {
+        let roots = self.roots_of(depot, to).await?;
+        let mut sessions = vec![self.replica.session()?];
+        let ours = current(&sessions[0])?.mainline;
+        let theirs = Ledger(self.fetch_tree(depot, roots[0], ours.ledger.0, &mut sessions).await?);
+        let difference = self.work(move |_| ours.ledger.difference(&sessions[1], theirs)).await?;
+        let is_ahead = difference.lost.is_empty() && !difference.gained.is_empty();
+        let step = is_ahead.then(|| PlanStep { from: ours.id(), to, commits: difference.gained.clone() });
+        Ok((Vec::from_iter(step), difference.gained))
+    }
+
+    pub(super) async fn roots_of(&self, peer: &Peer, mainline: MainlineId) -> Result<[Hash; 4]> {
+        let roots = ask(&peer.caller, &Request::Roots { of: mainline }).await?;
+        (MainlineId::of(&roots) == mainline)
+            .then_some(roots)
+            .ok_or(Error::Malformed("answer: roots of another mainline".into()))
+    }
+
+    /// The steps that this depot took after `from`, if it was ever there and still knows.
+    pub(super) fn plan_from(&self, mut from: MainlineId) -> Result<Option<Vec<PlanStep>>> {
+        let session = self.replica.session()?;
+        let Some(mut mainline) = retained(&session, from)? else { return Ok(None) };
+        let (mut plan, mut planned) = (Vec::new(), 0);
+        while planned < MOST_PLANNED_COMMITS
+            && let Some(to) = NEXT.get(&session, &from)?
+            && let Some(next) = tables::RETAINED.get(&session, &to)?
+        {
+            let commits = mainline.ledger.difference(&session, next.mainline.ledger)?.gained;
+            planned += commits.len();
+            plan.push(PlanStep { from, to, commits });
+            (from, mainline) = (to, next.mainline);
+        }
+        Ok((!plan.is_empty()).then_some(plan))
+    }
+}

@@ -1,0 +1,169 @@
+//! Turning a depot's mainlines into stored steps, and finding the steps that take a van to the head.
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::KeyRange;
+
+use super::Node;
+use super::sections::{self, Section};
+use super::step::{Claim, HEAD, KeptStep, STEPS, Step};
+use crate::Result;
+use crate::history::{Mainline, MainlineId, tables};
+use crate::replica::{NEXT, current, retained};
+
+/// A larger step is a bulk load. It is encoded only if a van asks, since most will get it on a disk.
+const MOST_EAGER_EDITS: u64 = 2_000_000;
+/// A depot that merged this many times while it was not serving publishes only the result.
+const MOST_UNPUBLISHED: u64 = 64;
+const LONGEST_ROUTE: usize = 100_000;
+/// What a step costs beyond its edits, in edits of the same bytes.
+const STEP_OVERHEAD: u64 = 30;
+/// Weighing a direct step reads at most this many differences, or 1 in 64 of the chain's edits.
+const CHEAP_DIFF: u64 = 20_000;
+/// Up to this many keys, a first copy goes as a step.
+const SMALL_COPY: u64 = 10_000;
+
+impl Node {
+    pub(super) async fn publish_steps(&self) -> Result<()> {
+        self.until(None, |view| (!view.is_published()).then_some(())).await;
+        self.write(Node::publish_next).await
+    }
+
+    pub(super) fn publish_next(&self) -> Result<()> {
+        let (session, mut batch) = (self.replica.session()?, Batch::default());
+        let newest = current(&session)?;
+        let from = HEAD.get(&session, &())?.map_or_else(|| Mainline::default().id(), |head| head.claim.to);
+        if from == newest.mainline.id() {
+            return Ok(());
+        }
+        let next =
+            NEXT.get(&session, &from)?.map(|to| tables::RETAINED.get(&session, &to)).transpose()?.flatten();
+        let step = match retained(&session, from)?.zip(next) {
+            Some((base, next)) if newest.number - next.number < MOST_UNPUBLISHED => {
+                let is_eager =
+                    next.edits <= if base.version.is_empty() { SMALL_COPY } else { MOST_EAGER_EDITS };
+                self.make_step(
+                    &session,
+                    &mut batch,
+                    is_eager.then_some(base),
+                    from,
+                    next.mainline,
+                    next.edits,
+                )?
+            }
+            _ => self.make_step(&session, &mut batch, None, from, newest.mainline, 0)?,
+        };
+        HEAD.expect_unchanged(&mut batch, &session, &())?;
+        HEAD.set(&mut batch, &(), &step);
+        Ok(session.commit(batch)?)
+    }
+
+    /// Signs a step. With a `base` it is also encoded and kept.
+    fn make_step(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        base: Option<Mainline>,
+        from: MainlineId,
+        to: Mainline,
+        edits: u64,
+    ) -> Result<Step> {
+        let encode = |base: Mainline| {
+            let trees = base.trees().into_iter().zip(to.trees());
+            sections::write(
+                &self.shelf,
+                session,
+                edits,
+                trees.map(|(old, new)| Section::between(session, old, new)),
+            )
+        };
+        let claim = Claim {
+            from,
+            to: to.id(),
+            commits: to.ledger.len(),
+            edits,
+            parcel: base.map(encode).transpose()?,
+        };
+        let step = Step::sign(claim, &self.replica.identity(session)?);
+        if base.is_some() {
+            STEPS.set(batch, &from, &KeptStep { step, arrived: self.replica.now() });
+        }
+        Ok(step)
+    }
+
+    /// Steps to the head from the first of `starts` that has any.
+    pub(super) async fn route(&self, starts: Vec<MainlineId>) -> Result<Vec<Step>> {
+        let listed = starts.clone();
+        let stored = self.work(move |node| node.stored_route(&listed)).await?;
+        if !self.replica.is_depot() || (stored.len() == 1 && stored[0].claim.from == starts[0]) {
+            return Ok(stored);
+        }
+        // One request at a time, so that those who come second find the step that the first built.
+        let mut not_worth = self.direct.lock().await;
+        let Some(head) = self.view().head else { return Ok(stored) };
+        not_worth.retain(|(_, to)| *to == head.claim.to);
+        let listed =
+            starts.iter().copied().filter(|from| !not_worth.contains(&(*from, head.claim.to))).collect_vec();
+        let weighed = self.work(move |node| node.build_direct(&listed, head.claim.to)).await?;
+        not_worth.extend(weighed.map(|from| (from, head.claim.to)));
+        drop(not_worth);
+        self.work(move |node| node.stored_route(&starts)).await
+    }
+
+    fn stored_route(&self, starts: &[MainlineId]) -> Result<Vec<Step>> {
+        let session = self.replica.session()?;
+        let Some(head) = HEAD.get(&session, &())? else { return Ok(Vec::new()) };
+        let chains = starts.iter().map(|&from| self.chain(&session, from, head.claim.to));
+        Ok(chains.filter_map(Result::transpose).next().transpose()?.unwrap_or_default())
+    }
+
+    fn chain(&self, session: &Session, mut from: MainlineId, to: MainlineId) -> Result<Option<Vec<Step>>> {
+        let mut steps = Vec::new();
+        while from != to {
+            let step = STEPS.get(session, &from)?.map(|kept| kept.step);
+            let is_whole = |step: &Step| step.claim.parcel.is_some_and(|parcel| self.shelf.has(parcel));
+            let Some(step) = step.filter(is_whole).filter(|_| steps.len() < LONGEST_ROUTE) else {
+                return Ok(None);
+            };
+            from = step.claim.to;
+            steps.push(step);
+        }
+        Ok(Some(steps))
+    }
+
+    /// Builds a direct step from the first start that this depot can serve, if there is no chain from
+    /// there or the step would be under half of it. Returns that start.
+    fn build_direct(&self, starts: &[MainlineId], to: MainlineId) -> Result<Option<MainlineId>> {
+        let (session, mut batch) = (self.replica.session()?, Batch::default());
+        let Some(target) = retained(&session, to)? else { return Ok(None) };
+        for &from in starts {
+            let chain = self.chain(&session, from, to)?;
+            let base = retained(&session, from)?
+                .filter(|it| !it.version.is_empty() || target.version.contents.len() <= SMALL_COPY);
+            let count_up_to = |base: Mainline, most: u64| {
+                let mut differences =
+                    base.version.diff(&session, target.version, KeyRange::ALL).take(most as usize);
+                differences.fold_ok(0, |count, _| count + 1)
+            };
+            let (base, edits) = match (base, chain) {
+                (None, None) => continue,
+                (Some(base), None) if base.ledger.len() <= target.ledger.len() => {
+                    (base, count_up_to(base, u64::MAX)?)
+                }
+                (Some(base), Some(chain)) if chain.len() > 1 => {
+                    let cost: u64 = chain.iter().map(|step| step.claim.edits + STEP_OVERHEAD).sum();
+                    let most = (cost / 2).min(CHEAP_DIFF.max(cost / 64));
+                    match count_up_to(base, most)? {
+                        edits if edits < most => (base, edits),
+                        _ => return Ok(Some(from)),
+                    }
+                }
+                _ => return Ok(Some(from)),
+            };
+            self.make_step(&session, &mut batch, Some(base), from, target, edits)?;
+            session.commit(batch)?;
+            return Ok(Some(from));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,236 @@
+//! Fetching the commits that a peer has and this replica lacks.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use larch_store::{Batch, Session};
+use larch_transfer::fetch_tree;
+use larch_tree::{Hash, Tree};
+use tokio::time::sleep;
+
+use super::message::{Cargo, Package, Request, ask};
+use super::packing::unpack;
+use super::parcels::{PACKED, Packed};
+use super::peer::Peer;
+use super::{Event, Node};
+use crate::history::{Change, Commit, CommitId, HeldCommit, Inbox, Ledger, Version, tables};
+use crate::replica::{HeadEdit, current, retained};
+use crate::{Error, Result};
+
+/// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
+const AT_ONCE: usize = 192;
+const RETRY_AFTER: Duration = Duration::from_secs(3);
+
+impl Node {
+    pub(super) async fn keep_pulling(&self, peer: &Peer) -> Infallible {
+        let mut pulls = FuturesUnordered::new();
+        loop {
+            let has_room = pulls.len() < AT_ONCE;
+            let next = self.until(Some(peer), |_| {
+                let mut state = peer.state();
+                let id = state.wanted.pop_first()?;
+                Some(state.pulling.insert(id).then_some(id))
+            });
+            tokio::select! { biased;
+                Some(()) = pulls.next() => {}
+                id = next, if has_room => pulls.extend(id.map(|id| self.pull(peer, id))),
+            }
+        }
+    }
+
+    async fn pull(&self, peer: &Peer, id: CommitId) {
+        while let Err(error) = self.claim_and_fetch(peer, id).await {
+            self.report_failure("fetching a commit", &error);
+            let is_final = matches!(error, Error::Refused(_) | Error::Net(larch_net::Error::Refused(_)));
+            self.update_peer(peer, |state| state.failure = Some(error.into()));
+            if is_final || self.is_brief {
+                break;
+            }
+            sleep(RETRY_AFTER).await;
+        }
+        let withheld = peer.state().withheld.clone();
+        let needed = if withheld.is_empty() { Vec::new() } else { self.needed().await.unwrap_or_default() };
+        self.update_peer(peer, |state| {
+            for needed in needed.into_iter().filter(|needed| *needed != id && withheld.contains(needed)) {
+                state.withheld.remove(&needed);
+                state.wanted.insert(needed);
+            }
+            state.pulling.remove(&id);
+            state.twin.take_if(|twin| *twin == id);
+        });
+    }
+
+    /// The commits that others in the inbox wait for.
+    async fn needed(&self) -> Result<Vec<CommitId>> {
+        self.work(|node| {
+            let session = node.replica.session()?;
+            let waiting = Inbox::read(&session, current(&session)?.mainline.ledger)?.waiting;
+            Ok(waiting.into_iter().flat_map(|(_, needs)| needs).collect())
+        })
+        .await
+    }
+
+    async fn claim_and_fetch(&self, peer: &Peer, id: CommitId) -> Result<()> {
+        if self.view().inbox.contains_key(&id) {
+            return Ok(());
+        }
+        let _claim = self.until(None, |_| self.claims.lock().insert(id).then(|| Claim(self, id))).await;
+        let is_twin = peer.state().twin == Some(id);
+        if !self.write(move |node| node.lacks(id, is_twin)).await? {
+            return Ok(());
+        }
+        let mut whole = false;
+        while !self.fetch_commit(peer, id, whole).await? {
+            if std::mem::replace(&mut whole, true) {
+                return Err(Error::Malformed(
+                    "answer: it is patched, though a whole change was asked for".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn lacks(&self, id: CommitId, is_twin: bool) -> Result<bool> {
+        let session = self.replica.session()?;
+        let is_merged = current(&session)?.mainline.ledger.has_merged(&session, id)?;
+        if !tables::COMMITS.has(&session, &id)? {
+            return Ok(!is_merged || is_twin || self.replica.is_depot());
+        }
+        // A restored replica may hold, as local work, a commit that it went on to share.
+        if !is_merged && !tables::INBOX.has(&session, &id)? {
+            let mut batch = Batch::default();
+            tables::COMMITS.expect_unchanged(&mut batch, &session, &id)?;
+            tables::INBOX.set(&mut batch, &id, &());
+            session.commit(batch)?;
+        }
+        Ok(false)
+    }
+
+    /// False if the change came patched against a mainline that is not here.
+    async fn fetch_commit(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<bool> {
+        let Package { commit, signature, cargo } = ask(&peer.caller, &Request::Commit { id, whole }).await?;
+        if commit.id() != id {
+            return Err(Error::Malformed(format!("answer: it is not commit {}", id.short())));
+        }
+        commit.check(self.replica.fleet(), &signature)?;
+        self.check_author(peer, &commit).await?;
+
+        let session = self.replica.session()?;
+        let mut sessions = Vec::new();
+        let mine = current(&session)?.mainline;
+        let ledger = match tables::LEDGERS.get(&session, &commit.ledger)? {
+            Some(kept) => kept.ledger,
+            None => Ledger(self.fetch_tree(peer, commit.ledger, mine.ledger.0, &mut sessions).await?),
+        };
+        if ledger.next_height(sessions.last().unwrap_or(&session), &commit.parents)? != id.height {
+            return Err(Error::Malformed(format!("commit {}: its height is wrong", id.short())));
+        }
+        let mut held = HeldCommit {
+            id,
+            commit,
+            signature,
+            arrived: self.replica.now(),
+            change: Change::default(),
+            ledger,
+        };
+
+        let (is_patched, parcel) = match cargo {
+            Cargo::Trees(roots) if held.commit.bulk && Change::digest(&roots) == held.commit.change => {
+                let before = self.fetch_version(peer, roots[0], mine.version, &mut sessions).await?;
+                let nearest = if before.is_empty() { mine.version } else { before };
+                held.change = Change {
+                    before,
+                    after: self.fetch_version(peer, roots[1], nearest, &mut sessions).await?,
+                };
+                let keeper = sessions.last().unwrap_or(&session).clone();
+                return self.write(move |_| keep(&keeper, &held, None)).await.map(|()| true);
+            }
+            Cargo::Trees(_) => {
+                return Err(Error::Malformed(format!("commit {}: its trees do not match it", id.short())));
+            }
+            Cargo::Blocks { is_patched, .. } | Cargo::Parcel { is_patched, .. }
+                if is_patched && retained(&session, held.commit.mainline)?.is_none() =>
+            {
+                return Ok(false);
+            }
+            Cargo::Blocks { is_patched, blocks } => {
+                (is_patched, self.work(|node| node.shelf.put(blocks.into_iter().map(Ok))).await?)
+            }
+            Cargo::Parcel { is_patched, parcel } => {
+                (is_patched, self.swarm.fetch(parcel, peer.name()).await.map(|()| parcel)?)
+            }
+        };
+        let _turn = self.coders.acquire().await;
+        self.write(move |node| {
+            let base = retained(&session, held.commit.mainline)?.filter(|_| is_patched).unwrap_or_default();
+            let keeper = sessions.last().unwrap_or(&session);
+            held.change = unpack(&node.shelf, keeper, base.version.contents, parcel, &held.commit)?;
+            keep(keeper, &held, Some(Packed { is_patched, parcel, made: held.arrived })).map(|()| true)
+        })
+        .await
+    }
+
+    /// A revoked van's commit is taken only from a depot, which accepted it in time, or for the sake of
+    /// another crew's work that was built on it.
+    async fn check_author(&self, peer: &Peer, commit: &Commit) -> Result<()> {
+        let Err(refusal) = self.view().roster.standing(&commit.certificate) else { return Ok(()) };
+        let id = commit.id();
+        peer.state().withheld.insert(id);
+        if peer.is_depot() || self.needed().await?.contains(&id) {
+            peer.state().withheld.remove(&id);
+            return Ok(());
+        }
+        Err(refusal.into())
+    }
+
+    /// Fetches a tree, and adds the session that keeps it to `sessions`.
+    pub(super) async fn fetch_tree(
+        &self,
+        peer: &Peer,
+        wanted: Hash,
+        have: Tree,
+        sessions: &mut Vec<Session>,
+    ) -> Result<Tree> {
+        let progress = |done, total| self.report(Event::Copying { done, total });
+        let (session, tree) =
+            fetch_tree(self.replica.store(), &peer.caller, wanted, have, self.replica.now(), &progress)
+                .await?;
+        sessions.push(session);
+        Ok(tree)
+    }
+
+    pub(super) async fn fetch_version(
+        &self,
+        peer: &Peer,
+        roots: [Hash; 3],
+        have: Version,
+        sessions: &mut Vec<Session>,
+    ) -> Result<Version> {
+        let mut version = have;
+        for (tree, wanted) in version.trees_mut().into_iter().zip(roots) {
+            *tree = self.fetch_tree(peer, wanted, *tree, sessions).await?;
+        }
+        Ok(version)
+    }
+}
+
+fn keep(session: &Session, held: &HeldCommit, packed: Option<Packed>) -> Result<()> {
+    let mut batch = Batch::default();
+    let is_merged = current(session)?.mainline.ledger.has_merged(session, held.id)?;
+    HeadEdit::store_commit(&mut batch, held, !is_merged);
+    if let Some(packed) = packed {
+        PACKED.set(&mut batch, &held.id, &packed);
+    }
+    Ok(session.commit(batch)?)
+}
+
+struct Claim<'a>(&'a Node, CommitId);
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        self.0.claims.lock().remove(&self.1);
+        self.0.wake();
+    }
+}

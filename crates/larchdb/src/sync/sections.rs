@@ -1,0 +1,76 @@
+//! A parcel holds the deltas of several trees. Each block starts with the number of its section.
+
+use std::iter::Peekable;
+
+use bytes::Bytes;
+use larch_delta::Effort;
+use larch_transfer::{Parcel, Shelf};
+use larch_tree::{Difference, KeyRange, Nodes, Tree};
+
+use crate::Result;
+
+/// Above this a change is a bulk load, which goes by LAN, where the strong codec would be the bottleneck.
+const MOST_STRONG_EDITS: u64 = 4_000_000;
+
+/// The changes to one tree, whose old values are those of `base`.
+pub struct Section<'a> {
+    pub base: Tree,
+    pub changes: Box<dyn Iterator<Item = larch_tree::Result<Difference>> + 'a>,
+}
+
+impl<'a> Section<'a> {
+    pub fn between(nodes: &'a dyn Nodes, base: Tree, new: Tree) -> Section<'a> {
+        Section { base, changes: Box::new(base.diff(nodes, new, KeyRange::ALL)) }
+    }
+}
+
+pub fn write<'a>(
+    shelf: &Shelf,
+    nodes: &'a dyn Nodes,
+    edits: u64,
+    sections: impl IntoIterator<Item = Section<'a>>,
+) -> Result<Parcel> {
+    let effort = if edits <= MOST_STRONG_EDITS { Effort::Strong } else { Effort::Fast };
+    let blocks = (0u8..).zip(sections).flat_map(|(number, Section { base, changes })| {
+        larch_delta::encode(nodes, base, changes, effort).map(move |block| match block {
+            Ok(block) => Ok(Bytes::from([&[number], &block[..]].concat())),
+            Err(error) => Err(larch_transfer::Error::Other(Box::new(crate::Error::from(error)))),
+        })
+    });
+    Ok(shelf.put(blocks)?)
+}
+
+/// Reads a parcel's sections in order. Nothing read can be trusted until the result's roots are checked.
+pub struct Reader {
+    blocks: Peekable<Box<dyn Iterator<Item = larch_transfer::Result<Bytes>>>>,
+    next_section: u8,
+}
+
+impl Reader {
+    pub fn open(shelf: &Shelf, parcel: Parcel) -> Result<Reader> {
+        let blocks: Box<dyn Iterator<Item = _>> = Box::new(shelf.blocks(parcel)?);
+        Ok(Reader { blocks: blocks.peekable(), next_section: 0 })
+    }
+
+    /// The changes in the next section.
+    pub fn changes<'a>(
+        &'a mut self,
+        nodes: &'a dyn Nodes,
+        base: Tree,
+    ) -> impl Iterator<Item = Result<Difference>> {
+        let number = self.next_section;
+        self.next_section += 1;
+        let belongs = move |block: &larch_transfer::Result<Bytes>| {
+            block.as_ref().map_or(true, |it| it.first() == Some(&number))
+        };
+        let blocks = std::iter::from_fn(move || self.blocks.next_if(belongs)).map(|block| {
+            block.map(|it| it.slice(1..)).map_err(|error| larch_delta::Error::Other(Box::new(error)))
+        });
+        larch_delta::decode(nodes, base, blocks).map(|difference| Ok(difference?))
+    }
+
+    /// `base` with the next section applied.
+    pub fn apply(&mut self, nodes: &dyn Nodes, base: Tree) -> Result<Tree> {
+        Ok(base.apply(nodes, self.changes(nodes, base).map(|difference| Ok(difference?.into())))?)
+    }
+}

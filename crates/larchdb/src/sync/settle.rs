@@ -1,0 +1,177 @@
+//! One whole exchange with one peer: both ends of `sync`.
+
+use std::collections::BTreeSet;
+
+use larch_net::{Link, Traffic};
+use larch_trust::Refusal;
+
+use super::Node;
+use super::message::{Request, Settled, ask};
+use super::peer::Peer;
+use super::view::View;
+use crate::Result;
+use crate::history::{Inbox, MainlineId};
+use crate::replica::current;
+
+/// What one exchange did.
+#[derive(Clone, Debug)]
+pub struct Synced {
+    /// The peer's name.
+    pub peer: String,
+    /// This replica's mainline afterwards.
+    pub mainline: MainlineId,
+    /// How many commits that gained.
+    pub commits_gained: u64,
+    /// Commits here that are not in it yet.
+    pub commits_waiting: usize,
+    /// Whether the peer ended on the same mainline. If not, depots have yet to merge the two.
+    pub is_same_mainline: bool,
+    /// Bytes on the link.
+    pub traffic: Traffic,
+}
+
+impl Node {
+    /// Syncs both ways with the peer on `link`, and merges mainline into the default branch.
+    /// The node must be [`brief`](Node::brief).
+    pub async fn exchange(&self, mut link: Link) -> Result<Synced> {
+        let caller = link.caller.clone();
+        let exchange = async move {
+            let peer = self.greet(&mut link).await?;
+            // A depot merges for itself, except in its first copy.
+            let follows = !self.replica.is_depot() || self.view().branch.is_none();
+            let following = async {
+                loop {
+                    self.follow().await?;
+                }
+            };
+            tokio::select! { biased;
+                error = self.talk(&peer, link) => Err(error),
+                synced = self.drive(&peer, follows) => synced,
+                failed = following, if follows => failed,
+            }
+        };
+        let synced = exchange.await;
+        caller.finished().await;
+        synced
+    }
+
+    async fn drive(&self, peer: &Peer, follows: bool) -> Result<Synced> {
+        let commits_before = self.view().commits;
+        let has_branch = self.view().branch.is_some();
+        self.until(Some(peer), |_| (peer.state().news_heard > 0).then_some(())).await;
+        self.until_done(peer, |_| peer.state().has_nothing_to_pull()).await?;
+        if has_branch {
+            self.write(|node| node.update_branch(true)).await?;
+        }
+        self.round(peer, follows).await?;
+        let is_settled = peer.state().mainline() == self.view().mainline && self.view().inbox.is_empty();
+        if follows && peer.is_depot() && !is_settled {
+            self.offer_everything(peer).await?;
+            self.round(peer, follows).await?;
+        }
+        if has_branch {
+            self.write(|node| node.update_branch(true)).await?;
+        }
+        let view = self.view();
+        Ok(Synced {
+            peer: peer.name().into(),
+            mainline: view.mainline,
+            commits_gained: view.commits - commits_before,
+            commits_waiting: view.inbox.len(),
+            is_same_mainline: peer.state().mainline() == view.mainline,
+            traffic: peer.caller.traffic(),
+        })
+    }
+
+    async fn round(&self, peer: &Peer, follows: bool) -> Result<()> {
+        if self.replica.is_depot() && !follows {
+            while !self.view().is_published() {
+                self.write(Node::publish_next).await?;
+            }
+        }
+        self.announce(peer, &self.view());
+        let Settled { news_sent } = ask::<Result<_, Refusal>>(&peer.caller, &Request::Settle).await??;
+        self.until(Some(peer), |_| (peer.state().news_heard >= news_sent).then_some(())).await;
+        self.caught_up_with(peer, follows).await?;
+        if self.view().branch.is_none() && self.replica.is_depot() {
+            self.fetch_history(peer).await?;
+        }
+        Ok(())
+    }
+
+    /// A depot holds the change of every commit in its mainline.
+    async fn fetch_history(&self, depot: &Peer) -> Result<()> {
+        let all = self.work(|node| {
+            let session = node.replica.session()?;
+            Ok::<_, crate::Error>(
+                crate::history::Ledger::default()
+                    .difference(&session, current(&session)?.mainline.ledger)?
+                    .gained,
+            )
+        });
+        let all = all.await?;
+        self.update_peer(depot, |state| state.wanted.extend(all));
+        self.until_done(depot, |_| depot.state().has_nothing_to_pull()).await
+    }
+
+    /// Waits until this replica has all that it will take of what the peer has now.
+    async fn caught_up_with(&self, peer: &Peer, follows: bool) -> Result<()> {
+        let (target, commits) = {
+            let state = peer.state();
+            (state.mainline(), state.commits())
+        };
+        self.until_done(peer, |view| {
+            let has_mainline = if follows {
+                let state = peer.state();
+                let has_tried =
+                    |id| id == view.mainline || view.reached.contains(&id) || state.out_of_reach == Some(id);
+                has_tried(target) || has_tried(state.mainline()) || view.commits > commits
+            } else {
+                !peer.is_depot() || self.unplanned(peer, view).is_none()
+            };
+            has_mainline && peer.state().has_nothing_to_pull()
+        })
+        .await
+    }
+
+    /// The serving end: takes all that the peer offered, and on a depot merges and publishes it.
+    pub(super) async fn settle(&self, peer: &Peer) -> Result<Settled> {
+        let _hurry = self.hurry.clone();
+        self.refresh().await?;
+        if self.view().branch.is_some_and(|branch| branch.open_slot.is_some()) {
+            self.write(|node| node.update_branch(true)).await?;
+        }
+        self.caught_up_with(peer, !self.replica.is_depot()).await?;
+        if self.replica.is_depot() && !self.is_brief {
+            self.wake();
+            let ready = self.work(|node| {
+                let session = node.replica.session()?;
+                let ready = Inbox::read(&session, current(&session)?.mainline.ledger)?.ready;
+                Ok::<_, crate::Error>(BTreeSet::from_iter(ready.iter().map(|held| held.id)))
+            });
+            let ready = ready.await?;
+            self.refresh().await?;
+            self.until_done(peer, |view| ready.iter().all(|id| !view.inbox.contains_key(id))).await?;
+            let commits = self.view().commits;
+            self.until_done(peer, |view| {
+                view.is_published() || view.head.is_some_and(|head| head.claim.commits > commits)
+            })
+            .await?;
+            self.write(|node| node.update_branch(false)).await?;
+        }
+        Ok(Settled { news_sent: self.announce(peer, &self.view()) })
+    }
+
+    /// Waits for `is_done`, or fails with whatever has gone wrong with the peer's work or the node's.
+    async fn until_done(&self, peer: &Peer, is_done: impl Fn(&View) -> bool) -> Result<()> {
+        let failures_before = self.failure.lock().0;
+        self.until(Some(peer), |view| {
+            let is_done = is_done(view);
+            let own =
+                Some(self.failure.lock().clone()).filter(|(count, _)| *count > failures_before && !is_done);
+            let failure = peer.state().failure.take().or(own.and_then(|(_, failure)| failure));
+            failure.map(|failure| failure.raise()).or(is_done.then_some(Ok(())))
+        })
+        .await
+    }
+}

@@ -1,0 +1,122 @@
+//! Nodes on real sockets.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_net::{Listener, dial};
+use larch_trust::{Invitation, SecretKey};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::{CloneOptions, Event, Node, Observer, Synced, clone_over};
+use crate::{Environment, Error, Replica, Result};
+
+const FIRST_REDIAL: Duration = Duration::from_millis(200);
+/// A van should notice within seconds that its depot is in reach, and a failed dial costs little.
+const LAST_REDIAL: Duration = Duration::from_secs(3);
+const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(60);
+
+/// Where a serving node listens and whom it dials.
+#[derive(Clone, Debug, Default)]
+pub struct ServeOptions {
+    /// A `host:port` to take connections on.
+    pub listen: Option<String>,
+    /// Peers to stay connected to. An entry may be several addresses with commas between them: those
+    /// are alternatives, tried in order, as for a van's own depot and the ones that it fails over to.
+    pub peers: Vec<String>,
+}
+
+impl Node {
+    /// Serves the replica until the future is dropped. It fails only if it cannot start.
+    pub async fn serve(&self, options: &ServeOptions) -> Result<Infallible> {
+        let already = || Error::Invalid(format!("{} is being served already", self.replica.dir().display()));
+        let _alone = self.replica.store().try_lock("serve")?.ok_or_else(already)?;
+        let key = self.replica.identity(&self.replica.session()?)?.key;
+        let mut tasks = JoinSet::new();
+        if let Some(address) = &options.listen {
+            let listener = Listener::bind(address, &key).await?;
+            self.report(Event::Listening { address: listener.local_addr() });
+            tasks.spawn(self.clone().keep_accepting(listener));
+        }
+        for alternatives in &options.peers {
+            tasks.spawn(self.clone().keep_dialing(alternatives.clone(), key.clone()));
+        }
+        tokio::select! { biased;
+            never = self.run() => Ok(never),
+            Some(Err(failed)) = tasks.join_next() => std::panic::resume_unwind(failed.into_panic()),
+        }
+    }
+
+    async fn keep_accepting(self, listener: Listener) -> Infallible {
+        let mut conversations = JoinSet::new();
+        loop {
+            match listener.accept().await {
+                Ok(link) => {
+                    let node = self.clone();
+                    conversations.spawn(async move { node.converse(link).await });
+                }
+                Err(error) => {
+                    self.report_failure("accepting a connection", &error.into());
+                    sleep(FIRST_REDIAL).await;
+                }
+            }
+            while conversations.try_join_next().is_some() {}
+        }
+    }
+
+    async fn keep_dialing(self, alternatives: String, key: SecretKey) -> Infallible {
+        let mut pause = FIRST_REDIAL;
+        loop {
+            let mut were_all_refused = true;
+            for address in alternatives.split(',').map(str::trim) {
+                let started = Instant::now();
+                let ended = match dial(address, &key).await {
+                    Ok(link) => {
+                        let ended = self.converse(link).await;
+                        pause = if started.elapsed() > FIRST_REDIAL { FIRST_REDIAL } else { pause };
+                        ended
+                    }
+                    Err(error) => error.into(),
+                };
+                tracing::debug!(address, %ended, "link ended");
+                were_all_refused &= matches!(ended, Error::Refused(_) | Error::Invalid(_));
+            }
+            // Jitter keeps a fleet that lost its depot at one instant from redialling in step.
+            let jitter = 0.5 + f64::from((self.replica.environment().random)()[0]) / 256.0;
+            sleep(if were_all_refused { REDIAL_AFTER_REFUSAL } else { pause }.mul_f64(jitter)).await;
+            pause = LAST_REDIAL.min(pause * 2);
+        }
+    }
+}
+
+impl Replica {
+    /// Syncs both ways with the replica that serves at `address`, then merges mainline into the default
+    /// branch. With a depot, this replica's commits are in that mainline. A failed sync resumes.
+    pub fn sync(&self, address: &str) -> Result<Synced> {
+        self.sync_observed(address, Arc::new(drop))
+    }
+
+    /// [`sync`](Replica::sync), telling `observer` of its progress.
+    pub fn sync_observed(&self, address: &str, observer: Observer) -> Result<Synced> {
+        let key = self.identity(&self.session()?)?.key;
+        block_on(async { Node::brief(self, observer)?.exchange(dial(address, &key).await?).await })
+    }
+
+    /// Joins the fleet through the depot that made `invitation`, and copies its mainline into `dir`.
+    /// A clone that fails answers no reads, and resumes when it is run again.
+    pub fn clone_from(
+        address: &str,
+        dir: impl AsRef<Path>,
+        invitation: &Invitation,
+        options: CloneOptions,
+    ) -> Result<Replica> {
+        let connect = async |key: SecretKey| Ok(dial(address, &key).await?);
+        block_on(clone_over(Environment::default(), dir.as_ref(), invitation, options, connect))
+    }
+}
+
+fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(job)
+}

@@ -1,0 +1,56 @@
+//! A step: a depot's signed word that one mainline led to another, and the delta between them.
+
+use larch_transfer::Parcel;
+use larch_trust::{Identity, PublicKey, Refusal, Roster, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::encode;
+use crate::history::{MainlineId, Table, plain_record};
+
+const SIGNED_AS: &str = "larch mainline step";
+
+/// The step that vouches for this replica's mainline. On a depot it may lag while the next is encoded.
+pub const HEAD: Table<(), Step> = Table::new("head");
+/// The newest known step out of each mainline.
+pub const STEPS: Table<MainlineId, KeptStep> = Table::new("step/");
+plain_record!(Step, KeptStep);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub from: MainlineId,
+    pub to: MainlineId,
+    /// The size of the ledger of `to`.
+    pub commits: u64,
+    pub edits: u64,
+    /// Depots encode the same step to the same bytes, so vans of different depots can trade pieces.
+    pub parcel: Option<Parcel>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    pub claim: Claim,
+    signer: PublicKey,
+    signature: Signature,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeptStep {
+    pub step: Step,
+    pub arrived: u64,
+}
+
+impl Step {
+    pub fn sign(claim: Claim, depot: &Identity) -> Step {
+        Step { claim, signer: depot.certificate.key(), signature: depot.sign(SIGNED_AS, &encode(&claim)) }
+    }
+
+    /// Only a depot in good standing may move `main`.
+    pub fn check(&self, roster: &Roster) -> Result<(), Refusal> {
+        let unknown =
+            || Refusal::NotOwner { name: self.signer.to_string(), branch: crate::names::MAIN.into() };
+        let signer = roster.member(&self.signer).ok_or_else(unknown)?.certificate;
+        signer.require_depot()?;
+        roster.standing(signer)?;
+        signer.verify(SIGNED_AS, &encode(&self.claim), &self.signature)
+    }
+}

@@ -1,0 +1,154 @@
+//! Looking after the default branch: sealing saves so that they can travel, merging mainline in,
+//! and taking back a restored van's own later commits.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use larch_store::Batch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Node;
+use super::announce::DEPOT_GRACE;
+use super::budget::Budget;
+use super::view::View;
+use crate::history::{Change, Commit, CommitId, KeptLedger, MainlineId, Update, tables};
+use crate::replica::{HeadEdit, MIRRORED, base_for, current, held, retained};
+use crate::streams::batches;
+use crate::{Error, Result};
+
+/// Commits cost bytes for the whole fleet, so a crew that keeps saving makes one a minute.
+const SEAL_EVERY: Duration = Duration::from_secs(60);
+const SEAL_BURST: u32 = 8;
+/// Saves made while a link is open are sealed after a lull this long, or after `SEAL_EVERY`.
+const LULL: Duration = Duration::from_millis(500);
+
+impl Node {
+    pub(super) async fn tend_branch(&self) -> Result<()> {
+        let mut seals = Budget::new(SEAL_BURST, SEAL_EVERY);
+        let mut tended = None;
+        let name = self.replica.name();
+        let fingerprint = |view: &View| {
+            let own = view
+                .inbox
+                .iter()
+                .filter(|(_, commit)| *commit.author == *name)
+                .map(|(id, _)| *id)
+                .collect_vec();
+            (view.mainline, view.branch, own, self.mirrored_word())
+        };
+        loop {
+            let started =
+                self.until(None, |view| (tended != Some(fingerprint(view))).then(Instant::now)).await;
+            let has_saves = self.view().branch.is_some_and(|branch| branch.open_slot.is_some());
+            if has_saves {
+                let was_alone = !self.may_seal();
+                while tokio::time::timeout(DEPOT_GRACE, self.until(None, |_| self.may_seal().then_some(())))
+                    .await
+                    .is_err()
+                {}
+                sleep_until(seals.ready_at()).await;
+                let mut seen = self.view().branch.filter(|_| was_alone || tended.is_none());
+                while seen != self.view().branch && started.elapsed() < SEAL_EVERY {
+                    seen = self.view().branch;
+                    sleep(LULL).await;
+                }
+                seals.spend();
+            }
+            let before = fingerprint(&self.view());
+            self.write(move |node| node.update_branch(has_saves)).await?;
+            // Anything that came meanwhile is left for the next round.
+            tended = Some(before);
+        }
+    }
+
+    /// A van first hears from a depot whether it has been restored, unless there is none to ask.
+    pub(super) fn may_seal(&self) -> bool {
+        let peers = self.peers();
+        let has_spoken = |peer: &std::sync::Arc<super::peer::Peer>| {
+            peer.state().news_heard > 0
+                && (peer.is_depot() || peer.is_brief || self.is_brief || peer.since.elapsed() >= DEPOT_GRACE)
+        };
+        self.replica.is_depot()
+            || (peers.iter().any(has_spoken) && peers.iter().all(|peer| peer.state().twin.is_none()))
+    }
+
+    fn mirrored_word(&self) -> Option<MainlineId> {
+        let view = self.view();
+        self.depots().iter().filter_map(|depot| depot.state().mirrored).find(|id| view.reached.contains(id))
+    }
+
+    /// Brings the branch up to date. If it has saves, that takes `may_seal`.
+    pub(super) fn update_branch(&self, may_seal: bool) -> Result<()> {
+        let replica = &self.replica;
+        let _commits = replica.lock_commits()?;
+        let mut edit = HeadEdit::begin(replica, replica.default_branch())?;
+        if edit.head.has_saves() && !may_seal {
+            return Ok(());
+        }
+        let mainline = current(&edit.session)?.mainline;
+        let mut tips = Vec::new();
+        if !replica.is_depot() {
+            tips.extend(self.drop_saves_of_twin(&mut edit)?);
+            tips.extend(self.own_later_commits(&edit)?);
+            self.note_mirrored(&edit.session.clone(), &mut edit.batch)?;
+        }
+        edit.seal("")?;
+        edit.join(mainline, &tips)?;
+        edit.finish().map(drop)
+    }
+
+    /// A copy may hold saves that the original went on to commit. Committed again, they would
+    /// collide with the crew's later edits, so those that the twin has are left to it.
+    fn drop_saves_of_twin(&self, edit: &mut HeadEdit) -> Result<Option<CommitId>> {
+        let (session, head) = (&edit.session, &mut edit.head);
+        let slot = Commit::slot_of(
+            self.replica.name(),
+            self.replica.default_branch(),
+            head.mainline.id(),
+            &head.tips,
+        );
+        let Some(twin) = tables::SLOTS.get(session, &slot)? else { return Ok(None) };
+        let committed = held(session, twin)?.change;
+        for batch in
+            batches(Change { before: head.sealed, after: head.working }.updates(session), Update::weight)
+        {
+            let batch = batch?;
+            let theirs = committed
+                .updates_of(session, &batch.iter().map(|update| update.key.clone()).collect_vec())?;
+            let shared = batch.into_iter().zip(theirs).filter(|(ours, theirs)| theirs.as_ref() == Some(ours));
+            head.working = head.working.apply(session, shared.map(|(ours, _)| Ok((ours.key, ours.old))))?;
+        }
+        Ok(Some(twin))
+    }
+
+    /// This van's commits that its branch lacks and can take now.
+    fn own_later_commits(&self, edit: &HeadEdit) -> Result<Vec<CommitId>> {
+        let session = &edit.session;
+        let (mainline, pending) = (current(session)?.mainline, edit.head.pending(session, &[])?);
+        let mut later = Vec::new();
+        for id in tables::INBOX.keys(session)?.into_iter().filter(|id| !pending.contains(id)) {
+            if held(session, id)?.author() != self.replica.name()
+                || base_for(session, &[mainline], &[id])?.is_none()
+            {
+                continue;
+            }
+            match (crate::history::BranchHead { mainline, tips: vec![id], ..Default::default() })
+                .pending(session, &[])
+            {
+                Ok(_) => later.push(id),
+                Err(Error::MissingChange(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(later)
+    }
+
+    fn note_mirrored(&self, session: &larch_store::Session, batch: &mut Batch) -> Result<()> {
+        let mirrored = self.mirrored_word().map(|id| retained(session, id)).transpose()?.flatten();
+        let known = MIRRORED.get(session, &())?.map(|kept| kept.ledger).unwrap_or_default();
+        if let Some(mirrored) = mirrored.filter(|mirrored| mirrored.ledger.len() > known.len()) {
+            MIRRORED.set(batch, &(), &KeptLedger { ledger: mirrored.ledger });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! What a node's tasks need to know of the replica, read once for each change to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use larch_tree::Hash;
+use larch_trust::Roster;
+
+use super::step::{HEAD, Step};
+use crate::history::{Commit, CommitId, Mainline, MainlineId, tables};
+use crate::replica::{current, held};
+use crate::{Replica, Result};
+
+/// It holds names and counts and no trees, so it keeps nothing from being collected.
+#[derive(Clone)]
+pub struct View {
+    pub sequence: u64,
+    pub mainline: MainlineId,
+    pub root: Hash,
+    pub commits: u64,
+    pub head: Option<Step>,
+    /// Every mainline that a van has reached, with the empty one. Depots leave this out.
+    pub reached: Arc<BTreeSet<MainlineId>>,
+    /// Whether a van has applied steps of a chain that lacks some of its own mainline.
+    pub has_fork: bool,
+    pub inbox: BTreeMap<CommitId, Incoming>,
+    pub roster: Arc<Roster>,
+    /// `None` during a clone.
+    pub branch: Option<BranchView>,
+}
+
+#[derive(Clone)]
+pub struct Incoming {
+    pub author: Arc<str>,
+    pub edits: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct BranchView {
+    pub mainline: MainlineId,
+    pub root: Hash,
+    pub moves: u64,
+    /// Where its unsealed saves would go, if it has any.
+    pub open_slot: Option<Hash>,
+}
+
+impl View {
+    /// Reads the replica, reusing what has not changed since `old`.
+    pub fn read(replica: &Replica, old: Option<&View>) -> Result<View> {
+        let session = replica.session()?;
+        let newest = current(&session)?;
+        let mut inbox = BTreeMap::new();
+        for id in tables::INBOX.keys(&session)? {
+            let known = old
+                .and_then(|old| old.inbox.get(&id))
+                .filter(|_| old.is_some_and(|old| old.mainline == newest.mainline.id()));
+            if let Some(known) = known {
+                inbox.insert(id, known.clone());
+            } else if !newest.mainline.ledger.has_merged(&session, id)? {
+                let summary = held(&session, id)?.commit.summary;
+                inbox.insert(id, Incoming { author: summary.author.into(), edits: summary.edits });
+            }
+        }
+        let (mut reached, mut has_fork) = (BTreeSet::from([Mainline::default().id()]), false);
+        if !replica.is_depot() {
+            for item in tables::RETAINED.all(&session) {
+                let (id, retained) = item?;
+                reached.insert(id);
+                has_fork |= retained.number > newest.number;
+            }
+        }
+        let branch = tables::BRANCHES.get(&session, &replica.default_branch().into())?.map(|head| {
+            let mainline = head.mainline.id();
+            let slot = || Commit::slot_of(replica.name(), replica.default_branch(), mainline, &head.tips);
+            BranchView {
+                mainline,
+                root: head.working.contents.hash(),
+                moves: head.moves,
+                open_slot: head.has_saves().then(slot),
+            }
+        });
+        Ok(View {
+            sequence: session.sequence(),
+            mainline: newest.mainline.id(),
+            root: newest.mainline.version.contents.hash(),
+            commits: newest.mainline.ledger.len(),
+            head: HEAD.get(&session, &())?,
+            reached: Arc::new(reached),
+            has_fork,
+            inbox,
+            roster: replica.roster(&session)?,
+            branch,
+        })
+    }
+
+    /// Whether the head vouches for the current mainline. The empty one needs no word.
+    pub fn is_published(&self) -> bool {
+        self.head.map_or(self.commits == 0, |head| head.claim.to == self.mainline)
+    }
+}

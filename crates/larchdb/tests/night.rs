@@ -1,0 +1,112 @@
+//! Crews' work reaches mainline, and mainline reaches every van.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use larchdb::{Choice, Edit, KeyRange, Role, Side, State};
+use support::*;
+
+#[test]
+fn edits_reach_every_van_and_collisions_are_reported_everywhere() {
+    let fleet = Fleet::with_keys(20_000);
+    let (one, two) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&one).save([Edit::put(key(1), "one"), Edit::put(key(5), "from one"), Edit::delete(key(9))]).unwrap();
+    home(&two).save([Edit::put(key(2), "two"), Edit::put(key(5), "from two")]).unwrap();
+    for van in [&one, &two, &one] {
+        assert!(fleet.sync(van).is_same_mainline);
+    }
+
+    let side =
+        |value: &'static str, author: &str| Side { value: Some(value.into()), authors: vec![author.into()] };
+    for snapshot in [main_of(&fleet.depot), main_of(&one), main_of(&two), home(&one).snapshot().unwrap()] {
+        assert_eq!(snapshot.root(), main_of(&fleet.depot).root());
+        assert_eq!(
+            [1, 2, 9].map(|n| text(&snapshot, &key(n))),
+            [Some("one".into()), Some("two".into()), None]
+        );
+        assert_eq!(
+            snapshot.state(key(5)).unwrap(),
+            State::Conflict(vec![side("from one", "van-1"), side("from two", "van-2")])
+        );
+    }
+
+    assert_eq!(home(&two).resolve(KeyRange::ALL, &Choice::Provisional).unwrap().0, 1);
+    fleet.sync(&two);
+    fleet.sync(&one);
+    assert_eq!(main_of(&one).state(key(5)).unwrap(), State::Settled(Some("from two".into())));
+}
+
+#[test]
+fn a_sync_with_nothing_to_do_is_small() {
+    let fleet = Fleet::with_keys(1000);
+    let traffic = fleet.sync(&fleet.van("van-1")).traffic;
+    assert!(traffic.sent + traffic.received < 4000, "{traffic:?}");
+}
+
+#[test]
+fn bulk_loads_travel_both_ways() {
+    let fleet = Fleet::with_keys(120_000);
+    let (one, two) = (fleet.van("van-1"), fleet.van("van-2"));
+    let edition =
+        home(&one).replace((0..150_000).map(|n| Ok(Edit::put(key(n), format!("new {n}"))))).unwrap();
+    fleet.sync(&one);
+    fleet.sync(&two);
+    assert_eq!(main_of(&two).root(), edition.root());
+    assert_eq!(main_of(&fleet.join("depot-2", Role::Depot)).root(), edition.root());
+}
+
+#[test]
+fn serving_replicas_converge_unattended_through_depots_and_relays() {
+    let fleet = Fleet::with_keys(5000);
+    let second = fleet.join("depot-2", Role::Depot);
+    let vans = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
+    for (n, replica) in vans.iter().chain([&second]).enumerate() {
+        home(replica).put(key(n), replica.name()).unwrap();
+    }
+    let at_second = serve(&second, &[&fleet.served.address]);
+    let _at_first = serve(&vans[0], &[&fleet.served.address]);
+    let relay = serve(&vans[1], &[&at_second.address]);
+    let _out_of_reach = serve(&vans[2], &[&relay.address]);
+
+    let expected = ["van-1", "van-2", "van-3", "depot-2"].map(|name| Some(name.to_owned()));
+    for replica in vans.iter().chain([&second, &fleet.depot]) {
+        eventually("everyone has all the work", || {
+            [0, 1, 2, 3].map(|n| text(&main_of(replica), &key(n))) == expected
+        });
+    }
+}
+
+#[test]
+fn vans_merge_each_other_with_no_depot_in_reach() {
+    let fleet = Fleet::with_keys(100);
+    let (one, two) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&one).put(key(1), "seen by two").unwrap();
+    two.sync(&serve(&one, &[]).address).unwrap();
+    assert_eq!(text(&home(&two).merge("crew/van-1").unwrap(), &key(1)).unwrap(), "seen by two");
+    home(&two).put(key(1), "replaced by two").unwrap();
+
+    fleet.sync(&two);
+    assert_eq!(main_of(&fleet.depot).state(key(1)).unwrap(), State::Settled(Some("replaced by two".into())));
+}
+
+#[test]
+fn a_van_catches_up_when_no_delta_and_no_shared_version_is_left() {
+    let fleet = Fleet::with_keys(5000);
+    let (away, busy) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&away).put(key(7), "from away").unwrap();
+    for night in 0..3 {
+        home(&busy)
+            .save((0..50).map(|n| Edit::put(key(n * 90 + night + 10), format!("night {night}"))))
+            .unwrap();
+        fleet.sync(&busy);
+    }
+    fleet.depot.set_settings(&larchdb::Settings { version_days: 0, change_days: 0 }).unwrap();
+    fleet.depot.gc().unwrap();
+    for parcel in std::fs::read_dir(fleet.depot.dir().join("parcels")).unwrap() {
+        std::fs::remove_file(parcel.unwrap().path()).unwrap();
+    }
+
+    assert!(fleet.sync(&away).is_same_mainline);
+    assert_eq!(text(&main_of(&away), &key(7)).unwrap(), "from away");
+    assert_eq!(text(&main_of(&away), &key(12)).unwrap(), "night 2");
+}

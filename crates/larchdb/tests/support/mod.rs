@@ -1,0 +1,115 @@
+//! A small fleet in one process, on real disks and sockets.
+#![allow(dead_code, clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use larchdb::sync::{CloneOptions, Event, Node, ServeOptions};
+use larchdb::{Bytes, Edit, KeyRange, Replica, Role, Snapshot};
+
+/// A replica that is being served, until this is dropped.
+pub struct Served {
+    pub address: String,
+    pub events: mpsc::Receiver<Event>,
+    _runtime: tokio::runtime::Runtime,
+}
+
+pub fn serve(replica: &Replica, peers: &[&str]) -> Served {
+    let (send, events) = mpsc::channel();
+    let name = replica.name().to_owned();
+    let observe = move |event| {
+        println!("{name}: {event:?}");
+        send.send(event).ok();
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let options = ServeOptions {
+        listen: Some("127.0.0.1:0".into()),
+        peers: peers.iter().map(|it| it.to_string()).collect(),
+    };
+    let replica = replica.clone();
+    runtime
+        .spawn(async move { Node::new(&replica, Arc::new(observe)).unwrap().serve(&options).await.unwrap() });
+    let Event::Listening { address } = events.recv().unwrap() else { panic!("it did not listen") };
+    Served { address: address.to_string(), events, _runtime: runtime }
+}
+
+pub struct Fleet {
+    pub depot: Replica,
+    pub served: Served,
+    pub dir: tempfile::TempDir,
+}
+
+impl Fleet {
+    pub fn with_keys(count: usize) -> Fleet {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot-1"), "depot-1").unwrap();
+        depot
+            .branch("main")
+            .unwrap()
+            .save((0..count).map(|n| Edit::put(key(n), format!("value {n}"))))
+            .unwrap();
+        Fleet { served: serve(&depot, &[]), depot, dir }
+    }
+
+    pub fn join(&self, name: &str, role: Role) -> Replica {
+        let invitation = self.depot.invite(name, role).unwrap();
+        Replica::clone_from(
+            &self.served.address,
+            self.dir.path().join(name),
+            &invitation,
+            CloneOptions::default(),
+        )
+        .unwrap()
+    }
+
+    pub fn van(&self, name: &str) -> Replica {
+        self.join(name, Role::Van)
+    }
+
+    pub fn sync(&self, replica: &Replica) -> larchdb::sync::Synced {
+        replica.sync(&self.served.address).unwrap()
+    }
+}
+
+pub fn key(number: usize) -> String {
+    format!("parcel/{number:07}")
+}
+
+pub fn home(replica: &Replica) -> larchdb::Branch {
+    replica.branch(replica.default_branch()).unwrap()
+}
+
+pub fn main_of(replica: &Replica) -> Snapshot {
+    replica.snapshot("main").unwrap()
+}
+
+pub fn text(snapshot: &Snapshot, key: &str) -> Option<String> {
+    snapshot.get(key).unwrap().map(|value| String::from_utf8(value.to_vec()).unwrap())
+}
+
+/// Every key that is present or in conflict, with the values of its sides.
+pub fn states(snapshot: &Snapshot) -> BTreeMap<Bytes, Vec<Option<Bytes>>> {
+    let mut all: BTreeMap<_, _> = snapshot
+        .range(KeyRange::ALL)
+        .map(Result::unwrap)
+        .map(|(key, value)| (key, vec![Some(value)]))
+        .collect();
+    for conflict in snapshot.conflicts(KeyRange::ALL).map(Result::unwrap) {
+        all.insert(conflict.key, conflict.sides.into_iter().map(|side| side.value).collect());
+    }
+    all
+}
+
+/// Waits for something that must happen. The deadline only turns a hang into a failure.
+pub fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < Duration::from_secs(90), "it never happened that {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn copy_dir(from: &std::path::Path, to: &std::path::Path) {
+    assert!(std::process::Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
+}
