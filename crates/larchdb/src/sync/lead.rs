@@ -26,6 +26,7 @@ const SMALL_STEP_BURST: u32 = 40;
 /// Each further depot waits a little longer, so that one takes over and not all.
 const PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE_PER_RANK: Duration = Duration::from_secs(4);
+const LINKS_OPEN: Duration = Duration::from_secs(3);
 
 impl Node {
     pub(super) async fn lead_or_replay(&self) -> Result<()> {
@@ -33,6 +34,7 @@ impl Node {
         // The inbox and mainline when nothing could be merged, so that it is not tried again.
         let mut stuck = None;
         let fingerprint = |view: &View| (view.mainline, Vec::from_iter(view.inbox.keys().copied()));
+        self.wait_for_other_depots().await;
         loop {
             self.until(None, |view| {
                 (!view.inbox.is_empty() && stuck != Some(fingerprint(view))).then_some(())
@@ -50,6 +52,14 @@ impl Node {
                 small_steps.spend();
             }
         }
+    }
+
+    /// A depot that has just started would lead itself, and fork the chain, if it merged before its links opened.
+    async fn wait_for_other_depots(&self) {
+        let is_in_touch = |view: &View| view.roster.depots().nth(1).is_none() || !self.depots().is_empty();
+        let is_asked = || Arc::strong_count(&self.hurry) > 1;
+        let waiting = self.until(None, |view| (is_in_touch(view) || is_asked()).then_some(()));
+        timeout_at(Instant::now() + LINKS_OPEN, waiting).await.ok();
     }
 
     /// Returns another depot's step that can be replayed, or `None` when it is time to make our own.
@@ -78,7 +88,7 @@ impl Node {
                 0 => (last_arrival + LULL).min(started + GATHER).max(small_steps.ready_at()),
                 rank => last_lead + PATIENCE + PATIENCE_PER_RANK * rank,
             };
-            if due <= now || view.inbox.is_empty() {
+            if due <= Instant::now() || view.inbox.is_empty() {
                 return None;
             }
             let mut is_first_look = true;
