@@ -101,7 +101,7 @@ impl Snapshot {
     }
 
     /// The open conflicts in `range`, ascending.
-    pub fn conflicts(&self, range: KeyRange) -> impl Iterator<Item = Result<Conflict>> + Send {
+    pub fn conflicts(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<Conflict>> + Send {
         let version = self.head.working;
         version.conflicts.range(&self.session, range).map(move |entry| {
             let (key, entry) = entry?;

@@ -1,0 +1,98 @@
+//! Branches and tags, and bringing work from one to another.
+
+use anyhow::Result;
+use clap::Args;
+use larchdb::Snapshot;
+
+use super::write::print_save;
+use crate::context::Context;
+use crate::options::{Expect, Revision};
+use crate::output::{Row, progress, show};
+
+#[derive(Args)]
+pub struct Name {
+    /// The name to make [default: list them all]
+    name: Option<String>,
+    #[command(flatten)]
+    revision: Revision,
+    /// Delete the name
+    #[arg(short, long, requires = "name", conflicts_with = "revision")]
+    delete: bool,
+}
+
+pub fn branch(context: &mut Context, Name { name, revision, delete }: Name) -> Result<()> {
+    let replica = context.replica()?;
+    let Some(name) = name else { return list(context, "branch", replica.branches()?) };
+    if delete {
+        let last = replica.delete_branch(&name)?;
+        print(context, "branch", &name, "Deleted ", &last)?;
+        for commit in last.origin().commits {
+            context.out.note(format_args!("`larch merge {}` brings its work back", commit.short()));
+        }
+        return Ok(());
+    }
+    let made = replica.create_branch(&name, &context.revision_name(&revision)?)?;
+    print(context, "branch", &name, "Made ", &made.snapshot()?)?;
+    if !context.out.json {
+        context.out.note(format_args!("to work on it, add `-b {name}` to a command, or set LARCH_BRANCH"));
+    }
+    Ok(())
+}
+
+pub fn tag(context: &mut Context, Name { name, revision, delete }: Name) -> Result<()> {
+    let replica = context.replica()?;
+    let Some(name) = name else { return list(context, "tag", replica.tags()?) };
+    if delete {
+        replica.delete_tag(&name)?;
+        return context.out.emit(|| Row::new().with("tag", &name), || format!("Deleted {name}"));
+    }
+    let tagged = replica.tag(&name, &context.revision_name(&revision)?)?;
+    print(context, "tag", &name, "Tagged ", &tagged)
+}
+
+fn list(context: &mut Context, kind: &str, names: Vec<String>) -> Result<()> {
+    let (replica, current) = (context.replica()?, context.branch_name()?);
+    for name in names {
+        print(context, kind, &name, if name == current { "* " } else { "  " }, &replica.snapshot(&name)?)?;
+    }
+    Ok(())
+}
+
+fn print(context: &mut Context, kind: &str, name: &str, before: &str, version: &Snapshot) -> Result<()> {
+    let text = || format!("{before}{name}: {}", show::version(version));
+    context.out.emit(|| show::version_row(Row::new().with(kind, name), version), text)
+}
+
+#[derive(Args)]
+pub struct Merge {
+    /// A branch, tag, commit or mainline
+    revision: String,
+    #[command(flatten)]
+    expect: Expect,
+}
+
+pub fn merge(context: &mut Context, Merge { revision, expect }: Merge) -> Result<()> {
+    let branch = context.branch(&expect)?;
+    let merged = progress::busy("Merging", || branch.merge(&revision))?;
+    print_save(context, &format!("Merged {revision}"), Row::new(), branch.name(), &merged)
+}
+
+#[derive(Args)]
+pub struct Pick {
+    /// The commit, as `larch log` names it
+    commit: String,
+    #[command(flatten)]
+    expect: Expect,
+}
+
+pub fn revert(context: &mut Context, Pick { commit, expect }: Pick) -> Result<()> {
+    let branch = context.branch(&expect)?;
+    let saved = progress::busy("Reverting", || branch.revert(&commit))?;
+    print_save(context, &format!("Reverted {commit}"), Row::new(), branch.name(), &saved)
+}
+
+pub fn cherry_pick(context: &mut Context, Pick { commit, expect }: Pick) -> Result<()> {
+    let branch = context.branch(&expect)?;
+    let saved = progress::busy("Applying", || branch.cherry_pick(&commit))?;
+    print_save(context, &format!("Applied {commit}"), Row::new(), branch.name(), &saved)
+}

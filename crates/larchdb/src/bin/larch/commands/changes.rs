@@ -1,0 +1,114 @@
+//! Lists of changed keys: `diff`, `show` and `watch`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use itertools::Itertools;
+use larchdb::{Changed, ErrorKind, Update};
+
+use crate::context::Context;
+use crate::exit::failure;
+use crate::options::{Range, Revision};
+use crate::output::show::{self, Change};
+use crate::output::{Output, Row};
+
+#[derive(Args)]
+pub struct Listing {
+    #[command(flatten)]
+    range: Range,
+    /// Only count the keys that were added, changed and deleted
+    #[arg(long)]
+    summary: bool,
+}
+
+impl Listing {
+    /// Prints the updates. In JSON, each line starts as `start` makes it.
+    fn print(
+        &self,
+        out: &mut Output,
+        start: impl Fn() -> Row,
+        updates: impl Iterator<Item = larchdb::Result<Update>>,
+    ) -> Result<()> {
+        let mut counts =
+            [Change::Added, Change::Changed, Change::Deleted].map(|change| (change.name(), 0u64));
+        for update in updates {
+            let update = update?;
+            counts[Change::of(&update) as usize].1 += 1;
+            if !self.summary {
+                out.emit(|| show::update_row(start(), &update), || show::update(&update))?;
+            }
+        }
+        if self.summary {
+            let row = || counts.iter().fold(start(), |row, (name, count)| row.with(name, count));
+            out.emit(row, || counts.iter().map(|(name, count)| format!("{count} {name}")).join(", "))?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Diff {
+    /// The version to compare from [default: mainline, which shows the work that it lacks]
+    old: Option<String>,
+    /// The version to compare to [default: the branch being worked on]
+    new: Option<String>,
+    #[command(flatten)]
+    listing: Listing,
+}
+
+pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<()> {
+    let replica = context.replica()?;
+    let old = match old {
+        Some(old) => replica.snapshot(&old)?,
+        None => replica.status()?.mainline,
+    };
+    let new = context.snapshot(&Revision { revision: new })?;
+    listing.print(&mut context.out, Row::new, old.diff(&new, listing.range.keys()?))
+}
+
+#[derive(Args)]
+pub struct Show {
+    /// The commit, as `larch log` names it [default: the branch's newest]
+    commit: Option<String>,
+    #[command(flatten)]
+    listing: Listing,
+}
+
+pub fn show(context: &mut Context, Show { commit, listing }: Show) -> Result<()> {
+    let commit = match commit {
+        Some(commit) => commit,
+        None => {
+            let newest = context.snapshot(&Revision::default())?.log()?.next().transpose()?;
+            let none = || failure(ErrorKind::NotFound, "there is no commit yet; `larch commit` makes one");
+            newest.ok_or_else(none)?.id.to_string()
+        }
+    };
+    let view = context.replica()?.show(&commit)?;
+    context.out.emit(|| show::commit_row(&view.entry), || show::commit(&view.entry))?;
+    listing.print(&mut context.out, Row::new, view.updates(listing.range.keys()?)?)
+}
+
+#[derive(Args)]
+pub struct Watch {
+    #[command(flatten)]
+    revision: Revision,
+    #[command(flatten)]
+    listing: Listing,
+}
+
+pub fn watch(context: &mut Context, Watch { revision, listing }: Watch) -> Result<()> {
+    let (name, range) = (context.revision_name(&revision)?, listing.range.keys()?);
+    let mut watch = context.replica()?.watch(&name)?;
+    context.out.note(format_args!("watching {name} from root {}", watch.position().root()));
+    loop {
+        if let Some(Changed { old, new }) = watch.wait(Duration::MAX)? {
+            listing.print(
+                &mut context.out,
+                || Row::new().text("root", new.root()),
+                old.diff(&new, range.clone()),
+            )?;
+            context.out.flush()?;
+        }
+    }
+}

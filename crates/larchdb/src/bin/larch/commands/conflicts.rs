@@ -1,0 +1,94 @@
+//! Open conflicts: `conflicts` and `resolve`.
+
+use std::ffi::OsString;
+use std::num::NonZeroUsize;
+
+use anyhow::Result;
+use clap::{ArgGroup, Args};
+use larchdb::{Choice, Conflict, ErrorKind, KeyRange};
+
+use super::write::print_save;
+use crate::context::Context;
+use crate::exit::{failure, invalid};
+use crate::options::{Expect, Range, Revision};
+use crate::output::{OneLine, Row, show};
+
+#[derive(Args)]
+pub struct List {
+    #[command(flatten)]
+    revision: Revision,
+    #[command(flatten)]
+    range: Range,
+}
+
+pub fn list(context: &mut Context, List { revision, range }: List) -> Result<()> {
+    let snapshot = context.snapshot(&revision)?;
+    for conflict in snapshot.conflicts(range.keys()?) {
+        let Conflict { key, sides } = conflict?;
+        let text = || format!("{}{}", OneLine(&key), show::sides(&sides));
+        context.out.emit(|| show::sides_row(Row::new().bytes("key", &key), &sides), text)?;
+    }
+    if context.out.is_terminal && !context.out.json {
+        context.out.note(match snapshot.conflict_count() {
+            0 => "there are no conflicts",
+            _ => "reads return the last side. Choose with `larch resolve KEY --side N`, or save a value with `larch put`",
+        });
+    }
+    Ok(())
+}
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("which").required(true).multiple(true).args(["key", "all", "prefix", "from", "to"])))]
+#[command(group(ArgGroup::new("choice").required(true)))]
+#[command(
+    override_usage = "larch resolve <KEY | --all | --prefix <TEXT>> <--side <N> | --author <NAME> | --provisional>"
+)]
+#[command(
+    after_help = "To settle a key with a value of your own, or with none, use `larch put` or `larch delete`."
+)]
+pub struct Resolve {
+    /// The key to settle
+    #[arg(conflicts_with_all = ["all", "prefix", "from", "to"], allow_negative_numbers = true)]
+    key: Option<OsString>,
+    /// Settle every conflict
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    range: Range,
+    /// Keep this side, as `larch conflicts` numbers them. For one key only: the numbers follow the values
+    #[arg(long, value_name = "N", group = "choice", conflicts_with_all = ["all", "prefix", "from", "to"])]
+    side: Option<NonZeroUsize>,
+    /// Keep what this replica wrote. Conflicts in which it has no side stay open
+    #[arg(long, value_name = "NAME", group = "choice")]
+    author: Option<String>,
+    /// Keep the value that reads return now
+    #[arg(long, group = "choice")]
+    provisional: bool,
+    #[command(flatten)]
+    expect: Expect,
+}
+
+pub fn resolve(
+    context: &mut Context,
+    Resolve { key, range, side, author, expect, .. }: Resolve,
+) -> Result<()> {
+    let branch = context.branch(&expect)?;
+    let key = key.map(|key| range.spelling.bytes(&key)).transpose()?;
+    let range = key.as_ref().map_or_else(|| range.keys(), |key| Ok(KeyRange::from(key..=key)))?;
+    let choice = side.map(|side| Choice::Side(side.get() - 1)).or(author.map(Choice::Author));
+    let (resolved, saved) = branch.resolve(range.clone(), &choice.unwrap_or(Choice::Provisional))?;
+    if resolved == 0 {
+        if let Some(Conflict { key, sides }) = saved.conflicts(range).next().transpose()? {
+            return Err(invalid(format!(
+                "no side fits that choice. \"{}\" has:{}",
+                OneLine(key),
+                show::sides(&sides)
+            )));
+        } else if let Some(key) = key {
+            let message = format!("\"{}\" is not in conflict on {}", OneLine(key), branch.name());
+            return Err(failure(ErrorKind::NotFound, message));
+        }
+    }
+    let done = format!("Resolved {}", show::count(resolved, "conflict"));
+    print_save(context, &done, Row::new().with("resolved", resolved), branch.name(), &saved)
+}

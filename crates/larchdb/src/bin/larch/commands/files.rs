@@ -1,0 +1,166 @@
+//! Files in and out: `import` and `export`.
+
+use std::fs::{File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use clap::Args;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use indicatif::ProgressBar;
+use larch_formats::{Format, Keep, ReadOptions};
+use larchdb::{Branch, KeyRange, Snapshot};
+
+use super::write::print_save;
+use crate::context::Context;
+use crate::exit::{from_formats, invalid};
+use crate::options::{self, Expect, Range, Revision};
+use crate::output::{Row, progress, show};
+
+#[derive(Args)]
+pub struct Import {
+    /// The file, or - for standard input
+    file: PathBuf,
+    /// The field that identifies each record, in CSV, GeoJSON or other JSON. The whole record is the value
+    #[arg(short, long, value_name = "FIELD")]
+    key: Option<String>,
+    /// Make the branch match the file, deleting the keys that the file lacks
+    #[arg(long)]
+    replace: bool,
+    /// Which of the records that share an id to keep [default: refuse the file]
+    #[arg(long, value_parser = PossibleValuesParser::new(["first", "last"]).map(|name| keep(&name)))]
+    keep: Option<Keep>,
+    /// Leave out records that have no id [default: refuse the file]
+    #[arg(long)]
+    skip_missing: bool,
+    /// The file's format [default: by its extension, or else its contents]
+    #[arg(long, value_parser = format())]
+    format: Option<Format>,
+    /// The file's encoding, such as windows-1252 [default: by its byte order mark, or else UTF-8]
+    #[arg(long, value_name = "NAME")]
+    encoding: Option<String>,
+    #[command(flatten)]
+    expect: Expect,
+}
+
+fn keep(name: &str) -> Keep {
+    if name == "first" { Keep::First } else { Keep::Last }
+}
+
+fn format() -> impl TypedValueParser<Value = Format> {
+    PossibleValuesParser::new(["jsonl", "csv", "geojson"]).try_map(|name| name.parse())
+}
+
+pub fn import(context: &mut Context, import: Import) -> Result<()> {
+    let (replica, branch) = (context.replica()?, context.branch(&import.expect)?);
+    let Import { file, key, replace, keep, skip_missing, format, encoding, .. } = import;
+    let options =
+        ReadOptions { format: format.or(Format::of_path(&file)), key, keep, skip_missing, encoding };
+    let name = if file == Path::new("-") { "standard input".into() } else { file.display().to_string() };
+    let failed = || format!("nothing was saved from {name}");
+
+    let (input, length) = options::open(&file)?;
+    let template = if length.is_some() { progress::BYTES } else { progress::BYTES_SO_FAR };
+    let input = progress::bar("Reading", template, length.unwrap_or(0)).wrap_read(input);
+    let read =
+        larch_formats::read(input, &options, replica.dir()).map_err(from_formats).with_context(failed)?;
+    let (rows, skipped, notes) = (read.rows, read.skipped.count, read.notes.clone());
+    let (keys, saved) = save(&branch, read, replace).with_context(failed)?;
+
+    notes.iter().for_each(|note| context.out.note(note));
+    let mut done = format!("Imported {}", show::count(keys, "row"));
+    if rows > keys {
+        done += &format!(", passing over {}", show::count(rows - keys, "repeat"));
+    }
+    if skipped > 0 {
+        done += &format!(", and left out {} with no id", show::count(skipped, "record"));
+    }
+    let row = Row::new().with("imported", keys).with("repeats", rows - keys).with("skipped", skipped);
+    print_save(context, &done, row, branch.name(), &saved)
+}
+
+fn save(branch: &Branch, read: larch_formats::Import, replace: bool) -> Result<(u64, Snapshot)> {
+    // An empty input is far more often a failed pipe than a wish to delete everything.
+    if replace && read.rows == 0 {
+        return Err(invalid(format!(
+            "it has no rows, so --replace would delete every key on {}",
+            branch.name()
+        )));
+    }
+    let mut keys = 0;
+    let edits = progress::counted(progress::bar("Saving", progress::KEYS, read.rows), read.edits);
+    let edits = edits.inspect(|_| keys += 1);
+    let saved = if replace { branch.replace(edits)? } else { branch.import(edits)? };
+    Ok((keys, saved))
+}
+
+#[derive(Args)]
+pub struct Export {
+    #[command(flatten)]
+    revision: Revision,
+    /// Write this file, whole or not at all [default: standard output]
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// The format [default: by the file's extension, or else jsonl]
+    #[arg(long, value_parser = format())]
+    format: Option<Format>,
+    #[command(flatten)]
+    range: Range,
+}
+
+pub fn export(context: &mut Context, Export { revision, output, format, range }: Export) -> Result<()> {
+    let (snapshot, range) = (context.snapshot(&revision)?, range.keys()?);
+    let output = output.filter(|path| path != Path::new("-"));
+    let format = format.or(output.as_deref().and_then(Format::of_path)).unwrap_or(Format::JsonLines);
+    let bar = match output.is_none() && context.out.is_terminal {
+        true => ProgressBar::hidden(),
+        false => progress::bar("Exporting", progress::KEYS, snapshot.count(range.clone())?),
+    };
+    if let Some(path) = output {
+        let keys = write_whole(&path, |file| write(&snapshot, &range, format, bar, file))
+            .with_context(|| format!("{} was not written", path.display()))?;
+        let row = || {
+            Row::new().with("exported", keys).text("root", snapshot.root()).text("origin", snapshot.origin())
+        };
+        context.out.emit(row, || format!("Exported {} to {}", show::count(keys, "key"), path.display()))?;
+    } else {
+        write(&snapshot, &range, format, bar, context.out.raw())?;
+    }
+    if snapshot.conflicts(range).next().transpose()?.is_some() {
+        let name = context.revision_name(&revision)?;
+        context.out.note(format_args!("some of these values are provisional: see `larch conflicts {name}`"));
+    }
+    Ok(())
+}
+
+fn write(
+    snapshot: &Snapshot,
+    range: &KeyRange,
+    format: Format,
+    bar: ProgressBar,
+    out: impl Write + Send,
+) -> Result<u64> {
+    let scan = || progress::counted(bar.clone(), snapshot.range(range.clone()).map(|entry| Ok(entry?)));
+    larch_formats::write(format, scan, out).map_err(from_formats)
+}
+
+/// Leaves any earlier file as it was unless `fill` succeeds.
+fn write_whole<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Result<T> {
+    let earlier = path.metadata().ok();
+    // A device or a named pipe must be written, not replaced.
+    if earlier.as_ref().is_some_and(|about| !about.is_file()) {
+        return fill(&File::options().write(true).open(path)?);
+    }
+    let path = if earlier.is_some() { path.canonicalize()? } else { std::path::absolute(path)? };
+    let permissions = earlier.map_or(Permissions::from_mode(0o666), |about| about.permissions());
+    let mut partial = tempfile::Builder::new();
+    let partial = partial
+        .prefix("larch-export-")
+        .permissions(permissions)
+        .tempfile_in(path.parent().unwrap_or(&path))?;
+    let result = fill(partial.as_file())?;
+    partial.as_file().sync_data()?;
+    partial.persist(path)?;
+    Ok(result)
+}

@@ -1,0 +1,151 @@
+//! The commands, a file for each group. The comments on [`Command`] are the program's help.
+
+mod branches;
+mod changes;
+mod conflicts;
+mod files;
+mod fleet;
+mod history;
+mod proofs;
+mod read;
+mod serve;
+mod status;
+mod sync;
+mod upkeep;
+mod write;
+
+use anyhow::Result;
+use clap::{CommandFactory, Subcommand};
+
+use crate::context::Context;
+use crate::options::{Expect, Revision};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Found a fleet, with a new replica as its first depot
+    Init(fleet::Init),
+    /// Join a fleet, and copy its mainline into a new replica
+    Clone(sync::Join),
+    /// Say how this replica stands, and what is waiting
+    Status,
+    /// Save the rows of a JSON Lines, CSV or GeoJSON file, all or none
+    Import(files::Import),
+    /// Write a version as JSON Lines, CSV or GeoJSON, in key order
+    Export(files::Export),
+    /// Print a key's value
+    Get(read::Get),
+    /// Save one value
+    Put(write::Put),
+    /// Delete one key
+    Delete(write::Delete),
+    /// List keys and values, in order
+    Scan(read::Scan),
+    /// Count keys, without reading them
+    Count(read::Count),
+    /// Print a version's root hash. Equal contents have equal roots
+    Root(Revision),
+    /// Fold the saves since the last commit into one, and print its id
+    Commit(write::Commit),
+    /// Take back the newest save or merge
+    Undo(Expect),
+    /// List commits, newest first
+    Log(history::Log),
+    /// Print a commit and what it changed
+    Show(changes::Show),
+    /// List the keys that differ between two versions
+    Diff(changes::Diff),
+    /// List the commits that wrote one key, with their authors
+    History(history::History),
+    /// Print changes to a branch as they happen
+    Watch(changes::Watch),
+    /// List, make or delete local branches
+    Branch(branches::Name),
+    /// List, make or delete tags, which keep a version readable
+    Tag(branches::Name),
+    /// Merge a version into the branch. Keys that both changed differently become conflicts
+    Merge(branches::Merge),
+    /// Save the opposite of a commit's change
+    Revert(branches::Pick),
+    /// Save a commit's change on this branch
+    CherryPick(branches::Pick),
+    /// List open conflicts, with their sides and authors
+    Conflicts(conflicts::List),
+    /// Settle one conflict, or many
+    Resolve(conflicts::Resolve),
+    /// Exchange work with a peer, both ways, then merge main into the crew branch
+    Sync(sync::Exchange),
+    /// Keep in sync with peers until stopped. A depot also integrates
+    Serve(serve::Serve),
+    /// On a depot: merge the crews' commits into main now
+    Integrate(upkeep::Integrate),
+    /// On a depot: print a single-use invitation for a new replica
+    Invite(fleet::Invite),
+    /// List the fleet's replicas
+    Members,
+    /// On a depot: shut a replica out of the fleet
+    Revoke(fleet::Revoke),
+    /// Print a proof of a key's value, or of its absence
+    Prove(proofs::Prove),
+    /// Check a proof against a root, with no replica
+    CheckProof(proofs::Check),
+    /// Print or change how long history is kept
+    Settings(upkeep::Settings),
+    /// Drop history that is past its time, and free its space
+    Gc,
+    /// Read and rehash everything that is retained
+    Verify,
+    /// Print a script that completes these commands in a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+impl Command {
+    pub fn run(self, context: &mut Context) -> Result<()> {
+        match self {
+            Command::Init(it) => fleet::init(context, it),
+            Command::Clone(it) => sync::clone(context, it),
+            Command::Status => status::status(context),
+            Command::Import(it) => files::import(context, it),
+            Command::Export(it) => files::export(context, it),
+            Command::Get(it) => read::get(context, it),
+            Command::Put(it) => write::put(context, it),
+            Command::Delete(it) => write::delete(context, it),
+            Command::Scan(it) => read::scan(context, it),
+            Command::Count(it) => read::count(context, it),
+            Command::Root(it) => read::root(context, it),
+            Command::Commit(it) => write::commit(context, it),
+            Command::Undo(it) => write::undo(context, it),
+            Command::Log(it) => history::log(context, it),
+            Command::Show(it) => changes::show(context, it),
+            Command::Diff(it) => changes::diff(context, it),
+            Command::History(it) => history::history(context, it),
+            Command::Watch(it) => changes::watch(context, it),
+            Command::Branch(it) => branches::branch(context, it),
+            Command::Tag(it) => branches::tag(context, it),
+            Command::Merge(it) => branches::merge(context, it),
+            Command::Revert(it) => branches::revert(context, it),
+            Command::CherryPick(it) => branches::cherry_pick(context, it),
+            Command::Conflicts(it) => conflicts::list(context, it),
+            Command::Resolve(it) => conflicts::resolve(context, it),
+            Command::Sync(it) => sync::sync(context, it),
+            Command::Serve(it) => serve::serve(context, it),
+            Command::Integrate(it) => upkeep::integrate(context, it),
+            Command::Invite(it) => fleet::invite(context, it),
+            Command::Members => fleet::members(context),
+            Command::Revoke(it) => fleet::revoke(context, it),
+            Command::Prove(it) => proofs::prove(context, it),
+            Command::CheckProof(it) => proofs::check(context, it),
+            Command::Settings(it) => upkeep::settings(context, it),
+            Command::Gc => upkeep::gc(context),
+            Command::Verify => upkeep::verify(context),
+            Command::Completions { shell } => {
+                // The generator panics if a write fails, as it does on a closed pipe.
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut crate::Arguments::command(), "larch", &mut script);
+                Ok(std::io::Write::write_all(context.out.raw(), &script)?)
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! `status`.
+
+use anyhow::Result;
+use indicatif::DecimalBytes;
+use itertools::Itertools;
+use larchdb::{CommitId, Replica, Role, Status, Waiting};
+
+use crate::context::Context;
+use crate::output::{Row, show};
+
+/// A depot's inbox can hold thousands.
+const MOST_LISTED: usize = 10;
+
+pub fn status(context: &mut Context) -> Result<()> {
+    let replica = context.replica()?;
+    let (status, branch) = (replica.status()?, replica.default_branch());
+    context.out.emit(|| row(&status, &replica), || lines(&status, branch).join("\n"))
+}
+
+fn row(status: &Status, replica: &Replica) -> Row {
+    let mainline =
+        show::version_row(Row::new().text("id", status.mainline.origin().mainline), &status.mainline);
+    let mainline = mainline.with("commits", status.mainline_commits).with("arrived", status.mainline_arrived);
+    let branch = show::version_row(Row::new().with("name", replica.default_branch()), &status.branch);
+    let waiting = |Waiting { id, needs }: &Waiting| Row::new().text("commit", id).texts("needs", needs);
+    show::replica_row(replica)
+        .row("mainline", mainline)
+        .row("branch", branch.with("uncommitted_edits", status.unsealed_edits))
+        .rows("inbox", status.inbox.iter().map(show::commit_row))
+        .rows("waiting", status.waiting.iter().map(waiting))
+        .with("disk_bytes", status.usage.disk_bytes)
+        .with("free_bytes", status.usage.free_bytes)
+}
+
+fn lines(status: &Status, branch: &str) -> Vec<String> {
+    let next_step =
+        if status.role == Role::Depot { "`larch integrate` merges" } else { "`larch sync ADDRESS` sends" };
+    let mut lines = vec![format!("{}, a {} of fleet {}", status.name, status.role, status.fleet)];
+    lines.push(format!("Branch {branch}: {}", show::version(&status.branch)));
+    if status.unsealed_edits > 0 {
+        let edits = show::count(status.unsealed_edits, "edit");
+        lines.push(format!("  {edits} saved since the last commit; {next_step} saved work"));
+    }
+    if status.branch.conflict_count() > 0 {
+        lines.push("  `larch conflicts` lists the conflicts".into());
+    }
+    lines.push(match status.mainline_commits {
+        0 => "Mainline: no commits yet".into(),
+        commits => {
+            let (commits, arrived) = (show::count(commits, "commit"), show::time(status.mainline_arrived));
+            format!("Mainline: {}\n  {commits}, as of {arrived}", show::version(&status.mainline))
+        }
+    });
+    if !status.inbox.is_empty() {
+        lines.push(format!(
+            "Not yet in mainline: {}; {next_step} such work",
+            show::count(status.inbox.len() as u64, "commit")
+        ));
+        lines.extend(
+            status.inbox.iter().rev().take(MOST_LISTED).map(|entry| format!("  {}", show::commit(entry))),
+        );
+    }
+    for Waiting { id, needs } in status.waiting.iter().take(MOST_LISTED) {
+        lines.push(format!(
+            "Commit {} waits for {}",
+            id.short(),
+            needs.iter().map(CommitId::to_string).join(", ")
+        ));
+    }
+    if !status.waiting.is_empty() {
+        lines.push("  If one is lost for good, `larch integrate --write-off COMMIT` ends the wait".into());
+    }
+    let [used, free] = [status.usage.disk_bytes, status.usage.free_bytes].map(DecimalBytes);
+    lines.push(format!("Disk: {used} used, {free} free"));
+    lines
+}

@@ -1,0 +1,83 @@
+//! One exchange with a peer: `clone` and `sync`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::Args;
+use indicatif::DecimalBytes;
+use larchdb::sync::{CloneOptions, Event, Observer, Synced};
+use larchdb::{Invitation, Replica};
+
+use super::write::print_save;
+use crate::context::Context;
+use crate::exit::invalid;
+use crate::options::read_text;
+use crate::output::{Row, progress, show};
+
+const LONGEST_INVITATION: usize = 64 << 10;
+
+#[derive(Args)]
+pub struct Join {
+    /// The host:port of the depot that made the invitation
+    address: String,
+    /// A new or empty directory, or that of a clone to resume [default: the one named by -C]
+    dir: Option<PathBuf>,
+    /// The file that `larch invite` printed, or - for standard input
+    #[arg(long, value_name = "FILE")]
+    invite: PathBuf,
+    /// Take the data from this replica on a local disk, and fetch only what is newer
+    #[arg(long, value_name = "DIR")]
+    seed: Option<PathBuf>,
+}
+
+pub fn clone(context: &mut Context, Join { address, dir, invite, seed }: Join) -> Result<()> {
+    let invitation = read_text(&invite, "invitation", LONGEST_INVITATION)?.parse::<Invitation>();
+    let invitation = invitation.map_err(|error| invalid(format!("{}: {error}", invite.display())))?;
+    let options = CloneOptions { seed, observer: Some(showing_progress("Cloning")) };
+    let replica = Replica::clone_from(&address, context.new_dir(dir), &invitation, options)?;
+    let done = format!("Joined as {}, in {}", replica.name(), replica.dir().display());
+    let branch = replica.default_branch();
+    print_save(context, &done, show::replica_row(&replica), branch, &replica.snapshot(branch)?)
+}
+
+#[derive(Args)]
+pub struct Exchange {
+    /// The host:port of a replica that is serving
+    address: String,
+}
+
+pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()> {
+    let replica = context.replica()?;
+    let Synced { peer, mainline, commits_gained, commits_waiting, is_same_mainline, traffic } =
+        replica.sync_observed(&address, showing_progress("Syncing"))?;
+    let row =
+        Row::new().with("peer", &peer).text("mainline", mainline).with("same_mainline", is_same_mainline);
+    let row = row.with("commits_gained", commits_gained).with("commits_waiting", commits_waiting);
+    let row = row.with("sent", traffic.sent).with("received", traffic.received);
+    let (sent, received) = (DecimalBytes(traffic.sent), DecimalBytes(traffic.received));
+    let gained = show::count(commits_gained, "commit");
+    let done = format!("Synced with {peer}: {sent} sent, {received} received, {gained} new in mainline");
+    let branch = replica.default_branch();
+    print_save(context, &done, row, branch, &replica.snapshot(branch)?)?;
+    if commits_waiting > 0 && !context.out.json {
+        let waiting = show::count(commits_waiting as u64, "commit");
+        context.out.note(format_args!("mainline still lacks {waiting}; `larch status` lists them"));
+    }
+    Ok(())
+}
+
+fn showing_progress(message: &'static str) -> Observer {
+    let bar = progress::bar(message, progress::BUSY, 0);
+    Arc::new(move |event| {
+        let (template, done, total) = match event {
+            Event::Downloading { done, total } => (progress::BYTES, done, total),
+            Event::Copying { done, total } => (progress::KEYS, done, total),
+            _ => return,
+        };
+        // What has arrived must still be applied, which has no measure.
+        bar.set_style(progress::style(if done < total { template } else { progress::BUSY }));
+        bar.set_length(total);
+        bar.set_position(done);
+    })
+}

@@ -1,0 +1,80 @@
+//! Looking after a replica: `integrate`, `settings`, `gc` and `verify`.
+
+use anyhow::Result;
+use clap::Args;
+use indicatif::DecimalBytes;
+use larchdb::{CommitId, ErrorKind, Integrated};
+
+use super::write::print_save;
+use crate::context::Context;
+use crate::exit::failure;
+use crate::output::{Row, progress, show};
+
+#[derive(Args)]
+pub struct Integrate {
+    /// Stop waiting for a commit that is lost for good. `larch status` gives the id
+    #[arg(long, value_name = "COMMIT")]
+    write_off: Vec<CommitId>,
+}
+
+pub fn integrate(context: &mut Context, Integrate { write_off }: Integrate) -> Result<()> {
+    let replica = context.replica()?;
+    let merge = || if write_off.is_empty() { replica.integrate() } else { replica.write_off(&write_off) };
+    let Integrated { commits, main } = progress::busy("Integrating", merge)?;
+    let done = format!("Merged {}", show::count(commits as u64, "commit"));
+    print_save(context, &done, Row::new().with("merged", commits), "main", &main)
+}
+
+#[derive(Args)]
+pub struct Settings {
+    /// Days that earlier mainlines stay readable
+    #[arg(long, value_name = "DAYS")]
+    version_days: Option<u32>,
+    /// Days that undo, deltas and a van's own changes are kept
+    #[arg(long, value_name = "DAYS")]
+    change_days: Option<u32>,
+}
+
+pub fn settings(context: &mut Context, Settings { version_days, change_days }: Settings) -> Result<()> {
+    let replica = context.replica()?;
+    let mut settings = replica.settings()?;
+    settings.version_days = version_days.unwrap_or(settings.version_days);
+    settings.change_days = change_days.unwrap_or(settings.change_days);
+    if version_days.or(change_days).is_some() {
+        replica.set_settings(&settings)?;
+    }
+    let row =
+        || Row::new().with("version_days", settings.version_days).with("change_days", settings.change_days);
+    context
+        .out
+        .emit(row, || format!("version-days {}\nchange-days {}", settings.version_days, settings.change_days))
+}
+
+pub fn gc(context: &mut Context) -> Result<()> {
+    let replica = context.replica()?;
+    let freed = progress::busy("Collecting", || replica.gc())?.freed_bytes;
+    context.out.emit(|| Row::new().with("freed_bytes", freed), || format!("Freed {}", DecimalBytes(freed)))
+}
+
+pub fn verify(context: &mut Context) -> Result<()> {
+    let replica = context.replica()?;
+    let verified = progress::busy("Verifying", || replica.verify())?;
+    let (nodes, bytes, damaged) = (verified.nodes, verified.bytes, &verified.damaged);
+    let row = || {
+        Row::new()
+            .with("nodes", nodes)
+            .with("bytes", bytes)
+            .texts("damaged", damaged.iter().map(|it| it.link.hash))
+    };
+    let finding = if damaged.is_empty() { "all sound".into() } else { format!("{} damaged", damaged.len()) };
+    context.out.emit(row, || {
+        format!("Checked {}, {}: {finding}", show::count(nodes, "node"), DecimalBytes(bytes))
+    })?;
+    if damaged.is_empty() {
+        return Ok(());
+    }
+    Err(failure(
+        ErrorKind::Damaged,
+        "stored data is damaged. `larch serve --peer ADDRESS` mends it from a peer",
+    ))
+}

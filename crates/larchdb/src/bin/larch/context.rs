@@ -1,0 +1,64 @@
+//! What every command starts from.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use larchdb::{Branch, Replica, Snapshot};
+
+use crate::Global;
+use crate::options::{Expect, Revision};
+use crate::output::Output;
+
+pub struct Context {
+    dir: Option<PathBuf>,
+    branch: Option<String>,
+    replica: Option<Replica>,
+    pub out: Output,
+}
+
+impl Context {
+    pub fn new(Global { dir, branch, json }: Global) -> Context {
+        Context { dir, branch, replica: None, out: Output::new(json) }
+    }
+
+    /// Where a new replica goes: the directory named after the command, or else the one named by `-C`.
+    pub fn new_dir(&self, dir: Option<PathBuf>) -> PathBuf {
+        dir.unwrap_or_else(|| self.dir().into())
+    }
+
+    fn dir(&self) -> &Path {
+        self.dir.as_deref().unwrap_or(Path::new("."))
+    }
+
+    pub fn replica(&mut self) -> Result<Replica> {
+        match &self.replica {
+            Some(replica) => Ok(replica.clone()),
+            None => Ok(self.replica.insert(Replica::open(self.dir())?).clone()),
+        }
+    }
+
+    pub fn branch_name(&mut self) -> Result<String> {
+        match &self.branch {
+            Some(name) => Ok(name.clone()),
+            None => Ok(self.replica()?.default_branch().into()),
+        }
+    }
+
+    /// The branch to write.
+    pub fn branch(&mut self, expect: &Expect) -> Result<Branch> {
+        let branch = self.replica()?.branch(&self.branch_name()?)?;
+        Ok(match expect.root {
+            Some(root) => branch.expecting(root),
+            None => branch,
+        })
+    }
+
+    pub fn revision_name(&mut self, revision: &Revision) -> Result<String> {
+        revision.revision.clone().map_or_else(|| self.branch_name(), Ok)
+    }
+
+    /// The version to read.
+    pub fn snapshot(&mut self, revision: &Revision) -> Result<Snapshot> {
+        Ok(self.replica()?.snapshot(&self.revision_name(revision)?)?)
+    }
+}

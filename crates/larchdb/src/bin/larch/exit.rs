@@ -1,0 +1,78 @@
+//! Reports a failure, with an exit code for its cause.
+
+use std::error::Error;
+use std::io;
+use std::process::ExitCode;
+
+use larchdb::ErrorKind;
+
+use crate::output::{Row, to_stderr};
+
+/// A failure that the program finds itself.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+struct Failure {
+    kind: ErrorKind,
+    message: String,
+}
+
+pub fn failure(kind: ErrorKind, message: impl Into<String>) -> anyhow::Error {
+    Failure { kind, message: message.into() }.into()
+}
+
+pub fn invalid(message: impl Into<String>) -> anyhow::Error {
+    failure(ErrorKind::Invalid, message)
+}
+
+/// Lifts out the library's errors, which pass through the writers of files boxed.
+pub fn from_formats(error: larch_formats::Error) -> anyhow::Error {
+    match error {
+        larch_formats::Error::Tree(error) => larchdb::Error::from(error).into(),
+        larch_formats::Error::Io(error) => error.into(),
+        other => other.into(),
+    }
+}
+
+pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
+    // The reader has all that it wants, as in `larch scan | head`.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let (code, name) = match error.chain().find_map(kind) {
+        None => (1, "file"),
+        Some(ErrorKind::NotFound) => (3, "not_found"),
+        Some(ErrorKind::Invalid) => (4, "invalid"),
+        Some(ErrorKind::HeadMoved) => (5, "head_moved"),
+        Some(ErrorKind::Refused) => (6, "refused"),
+        Some(ErrorKind::Peer) => (7, "peer"),
+        Some(ErrorKind::Damaged) => (8, "damaged"),
+        Some(ErrorKind::Disk) => (9, "disk"),
+    };
+    // Many errors quote their cause, which the chain would then repeat.
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    let message =
+        causes.fold(
+            error.to_string(),
+            |all, cause| if all.contains(&cause) { all } else { format!("{all}: {cause}") },
+        );
+    if json {
+        to_stderr(&Row::new().with("error", name).with("code", code).with("message", message).finish());
+    } else {
+        to_stderr(format!("larch: {message}").as_bytes());
+    }
+    ExitCode::from(code)
+}
+
+fn kind(error: &(dyn Error + 'static)) -> Option<ErrorKind> {
+    if let Some(error) = error.downcast_ref::<larchdb::Error>() {
+        return match error {
+            larchdb::Error::Tree(larch_tree::Error::Other(inner)) => kind(&**inner),
+            other => Some(other.kind()),
+        };
+    }
+    match error.downcast_ref::<larch_formats::Error>() {
+        Some(larch_formats::Error::Spill(_)) => Some(ErrorKind::Disk),
+        Some(_) => Some(ErrorKind::Invalid),
+        None => error.downcast_ref::<Failure>().map(|failure| failure.kind),
+    }
+}

@@ -1,0 +1,62 @@
+//! The `larch` program: arguments in, one call on [`larchdb::Replica`], text or JSON out.
+
+mod commands;
+mod context;
+mod exit;
+mod options;
+mod output;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use commands::Command;
+use context::Context;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXAMPLES: &str = "\
+To begin:
+  larch init depot --name depot-1
+  larch -C depot import parcels.geojson --key ML
+  larch -C depot get 106-54
+
+A REVISION is a branch, a tag, a commit such as 17-9f3a, or the id or root of a retained mainline.
+
+Exit codes: 0 done, 1 a file failed, 2 wrong usage, 3 not found, 4 invalid input, 5 the head had moved,
+6 refused, 7 a peer failed, 8 damaged data, 9 the replica's disk failed.";
+
+/// A versioned, ordered key-value store whose replicas sync by exchanging only what differs.
+#[derive(Parser)]
+#[command(name = "larch", version, after_help = EXAMPLES, max_term_width = 110)]
+struct Arguments {
+    #[command(flatten)]
+    global: Global,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "For every command")]
+struct Global {
+    /// The replica's directory [default: the current one]
+    #[arg(short = 'C', long = "dir", id = "replica", value_name = "DIR", env = "LARCH_DIR", global = true)]
+    dir: Option<PathBuf>,
+    /// The branch to work on [default: main on a depot, crew/NAME on a van]
+    #[arg(short, long, env = "LARCH_BRANCH", global = true)]
+    branch: Option<String>,
+    /// Print JSON, one object on each line
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+fn main() -> ExitCode {
+    let Arguments { global, command } = Arguments::parse();
+    let json = global.json;
+    let mut context = Context::new(global);
+    let outcome = command.run(&mut context);
+    let flushed = context.out.flush();
+    outcome.and(flushed).map_or_else(|error| exit::report(&error, json), |()| ExitCode::SUCCESS)
+}

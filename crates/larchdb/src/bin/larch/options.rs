@@ -1,0 +1,118 @@
+//! Arguments that several commands share.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Bound;
+use std::path::Path;
+
+use anyhow::{Context as _, Result};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use clap::Args;
+use larchdb::{Bytes, Hash, KeyRange};
+
+use crate::exit::invalid;
+
+#[derive(Args, Default)]
+pub struct Revision {
+    /// A branch, tag, commit or mainline [default: the branch being worked on]
+    pub revision: Option<String>,
+}
+
+#[derive(Args, Default)]
+pub struct Expect {
+    /// Change nothing, and exit with 5, unless the branch's root is this one
+    #[arg(long = "expect", value_name = "ROOT")]
+    pub root: Option<Hash>,
+}
+
+/// How keys and values are spelled in arguments.
+#[derive(Args)]
+pub struct Spelling {
+    /// The keys and values in these arguments are in base64
+    #[arg(long)]
+    base64: bool,
+}
+
+impl Spelling {
+    pub fn bytes(&self, argument: &OsStr) -> Result<Bytes> {
+        let bytes = argument.as_encoded_bytes();
+        if !self.base64 {
+            return Ok(Bytes::copy_from_slice(bytes));
+        }
+        let decoded = BASE64_STANDARD.decode(bytes);
+        Ok(decoded
+            .map_err(|error| invalid(format!("{argument:?} is not padded, standard base64: {error}")))?
+            .into())
+    }
+}
+
+#[derive(Args)]
+pub struct Key {
+    /// The key. Put -- before one that starts with a dash
+    #[arg(allow_negative_numbers = true)]
+    key: OsString,
+    #[command(flatten)]
+    pub spelling: Spelling,
+}
+
+impl Key {
+    pub fn bytes(&self) -> Result<Bytes> {
+        self.spelling.bytes(&self.key)
+    }
+}
+
+#[derive(Args)]
+pub struct Range {
+    /// Only keys that start with this
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    prefix: Option<OsString>,
+    /// Only this key and those after it
+    #[arg(long, value_name = "KEY", allow_hyphen_values = true)]
+    from: Option<OsString>,
+    /// Only keys before this one
+    #[arg(long, value_name = "KEY", allow_hyphen_values = true)]
+    to: Option<OsString>,
+    #[command(flatten)]
+    pub spelling: Spelling,
+}
+
+impl Range {
+    pub fn keys(&self) -> Result<KeyRange> {
+        let bytes =
+            |argument: &Option<OsString>| argument.as_ref().map(|text| self.spelling.bytes(text)).transpose();
+        let mut range = bytes(&self.prefix)?.map_or(KeyRange::ALL, |prefix| KeyRange::prefix(&prefix));
+        if let Some(from) = bytes(&self.from)?.filter(|from| !range.starts_after(from)) {
+            range.start = Bound::Included(from);
+        }
+        if let Some(to) = bytes(&self.to)?.filter(|to| !range.ends_before(to)) {
+            range.end = Bound::Excluded(to);
+        }
+        Ok(range)
+    }
+}
+
+/// A file, or standard input for `-`, with its length if that is known.
+pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
+    if path == "-" {
+        return Ok((Box::new(io::stdin().lock()), None));
+    }
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let length = file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
+    Ok((Box::new(file), length))
+}
+
+/// All of a file that holds `what`, which can have `limit` bytes.
+pub fn read_bounded(path: &Path, what: &str, limit: usize) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let read = open(path)?.0.take(limit as u64 + 1).read_to_end(&mut bytes);
+    if read.with_context(|| format!("cannot read {}", path.display()))? > limit {
+        return Err(invalid(format!("the {what} is too long: the limit is {limit} bytes")));
+    }
+    Ok(bytes)
+}
+
+/// [`read_bounded`] for text, which a Windows shell may have saved as UTF-16.
+pub fn read_text(path: &Path, what: &str, limit: usize) -> Result<String> {
+    Ok(encoding_rs::UTF_8.decode(&read_bounded(path, what, limit)?).0.into_owned())
+}

@@ -1,0 +1,61 @@
+//! Everything that the program prints. Results go to standard output, and all else to standard error.
+
+mod escape;
+pub mod events;
+pub mod progress;
+mod row;
+pub mod show;
+
+use std::fmt::Display;
+use std::io::{self, BufWriter, IsTerminal, Stdout, Write};
+
+use anyhow::Result;
+
+pub use escape::{Guarded, OneLine};
+pub use row::Row;
+
+pub struct Output {
+    stdout: BufWriter<Guarded<Stdout>>,
+    pub json: bool,
+    pub is_terminal: bool,
+}
+
+impl Output {
+    pub fn new(json: bool) -> Output {
+        let stdout = BufWriter::with_capacity(64 << 10, Guarded::new(io::stdout()));
+        Output { stdout, json, is_terminal: io::stdout().is_terminal() }
+    }
+
+    /// Prints one result, in the form that was asked for.
+    pub fn emit<T: Display>(&mut self, row: impl FnOnce() -> Row, text: impl FnOnce() -> T) -> Result<()> {
+        if self.json {
+            self.stdout.write_all(&row().finish())?;
+            return Ok(self.stdout.write_all(b"\n")?);
+        }
+        Ok(writeln!(self.stdout, "{}", text())?)
+    }
+
+    /// Says something that is not part of the result.
+    pub fn note(&mut self, text: impl Display) {
+        // What came before it should show before it. A failure here recurs at the last flush.
+        _ = self.stdout.flush();
+        match self.json {
+            true => to_stderr(&Row::new().text("note", text).finish()),
+            false => to_stderr(format!("note: {text}").as_bytes()),
+        }
+    }
+
+    /// For bytes that must reach a file or a pipe as they are.
+    pub fn raw(&mut self) -> &mut (impl Write + Send) {
+        &mut self.stdout
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        Ok(self.stdout.flush()?)
+    }
+}
+
+/// Writes one line. If that fails, there is nowhere left to say so.
+pub fn to_stderr(line: &[u8]) {
+    _ = Guarded::always(io::stderr()).write_all(&[line, b"\n"].concat());
+}

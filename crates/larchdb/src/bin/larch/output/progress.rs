@@ -1,0 +1,42 @@
+//! Progress on standard error, when that is a terminal. A bar clears itself when it is dropped.
+
+use std::io::{IsTerminal, stderr};
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+pub const BYTES: &str =
+    "{msg} {wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
+pub const KEYS: &str = "{msg} {wide_bar} {human_pos} of {human_len} keys, {eta} left";
+pub const BYTES_SO_FAR: &str = "{spinner} {msg} {decimal_bytes}, {decimal_bytes_per_sec}";
+pub const BUSY: &str = "{spinner} {msg} {elapsed}";
+
+pub fn bar(message: &'static str, template: &str, total: u64) -> ProgressBar {
+    if !stderr().is_terminal() {
+        return ProgressBar::hidden();
+    }
+    let bar = ProgressBar::new(total).with_style(style(template)).with_message(message);
+    bar.enable_steady_tick(Duration::from_millis(150));
+    bar
+}
+
+pub fn style(template: &str) -> ProgressStyle {
+    ProgressStyle::with_template(template).expect("the templates above are valid")
+}
+
+/// Shows that `work`, whose length is not known, goes on.
+pub fn busy<T>(message: &'static str, work: impl FnOnce() -> T) -> T {
+    let _bar = bar(message, BUSY, 0);
+    work()
+}
+
+/// Moves `bar` as items pass, in steps, because a bar reads the clock at every move.
+pub fn counted<I: Iterator>(bar: ProgressBar, items: I) -> impl Iterator<Item = I::Item> {
+    const STEP: usize = 1024;
+    items.enumerate().map(move |(index, item)| {
+        if index % STEP == 0 {
+            bar.set_position(index as u64);
+        }
+        item
+    })
+}

@@ -1,0 +1,65 @@
+//! One line of `--json` output.
+
+use std::fmt::Display;
+
+use larch_formats::write_json_bytes;
+use serde::Serialize;
+
+/// A JSON object whose members stay in the order that they were added.
+pub struct Row(Vec<u8>);
+
+impl Row {
+    pub fn new() -> Row {
+        Row(Vec::with_capacity(256))
+    }
+
+    pub fn with(self, name: &str, value: impl Serialize) -> Row {
+        let mut row = self.named(name);
+        serde_json::to_writer(&mut row.0, &value).expect("strings, numbers and lists of them are JSON");
+        row
+    }
+
+    pub fn text(self, name: &str, value: impl Display) -> Row {
+        self.with(name, format_args!("{value}"))
+    }
+
+    pub fn texts(self, name: &str, values: impl IntoIterator<Item = impl Display>) -> Row {
+        self.with(name, values.into_iter().map(|value| value.to_string()).collect::<Vec<_>>())
+    }
+
+    /// Bytes that are not UTF-8 go under `NAME_base64`.
+    pub fn bytes(self, name: &str, bytes: &[u8]) -> Row {
+        let mut row = self.separated();
+        write_json_bytes(&mut row.0, name, bytes);
+        row
+    }
+
+    pub fn row(self, name: &str, inner: Row) -> Row {
+        let mut row = self.named(name);
+        row.0.extend(inner.finish());
+        row
+    }
+
+    pub fn rows(self, name: &str, rows: impl IntoIterator<Item = Row>) -> Row {
+        let mut row = self.named(name);
+        let rows: Vec<_> = rows.into_iter().map(Row::finish).collect();
+        row.0.extend([&b"["[..], &rows.join(&b','), b"]"].concat());
+        row
+    }
+
+    pub fn finish(mut self) -> Vec<u8> {
+        self.0.extend_from_slice(if self.0.is_empty() { b"{}" } else { b"}" });
+        self.0
+    }
+
+    fn separated(mut self) -> Row {
+        self.0.push(if self.0.is_empty() { b'{' } else { b',' });
+        self
+    }
+
+    fn named(self, name: &str) -> Row {
+        let mut row = self.separated();
+        row.0.extend([b"\"", name.as_bytes(), b"\":"].into_iter().flatten());
+        row
+    }
+}

@@ -1,0 +1,117 @@
+//! Runs the real `larch` program in a scratch directory.
+#![allow(dead_code, clippy::unwrap_used)]
+
+use std::io::{BufRead, BufReader, Lines};
+use std::path::PathBuf;
+use std::process::{Child, ChildStdout, Command, ExitStatus, Output, Stdio};
+
+use serde_json::Value;
+
+pub struct Scratch(tempfile::TempDir);
+
+impl Scratch {
+    pub fn new() -> Scratch {
+        Scratch(tempfile::tempdir().unwrap())
+    }
+
+    /// With a depot in `depot`, which commands use unless they have `-C`.
+    pub fn with_depot() -> Scratch {
+        let scratch = Scratch::new();
+        scratch.ok("init depot --name depot-1");
+        scratch
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
+        std::fs::write(self.path(name), contents).unwrap();
+    }
+
+    /// Arguments are split at spaces.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_larch"));
+        command.args(line.split(' ')).current_dir(self.0.path()).stdin(Stdio::null());
+        command.env("LARCH_DIR", "depot").env_remove("LARCH_BRANCH");
+        command
+    }
+
+    /// Runs a shell script that has `larch` on its path.
+    pub fn shell(&self, script: &str) -> Output {
+        let programs = std::path::Path::new(env!("CARGO_BIN_EXE_larch")).parent().unwrap();
+        let path = format!("{}:{}", programs.display(), std::env::var("PATH").unwrap());
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", script]).env("PATH", path).env_remove("LARCH_DIR").env_remove("LARCH_BRANCH");
+        shell.current_dir(self.0.path()).output().unwrap()
+    }
+
+    /// Standard output and standard error of a command that must end with `code`.
+    #[track_caller]
+    pub fn exits(&self, code: i32, line: &str) -> (String, String) {
+        let output = self.command(line).output().unwrap();
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|text| String::from_utf8_lossy(&text).into_owned());
+        assert_eq!(output.status.code(), Some(code), "larch {line}\n{stdout}{stderr}");
+        (stdout, stderr)
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        self.exits(0, line).0.trim_end().into()
+    }
+
+    #[track_caller]
+    pub fn fails(&self, code: i32, line: &str, words: &str) {
+        let (_, message) = self.exits(code, line);
+        assert!(message.contains(words), "larch {line}: {words:?} is not in: {message}");
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Vec<Value> {
+        self.ok(&format!("{line} --json")).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    pub fn start(&self, line: &str) -> Running {
+        let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
+        Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
+    /// Serves `dir` on a free port, and gives the address.
+    pub fn serve(&self, dir: &str) -> (Running, String) {
+        let mut server = self.start(&format!("-C {dir} serve --listen 127.0.0.1:0 --json"));
+        let address = server.until(|line| line["event"] == "listening")["address"].as_str().unwrap().into();
+        (server, address)
+    }
+
+    /// Clones the depot at `address` into a van of that name.
+    pub fn add_van(&self, name: &str, address: &str) {
+        self.write("invitation", self.ok(&format!("invite {name}")));
+        self.ok(&format!("clone {address} {name} --invite invitation"));
+    }
+}
+
+/// A command that prints JSON lines until it is stopped or dropped.
+pub struct Running {
+    child: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Running {
+    pub fn until(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Value {
+        self.lines.by_ref().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).find(is_wanted).unwrap()
+    }
+
+    pub fn terminate(mut self) -> ExitStatus {
+        let kill = format!("kill -TERM {}", self.child.id());
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}
