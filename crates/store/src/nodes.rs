@@ -9,6 +9,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::prelude::*;
 
+use crate::processes::Word;
 use crate::segment::{Entry, Row, split};
 use crate::store::Core;
 use crate::{DiskFile, Result};
@@ -46,6 +47,15 @@ pub(crate) fn map_batch<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + S
 }
 
 impl Core {
+    /// Lets go of files and nodes that any process has replaced.
+    pub fn forget_replaced(&self) {
+        self.segments.close_if_rewritten();
+        let (mut seen, mended) = (self.mend_seen.lock(), self.log.shared.get(Word::Mended));
+        if std::mem::replace(&mut *seen, mended) != mended {
+            self.cache.clear();
+        }
+    }
+
     pub fn cached(&self, link: &Link) -> Option<Arc<Node>> {
         self.cache.get(&link.place).filter(|node| node.check_against(link).is_ok())
     }

@@ -39,12 +39,12 @@ struct State {
 
 impl Session {
     pub(crate) fn begin(core: Arc<Core>) -> Result<Session> {
-        core.segments.close_if_rewritten();
         Session::new(core, false)
     }
 
     fn new(core: Arc<Core>, is_folding: bool) -> Result<Session> {
         let (snapshot, catalog) = core.log.snapshot()?;
+        core.forget_replaced();
         let (written, uncommitted) = Default::default();
         Ok(Session(Arc::new(State { core, catalog, snapshot, written, uncommitted, is_folding })))
     }

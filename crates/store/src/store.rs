@@ -31,6 +31,8 @@ pub(crate) struct Core {
     pub rewrite_lock: FairLock,
     /// Held by the one thread that is folding the catalog.
     pub folding: Mutex<()>,
+    /// The last mend that the cache is known to postdate.
+    pub mend_seen: Mutex<u64>,
     named_locks: NamedLocks,
 }
 
@@ -85,6 +87,7 @@ impl Store {
             cache: node_cache(options.cache_bytes),
             rewrite_lock: FairLock::open(&log.directory, &log.shared, "rewrite")?,
             folding: Mutex::default(),
+            mend_seen: Mutex::default(),
             named_locks: NamedLocks::default(),
             log,
         };

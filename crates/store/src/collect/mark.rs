@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::Room;
 use crate::catalog::Catalog;
 use crate::log::{History, Position};
-use crate::processes::Pinned;
+use crate::processes::{Pinned, Word};
 use crate::segment::{Segment, SegmentId};
 use crate::store::Core;
 use crate::walk::{Marks, Walk};
@@ -15,6 +15,8 @@ use crate::{Error, Result, Store};
 pub(super) struct Roots {
     end: Position,
     pinned: Pinned,
+    /// A session from before a mend may name places that no node on the disk does, so nothing can go yet.
+    awaits_mend: bool,
     /// Sealed logs that sessions may still be reading.
     pinned_logs: Vec<SegmentId>,
 }
@@ -35,11 +37,12 @@ impl Roots {
         // Listed again, since a log that was sealed after the first listing may hold roots too.
         let logs = core.log.directory.segments()?.into_iter().filter(|id| id.is_log());
         let is_read = |id: &SegmentId| (pinned.oldest.log..end.log).contains(id) && pinned.contains(*id);
-        Ok(Roots { end, pinned_logs: logs.filter(is_read).collect(), pinned })
+        let awaits_mend = pinned.oldest < core.log.shared.position(Word::Mended);
+        Ok(Roots { end, awaits_mend, pinned_logs: logs.filter(is_read).collect(), pinned })
     }
 
     pub fn keeps_whole(&self, id: SegmentId) -> bool {
-        id == self.end.log || self.pinned.contains(id)
+        self.awaits_mend || id == self.end.log || self.pinned.contains(id)
     }
 
     pub fn mark(&self, store: &Store) -> Result<Marks> {

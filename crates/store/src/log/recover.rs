@@ -86,6 +86,7 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     shared.set(Word::Syncing, u64::from(durable < end));
     shared.set(Word::Appending, u64::from(end == start));
     shared.set(Word::NextSegment, tail.next_segment);
+    shared.set(Word::Mended, 0);
     shared.set(Word::Waiters, 0);
     Ok(tail)
 }

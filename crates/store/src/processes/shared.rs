@@ -24,6 +24,9 @@ pub(crate) enum Word {
     NextSegment,
     /// Grows whenever a segment is replaced or removed.
     Rewrites,
+    /// The position after the last mend that gave a node's children places. Sessions from before it
+    /// may hold the old node, which names other places.
+    Mended,
     /// How many processes wait for a lock. One that dies waiting costs only speed.
     Waiters,
 }

@@ -6,8 +6,10 @@ use bytes::Bytes;
 use larch_tree::{Link, Node, Place};
 
 use super::Damage;
+use crate::catalog::Update;
 use crate::directory::read_range;
 use crate::error::unless_damaged;
+use crate::processes::Word;
 use crate::segment::{
     Entry, MAX_ORDINALS, Rewrite, Row, Segment, SegmentId, fingerprint, split, write_footer,
 };
@@ -52,9 +54,15 @@ impl Store {
             self.replace_entries(id, &entries)?;
             self.core.segments.announce_rewrite();
         }
-        // Cached copies of the old nodes name the children's old places, which nothing keeps any more.
-        self.core.cache.clear();
-        Ok(())
+        if children.is_empty() {
+            return Ok(());
+        }
+        let log = &self.core.log;
+        let appender = log.appender()?;
+        let end = appender.append_update(Update::default())?;
+        log.shared.advance(Word::Mended, end);
+        drop(appender);
+        log.sync_to(end)
     }
 
     /// Looks the children up in the footers. One that is in none gets an empty place, to be mended in turn.

@@ -1,8 +1,18 @@
 //! The store's promises, a module for each scenario.
 #![allow(clippy::unwrap_used)]
 
+mod a_crash_loses_nothing_acknowledged;
+mod a_failed_sync_is_never_trusted;
+mod a_full_disk_can_be_collected;
 mod adopted_stores_share_segments;
 mod collection_frees_only_garbage;
+mod collection_runs_beside_writers;
+mod damage_is_found_and_mended;
+mod hooked_disk;
+mod hostile_files_give_errors;
+mod killed_processes_leave_a_sound_store;
 mod records_match_a_model;
+mod script;
 mod small_commits_are_cheap;
 mod support;
+mod undurable_commits_are_invisible;

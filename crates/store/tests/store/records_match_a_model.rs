@@ -51,7 +51,7 @@ fn random_batches_from_two_processes_match_a_map() {
         check(&store.session().unwrap(), &model, rng);
         match rng.random_range(0..20) {
             0 => *store = open(&disk).unwrap(),
-            1 => drop(store.collect().unwrap()),
+            1 => _ = store.collect().unwrap(),
             2 => snapshots.push((store.session().unwrap(), model.clone())),
             _ => {}
         }

@@ -1,0 +1,53 @@
+//! One write or sync fails. A failed sync leaves pages readable that never reach the disk.
+
+use crate::script::*;
+use crate::support::*;
+
+#[test]
+fn the_same_process_recovers_before_it_acknowledges_more() {
+    for_each_operation(|operation| {
+        let (disk, store) = new_store();
+        disk.fail_after(operation);
+        let acknowledged = run_from(&store, 0);
+        store.session().unwrap().commit(Default::default()).unwrap();
+        let held = assert_holds(&store, acknowledged);
+        let after_one_more = STEPS.min(held + 1);
+        if held < STEPS {
+            run_step(&store, held + 1).unwrap();
+        }
+        disk.crash(operation);
+        assert_eq!(steps_held(&open(&disk).unwrap()), after_one_more);
+    });
+}
+
+#[test]
+fn a_clean_shutdown_does_not_make_the_store_look_sound() {
+    for_each_operation(|operation| {
+        let (disk, store) = new_store();
+        disk.fail_after(operation);
+        let acknowledged = run_from(&store, 0);
+        drop(store);
+        disk.kill();
+        let seen = assert_holds(&open(&disk).unwrap(), acknowledged);
+        disk.crash(operation);
+        assert_eq!(steps_held(&open(&disk).unwrap()), seen);
+    });
+}
+
+#[test]
+fn a_commit_may_be_retried_with_the_nodes_that_it_wrote() {
+    for keys in [5, 200] {
+        for operation in 0..6 {
+            let (disk, store) = new_store();
+            let session = store.session().unwrap();
+            let tree = write(&session, larch_tree::Tree::EMPTY, &entries(0..keys, 0)).unwrap();
+            disk.fail_after(operation);
+            if let Err(error) = set(&session, "head", holding(tree)) {
+                assert!(error.to_string().starts_with("disk error"));
+                set(&session, "head", holding(tree)).unwrap();
+            }
+            disk.crash(operation);
+            assert_eq!(load(&open(&disk).unwrap(), "head").unwrap(), entries(0..keys, 0));
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Rot gives errors and never wrong answers, is found by verify and scrub, and is mended from a peer.
+
+use larch_store::{Damage, Disk, MemoryDisk, Scrub, Store};
+use larch_tree::{MemoryNodes, Nodes, Tree};
+
+use crate::support::*;
+
+struct Peer(MemoryNodes, Tree);
+
+impl Peer {
+    fn new(contents: &Contents) -> Peer {
+        let nodes = MemoryNodes::new();
+        let edits = contents.iter().map(|(key, value)| Ok(larch_tree::Edit::put(key.clone(), value.clone())));
+        let tree = Tree::EMPTY.apply(&nodes, edits).unwrap();
+        Peer(nodes, tree)
+    }
+
+    fn node(&self, damage: &Damage) -> bytes::Bytes {
+        assert_eq!(damage.root, self.1);
+        let root = self.0.read(&self.1.root().unwrap()).unwrap();
+        let child = |node: std::sync::Arc<larch_tree::Node>, index: &u32| {
+            self.0.read(&node.children().nth(*index as usize).unwrap()).unwrap()
+        };
+        damage.path.iter().fold(root, child).canonical().clone()
+    }
+
+    fn repair(&self, store: &Store) -> larch_store::Result<()> {
+        for _ in 0..10 {
+            let damaged = store.verify()?.damaged;
+            if damaged.is_empty() {
+                return Ok(());
+            }
+            store.mend_many(damaged.iter().map(|damage| (damage, self.node(damage))))?;
+        }
+        panic!("repair does not converge");
+    }
+}
+
+/// Three levels and a large value, in segments that hold nothing dead.
+fn filled() -> (MemoryDisk, Contents, Peer, Vec<std::path::PathBuf>) {
+    let (disk, store) = new_store();
+    let mut contents = entries(0..4000, 0);
+    contents.insert("large".into(), entries(0..200, 1).into_values().flatten().collect());
+    save(&store, "head", &contents).unwrap();
+    store.collect().unwrap();
+    let mut sealed = segments(&disk);
+    sealed.pop();
+    let peer = Peer::new(&contents);
+    (disk, contents, peer, sealed)
+}
+
+#[test]
+fn a_flipped_byte_is_an_error_until_it_is_mended() {
+    let (disk, contents, peer, sealed) = filled();
+    for path in sealed {
+        let disk = disk.copy();
+        let (store, other) = (open(&disk).unwrap(), open(&disk).unwrap());
+        disk.flip(&path, 100).unwrap();
+        assert!(load(&other, "head").unwrap_err().is_damage());
+
+        let (mut scrub, mut scrubbed) = (Scrub::default(), Vec::new());
+        while scrub.passes == 0 {
+            scrubbed.extend(store.scrub(&mut scrub, 1).unwrap());
+        }
+        scrubbed.dedup();
+        let damaged = store.verify().unwrap().damaged;
+        assert_eq!((damaged.len(), &scrubbed, &damaged[0].record[..]), (1, &damaged, &b"head"[..]));
+
+        assert!(
+            store.mend(&damaged[0], peer.node(&Damage { path: Vec::new(), ..damaged[0].clone() })).is_err()
+        );
+        peer.repair(&store).unwrap();
+        assert!(load(&other, "head").unwrap() == contents);
+    }
+}
+
+#[test]
+fn lost_segments_come_back_from_a_peer() {
+    let (disk, contents, peer, sealed) = filled();
+    for lost in sealed.chunks(1).chain([&sealed[..]]) {
+        let disk = disk.copy();
+        lost.iter().for_each(|path| disk.remove(path).unwrap());
+        let store = open(&disk).unwrap();
+        assert!(!store.scrub(&mut Scrub::default(), u64::MAX).unwrap().is_empty());
+        peer.repair(&store).unwrap();
+        store.collect().unwrap();
+        disk.crash(0);
+        assert!(load(&open(&disk).unwrap(), "head").unwrap() == contents);
+    }
+}
+
+#[test]
+fn a_crash_while_mending_harms_nothing_else() {
+    let (disk, contents, peer, sealed) = filled();
+    disk.remove(sealed.last().unwrap()).unwrap();
+    for operation in 0.. {
+        let disk = disk.copy();
+        let store = open(&disk).unwrap();
+        disk.power_off_after(operation);
+        let finished = peer.repair(&store).is_ok();
+        disk.crash(operation);
+        let store = open(&disk).unwrap();
+        if !finished {
+            peer.repair(&store).unwrap();
+        }
+        assert!(load(&store, "head").unwrap() == contents);
+        if finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_node_in_the_current_log_is_mended_too() {
+    let (disk, store) = new_store();
+    let contents = entries(0..10, 0);
+    save(&store, "head", &contents).unwrap();
+    drop(store);
+    disk.flip(&segments(&disk)[0], 600).unwrap();
+    let store = open(&disk).unwrap();
+    assert!(load(&store, "head").is_err());
+    Peer::new(&contents).repair(&store).unwrap();
+    assert_eq!(load(&store, "head").unwrap(), contents);
+}
+
+#[test]
+fn a_session_that_holds_the_node_from_before_a_mend_keeps_its_children() {
+    let (disk, store) = new_store();
+    let contents = entries(0..60, 0);
+    // The same nodes twice, so that the mended root names the other copy of its children.
+    save(&store, "twin", &contents).unwrap();
+    let link = save(&store, "head", &contents).unwrap().root().unwrap();
+    let session = store.session().unwrap();
+    let root = session.read(&link).unwrap();
+    let damage = Damage { link, root: Tree::from_root(link), path: Vec::new(), record: "head".into() };
+    let other = open(&disk).unwrap();
+    other.mend(&damage, root.canonical().clone()).unwrap();
+    other.collect().unwrap();
+    assert!(root.children().all(|child| session.read(&child).is_ok()));
+}

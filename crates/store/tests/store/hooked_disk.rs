@@ -1,0 +1,70 @@
+//! A simulated disk that calls a test back before each sync of a file, and counts open files.
+
+use std::io::Result;
+use std::path::Path;
+use std::sync::Arc;
+
+use larch_store::{Access, Disk, DiskFile, Lock, MemoryDisk, SharedWords, Store};
+
+use crate::support::{DIR, TINY};
+
+type Hook = Arc<dyn Fn() + Send + Sync>;
+
+pub struct HookedDisk(MemoryDisk, Hook);
+struct HookedFile(Box<dyn DiskFile>, Hook);
+
+impl HookedDisk {
+    pub fn open_store(
+        disk: &MemoryDisk,
+        before_sync: impl Fn() + Send + Sync + 'static,
+    ) -> (Arc<Self>, Store) {
+        let hooked = Arc::new(HookedDisk(disk.clone(), Arc::new(before_sync)));
+        (hooked.clone(), Store::open_with(hooked, Path::new(DIR), TINY).unwrap())
+    }
+
+    pub fn open_files(&self) -> usize {
+        Arc::strong_count(&self.1) - 1
+    }
+}
+
+macro_rules! forward {
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $output:ty;)*) => {
+        $(fn $name(&self, $($argument: $kind),*) -> $output { self.0.$name($($argument),*) })*
+    };
+}
+
+impl Disk for HookedDisk {
+    fn open(&self, path: &Path, access: Access) -> Result<Box<dyn DiskFile>> {
+        Ok(Box::new(HookedFile(self.0.open(path, access)?, self.1.clone())))
+    }
+
+    forward! {
+        create_dir_all(dir: &Path) -> Result<()>;
+        list(dir: &Path) -> Result<Vec<String>>;
+        file_len(path: &Path) -> Result<u64>;
+        rename(from: &Path, to: &Path) -> Result<()>;
+        hard_link(from: &Path, to: &Path) -> Result<()>;
+        remove(path: &Path) -> Result<()>;
+        sync_dir(dir: &Path) -> Result<()>;
+        free_bytes(dir: &Path) -> Result<u64>;
+    }
+}
+
+impl DiskFile for HookedFile {
+    fn sync(&self) -> Result<()> {
+        self.1();
+        self.0.sync()
+    }
+
+    forward! {
+        read_at(buffer: &mut [u8], offset: u64) -> Result<usize>;
+        write_at(bytes: &[u8], offset: u64) -> Result<()>;
+        size() -> Result<u64>;
+        set_len(len: u64) -> Result<()>;
+        lock(kind: Lock) -> Result<()>;
+        try_lock(kind: Lock) -> Result<bool>;
+        unlock() -> Result<()>;
+        prefetch(offset: u64, len: u64) -> ();
+        share() -> Result<Box<dyn SharedWords>>;
+    }
+}

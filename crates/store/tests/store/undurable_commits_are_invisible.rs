@@ -1,0 +1,55 @@
+//! While a commit waits for its sync, nobody reads it, and others queue for the next sync together.
+
+use std::sync::{Arc, Barrier, Once, OnceLock};
+use std::thread;
+
+use larch_store::Store;
+
+use crate::hooked_disk::HookedDisk;
+use crate::support::*;
+
+#[test]
+fn to_threads_processes_and_newcomers() {
+    let (disk, other) = new_store();
+    let own = Arc::new(OnceLock::<Store>::new());
+    let (_, store) = HookedDisk::open_store(&disk, {
+        let (disk, own) = (disk.clone(), Arc::downgrade(&own));
+        move || {
+            for store in [own.upgrade().unwrap().get().unwrap(), &other, &open(&disk).unwrap()] {
+                assert_eq!(store.session().unwrap().get(b"head").unwrap(), None);
+            }
+        }
+    });
+    own.set(store.clone()).unwrap();
+    let before = disk.syncs();
+    set(&store.session().unwrap(), "head", data(1)).unwrap();
+    assert_eq!(disk.syncs(), before + 1);
+    assert_eq!(store.session().unwrap().get(b"head").unwrap(), Some(data(1)));
+}
+
+#[test]
+fn commits_that_arrive_during_a_sync_share_the_next() {
+    let (disk, _first) = new_store();
+    let (gate, once) = (Arc::new(Barrier::new(2)), Once::new());
+    let (_, store) = HookedDisk::open_store(&disk, {
+        let gate = gate.clone();
+        move || once.call_once(|| (0..2).for_each(|_| _ = gate.wait()))
+    });
+    let (store, syncs) = (&store, disk.syncs());
+    thread::scope(|scope| {
+        let commit = |n: u64| {
+            drop(scope.spawn(move || set(&store.session().unwrap(), &n.to_string(), data(n)).unwrap()))
+        };
+        commit(0);
+        gate.wait();
+        let operations = disk.operations();
+        (1..=8).for_each(commit);
+        while disk.operations() < operations + 8 {
+            thread::yield_now();
+        }
+        // The last of them has written; once this has been through the same lock, it has finished appending.
+        write(&store.session().unwrap(), larch_tree::Tree::EMPTY, &entries(0..1, 0)).unwrap();
+        gate.wait();
+    });
+    assert_eq!((store.sequence().unwrap(), disk.syncs() - syncs), (9, 2));
+}
