@@ -102,7 +102,7 @@ fn a_van_catches_up_when_no_delta_and_no_shared_version_is_left() {
     }
     fleet.depot.set_settings(&larchdb::Settings { version_days: 0, change_days: 0 }).unwrap();
     fleet.depot.gc().unwrap();
-    for parcel in std::fs::read_dir(fleet.depot.dir().join("parcels")).unwrap() {
+    for parcel in std::fs::read_dir(fleet.depot.dir().join("parcels/whole")).unwrap() {
         std::fs::remove_file(parcel.unwrap().path()).unwrap();
     }
 

@@ -65,6 +65,7 @@ impl BranchHead {
         identity: &Identity,
         summary: Summary,
         writes_off: Vec<CommitId>,
+        merges_fields: bool,
     ) -> Result<HeldCommit> {
         let Measured { change, edits, bulk } = Change::between(session, self.sealed, self.working)?;
         let ledger = self.mainline.ledger;
@@ -75,6 +76,7 @@ impl BranchHead {
             parents: self.tips.clone(),
             change: Change::digest(&change.roots()),
             bulk,
+            merges_fields,
             writes_off,
             certificate: identity.certificate.clone(),
             summary: Summary { edits, ..summary },
@@ -118,7 +120,7 @@ impl BranchHead {
                 let contest = Contest { writes, earlier };
                 let unseen =
                     on_mainline.next().map(|state| unseen_sides(&mut sight, &contest, mainline, &state));
-                contest.settle(&mut sight, unseen.transpose()?.unwrap_or_default())
+                contest.settle(&mut sight, unseen.transpose()?.unwrap_or_default(), None)
             });
             version = version.apply(session, states)?;
         }

@@ -96,6 +96,8 @@ pub struct Commit {
     pub parents: Vec<CommitId>,
     pub change: Hash,
     pub bulk: bool,
+    /// Whether its JSON objects may merge field by field with those of commits that say the same.
+    pub merges_fields: bool,
     /// Lost commits that mainline should stop waiting for. Only a depot names any.
     pub writes_off: Vec<CommitId>,
     pub certificate: Certificate,

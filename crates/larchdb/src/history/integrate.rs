@@ -106,7 +106,10 @@ pub fn integrate(
         }
         let earlier = earlier_writers.of(session, &keys_of(&batch))?;
         let contests = batch.into_iter().zip(earlier).map(|(writes, earlier)| Contest { writes, earlier });
-        version = version.apply(session, contests.map(|contest| contest.settle(&mut sight, Vec::new())))?;
+        version = version.apply(
+            session,
+            contests.map(|contest| contest.settle(&mut sight, Vec::new(), Some(mainline.ledger))),
+        )?;
     }
     Ok((Mainline { version, ledger }, run))
 }

@@ -1,12 +1,15 @@
 //! The rule behind every merge of commits: a key holds the values of its latest writes, those that
 //! no other write to it has seen. The result depends on the set of commits, never on their order.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::Nodes;
 
+use super::fields::merge_fields;
 use super::sight::Sight;
-use super::{CommitId, HeldCommit, Side, State, Update};
+use super::{CommitId, HeldCommit, Ledger, Side, State, Update, Writers};
 use crate::streams::batches;
 use crate::{Error, Result};
 
@@ -74,16 +77,65 @@ impl Contest {
         updates.into_iter().flatten().next().ok_or(Error::Malformed("index: it names a false writer".into()))
     }
 
-    /// The key's state: the values of its latest writes, and the sides in `also`.
-    pub fn settle(mut self, sight: &mut Sight, mut also: Vec<Side>) -> Result<(Bytes, State)> {
+    /// The key's state: the values of its latest writes, and the sides in `also`. On mainline,
+    /// `merged` is the ledger that holds the earlier writers, of which this may know only some.
+    pub fn settle(
+        mut self,
+        sight: &mut Sight,
+        mut also: Vec<Side>,
+        merged: Option<Ledger>,
+    ) -> Result<(Bytes, State)> {
         if self.writes.len() == 1 && self.earlier.is_empty() && also.is_empty() {
             let Update { key, new, .. } = self.writes.remove(0).update;
             return Ok((key, new));
         }
-        for writer in sight.latest(self.writers())? {
-            let written = self.update_by(sight, writer)?.new;
-            also.extend(written.sides(Some(sight.commit(writer)?.author())));
+        let latest = sight.latest(self.writers())?;
+        let mut merges_fields = also.is_empty();
+        for &writer in &latest {
+            let held = sight.commit(writer)?;
+            merges_fields &= held.commit.merges_fields;
+            also.extend(self.update_by(sight, writer)?.new.sides(Some(held.author())));
         }
-        Ok((self.key().clone(), State::from_sides(also)))
+        let mut state = State::from_sides(also);
+        if merges_fields && state.is_conflict() {
+            let writes = self.diverging_writes(sight, &latest, merged)?;
+            state = merge_fields(sight, &writes)?.map_or(state, |value| State::Settled(Some(value)));
+        }
+        Ok((self.key().clone(), state))
+    }
+
+    /// Every write to the key that one of `latest` had not seen, ascending.
+    fn diverging_writes(
+        &self,
+        sight: &mut Sight,
+        latest: &[CommitId],
+        merged: Option<Ledger>,
+    ) -> Result<Vec<(CommitId, Update)>> {
+        let mut writers = BTreeSet::from_iter(self.writers());
+        if let Some(merged) = merged {
+            let (mut ledgers, mut unseen) = (BTreeSet::new(), BTreeSet::new());
+            for &writer in latest {
+                let seen = sight.commit(writer)?.ledger;
+                if ledgers.insert(seen.hash()) {
+                    unseen.extend(seen.difference(sight.session, merged)?.gained);
+                }
+            }
+            writers.extend(
+                Writers::indexed(sight, unseen)?
+                    .of(sight.session, std::slice::from_ref(self.key()))?
+                    .concat(),
+            );
+        }
+        let mut writes = Vec::new();
+        for writer in writers {
+            if latest
+                .iter()
+                .map(|&other| sight.saw(other, writer))
+                .process_results(|mut saw| saw.contains(&false))?
+            {
+                writes.push((writer, self.update_by(sight, writer)?));
+            }
+        }
+        Ok(writes)
     }
 }

@@ -4,6 +4,7 @@ mod branch;
 mod change;
 mod commit;
 mod conflict_entry;
+mod fields;
 mod index;
 mod integrate;
 mod latest_writes;

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// One of the values that a conflicted key could take.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Side {
     /// `None` if this side deleted the key.
     pub value: Option<Bytes>,
@@ -14,7 +15,7 @@ pub struct Side {
 }
 
 /// What a version holds for a key.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
     /// One value, or `None` for an absent key.
     Settled(Option<Bytes>),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use itertools::EitherOrBoth;
 use larch_tree::{Difference, Edit, Hash, KeyRange, Nodes, Tree};
+use serde::{Deserialize, Serialize};
 
 use super::{State, conflict_entry};
 use crate::Result;
@@ -19,7 +20,7 @@ pub struct Version {
 }
 
 /// How one key differs between two versions.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
     /// The key.
     pub key: Bytes,

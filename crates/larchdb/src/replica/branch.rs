@@ -86,16 +86,12 @@ impl Branch {
         edits.reverse();
         edits.sort_by(|left, right| left.key.cmp(&right.key));
         edits.dedup_by(|next, kept| next.key == kept.key);
-        self.import(edits.into_iter().map(Ok))
+        self.replica.0.saves.save(self, edits)
     }
 
     /// Applies a stream of edits whose keys ascend strictly, in bounded memory. Any error saves nothing.
     pub fn import(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
-        self.update(|edit| {
-            let version = edit.head.working.write(&edit.session, sorted.into_iter())?;
-            edit.save(version);
-            Ok(())
-        })
+        self.update(|edit| edit.write(sorted.into_iter()))
     }
 
     /// Makes the branch hold exactly the values in `sorted`, with no conflicts.
@@ -142,10 +138,15 @@ impl Branch {
 
     pub(super) fn begin(&self) -> Result<HeadEdit<'_>> {
         let edit = HeadEdit::begin(&self.replica, &self.name)?;
+        self.check_expected(&edit)?;
+        Ok(edit)
+    }
+
+    pub(super) fn check_expected(&self, edit: &HeadEdit) -> Result<()> {
         let found = edit.head.working.contents.hash();
         match self.expected {
             Some(expected) if expected != found => Err(Error::HeadMoved { expected, found }),
-            _ => Ok(edit),
+            _ => Ok(()),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use larch_store::{Batch, Guard, Session};
 
-use super::{Replica, Snapshot, undo};
+use super::{POLICY, Replica, Snapshot, undo};
 use crate::history::{
     BranchHead, Change, CommitId, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version, tables,
 };
@@ -42,6 +42,15 @@ impl<'a> HeadEdit<'a> {
         self.head.working = version;
     }
 
+    /// Saves edits whose keys ascend strictly.
+    pub fn write(
+        &mut self,
+        sorted: impl Iterator<Item = larch_tree::Result<larch_tree::Edit>>,
+    ) -> Result<()> {
+        self.save(self.head.working.write(&self.session, sorted)?);
+        Ok(())
+    }
+
     pub fn note_move(&mut self, before: Version, after: Version) {
         if before != after {
             let change = Change { before, after };
@@ -67,8 +76,14 @@ impl<'a> HeadEdit<'a> {
             message: message.into(),
             edits: 0,
         };
-        let held =
-            self.head.seal(&self.session, &self.replica.identity(&self.session)?, summary, writes_off)?;
+        let merges_fields = POLICY.get(&self.session, &())?.unwrap_or_default().merges_fields;
+        let held = self.head.seal(
+            &self.session,
+            &self.replica.identity(&self.session)?,
+            summary,
+            writes_off,
+            merges_fields,
+        )?;
         let is_shared = self.is_home();
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
         self.fresh.push(held.clone());

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::KeyRange;
+use serde::{Deserialize, Serialize};
 
 use super::revision::{find_commit, held};
 use super::{Replica, Snapshot, current};
@@ -13,7 +14,7 @@ use crate::history::{Change, CommitId, HeldCommit, MainlineId, Sight, Summary, U
 use crate::{Error, Result};
 
 /// One commit in a log.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     /// The commit's id.
     pub id: CommitId,
@@ -32,7 +33,7 @@ pub struct CommitView {
 }
 
 /// The commits that wrote one key.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeyHistory {
     /// Newest first.
     pub writes: Vec<KeyWrite>,
@@ -41,7 +42,7 @@ pub struct KeyHistory {
 }
 
 /// One commit's write to a key.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeyWrite {
     /// The commit.
     pub entry: LogEntry,

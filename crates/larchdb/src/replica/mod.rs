@@ -1,6 +1,7 @@
 //! The public API: every interface is a thin layer on [`Replica`].
 
 mod branch;
+mod group;
 mod head_edit;
 mod log;
 mod mainline;
@@ -30,6 +31,7 @@ pub use members::Member;
 pub(crate) use retention::{MIRRORED, days};
 pub(crate) use revision::{base_for, held, retained};
 pub use settings::Settings;
+pub(crate) use settings::{POLICY, Policy};
 pub use snapshot::{Conflict, Origin, Snapshot};
 pub use status::{Status, Waiting};
 pub use transaction::Transaction;
@@ -54,6 +56,7 @@ struct Shared {
     identity: Identity,
     home_branch: String,
     roster: members::RosterCache,
+    saves: group::SaveQueues,
 }
 
 impl Replica {
@@ -96,7 +99,15 @@ impl Replica {
     ) -> Replica {
         let home_branch = names::home_branch(&identity.certificate);
         let roster = members::RosterCache::new(identity.certificate.fleet());
-        Replica(Arc::new(Shared { dir: dir.into(), environment, store, identity, home_branch, roster }))
+        Replica(Arc::new(Shared {
+            dir: dir.into(),
+            environment,
+            store,
+            identity,
+            home_branch,
+            roster,
+            saves: Default::default(),
+        }))
     }
 
     /// Adds the records that make the replica usable, with its home branch at its mainline.

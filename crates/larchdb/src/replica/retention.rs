@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use larch_store::{Batch, Collected, Usage};
 
-use super::{NEXT, Replica, Settings, commit_if_any, current, undo};
+use super::{NEXT, Replica, Settings, commit_if_any, current, held, undo};
 use crate::Result;
-use crate::history::{KeptLedger, Retained, Table, tables};
+use crate::history::{HeldCommit, KeptLedger, Retained, Table, tables};
 
 /// On a van: the newest ledger known to be on two depots, or on the only one.
 pub const MIRRORED: Table<(), KeptLedger> = Table::new("mirrored");
@@ -79,6 +79,13 @@ impl Replica {
         let (session, mut batch) = (self.session()?, Batch::default());
         let ledger = current(&session)?.mainline.ledger;
         let mirrored = MIRRORED.get(&session, &())?.map(|kept| kept.ledger).unwrap_or_default();
+        let roster = self.roster(&session)?;
+        // No depot will take what a van is carrying for a van that has since been revoked.
+        let is_shut_out = |held: &HeldCommit| {
+            !self.is_depot()
+                && held.author() != self.name()
+                && roster.standing(&held.commit.certificate).is_err()
+        };
         let mut needed = BTreeSet::new();
         for item in tables::BRANCHES.all(&session).chain(tables::TAGS.all(&session)) {
             needed.extend(item?.1.pending(&session, &[])?);
@@ -86,7 +93,7 @@ impl Replica {
         for id in tables::INBOX.keys(&session)? {
             if ledger.has_merged(&session, id)? {
                 tables::INBOX.remove(&mut batch, &id);
-            } else {
+            } else if !is_shut_out(&held(&session, id)?) {
                 needed.insert(id);
             }
         }
@@ -99,9 +106,13 @@ impl Replica {
             let is_merged = ledger.lists(&session, id)?;
             let is_safe_elsewhere = !self.is_depot() && mirrored.has_merged(&session, id)?;
             let is_expired = held.arrived < oldest || !is_own;
-            if !needed.contains(&id) && is_expired && if is_merged { is_safe_elsewhere } else { is_own } {
+            if !needed.contains(&id)
+                && is_expired
+                && if is_merged { is_safe_elsewhere } else { is_own || is_shut_out(&held) }
+            {
                 tables::COMMITS.remove(&mut batch, &id);
                 tables::SLOTS.remove(&mut batch, &held.commit.slot());
+                tables::INBOX.remove(&mut batch, &id);
                 tables::BULK.remove(&mut batch, &id);
                 continue;
             }

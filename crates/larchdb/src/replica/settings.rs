@@ -8,7 +8,15 @@ use crate::Result;
 use crate::history::{Table, plain_record};
 
 const SETTINGS: Table<(), Settings> = Table::new("settings");
-plain_record!(Settings);
+pub const POLICY: Table<(), Policy> = Table::new("policy");
+plain_record!(Settings, Policy);
+
+/// What the fleet as a whole has chosen. It spreads with sync, and the highest edition wins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Policy {
+    edition: u32,
+    pub merges_fields: bool,
+}
 
 /// How long a replica keeps history. Each limit also gives way to a bound on disk use. Tags, open
 /// conflicts and work that mainline lacks are never dropped.
@@ -25,6 +33,25 @@ impl Replica {
     pub fn settings(&self) -> Result<Settings> {
         let default = || Settings { version_days: if self.is_depot() { 45 } else { 2 }, change_days: 45 };
         Ok(SETTINGS.get(&self.session()?, &())?.unwrap_or_else(default))
+    }
+
+    /// Whether this replica's new commits allow JSON objects to merge field by field.
+    pub fn merges_fields(&self) -> Result<bool> {
+        Ok(POLICY.get(&self.session()?, &())?.unwrap_or_default().merges_fields)
+    }
+
+    /// On a depot, opts the fleet in or out of merging JSON objects field by field. Each commit records
+    /// the choice that its author knew, so replicas that hear of it at different times still agree.
+    pub fn set_merges_fields(&self, merges_fields: bool) -> Result<()> {
+        self.require_depot()?;
+        self.update_policy(|old| Policy { edition: old.edition.saturating_add(1), merges_fields })
+    }
+
+    pub(crate) fn update_policy(&self, update: impl FnOnce(Policy) -> Policy) -> Result<()> {
+        let _turn = self.store().lock("policy")?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        POLICY.set(&mut batch, &(), &update(POLICY.get(&session, &())?.unwrap_or_default()));
+        Ok(session.commit(batch)?)
     }
 
     /// Changes the settings, for a running `serve` too.

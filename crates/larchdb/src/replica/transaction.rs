@@ -40,8 +40,7 @@ impl Branch {
         let mut transaction = Transaction { start, writes: BTreeMap::new() };
         work(&mut transaction)?;
         let edits = transaction.writes.into_iter().map(|(key, value)| Ok(Edit { key, value }));
-        let version = edit.head.working.write(&edit.session, edits)?;
-        edit.save(version);
+        edit.write(edits)?;
         Ok(edit.finish()?)
     }
 }

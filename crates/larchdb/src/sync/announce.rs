@@ -47,6 +47,9 @@ impl Node {
         };
         news.head = view.head.filter(|head| told.head.replace(head.claim.to) != Some(head.claim.to));
 
+        news.policy =
+            Some(view.policy).filter(|&policy| std::mem::replace(&mut told.policy, policy) != policy);
+
         let distance = (!self.replica.is_depot() && !peer.is_depot()).then(|| self.distance());
         news.distance = distance.filter(|&links| told.distance.replace(links) != Some(links));
         if self.replica.is_depot()

@@ -27,6 +27,9 @@ impl Node {
                 let mainline = self.work(move |node| retained(&node.replica.session()?, of)).await?;
                 encode(&mainline.ok_or_else(|| Error::NotRetained(format!("mainline {of}")))?.roots())
             }
+            Request::History { key } => {
+                encode(&self.work(|node| node.replica.snapshot(crate::names::MAIN)?.history(key)).await?)
+            }
             Request::Settle => encode(&match self.settle(peer).await {
                 Err(Error::Refused(refusal)) => Err(refusal),
                 settled => Ok(settled?),

@@ -174,12 +174,16 @@ impl Node {
     }
 
     async fn hear_news(&self, peer: &Peer, news: News) -> Result<()> {
-        let News { facts, head, offers, distance, mirrored, twin } = news;
+        let News { facts, head, offers, distance, mirrored, twin, policy } = news;
         if !facts.is_empty() {
             self.write(|node| node.replica.learn(facts)).await?;
         }
         let roster = self.view().roster.clone();
         roster.standing(&peer.certificate)?;
+        let may_set_policy = peer.is_depot() || !self.replica.is_depot();
+        if let Some(policy) = policy.filter(|&policy| may_set_policy && policy > self.view().policy) {
+            self.write(move |node| node.replica.update_policy(|old| old.max(policy))).await?;
+        }
         // A van may still carry the word of a depot that has since been retired. That is ignored.
         let head = head.filter(|head| match head.check(&roster) {
             Ok(()) => true,

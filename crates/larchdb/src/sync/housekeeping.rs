@@ -29,6 +29,9 @@ impl Node {
         if let Some(renewed) = replica.renew(&replica.identity(&replica.session()?)?.certificate)? {
             replica.adopt_certificate(renewed)?;
         }
+        if self.peers().is_empty() {
+            replica.store().release_memory();
+        }
         let usage = replica.store().usage()?;
         let worthwhile = (usage.disk_bytes / 8).max(LEAST_GARBAGE).min(usage.free_bytes / 2);
         let is_due = is_overdue || usage.written_since_collection > worthwhile;

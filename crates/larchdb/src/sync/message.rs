@@ -12,6 +12,7 @@ use super::step::Step;
 use crate::Result;
 use crate::encoding::{decode, encode};
 use crate::history::{Commit, CommitId, MainlineId};
+use crate::replica::Policy;
 
 pub const PROTOCOL: u32 = 1;
 pub const CONTROL: u8 = 0;
@@ -52,6 +53,7 @@ pub struct News {
     pub mirrored: Option<MainlineId>,
     /// The commit that already fills the receiver's open slot: it has been restored from a copy.
     pub twin: Option<CommitId>,
+    pub policy: Option<Policy>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +70,8 @@ pub enum Request {
     Roots { of: MainlineId },
     /// Answered once all offers so far are pulled and, by a depot, merged. Answer: `Result<Settled, Refusal>`.
     Settle,
+    /// Answer: `KeyHistory`, on the answerer's `main`.
+    History { key: Bytes },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -114,6 +114,7 @@ impl Node {
         let mut tasks: Vec<BoxFuture<Infallible>> = vec![
             self.retrying("reading the replica", || self.poll_replica()).boxed(),
             self.retrying("sharing saves", || self.tend_branch()).boxed(),
+            self.retrying("scrubbing", || self.scrub_and_repair()).boxed(),
             self.retrying("housekeeping", || self.keep_house()).boxed(),
         ];
         if self.replica.is_depot() {

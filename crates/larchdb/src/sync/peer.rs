@@ -58,6 +58,7 @@ pub struct Told {
     pub offers: BTreeSet<CommitId>,
     pub distance: Option<u8>,
     pub mirrored: Option<(MainlineId, Instant)>,
+    pub policy: crate::replica::Policy,
     pub twin: Option<CommitId>,
 }
 

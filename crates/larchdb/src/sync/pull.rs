@@ -44,7 +44,10 @@ impl Node {
         while let Err(error) = self.claim_and_fetch(peer, id).await {
             self.report_failure("fetching a commit", &error);
             let is_final = matches!(error, Error::Refused(_) | Error::Net(larch_net::Error::Refused(_)));
-            self.update_peer(peer, |state| state.failure = Some(error.into()));
+            // A van that carried a revoked van's commit has done nothing wrong itself.
+            if !peer.state().withheld.contains(&id) {
+                self.update_peer(peer, |state| state.failure = Some(error.into()));
+            }
             if is_final || self.is_brief {
                 break;
             }

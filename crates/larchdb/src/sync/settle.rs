@@ -33,26 +33,21 @@ pub struct Synced {
 impl Node {
     /// Syncs both ways with the peer on `link`, and merges mainline into the default branch.
     /// The node must be [`brief`](Node::brief).
-    pub async fn exchange(&self, mut link: Link) -> Result<Synced> {
-        let caller = link.caller.clone();
-        let exchange = async move {
-            let peer = self.greet(&mut link).await?;
-            // A depot merges for itself, except in its first copy.
-            let follows = !self.replica.is_depot() || self.view().branch.is_none();
-            let following = async {
-                loop {
-                    self.follow().await?;
-                }
-            };
-            tokio::select! { biased;
-                error = self.talk(&peer, link) => Err(error),
-                synced = self.drive(&peer, follows) => synced,
-                failed = following, if follows => failed,
+    pub async fn exchange(&self, link: Link) -> Result<Synced> {
+        // A depot merges for itself, except in its first copy.
+        let follows = !self.replica.is_depot() || self.view().branch.is_none();
+        let following = async {
+            loop {
+                self.follow().await?;
             }
         };
-        let synced = exchange.await;
-        caller.finished().await;
-        synced
+        self.visit(link, async |peer| {
+            tokio::select! { biased;
+                synced = self.drive(peer, follows) => synced,
+                failed = following, if follows => failed,
+            }
+        })
+        .await
     }
 
     async fn drive(&self, peer: &Peer, follows: bool) -> Result<Synced> {

@@ -5,13 +5,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larch_net::{Listener, dial};
+use bytes::Bytes;
+use larch_net::{Link, Listener, dial};
 use larch_trust::{Invitation, SecretKey};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::{CloneOptions, Event, Node, Observer, Synced, clone_over};
-use crate::{Environment, Error, Replica, Result};
+use crate::{Environment, Error, KeyHistory, Replica, Result, Verified};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(200);
 /// A van should notice within seconds that its depot is in reach, and a failed dial costs little.
@@ -100,8 +101,28 @@ impl Replica {
 
     /// [`sync`](Replica::sync), telling `observer` of its progress.
     pub fn sync_observed(&self, address: &str, observer: Observer) -> Result<Synced> {
+        self.call_on(address, observer, async |node, link| node.exchange(link).await)
+    }
+
+    /// Mends damaged nodes from the replica that serves at `address`, and reports what is still damaged.
+    pub fn repair(&self, address: &str) -> Result<Verified> {
+        self.call_on(address, Arc::new(drop), async |node, link| node.repair(link).await)
+    }
+
+    /// Who wrote `key` on the mainline of the replica that serves at `address`. A depot knows it all.
+    pub fn history_from(&self, address: &str, key: impl AsRef<[u8]>) -> Result<KeyHistory> {
+        let key = Bytes::copy_from_slice(key.as_ref());
+        self.call_on(address, Arc::new(drop), async |node, link| node.history(link, key).await)
+    }
+
+    fn call_on<T>(
+        &self,
+        address: &str,
+        observer: Observer,
+        errand: impl AsyncFnOnce(Node, Link) -> Result<T>,
+    ) -> Result<T> {
         let key = self.identity(&self.session()?)?.key;
-        block_on(async { Node::brief(self, observer)?.exchange(dial(address, &key).await?).await })
+        block_on(async { errand(Node::brief(self, observer)?, dial(address, &key).await?).await })
     }
 
     /// Joins the fleet through the depot that made `invitation`, and copies its mainline into `dir`.

@@ -42,7 +42,7 @@ impl Node {
             let has_saves = self.view().branch.is_some_and(|branch| branch.open_slot.is_some());
             if has_saves {
                 let was_alone = !self.may_seal();
-                while tokio::time::timeout(DEPOT_GRACE, self.until(None, |_| self.may_seal().then_some(())))
+                while tokio::time::timeout(LULL, self.until(None, |_| self.may_seal().then_some(())))
                     .await
                     .is_err()
                 {}

@@ -8,7 +8,7 @@ use larch_trust::Roster;
 
 use super::step::{HEAD, Step};
 use crate::history::{Commit, CommitId, Mainline, MainlineId, tables};
-use crate::replica::{current, held};
+use crate::replica::{POLICY, Policy, current, held};
 use crate::{Replica, Result};
 
 /// It holds names and counts and no trees, so it keeps nothing from being collected.
@@ -25,6 +25,7 @@ pub struct View {
     pub has_fork: bool,
     pub inbox: BTreeMap<CommitId, Incoming>,
     pub roster: Arc<Roster>,
+    pub policy: Policy,
     /// `None` during a clone.
     pub branch: Option<BranchView>,
 }
@@ -89,6 +90,7 @@ impl View {
             has_fork,
             inbox,
             roster: replica.roster(&session)?,
+            policy: POLICY.get(&session, &())?.unwrap_or_default(),
             branch,
         })
     }

@@ -113,3 +113,16 @@ pub fn eventually(what: &str, holds: impl Fn() -> bool) {
 pub fn copy_dir(from: &std::path::Path, to: &std::path::Path) {
     assert!(std::process::Command::new("cp").arg("-a").arg(from).arg(to).status().unwrap().success());
 }
+
+/// A lone depot on a disk in memory, with a clock that stands still.
+pub fn in_memory(disk: &larch_store::MemoryDisk) -> Replica {
+    let environment = larchdb::Environment {
+        disk: Arc::new(disk.clone()),
+        clock: Arc::new(|| 1 << 30),
+        random: Arc::new(|| [7; 32]),
+    };
+    let dir = std::path::Path::new("/depot");
+    Replica::open_in(environment.clone(), dir)
+        .or_else(|_| Replica::init_in(environment, dir, "depot-1"))
+        .unwrap()
+}

@@ -1,0 +1,42 @@
+//! Short visits to a peer that are not a sync.
+
+use bytes::Bytes;
+use larch_net::Link;
+use larch_store::Verified;
+
+use super::Node;
+use super::message::{Request, ask};
+use super::peer::Peer;
+use crate::{KeyHistory, Result};
+
+impl Node {
+    /// Mends this replica's damaged nodes from the peer on `link`, and reports what is still damaged.
+    pub async fn repair(&self, link: Link) -> Result<Verified> {
+        self.visit(link, async |peer| self.repair_from(peer, self.find_damage().await?).await).await?;
+        self.work(|node| node.replica.verify()).await
+    }
+
+    /// Asks the peer on `link` who wrote `key` on its mainline.
+    pub async fn history(&self, link: Link, key: Bytes) -> Result<KeyHistory> {
+        self.visit(link, async |peer| ask(&peer.caller, &Request::History { key }).await).await
+    }
+
+    /// Runs `errand` while talking with the peer, then hangs up.
+    pub(super) async fn visit<T>(
+        &self,
+        mut link: Link,
+        errand: impl AsyncFnOnce(&Peer) -> Result<T>,
+    ) -> Result<T> {
+        let caller = link.caller.clone();
+        let visit = async move {
+            let peer = self.greet(&mut link).await?;
+            tokio::select! { biased;
+                error = self.talk(&peer, link) => Err(error),
+                done = errand(&peer) => done,
+            }
+        };
+        let done = visit.await;
+        caller.finished().await;
+        done
+    }
+}

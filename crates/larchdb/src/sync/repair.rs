@@ -1,0 +1,82 @@
+//! Finding damaged nodes in the background, and mending them from peers.
+
+use std::time::Duration;
+
+use larch_store::{Batch, Damage, Scrub};
+use tokio::time::{Instant, timeout};
+
+use super::Node;
+use super::peer::{Failure, Peer};
+use crate::history::{Table, plain_record};
+use crate::{Error, ErrorKind, Result};
+
+const SCRUB: Table<(), Scrub> = Table::new("scrub");
+plain_record!(Scrub);
+
+/// That is 92 GB a day, so a van's disk is read through about twice a week.
+const SCRUB_BYTES: u64 = 64 << 20;
+const SCRUB_EVERY: Duration = Duration::from_secs(60);
+/// A replica small enough to be scrubbed at one go need not be every minute.
+const REST_AFTER_PASS: Duration = Duration::from_secs(3600);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+
+impl Node {
+    pub(super) async fn scrub_and_repair(&self) -> Result<()> {
+        let mut rest = SCRUB_EVERY;
+        loop {
+            let failures = self.failure.lock().0;
+            let met_damage = self.until(None, |_| {
+                let (count, last) = self.failure.lock().clone();
+                let is_damage =
+                    matches!(last, Some(Failure::Other(error)) if error.kind() == ErrorKind::Damaged);
+                (count > failures && is_damage).then_some(())
+            });
+            let (mut damaged, has_finished) = match timeout(rest, met_damage).await {
+                Ok(()) => (self.find_damage().await?, false),
+                Err(_) => self.work(Node::scrub_more).await?,
+            };
+            rest = if has_finished && damaged.is_empty() { REST_AFTER_PASS } else { SCRUB_EVERY };
+            let started = Instant::now();
+            if !damaged.is_empty() {
+                let found =
+                    Error::Malformed(format!("data on this disk: {} nodes are damaged", damaged.len()));
+                self.report_failure("scrubbing", &found);
+                for peer in self.peers() {
+                    damaged = self.repair_from(&peer, damaged).await?;
+                }
+                rest = if damaged.is_empty() { rest } else { ASK_AGAIN_AFTER };
+            }
+            // Work that keeps failing must not keep the disk busy with checks.
+            tokio::time::sleep_until(started + Duration::from_secs(1)).await;
+        }
+    }
+
+    fn scrub_more(&self) -> Result<(Vec<Damage>, bool)> {
+        let before = SCRUB.get(&self.replica.session()?, &())?.unwrap_or_default();
+        let mut scrub = before.clone();
+        let damaged = self.replica.store().scrub(&mut scrub, SCRUB_BYTES)?;
+        // The scrub stays at damage until it is mended.
+        if damaged.is_empty() {
+            let mut batch = Batch::default();
+            SCRUB.set(&mut batch, &(), &scrub);
+            self.replica.session()?.commit(batch)?;
+        }
+        Ok((damaged, scrub.passes > before.passes))
+    }
+
+    pub(super) async fn find_damage(&self) -> Result<Vec<Damage>> {
+        Ok(self.work(|node| node.replica.verify()).await?.damaged)
+    }
+
+    /// Returns the damage that is left. A damaged node hides any below it, so this goes round until nothing more mends.
+    pub(super) async fn repair_from(&self, peer: &Peer, mut damaged: Vec<Damage>) -> Result<Vec<Damage>> {
+        while !damaged.is_empty() {
+            match larch_transfer::repair(self.replica.store(), &peer.caller, &damaged).await? {
+                0 => break,
+                nodes => tracing::info!(nodes, peer = peer.name(), "repaired"),
+            }
+            damaged = self.find_damage().await?;
+        }
+        Ok(damaged)
+    }
+}

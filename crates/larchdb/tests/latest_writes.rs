@@ -1,0 +1,121 @@
+//! In any order of integration, mainline holds each key's latest writes.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use larch_store::MemoryDisk;
+use larchdb::{Bytes, Edit, Replica};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use support::*;
+
+const CREWS: usize = 4;
+
+/// Commits are numbered as they are made. Each branch, and each commit, has seen a set of them.
+#[derive(Default)]
+struct Model {
+    commits: Vec<(BTreeSet<usize>, Vec<Edit>)>,
+    crews: [BTreeSet<usize>; CREWS],
+    main: BTreeSet<usize>,
+}
+
+impl Model {
+    fn states(&self) -> BTreeMap<Bytes, Vec<Option<Bytes>>> {
+        let writes = || self.main.iter().flat_map(|&n| self.commits[n].1.iter().map(move |edit| (n, edit)));
+        let mut states: BTreeMap<Bytes, BTreeSet<_>> = BTreeMap::new();
+        for (number, edit) in writes() {
+            if !writes()
+                .any(|(other, later)| later.key == edit.key && self.commits[other].0.contains(&number))
+            {
+                states.entry(edit.key.clone()).or_default().insert(edit.value.clone());
+            }
+        }
+        states
+            .into_iter()
+            .map(|(key, sides)| (key, Vec::from_iter(sides)))
+            .filter(|(_, sides)| sides != &[None])
+            .collect()
+    }
+}
+
+fn crew(number: usize) -> String {
+    format!("crew-{number}")
+}
+
+/// Random edits and merges. Values come from a small set, so keys return to earlier values.
+fn play(replica: &Replica, rng: &mut ChaCha8Rng, values: &[Option<Bytes>], check: impl Fn(&Model)) {
+    let mut model = Model::default();
+    let crews: Vec<_> = (0..CREWS).map(|n| replica.create_branch(&crew(n), "main").unwrap()).collect();
+    for _ in 0..40 {
+        let (own, other) = (rng.random_range(0..CREWS), rng.random_range(0..CREWS));
+        match rng.random_range(0..10) {
+            0..5 => {
+                let before = crews[own].snapshot().unwrap();
+                let edits = (0..3).choose_multiple(rng, 2).into_iter();
+                let mut edits: Vec<_> = edits
+                    .map(|n| Edit { key: key(n).into(), value: values.choose(rng).unwrap().clone() })
+                    .collect();
+                edits.retain(|edit| {
+                    before.state(&edit.key).unwrap() != larchdb::State::Settled(edit.value.clone())
+                });
+                crews[own].save(edits.clone()).unwrap();
+                assert_eq!(crews[own].commit("").unwrap().is_some(), !edits.is_empty());
+                model.commits.push((model.crews[own].clone(), edits));
+                model.crews[own].insert(model.commits.len() - 1);
+            }
+            5 | 6 => {
+                crews[own].merge(&crew(other)).unwrap();
+                model.crews[own].extend(model.crews[other].clone());
+            }
+            7 => {
+                crews[own].merge("main").unwrap();
+                model.crews[own].extend(model.main.clone());
+            }
+            _ => {
+                home(replica).merge(&crew(own)).unwrap();
+                model.main.extend(model.crews[own].clone());
+                check(&model);
+            }
+        }
+    }
+}
+
+fn assert_order_is_immaterial(disk: &MemoryDisk, rng: &mut ChaCha8Rng, seed: u64) {
+    let finish = |rng: &mut ChaCha8Rng| {
+        let copy = in_memory(&disk.copy());
+        let mut order = Vec::from_iter(0..CREWS);
+        order.shuffle(rng);
+        order.into_iter().map(|n| home(&copy).merge(&crew(n)).unwrap().origin()).last().unwrap()
+    };
+    assert_eq!(finish(rng), finish(rng), "seed {seed}");
+}
+
+#[test]
+fn mainline_holds_the_latest_writes_whatever_the_order() {
+    let values = [None, Some("a".into()), Some("b".into()), Some(vec![b'c'; 9000].into())];
+    for seed in 0..150 {
+        let (disk, mut rng) = (MemoryDisk::new(), ChaCha8Rng::seed_from_u64(seed));
+        let replica = in_memory(&disk);
+        play(&replica, &mut rng, &values, |model| {
+            assert_eq!(states(&main_of(&replica)), model.states(), "seed {seed}")
+        });
+        assert_order_is_immaterial(&disk, &mut rng, seed);
+    }
+}
+
+#[test]
+fn merging_by_field_does_not_depend_on_the_order() {
+    let value =
+        |n: u32| Some(format!(r#"{{"a":{},"in":{{"b":{},"c":{}}}}}"#, n & 1, n >> 1 & 1, n >> 2).into());
+    let values: Vec<_> = (0..8).map(value).collect();
+    for seed in 0..150 {
+        let (disk, mut rng) = (MemoryDisk::new(), ChaCha8Rng::seed_from_u64(seed));
+        let replica = in_memory(&disk);
+        replica.set_merges_fields(true).unwrap();
+        home(&replica).save((0..3).map(|n| Edit { key: key(n).into(), value: values[0].clone() })).unwrap();
+        play(&replica, &mut rng, &values, |_| {});
+        assert_order_is_immaterial(&disk, &mut rng, seed);
+    }
+}

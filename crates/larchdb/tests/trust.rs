@@ -1,0 +1,94 @@
+//! Strangers, and members that overstep, are refused with the reason.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use larchdb::sync::CloneOptions;
+use larchdb::{Error, Refusal, Replica, Role};
+use support::*;
+
+fn refusal<T: std::fmt::Debug>(result: larchdb::Result<T>) -> Refusal {
+    match result {
+        Err(Error::Refused(refusal)) => refusal,
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+#[test]
+fn a_replica_of_another_fleet_is_refused() {
+    let (ours, theirs) = (Fleet::with_keys(1), Fleet::with_keys(1));
+    assert_eq!(refusal(theirs.van("van-1").sync(&ours.served.address)), Refusal::OtherFleet);
+}
+
+#[test]
+fn an_invitation_works_once_and_its_failed_clone_answers_no_reads() {
+    let fleet = Fleet::with_keys(1);
+    let invitation = fleet.depot.invite("van-1", Role::Van).unwrap();
+    let clone = |dir| {
+        Replica::clone_from(
+            &fleet.served.address,
+            fleet.dir.path().join(dir),
+            &invitation,
+            CloneOptions::default(),
+        )
+    };
+    clone("first").unwrap();
+    assert_eq!(refusal(clone("second")), Refusal::InvitationUsed);
+    assert!(matches!(Replica::open(fleet.dir.path().join("second")), Err(Error::UnfinishedClone(_))));
+}
+
+#[test]
+fn a_revoked_van_is_shut_out_everywhere_and_its_accepted_work_stays() {
+    let fleet = Fleet::with_keys(10);
+    let (stolen, other) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&stolen).put(key(1), "accepted").unwrap();
+    fleet.sync(&stolen);
+    fleet.depot.revoke("van-1").unwrap();
+    fleet.sync(&other);
+    home(&stolen).put(key(2), "too late").unwrap();
+
+    for address in [&fleet.served.address, &serve(&other, &[]).address] {
+        assert_eq!(refusal(stolen.sync(address)), Refusal::Revoked { name: "van-1".into() });
+    }
+    assert_eq!([1, 2].map(|n| text(&main_of(&other), &key(n)).unwrap()), ["accepted", "value 2"]);
+}
+
+#[test]
+fn a_revoked_vans_work_is_not_let_in_by_a_van_that_had_not_heard() {
+    let fleet = Fleet::with_keys(10);
+    let (stolen, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
+    fleet.depot.revoke("van-1").unwrap();
+    home(&stolen).put(key(1), "smuggled").unwrap();
+    stolen.sync(&serve(&carrier, &[]).address).unwrap();
+    home(&carrier).put(key(2), "honest").unwrap();
+
+    assert!(fleet.sync(&carrier).is_same_mainline);
+    assert_eq!([1, 2].map(|n| text(&main_of(&carrier), &key(n)).unwrap()), ["value 1", "honest"]);
+}
+
+#[test]
+fn a_van_cannot_move_main_or_another_crews_branch() {
+    let van = Fleet::with_keys(1).van("van-1");
+    for branch in ["main", "crew/van-2"] {
+        assert_eq!(
+            refusal(van.branch(branch)),
+            Refusal::NotOwner { name: "van-1".into(), branch: branch.into() }
+        );
+    }
+    assert_eq!(refusal(van.integrate()), Refusal::NotADepot { name: "van-1".into() });
+}
+
+#[test]
+fn the_fleet_admits_vans_after_its_founder_is_lost_and_retired() {
+    let fleet = Fleet::with_keys(10);
+    let (second, old_van) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"));
+    fleet.sync(&second);
+    let fleet = Fleet { served: serve(&second, &[]), depot: second, dir: fleet.dir };
+    fleet.depot.revoke("depot-1").unwrap();
+
+    let new_van = fleet.van("van-2");
+    home(&old_van).put(key(1), "still a member").unwrap();
+    fleet.sync(&old_van);
+    fleet.sync(&new_van);
+    assert_eq!(text(&main_of(&new_van), &key(1)).unwrap(), "still a member");
+}
