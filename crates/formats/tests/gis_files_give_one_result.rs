@@ -60,7 +60,7 @@ fn bad_features_are_named() {
     assert_refused(&file, &keyed("ml"), &["no field \"ml\"", "\"ML\""]);
     assert_refused(&file, &ReadOptions::default(), &["--key", "\"ML\""]);
     assert_eq!(edits(collection("", &[no_id], ""), &keyed("id"))[0].0, b"5");
-    assert_refused(collection("", &[A, "{\"a\":NaN}"], ""), &keyed("ML"), &["line 3: feature 2"]);
+    assert_refused(collection("", &[A, "{\"a\":NaN}"], ""), &keyed("ML"), &["line 3: feature 2", "NaN"]);
     let deep = format!("{{\"ML\":1,\"a\":{}\"\"{}}}", "[".repeat(9999), "]".repeat(9999));
     assert_refused(collection("", &[&deep], ""), &keyed("ML"), &["nested"]);
 }

@@ -37,6 +37,21 @@ fn dialects_agree() {
 }
 
 #[test]
+fn spaces_after_delimiters_are_layout_only_if_the_header_has_them() {
+    assert_eq!(edits("id, a\n1, x\n", &keyed("id")), edits("id,a\n1,x\n", &keyed("id")));
+    assert_eq!(edits("id,a\n1, x\n", &keyed("id")), puts(&[("1", r#"{"a":" x","id":"1"}"#)]));
+}
+
+#[test]
+fn titles_and_totals_are_pointed_out() {
+    let import =
+        larch_formats::read(&b"Parcels\nid,a\n1,2\nTotal,2\n"[..], &keyed("id"), ".".as_ref()).unwrap();
+    assert!(
+        matches!(&import.notes[..], [title, total] if title.contains("line 2") && total.contains("line 4"))
+    );
+}
+
+#[test]
 fn a_legacy_encoding_is_asked_for_and_then_read() {
     let file: Vec<u8> = PLAIN.chars().map(|letter| letter as u8).collect();
     assert_refused(&file, &keyed("id"), &["line 2:", "--encoding windows-1252"]);
@@ -53,7 +68,9 @@ fn damage_is_named_by_its_line() {
         ("id,a\n1,x\n2,y,z\n", ["line 3:", "quotes"]),
         ("id,a\n1,\"x\n2,y\n", ["line 2:", "never closed"]),
         ("id,a,a\n1,2,3\n", ["line 1:", "both named"]),
-        ("ID;a\n1;2\n", ["no field \"id\"", "[\"ID\", \"a\"]"]),
+        ("lot;a\n1;2\n", ["no field \"id\"", "[\"lot\", \"a\"]"]),
+        ("ID;a\n1;2\n", ["no field \"id\"", "there is \"ID\""]),
+        ("id, a\n1, \"x\"\n", ["line 2:", "space"]),
         ("PK\x03\x04", ["spreadsheet", "CSV"]),
     ] {
         assert_refused(file, &keyed("id"), &words);

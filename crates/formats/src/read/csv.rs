@@ -50,6 +50,8 @@ struct Header {
     line: u64,
     names: Vec<String>,
     key: Option<usize>,
+    /// A space follows every delimiter, and is no part of the next cell.
+    is_spaced: bool,
 }
 
 impl Header {
@@ -64,7 +66,8 @@ impl Header {
                 let names: Vec<_> = cells.iter().map(|cell| name(cell)).collect();
                 let key = names.iter().position(|name| name == key_field.map_or("key", str::trim));
                 let is_usable = key_field.is_some() || names == ["key", "value"];
-                Header { delimiter, line, key: key.filter(|_| is_usable), names }
+                let is_spaced = cells.len() > 1 && cells[1..].iter().all(|cell| cell.starts_with(b" "));
+                Header { delimiter, line, key: key.filter(|_| is_usable), names, is_spaced }
             }));
         }
         let width = |header: &Header| header.names.iter().filter(|name| !name.is_empty()).count();
@@ -136,11 +139,19 @@ impl Columns {
         cells: &[&[u8]],
         value: &mut Vec<u8>,
     ) -> Result<(), String> {
-        let cells: Vec<&str> =
+        let mut cells: Vec<&str> =
             cells.iter().map(|cell| str::from_utf8(cell)).collect::<Result<_, _>>().map_err(|_| NOT_UTF8)?;
         // DOS programs end a file with Ctrl-Z.
         if cells.iter().all(|cell| matches!(cell.trim(), "" | "\x1a")) {
             return Ok(());
+        }
+        for cell in cells.iter_mut().skip(1).filter(|_| self.header.is_spaced) {
+            if cell.starts_with(" \"") {
+                return Err(
+                    "a space comes before an opening quote; remove the spaces after the delimiters".into()
+                );
+            }
+            *cell = cell.strip_prefix(' ').unwrap_or(cell);
         }
         self.check_shape(&cells)?;
         if self.is_plain {
@@ -158,6 +169,10 @@ impl Columns {
         let names = &self.header.names;
         if id.ends_with(&names[self.key]) && cells.iter().zip(names).all(|(a, b)| name(a.as_bytes()) == *b) {
             return Ok(());
+        }
+        if ["total", "totals", "grand total", "sum"].iter().any(|word| id.eq_ignore_ascii_case(word)) {
+            parsed.note =
+                Some(format!("line {line} looks like a row of totals, but is taken as the record {id:?}"));
         }
         value.clear();
         for (column, before) in &self.members {

@@ -11,6 +11,7 @@ mod text;
 use std::io::Read;
 use std::path::Path;
 
+use crate::error::{EXAMPLES, excerpt};
 use crate::sort::{Chunk, Repeats};
 use crate::{BadIds, Error, Format, Lines, Result, Sorted, Sorter};
 
@@ -79,6 +80,7 @@ struct Parsed {
     missing: Vec<u64>,
     /// The fields of the first of them, in case the key field is misspelt.
     fields: Vec<String>,
+    note: Option<String>,
 }
 
 impl Parsed {
@@ -103,6 +105,7 @@ impl Intake {
         if self.fields.is_empty() {
             self.fields = parsed.fields;
         }
+        self.notes.extend(parsed.note.filter(|_| self.notes.len() < EXAMPLES));
         self.sorter.push_chunk(parsed.chunk)
     }
 
@@ -133,7 +136,12 @@ impl Intake {
 }
 
 fn no_such_field(key: Option<&str>, fields: &[String]) -> Error {
-    let names: Vec<_> = fields.iter().take(40).map(|name| crate::error::excerpt(name.as_bytes())).collect();
+    if let Some((key, near)) =
+        key.and_then(|key| Some((key, fields.iter().find(|name| name.eq_ignore_ascii_case(key))?)))
+    {
+        return Error::File(format!("there is no field {key:?}, but there is {near:?}: give that to --key"));
+    }
+    let names: Vec<_> = fields.iter().take(40).map(|name| excerpt(name.as_bytes())).collect();
     let problem = key.map_or("a key is needed".into(), |key| format!("there is no field {key:?}"));
     Error::File(format!(
         "{problem}: name the field that identifies each record with --key. The file starts with the fields {names:?}"

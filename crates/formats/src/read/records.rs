@@ -4,6 +4,7 @@ use serde_json::value::RawValue;
 
 use super::Parsed;
 use super::text::NOT_UTF8;
+use crate::error::excerpt;
 use crate::json::{self, Object};
 
 /// Adds the record `text`, or notes that it has no id. `crs` goes to a record that has none of its own.
@@ -16,7 +17,7 @@ pub(super) fn add(
 ) -> Result<(), String> {
     str::from_utf8(text).map_err(|_| NOT_UTF8)?;
     let invalid = |error| json::problem(&error);
-    let mut record = Object::parse(text).map_err(invalid)?;
+    let mut record = Object::parse(text).map_err(|error| locate(text, &error))?;
     let properties = if record.is_feature() { record.object("properties") } else { None };
     let fields = properties.as_ref().unwrap_or(&record);
     let own_id = |field| if field == "id" { record.get("id") } else { None };
@@ -40,4 +41,11 @@ pub(super) fn add(
     let mut value = Vec::with_capacity(text.len());
     record.write_canonical(&mut value).map_err(invalid)?;
     parsed.chunk.push(row, id.trim().as_bytes(), Some(&value)).map_err(|error| error.to_string())
+}
+
+/// Quotes the text at the fault, since a whole collection may be on one line.
+fn locate(text: &[u8], error: &serde_json::Error) -> String {
+    let line = text.split(|&byte| byte == b'\n').nth(error.line().saturating_sub(1)).unwrap_or_default();
+    let near = &line[error.column().saturating_sub(20).min(line.len())..];
+    format!("{}, near `{}`", json::problem(error), excerpt(near))
 }

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Read};
 
 use larch_tree::MAX_VALUE;
 
+use crate::error::excerpt;
 use crate::pipeline::PIECE_BYTES;
 use crate::{Error, Result};
 
@@ -47,9 +48,10 @@ impl<R: Read> Scanner<R> {
 
     pub fn unexpected(&self, wanted: &str) -> Error {
         match self.input.buffer().first() {
-            Some(byte) => {
-                Error::row(self.line, format!("expected {wanted}, but found `{}`", byte.escape_ascii()))
-            }
+            Some(_) => Error::row(
+                self.line,
+                format!("expected {wanted}, but found {:?}", excerpt(self.input.buffer())),
+            ),
             None => Error::row(self.line, "the file ends too soon; was it cut short?"),
         }
     }

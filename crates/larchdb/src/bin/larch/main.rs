@@ -25,8 +25,9 @@ To begin:
 
 A REVISION is a branch, a tag, a commit such as 17-9f3a, or the id or root of a retained mainline.
 
-Exit codes: 0 done, 1 a file failed, 2 wrong usage, 3 not found, 4 invalid input, 5 the head had moved,
-6 refused, 7 a peer failed, 8 damaged data, 9 the replica's disk failed.";
+Exit codes:
+  0 done         1 a file failed   2 wrong usage   3 not found      4 invalid input
+  5 head moved   6 refused         7 peer failed   8 damaged data   9 disk failed";
 
 /// A versioned, ordered key-value store whose replicas sync by exchanging only what differs.
 #[derive(Parser)]

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
+use itertools::Itertools;
 use larchdb::Snapshot;
 
 use super::write::print_save;
@@ -26,8 +27,15 @@ pub fn branch(context: &mut Context, Name { name, revision, delete }: Name) -> R
     if delete {
         let last = replica.delete_branch(&name)?;
         print(context, "branch", &name, "Deleted ", &last)?;
+        let home = replica.snapshot(replica.default_branch())?;
         for commit in last.origin().commits {
-            context.out.note(format_args!("`larch merge {}` brings its work back", commit.short()));
+            if home.log()?.process_results(|mut log| log.any(|entry| entry.id == commit))? {
+                continue;
+            }
+            context.out.note(format_args!(
+                "its work was not merged; `larch merge {}` brings it back",
+                commit.short()
+            ));
         }
         return Ok(());
     }

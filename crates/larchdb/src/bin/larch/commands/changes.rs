@@ -1,5 +1,6 @@
 //! Lists of changed keys: `diff`, `show` and `watch`.
 
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -30,20 +31,41 @@ impl Listing {
         start: impl Fn() -> Row,
         updates: impl Iterator<Item = larchdb::Result<Update>>,
     ) -> Result<()> {
-        let mut counts =
-            [Change::Added, Change::Changed, Change::Deleted].map(|change| (change.name(), 0u64));
+        if self.summary {
+            let tally = Tally::of(updates)?;
+            return out.emit(
+                || tally.0.iter().fold(start(), |row, (name, count)| row.with(name, count)),
+                || &tally,
+            );
+        }
         for update in updates {
             let update = update?;
-            counts[Change::of(&update) as usize].1 += 1;
-            if !self.summary {
-                out.emit(|| show::update_row(start(), &update), || show::update(&update))?;
-            }
-        }
-        if self.summary {
-            let row = || counts.iter().fold(start(), |row, (name, count)| row.with(name, count));
-            out.emit(row, || counts.iter().map(|(name, count)| format!("{count} {name}")).join(", "))?;
+            out.emit(|| show::update_row(start(), &update), || show::update(&update))?;
         }
         Ok(())
+    }
+}
+
+/// How many keys were added, changed and deleted.
+pub struct Tally([(&'static str, u64); 3]);
+
+impl Tally {
+    pub fn of(updates: impl Iterator<Item = larchdb::Result<Update>>) -> Result<Tally> {
+        let mut counts = [Change::Added, Change::Changed, Change::Deleted].map(|change| (change.name(), 0));
+        for update in updates {
+            counts[Change::of(&update?) as usize].1 += 1;
+        }
+        Ok(Tally(counts))
+    }
+
+    pub fn total(&self) -> u64 {
+        self.0.iter().map(|(_, count)| count).sum()
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.0.iter().map(|(name, count)| format!("{count} {name}")).join(", "))
     }
 }
 

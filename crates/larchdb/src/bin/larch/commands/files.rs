@@ -12,6 +12,7 @@ use indicatif::ProgressBar;
 use larch_formats::{Format, Keep, ReadOptions};
 use larchdb::{Branch, KeyRange, Snapshot};
 
+use super::changes::Tally;
 use super::write::print_save;
 use crate::context::Context;
 use crate::exit::{from_formats, invalid};
@@ -66,6 +67,7 @@ pub fn import(context: &mut Context, import: Import) -> Result<()> {
     let read =
         larch_formats::read(input, &options, replica.dir()).map_err(from_formats).with_context(failed)?;
     let (rows, skipped, notes) = (read.rows, read.skipped.count, read.notes.clone());
+    let before = branch.snapshot()?;
     let (keys, saved) = save(&branch, read, replace).with_context(failed)?;
 
     notes.iter().for_each(|note| context.out.note(note));
@@ -77,7 +79,23 @@ pub fn import(context: &mut Context, import: Import) -> Result<()> {
         done += &format!(", and left out {} with no id", show::count(skipped, "record"));
     }
     let row = Row::new().with("imported", keys).with("repeats", rows - keys).with("skipped", skipped);
-    print_save(context, &done, row, branch.name(), &saved)
+    print_save(context, &done, row, branch.name(), &saved)?;
+    if context.out.is_terminal && !context.out.json && !before.is_empty() {
+        note_effect(context, &before, &saved)?;
+    }
+    Ok(())
+}
+
+/// Someone who edited three rows should hear at once if the file changed three thousand.
+fn note_effect(context: &mut Context, before: &Snapshot, after: &Snapshot) -> Result<()> {
+    const MOST_COUNTED: usize = 100_000;
+    let tally = Tally::of(before.diff(after, KeyRange::ALL).take(MOST_COUNTED))?;
+    let bound = if tally.total() == MOST_COUNTED as u64 { "at least " } else { "" };
+    match tally.total() {
+        0 => context.out.note("the branch held all of this already"),
+        _ => context.out.note(format_args!("{bound}{tally}. `larch undo` takes the import back")),
+    }
+    Ok(())
 }
 
 fn save(branch: &Branch, read: larch_formats::Import, replace: bool) -> Result<(u64, Snapshot)> {

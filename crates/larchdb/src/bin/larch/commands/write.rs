@@ -58,7 +58,7 @@ pub fn print_save(context: &mut Context, done: &str, row: Row, branch: &str, sav
     let text = || format!("{done}. {branch} has {}", show::version(saved));
     context.out.emit(|| show::version_row(row.with("branch", branch), saved), text)?;
     if saved.conflict_count() > 0 && !context.out.json {
-        context.out.note(format_args!("list the open conflicts with `larch conflicts {branch}`"));
+        context.out.note(format_args!("`larch conflicts {branch}` lists what is in conflict"));
     }
     Ok(())
 }

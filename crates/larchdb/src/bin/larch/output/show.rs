@@ -147,6 +147,23 @@ pub fn update_row(row: Row, update: &Update) -> Row {
     }
 }
 
+/// Two long texts, such as outlines, cut down to the place where they begin to differ.
+fn abridged([old, new]: [&str; 2]) -> [String; 2] {
+    const WIDTH: usize = 80;
+    const CONTEXT: usize = 24;
+    let shared = old.bytes().zip(new.bytes()).take_while(|(old, new)| old == new).count();
+    let start = if old.len().max(new.len()) > WIDTH {
+        old.floor_char_boundary(shared.saturating_sub(CONTEXT))
+    } else {
+        0
+    };
+    let dots = |is_cut| if is_cut { "..." } else { "" };
+    [old, new].map(|text| {
+        let end = text.floor_char_boundary(start + WIDTH);
+        format!("{}{}{}", dots(start > 0), &text[start..end], dots(end < text.len()))
+    })
+}
+
 pub fn update(update: &Update) -> impl Display {
     fmt::from_fn(move |out| {
         let key = OneLine(&update.key);
@@ -163,7 +180,7 @@ pub fn update(update: &Update) -> impl Display {
             (_, fields) => {
                 write!(out, "~ {key}{resolved}")?;
                 fields.iter().try_for_each(|FieldChange { path, old, new }| {
-                    let [old, new] = [old, new].map(|text| OneLine(text.unwrap_or("(none)")));
+                    let [old, new] = abridged([old, new].map(|text| text.unwrap_or("(none)"))).map(OneLine);
                     write!(out, "\n    {}: {old} -> {new}", OneLine(path))
                 })
             }
