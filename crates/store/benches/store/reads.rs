@@ -1,0 +1,39 @@
+//! Sessions, point reads, scans and verification.
+
+use anyhow::{Result, ensure};
+use larch_store::Options;
+use larch_tree::KeyRange;
+use larch_workload::Random;
+
+use crate::bench::{Bench, megabytes, timed, tree_of};
+
+pub fn run(bench: &Bench) -> Result<()> {
+    let (_, seconds) = timed(|| (0..1_000_000).try_for_each(|_| Ok(drop(bench.store.session()?))))?;
+    println!("session: {seconds:.2} us");
+
+    let mut random = Random::new(1);
+    let records: Vec<_> =
+        (0..1_000_000).map(|_| bench.workload.record(random.below(bench.workload.keys))).collect();
+    for cache_bytes in [Options::default().cache_bytes, 2 << 30] {
+        let session = bench.open(cache_bytes)?.session()?;
+        let tree = tree_of(&session, "main")?;
+        let pass = || {
+            records.iter().try_for_each(|(key, value)| {
+                Ok(ensure!(tree.get(&session, key)?.as_deref() == Some(&value[..])))
+            })
+        };
+        let (first, second) = (1e6 / timed(pass)?.1, 1e6 / timed(pass)?.1);
+        println!("point reads, {:.0} MB cache: {first:.0}/s, then {second:.0}/s", megabytes(cache_bytes));
+    }
+
+    let session = bench.store.session()?;
+    let tree = tree_of(&session, "main")?;
+    let (count, seconds) = timed(|| Ok(tree.range(&session, KeyRange::ALL).filter(Result::is_ok).count()))?;
+    ensure!(count as u64 == tree.len());
+    println!("scan: {:.0} keys/s", count as f64 / seconds);
+
+    let (verified, seconds) = timed(|| Ok(bench.store.verify()?))?;
+    ensure!(verified.damaged.is_empty());
+    println!("verify: {seconds:.2} s, {} nodes, {:.0} MB", verified.nodes, megabytes(verified.bytes));
+    Ok(())
+}
