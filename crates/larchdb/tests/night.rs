@@ -110,3 +110,21 @@ fn a_van_catches_up_when_no_delta_and_no_shared_version_is_left() {
     assert_eq!(text(&main_of(&away), &key(7)).unwrap(), "from away");
     assert_eq!(text(&main_of(&away), &key(12)).unwrap(), "night 2");
 }
+
+#[test]
+fn a_clone_seeded_from_a_local_import_fetches_only_what_differs() {
+    let (fleet, import) = (Fleet::with_keys(100_000), Fleet::with_keys(99_990));
+    let options = larchdb::sync::CloneOptions { seed: Some(import.depot.dir().into()), observer: None };
+    let invitation = fleet.depot.invite("van-1", Role::Van).unwrap();
+    let van = larchdb::Replica::clone_from(
+        &fleet.served.address,
+        fleet.dir.path().join("van"),
+        &invitation,
+        options,
+    );
+    assert_eq!(main_of(&van.unwrap()).origin(), main_of(&fleet.depot).origin());
+
+    let sent =
+        |event| if let larchdb::sync::Event::Disconnected { sent, .. } = event { Some(sent) } else { None };
+    assert!(fleet.served.events.iter().find_map(sent).unwrap() < 10_000);
+}

@@ -10,12 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::message::{Request, Welcome, ask};
 use super::{Node, Observer};
-use crate::history::{Mainline, Table, plain_record};
+use crate::history::{Mainline, Table, Version, plain_record, tables};
 use crate::replica::{IDENTITY, current};
-use crate::{Environment, Error, Replica, Result};
+use crate::{Environment, Error, Replica, Result, names};
 
 const JOINING: Table<(), Joining> = Table::new("joining");
+/// A mainline of this fleet to start from.
 const SEED: &[u8] = b"seed";
+/// Contents that no depot vouches for. They only save fetching the keys that mainline has too.
+const LIKENESS: &[u8] = b"likeness";
 plain_record!(Joining);
 
 /// The key is stored before the invitation is spent on it, so a clone can always resume.
@@ -28,8 +31,8 @@ struct Joining {
 /// How to clone.
 #[derive(Clone, Default)]
 pub struct CloneOptions {
-    /// Another replica of the fleet on this machine. Its mainline is hard-linked, or copied across
-    /// file systems, and only what is newer is fetched.
+    /// Another replica on this machine. Its `main` is hard-linked, or copied across file systems, and
+    /// only what differs is fetched. It need not be of this fleet: a local import of the same data serves.
     pub seed: Option<PathBuf>,
     /// Is told of progress.
     pub observer: Option<Observer>,
@@ -82,6 +85,7 @@ pub async fn clone_over(
 
     let (session, mut batch) = (replica.session()?, Batch::default());
     JOINING.remove(&mut batch, &());
+    batch.remove(LIKENESS);
     replica.declare_ready(&session, &mut batch)?;
     session.commit(batch)?;
     Ok(replica)
@@ -104,11 +108,15 @@ fn open_or_create(
         (Err(larch_store::Error::NotAStore(_)), None) => Store::create(disk, dir)?,
         (Err(larch_store::Error::NotAStore(_)), Some(seed)) => {
             let source = Replica::open_in(environment.clone(), seed)?;
-            if source.fleet() != invitation.fleet {
-                return Err(Refusal::OtherFleet.into());
-            }
             let session = source.session()?;
-            Store::adopt(disk, seed, dir, &current(&session)?.mainline.trees(), SEED)?
+            let mainline = current(&session)?.mainline;
+            if source.fleet() == invitation.fleet && !mainline.version.is_empty() {
+                Store::adopt(disk, seed, dir, &mainline.trees(), SEED)?
+            } else {
+                let main = tables::BRANCHES.get(&session, &names::MAIN.into())?;
+                let contents = main.map_or(mainline.version, |main| main.working).contents;
+                Store::adopt(disk, seed, dir, &[contents], LIKENESS)?
+            }
         }
         (opened, _) => opened?,
     })
@@ -124,6 +132,12 @@ async fn join(link: &Link, invitation: &Invitation) -> Result<Welcome> {
     let welcome = welcome?;
     welcome.certificate.check(invitation.fleet)?;
     Ok(welcome)
+}
+
+/// The version that the first mainline should be compared with.
+pub fn likeness(session: &Session) -> Result<Option<Version>> {
+    let contents = session.get(LIKENESS)?.and_then(|record| record.trees.first().copied());
+    Ok(contents.map(|contents| Version { contents, ..Version::default() }))
 }
 
 /// Makes the seed's trees this replica's mainline.

@@ -147,10 +147,9 @@ impl Node {
             self.give_up_on(peer, head);
             return Ok(());
         }
-        let theirs = Mainline {
-            ledger,
-            version: self.fetch_version(peer, version, ours.version, &mut sessions).await?,
-        };
+        let nearest = super::clone::likeness(&sessions[0])?.unwrap_or(ours.version);
+        let theirs =
+            Mainline { ledger, version: self.fetch_version(peer, version, nearest, &mut sessions).await? };
         self.write(move |node| {
             let arrived = node.arrive(ours, theirs, &head, false);
             drop(sessions);
