@@ -4,7 +4,7 @@
 //! version that shares it, and the peer tries the versions that it keeps.
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::try_join_all;
 use itertools::Itertools;
 use larch_net::{Caller, work};
 use larch_store::{Damage, Session, Store};
@@ -14,8 +14,10 @@ use super::{
     walk,
     wire::{self, Ask, NodePath, Request, require},
 };
-use crate::{Error, Result};
+use crate::Result;
 
+/// Mending rewrites whole segments, so many nodes are gathered first.
+const MENDED_AT_ONCE: usize = 2048;
 /// The most nodes in one request.
 const MAX_PATHS: usize = 32;
 /// A server searches the trees of this many records of each kind, and of no more kinds than this.
@@ -26,37 +28,32 @@ const MAX_KINDS: usize = 64;
 ///
 /// Damage below a damaged node shows only once that is mended, so verify again after any success.
 pub async fn repair(store: &Store, peer: &Caller, damaged: &[Damage]) -> Result<usize> {
-    let batches = damaged.chunk_by(|a, b| a.root == b.root).flat_map(|same_root| same_root.chunks(MAX_PATHS));
-    let batches: Vec<Vec<Damage>> = batches.map(<[Damage]>::to_vec).collect();
-    let mut replies =
-        futures::stream::iter(batches).map(|batch| mend(store, peer, batch)).buffer_unordered(16);
     let mut mended = 0;
-    while let Some(count) = replies.next().await {
-        mended += count?;
+    for round in damaged.chunks(MENDED_AT_ONCE) {
+        let batches = round.chunk_by(|a, b| a.root == b.root).flat_map(|same| same.chunks(MAX_PATHS));
+        let asked = batches.map(|batch| ask(store, peer, batch.to_vec())).collect_vec();
+        let found = try_join_all(asked).await?.concat();
+        mended += found.len();
+        if !found.is_empty() {
+            let store = store.clone();
+            work(move || store.mend_many(found.iter().map(|(damage, bytes)| (damage, bytes.clone()))))
+                .await?;
+        }
     }
     Ok(mended)
 }
 
-async fn mend(store: &Store, peer: &Caller, batch: Vec<Damage>) -> Result<usize> {
+/// The nodes of `batch`, all in one tree, that the peer has.
+async fn ask(store: &Store, peer: &Caller, batch: Vec<Damage>) -> Result<Vec<(Damage, Bytes)>> {
     let (session, root) = (store.session()?, batch[0].root.hash());
     // A node whose path cannot be read lies below other damage, or in a tree that has been collected since.
     let name = move |damage: Damage| Some((path_to(&session, &damage)?, damage));
     let (paths, batch): (Vec<_>, Vec<_>) = work(|| batch.into_iter().filter_map(name).unzip()).await;
     let request = Request { root, keep: false, ask: Ask::Nodes(paths) };
-    let (found, _): (Vec<Option<Bytes>>, _) = wire::call(peer, &request).await?;
-    let store = store.clone();
-    work(move || {
-        let mut mended = 0;
-        for (damage, canonical) in
-            batch.iter().zip(found).filter_map(|(damage, found)| Some((damage, found?)))
-        {
-            require(Hash::of(&canonical) == damage.link.hash, "a node does not have the hash asked for")?;
-            store.mend(damage, canonical)?;
-            mended += 1;
-        }
-        Ok::<_, Error>(mended)
-    })
-    .await
+    let (nodes, _): (Vec<Option<Bytes>>, _) = wire::call(peer, &request).await?;
+    let found = batch.into_iter().zip(nodes).filter_map(|(damage, node)| Some((damage, node?))).collect_vec();
+    let are_true = found.iter().all(|(damage, node)| Hash::of(node) == damage.link.hash);
+    require(are_true, "a node does not have the hash asked for").map(|()| found)
 }
 
 /// Turns the indexes of children, which hold for one version only, into a key and an offset.

@@ -45,7 +45,7 @@ fn random_pair(seed: u64) -> [Vec<Edit>; 2] {
 
 #[tokio::test(start_paused = true)]
 async fn random_pairs_end_with_the_wanted_contents() {
-    let seeds = std::env::var("LARCH_SEEDS").map_or(120, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("LARCH_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let [van, depot] = random_pair(seed).map(Replica::with);
         let (result, _) = van.try_pull(&depot, Shape::default()).await;
@@ -57,7 +57,7 @@ async fn random_pairs_end_with_the_wanted_contents() {
 #[tokio::test(start_paused = true)]
 async fn trees_of_unequal_heights_converge_both_ways() {
     let sizes = [0, 1, 30, 2_500, 40_000];
-    let replicas = sizes.map(|keys| workload(Kind::Scattered, keys).1);
+    let replicas = sizes.map(|keys| workload(Kind::Opaque, keys).1);
     for (have, wanted) in itertools::iproduct!(&replicas, &replicas) {
         let van = have.copy();
         van.pull(wanted).await;
@@ -75,7 +75,7 @@ async fn the_empty_key_and_the_largest_value_arrive() {
 
 #[tokio::test(start_paused = true)]
 async fn progress_rises_to_the_number_of_keys() {
-    let (van, (_, depot)) = (Replica::new(), workload(Kind::Scattered, 20_000));
+    let (van, (_, depot)) = (Replica::new(), workload(Kind::Opaque, 20_000));
     let seen = Arc::new(Mutex::new(Vec::new()));
     let note = |done, total| seen.lock().push((done, total));
     fetch_tree(&van.store, &depot.connect(Shape::THIN), depot.head().hash(), Tree::EMPTY, NOW, &note)

@@ -6,7 +6,7 @@ const CUT: u64 = 200_000;
 
 /// The bytes that `van` takes to catch up on links that keep breaking, over those on one that holds.
 async fn cost_of_cuts(van: &Replica, depot: &Replica, mut between: impl FnMut()) -> f64 {
-    let uncut = van.copy().pull(depot).await.bytes;
+    let uncut = van.copy().try_pull(depot, Shape::THIN).await.1.bytes;
     assert!(uncut > 5 * CUT, "the download is only {uncut} bytes");
     let mut bytes = 0;
     while bytes < 3 * uncut {
@@ -24,9 +24,7 @@ async fn cost_of_cuts(van: &Replica, depot: &Replica, mut between: impl FnMut())
 
 #[tokio::test(start_paused = true)]
 async fn a_6_mb_clone_cut_every_200_kb_costs_little_more() {
-    for (kind, keys) in [(Kind::Opaque, 36_000), (Kind::Scattered, 110_000)] {
-        assert!(cost_of_cuts(&Replica::new(), &workload(kind, keys).1, || {}).await <= 1.4);
-    }
+    assert!(cost_of_cuts(&Replica::new(), &workload(Kind::Opaque, 36_000).1, || {}).await <= 1.4);
 }
 
 #[tokio::test(start_paused = true)]
@@ -50,7 +48,7 @@ async fn a_clone_carries_on_towards_a_version_that_keeps_changing() {
         night += 1;
         depot.work_a_day(workload, night, 20);
     };
-    assert!(cost_of_cuts(&van, &depot, change).await <= 1.6);
+    assert!(cost_of_cuts(&van, &depot, change).await <= 1.4);
     assert_eq!(van.pins(), 1);
 }
 

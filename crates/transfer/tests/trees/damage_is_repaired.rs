@@ -1,67 +1,91 @@
-use std::collections::HashSet;
-
-use larch_store::Damage;
+use larch_store::{Batch, Damage, Disk, Record};
 use larch_transfer::{Error, repair};
-use larch_tree::Kind::Value;
+use larch_tree::{Kind::Value, Link, Nodes};
 use larch_workload::{Kind, Random};
 
 use crate::rig::{Replica, Shape, mutate, noise, put, through, workload};
 
-/// Long keys make a third of the nodes inner ones, and the large value has inner nodes of its own.
+/// Long keys make a tall tree, and the larger value has two levels of inner nodes.
 fn sound() -> Replica {
     let random = &mut Random::new(1);
-    let entries: Vec<_> = (0..300).map(|index| put(format!("{index:03}"), noise(random, 20))).collect();
-    let replica = Replica::with(
-        entries
-            .into_iter()
-            .map(|entry| put([&entry.key[..], &noise(random, 1000)].concat(), entry.value.unwrap())),
-    );
-    replica.edit([put("150 scan", noise(random, 20_000)), put("151 scan", noise(random, 1_700_000))]);
+    let entry = |index| put([format!("{index:03}").into(), noise(random, 1000)].concat(), noise(random, 40));
+    let replica = Replica::with((0..300).map(entry));
+    replica.edit([put("150 scan", noise(random, 5_000)), put("151 scan", noise(random, 1_700_000))]);
+    // Damage to the newest commit would pass for a write that a crash tore.
+    let mut later = Batch::default();
+    later.set("later", Record::default());
+    replica.store.session().unwrap().commit(later).unwrap();
     replica
 }
 
-/// A copy with one byte flipped, if that damages a node of the head.
-fn flipped(sound: &Replica, random: &mut Random) -> Option<(Replica, Vec<Damage>)> {
-    let disk = sound.disk.copy();
-    let files = disk.files();
-    let (file, reach) =
-        (&files[random.below(files.len() as u64) as usize], random.pick(&[400_000, disk.used_bytes()]));
-    disk.flip(file, random.below(reach)).ok()?;
-    let store = larch_store::Store::open(std::sync::Arc::new(disk.clone()), "/store".as_ref()).ok()?;
-    let damaged = store.verify().ok()?.damaged;
-    (!damaged.is_empty()).then_some((Replica { disk, store }, damaged))
+/// The nodes of the head, from left to right.
+fn links(replica: &Replica) -> Vec<Link> {
+    let (session, mut links) = (replica.store.session().unwrap(), Vec::from_iter(replica.head().root()));
+    let mut next = 0;
+    while let Some(link) = links.get(next) {
+        links.extend(session.read(link).unwrap().children());
+        next += 1;
+    }
+    links
+}
+
+/// A copy in which `link` is damaged. Its bytes are random, so they are stored as they are.
+fn damaged(sound: &Replica, link: &Link) -> (Replica, Vec<Damage>) {
+    let (disk, node) = (sound.disk.copy(), sound.store.session().unwrap().read(link).unwrap());
+    let tail = &node.canonical()[node.canonical().len() - 24..];
+    for file in disk.files() {
+        let bytes = disk.read(&file, u64::MAX).unwrap();
+        for (at, _) in bytes.windows(tail.len()).enumerate().filter(|(_, window)| *window == tail) {
+            disk.flip(&file, at as u64).unwrap();
+        }
+    }
+    let van = Replica::open(disk);
+    let damaged = van.store.verify().unwrap().damaged;
+    assert!(damaged.iter().any(|damage| damage.link == *link), "{link:?}");
+    (van, damaged)
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_kind_of_node_is_mended_from_another_version() {
-    let (sound, random) = (sound(), &mut Random::new(2));
+async fn every_kind_of_node_is_mended_from_another_version_that_shares_it() {
+    let sound = sound();
     let newer = sound.copy();
     // Keys at the front shift every rank and most indexes.
     newer.edit((0..200).map(|index| put(format!(" {index:03}{}", "x".repeat(900)), "")));
-    let (same, newer) = (sound.connect(Shape::default()), newer.connect(Shape::default()));
-    let (mut kinds, mut tries) = (HashSet::new(), 0..20_000);
-    while kinds.len() < 4 {
-        assert!(tries.next().is_some(), "mended only {kinds:?}");
-        let Some((van, damaged)) = flipped(&sound, random) else { continue };
-        if repair(&van.store, &newer, &damaged).await.unwrap() == damaged.len() {
-            kinds.extend(damaged.iter().map(|damage| (damage.link.kind == Value, damage.link.level > 0)));
-        } else {
-            assert!(repair(&van.store, &same, &van.store.verify().unwrap().damaged).await.unwrap() > 0);
+    let shared: Vec<_> = links(&newer).into_iter().map(|link| link.hash).collect();
+    let links = links(&sound);
+    for kind in [(false, 0), (false, 1), (true, 0), (true, 1), (true, 2)] {
+        let mut of_kind =
+            links.iter().filter(|it| (it.kind == Value, it.level) == kind && shared.contains(&it.hash));
+        for link in [of_kind.next(), of_kind.next_back()].into_iter().flatten() {
+            let (van, damaged) = damaged(&sound, link);
+            assert_eq!(repair(&van.store, &newer.connect(Shape::default()), &damaged).await.unwrap(), 1);
+            van.disk.crash(1);
+            Replica::open(van.disk).assert_holds_the_same_as(&sound);
         }
-        van.disk.crash(1);
-        Replica::open(van.disk).assert_holds_the_same_as(&sound);
+        assert!(
+            links.iter().any(|it| (it.kind == Value, it.level) == kind && shared.contains(&it.hash)),
+            "{kind:?}"
+        );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_root_is_mended_from_the_same_version() {
+    let sound = sound();
+    let (van, damaged) = damaged(&sound, &links(&sound)[0]);
+    assert_eq!(repair(&van.store, &sound.connect(Shape::default()), &damaged).await.unwrap(), 1);
+    van.assert_holds_the_same_as(&sound);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_peer_without_the_node_or_with_a_false_one_mends_nothing() {
     let (sound, mut random) = (sound(), Random::new(3));
-    let (van, damaged) = std::iter::repeat_with(|| flipped(&sound, &mut random)).flatten().next().unwrap();
+    let (van, damaged) = damaged(&sound, &links(&sound)[40]);
     let stranger = workload(Kind::Scattered, 1_000).1.connect(Shape::default());
     assert_eq!(repair(&van.store, &stranger, &damaged).await.unwrap(), 0);
     let liar = through(sound.connect(Shape::default()), move |_, reply| {
-        [&reply[..20], &mutate(&mut random, &reply[20..])].concat().into()
+        [&reply[..20], &mutate(&mut random, &reply[20..]), &[0; 8]].concat().into()
     });
     assert!(matches!(repair(&van.store, &liar, &damaged).await, Err(Error::Protocol(_))));
-    assert_eq!(van.store.verify().unwrap().damaged.len(), damaged.len());
+    assert_eq!(van.store.verify().unwrap().damaged, damaged);
 }

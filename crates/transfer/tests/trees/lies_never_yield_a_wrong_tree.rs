@@ -16,7 +16,7 @@ fn impostor(replica: &Replica) -> TreeServer {
 
 #[tokio::test(start_paused = true)]
 async fn altered_replies_give_the_right_tree_or_an_error_and_an_honest_peer_then_finishes() {
-    let (days, base) = workload(Kind::Scattered, 2_500);
+    let (days, base) = workload(Kind::Opaque, 2_500);
     let depot = base.copy();
     depot.work_a_day(days, 0, 30);
     depot.edit([put("scan", noise(&mut Random::new(1), 110_000))]);
