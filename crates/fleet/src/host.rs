@@ -3,6 +3,7 @@
 use std::{
     ffi::OsStr,
     fs::{self, File},
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -11,6 +12,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use larch_workload::Workload;
+use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::{
     files,
@@ -19,6 +21,7 @@ use crate::{
     plan::{HostPlan, Plan},
     rows::{self, Entry},
     scenario::Scenario,
+    server::Server,
     topology::Member,
 };
 
@@ -68,6 +71,23 @@ impl Host {
 
     pub(crate) fn larch(&self, member: Member) -> Larch {
         Larch { program: self.own.larch.clone(), dir: self.own.dir.join(member.to_string()) }
+    }
+
+    pub(crate) fn serve(&self, member: Member, listen: SocketAddr, peers: &[String]) -> Result<Server> {
+        Server::start(&self.larch(member), listen, peers, self.cores(member)?, &self.stderr_path(member))
+    }
+
+    /// A depot may use every core. Vans take theirs in turn, so they share cores evenly.
+    fn cores(&self, member: Member) -> Result<CpuSet> {
+        let all = sched_getaffinity(None)?;
+        if !member.is_van() {
+            return Ok(all);
+        }
+        let (each, earlier) = (self.scenario().van_cores, self.own.replicas.range(..member).count());
+        let ring = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).cycle();
+        let mut own = CpuSet::new();
+        ring.skip(each * earlier % all.count() as usize).take(each).for_each(|core| own.set(core));
+        Ok(own)
     }
 
     pub(crate) fn log_path(&self, night: usize) -> PathBuf {

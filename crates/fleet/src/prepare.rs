@@ -154,7 +154,7 @@ impl Host {
     }
 
     fn serve_founder(&self, listen: SocketAddr) -> Result<Server> {
-        Server::start(&self.larch(Member::FOUNDER), listen, &[], &self.stderr_path(Member::FOUNDER))
+        self.serve(Member::FOUNDER, listen, &[])
     }
 }
 

@@ -21,6 +21,9 @@ pub struct Scenario {
     /// How many nights, each after a day of edits
     #[arg(long, default_value_t = 1, help_heading = "Fleet")]
     pub nights: usize,
+    /// How many of the host's cores a van's server may use
+    #[arg(long, default_value_t = 4, help_heading = "Fleet")]
+    pub van_cores: usize,
     /// Every Nth van reaches only other vans
     #[arg(long, value_name = "N", help_heading = "Fleet")]
     pub stranded_every: Option<usize>,
@@ -155,6 +158,7 @@ impl Scenario {
             ("depots", self.depots as f64, 1.0, 100.0),
             ("nights", self.nights as f64, 1.0, 10_000.0),
             ("keys", self.keys as f64, 1.0, 8e10),
+            ("van-cores", self.van_cores as f64, 1.0, 1024.0),
             ("van-depots", self.van_depots as f64, 1.0, 100.0),
             ("van-links", self.van_links as f64, 0.0, self.vans as f64 - 1.0),
             ("stranded-every", self.stranded_every.unwrap_or(2) as f64, 2.0, 100_000.0),

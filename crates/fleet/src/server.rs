@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Lines},
@@ -52,14 +53,24 @@ pub struct Server {
 }
 
 impl Server {
-    /// The process's own log is appended to `stderr`.
-    pub fn start(larch: &Larch, listen: SocketAddr, peers: &[String], stderr: &Path) -> Result<Server> {
+    /// The process runs on `cores`, and its own log is appended to `stderr`.
+    pub fn start(
+        larch: &Larch,
+        listen: SocketAddr,
+        peers: &[String],
+        cores: CpuSet,
+        stderr: &Path,
+    ) -> Result<Server> {
         let mut command = Command::from(larch.command(["serve", "--json", "--listen", &listen.to_string()]));
         command.args(peers.iter().flat_map(|peer| ["--peer", peer]));
         command.stdout(Stdio::piped()).stderr(fs::File::options().create(true).append(true).open(stderr)?);
-        // A runner that is killed outright must leave no server behind to hold its ports.
-        // SAFETY: the closure makes one system call and does not allocate.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let confine = move || {
+            // A runner that is killed outright must leave no server behind to hold its ports.
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            Ok(sched_setaffinity(None, &cores)?)
+        };
+        // SAFETY: the closure makes two system calls and does not allocate.
+        unsafe { command.pre_exec(confine) };
         let mut child = command.kill_on_drop(true).spawn().context("cannot run `larch serve`")?;
         let pid = child.id().and_then(|id| Pid::from_raw(id as i32)).context("a child has no id")?;
         let lines = BufReader::new(child.stdout.take().context("a child has no output")?).lines();

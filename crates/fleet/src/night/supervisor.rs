@@ -92,7 +92,7 @@ impl Night {
                 .await?;
         }
         let listen = if member.is_van() { LOOPBACK } else { host.plan.bind_address(member) };
-        Server::start(&host.larch(member), listen, peers, &host.stderr_path(member))
+        host.serve(member, listen, peers)
     }
 
     async fn watch(&self, member: Member, server: &mut Server, fault: Fault) -> Result<Outcome> {

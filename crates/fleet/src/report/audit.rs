@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{BufRead, BufReader},
-    process::Stdio,
+    process::{Output, Stdio},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -142,11 +142,16 @@ fn read_rows<T>(
     arguments: &[&str],
     read: impl FnOnce(&mut dyn Iterator<Item = Result<Row>>) -> Result<T>,
 ) -> Result<T> {
-    let mut child = larch.command(arguments).stdout(Stdio::piped()).spawn()?;
+    let mut child = larch.command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     let lines =
         BufReader::with_capacity(1 << 16, child.stdout.take().context("a child has no output")?).split(b'\n');
     let result = read(&mut lines.map(|line| Row::parse(&line?)));
-    let status = child.wait()?;
-    ensure!(status.success() || result.is_err(), "`larch {}` failed ({status})", arguments.join(" "));
+    let Output { status, stderr, .. } = child.wait_with_output()?;
+    let complaint = String::from_utf8_lossy(&stderr);
+    ensure!(
+        status.success() || result.is_err(),
+        "`larch {}` failed ({status}): {complaint}",
+        arguments.join(" ")
+    );
     result
 }
