@@ -12,10 +12,13 @@ use crate::{Error, Result};
 /// On a depot: the mainline that followed each one.
 pub const NEXT: Table<MainlineId, MainlineId> = Table::new("next/");
 
-/// The bounds on the edits in one step of mainline. Large steps encode better, but a van can apply
-/// a step only when it has all of it, so steps shrink with the backlog and the last one is quick.
-pub const SMALLEST_STEP: u64 = 30_000;
+/// The bounds on the edits in one step of mainline. Large steps take fewer bytes and rewrite fewer
+/// inner nodes. But links idle until the first step is encoded, and vans apply the last only after
+/// they have all of it, so steps grow from the smallest and shrink with the backlog.
+pub const SMALLEST_STEP: u64 = 3_000;
 const LARGEST_STEP: u64 = 250_000;
+/// A depot makes steps several times faster than a thin link carries them.
+const GROWTH: u64 = 3;
 
 /// What [`Replica::integrate`] did.
 #[derive(Clone, Debug)]
@@ -34,7 +37,9 @@ pub fn current(session: &Session) -> Result<Retained> {
 pub fn next_step(session: &Session, mainline: Mainline) -> Result<Vec<HeldCommit>> {
     let mut ready = Inbox::read(session, mainline.ledger)?.ready;
     let edits = |held: &HeldCommit| held.commit.summary.edits.min(LARGEST_STEP);
-    let room = (ready.iter().map(edits).sum::<u64>() / 4).clamp(SMALLEST_STEP, LARGEST_STEP);
+    let backlog: u64 = ready.iter().map(edits).sum();
+    let room =
+        (backlog / 2).min(current(session)?.edits.saturating_mul(GROWTH)).clamp(SMALLEST_STEP, LARGEST_STEP);
     let mut taken = 0;
     let fitting = ready.iter().take_while(|held| {
         taken += edits(held);
