@@ -25,4 +25,4 @@ pub use error::{BadIds, Error, Lines, Result};
 pub use format::Format;
 pub use read::{Import, Keep, ReadOptions, read};
 pub use sort::{Sorted, Sorter};
-pub use write::{Entry, write, write_json_bytes};
+pub use write::{Entry, Source, fold_parts, write, write_json_bytes};

@@ -31,6 +31,13 @@ fn every_byte_survives_export_and_import() {
 }
 
 #[test]
+fn large_values_among_small_ones_survive_export_and_import() {
+    let length = |i: usize| if i % 1024 == 0 { 3 << 20 } else { i * 2 };
+    let all: Edits = (0..3000).map(|i| (format!("{i:04}").into(), Some(vec![b'v'; length(i)]))).collect();
+    assert!(edits(export(Format::JsonLines, &all).unwrap(), &ReadOptions::default()) == all);
+}
+
+#[test]
 fn the_first_malformed_row_is_named() {
     let long_key = format!("{{\"key\":\"{}\",\"value\":\"\"}}", "k".repeat(1025));
     for (row, words) in [

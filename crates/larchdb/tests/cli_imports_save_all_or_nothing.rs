@@ -55,6 +55,17 @@ fn an_export_imports_to_the_same_root() {
 }
 
 #[test]
+fn ranges_that_are_read_in_parts_lose_and_repeat_nothing() {
+    let larch = Scratch::with_depot();
+    larch.write("rows", rows(9000));
+    larch.ok("import rows");
+    for (from, to) in [(0, 9000), (17, 17 + 2048), (1023, 8999), (5000, 5001), (5000, 100)] {
+        let keys = larch.ok(&format!("scan --keys --from k{from:06} --to k{to:06}"));
+        assert!(keys.lines().eq((from..to).map(|i| format!("k{i:06}"))), "{from} {to}");
+    }
+}
+
+#[test]
 fn a_failed_export_leaves_the_earlier_file() {
     let larch = Scratch::with_depot();
     larch.ok("put a 1");

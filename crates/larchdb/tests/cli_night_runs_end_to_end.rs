@@ -65,7 +65,23 @@ fn two_crews_conflict_and_one_resolves_it_for_all() {
         let root = &larch.json(&format!("-C {dir} root"))[0];
         assert_eq!([&root["keys"], &root["conflicts"]], [0, 0]);
     }
-    assert_eq!(larch.json("history lot").len(), 4);
+    assert_eq!(larch.json(&format!("-C van-1 history lot --from {address}")).len(), 4);
+}
+
+#[test]
+fn a_fleet_can_merge_by_field() {
+    let larch = Scratch::with_depot();
+    larch.ok(r#"put lot {"a":0,"b":0}"#);
+    assert_eq!(larch.json("settings --merge-fields true")[0]["merge_fields"], true);
+    let (_server, address) = larch.serve("depot");
+    larch.add_van("van-1", &address);
+    larch.add_van("van-2", &address);
+    larch.fails(6, "-C van-1 settings --merge-fields false", "depot");
+    larch.ok(r#"-C van-1 put lot {"a":1,"b":0}"#);
+    larch.ok(r#"-C van-2 put lot {"a":0,"b":2}"#);
+    larch.ok(&format!("-C van-1 sync {address}"));
+    assert_eq!(larch.json(&format!("-C van-2 sync {address}"))[0]["conflicts"], 0);
+    assert_eq!(larch.ok("-C van-2 get lot"), r#"{"a":1,"b":2}"#);
 }
 
 #[test]

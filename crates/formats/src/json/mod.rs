@@ -19,7 +19,8 @@ pub struct Object<'a>(pub Vec<(Cow<'a, str>, &'a RawValue)>);
 impl<'a> Object<'a> {
     /// Parses an object. One that has a name twice is refused.
     pub fn parse(text: &'a [u8]) -> serde_json::Result<Object<'a>> {
-        serde_json::from_slice(text)
+        // Checking the text once is quicker than having each member checked.
+        str::from_utf8(text).map_or_else(|_| serde_json::from_slice(text), serde_json::from_str)
     }
 
     /// The JSON text of a member's value.
@@ -128,7 +129,7 @@ pub(crate) struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 impl<'de> Deserialize<'de> for Object<'de> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Object(Vec::new()))
+        deserializer.deserialize_map(Object(Vec::with_capacity(8)))
     }
 }
 

@@ -4,19 +4,16 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io::Write;
 
-use super::{Entry, encode_all, unfit};
+use super::{Source, fold_parts, unfit};
 use crate::Result;
 use crate::json::{Object, text_of};
 
 /// As many as a spreadsheet can hold.
 const MAX_COLUMNS: usize = 16_384;
 
-pub(super) fn write<I: Iterator<Item = Entry>>(
-    scan: impl Fn() -> I,
-    out: &mut (impl Write + Send),
-) -> Result<u64> {
+pub(super) fn write(source: &impl Source, out: &mut (impl Write + Send)) -> Result<u64> {
     let mut survey = Survey::default();
-    encode_all(scan(), Survey::add_entry, |part| {
+    fold_parts(source, Survey::add_entry, |part| {
         survey.add(part);
         Ok(())
     })?;
@@ -44,7 +41,7 @@ pub(super) fn write<I: Iterator<Item = Entry>>(
         }
         Ok(())
     };
-    encode_all(scan(), row, |text| Ok(out.write_all(&text)?))
+    fold_parts(source, row, |text| Ok(out.write_all(&text)?))
 }
 
 /// RFC 4180.
@@ -53,8 +50,12 @@ fn write_row<'a>(out: &mut Vec<u8>, cells: impl Iterator<Item = &'a str>) {
         if column > 0 {
             out.push(b',');
         }
-        if cell.contains([',', '"', '\r', '\n']) {
-            out.extend_from_slice(format!("\"{}\"", cell.replace('"', "\"\"")).as_bytes());
+        if cell.bytes().any(|byte| matches!(byte, b',' | b'"' | b'\r' | b'\n')) {
+            for between_quotes in cell.as_bytes().split(|&byte| byte == b'"') {
+                out.push(b'"');
+                out.extend_from_slice(between_quotes);
+                out.push(b'"');
+            }
         } else {
             out.extend_from_slice(cell.as_bytes());
         }

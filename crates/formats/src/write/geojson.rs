@@ -2,16 +2,17 @@
 
 use std::io::Write;
 
-use super::{Entry, encode_all, unfit};
+use super::{Source, fold_parts, unfit};
 use crate::Result;
 use crate::json::Object;
 
-pub(super) fn write(entries: impl Iterator<Item = Entry>, out: &mut (impl Write + Send)) -> Result<u64> {
-    let mut entries = entries.peekable();
+pub(super) fn write(source: &impl Source, out: &mut (impl Write + Send)) -> Result<u64> {
+    let first =
+        source.parts(1).next().transpose()?.and_then(|part| source.entries(part).next()).transpose()?;
     // GIS programs look for the coordinate system only on the collection.
-    let crs = match entries.peek() {
-        Some(Ok((key, value))) => crs_of(key, value)?.map(str::to_owned),
-        _ => None,
+    let crs = match &first {
+        Some((key, value)) => crs_of(key, value)?.map(str::to_owned),
+        None => None,
     };
     let member = crs.as_ref().map(|crs| format!("\"crs\":{crs},")).unwrap_or_default();
     write!(out, "{{\"type\":\"FeatureCollection\",{member}\"features\":[")?;
@@ -25,7 +26,7 @@ pub(super) fn write(entries: impl Iterator<Item = Entry>, out: &mut (impl Write 
     };
     let mut leading_comma = 1;
     let count =
-        encode_all(entries, feature, |text| Ok(out.write_all(&text[std::mem::take(&mut leading_comma)..])?))?;
+        fold_parts(source, feature, |text| Ok(out.write_all(&text[std::mem::take(&mut leading_comma)..])?))?;
     out.write_all(b"\n]}\n")?;
     Ok(count)
 }

@@ -1,7 +1,8 @@
 //! Reads files that are given as literals.
 #![allow(dead_code, clippy::unwrap_used)]
 
-use larch_formats::{Format, ReadOptions, read, write};
+use larch_formats::{Entry, Format, ReadOptions, Source, read, write};
+use larch_tree::KeyRange;
 
 pub type Edits = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
@@ -29,9 +30,21 @@ pub fn puts(entries: &[(&str, &str)]) -> Edits {
     entries.iter().map(|(key, value)| (key.as_bytes().to_vec(), Some(value.as_bytes().to_vec()))).collect()
 }
 
+struct Puts<'a>(&'a Edits);
+
+impl Source for Puts<'_> {
+    fn parts(&self, keys: u64) -> impl Iterator<Item = larch_tree::Result<KeyRange>> {
+        self.0.chunks(keys as usize).map(|part| Ok((&part[0].0..=&part[part.len() - 1].0).into()))
+    }
+
+    fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {
+        let within = self.0.iter().filter(move |(key, _)| range.contains(key));
+        within.map(|(key, value)| Ok((key.clone().into(), value.clone().unwrap().into())))
+    }
+}
+
 pub fn export(format: Format, edits: &Edits) -> Result<String, String> {
-    let scan = || edits.iter().map(|(key, value)| Ok((key.clone().into(), value.clone().unwrap().into())));
     let mut out = Vec::new();
-    write(format, scan, &mut out).map_err(|error| error.to_string())?;
+    write(format, &Puts(edits), &mut out).map_err(|error| error.to_string())?;
     Ok(String::from_utf8(out).unwrap())
 }

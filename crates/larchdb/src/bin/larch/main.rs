@@ -5,6 +5,7 @@ mod context;
 mod exit;
 mod options;
 mod output;
+mod selection;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::exit::{from_formats, invalid};
 use crate::options::{self, Expect, Range, Revision};
 use crate::output::{Row, progress, show};
+use crate::selection::Selection;
 
 #[derive(Args)]
 pub struct Import {
@@ -131,19 +132,20 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
     let (snapshot, range) = (context.snapshot(&revision)?, range.keys()?);
     let output = output.filter(|path| path != Path::new("-"));
     let format = format.or(output.as_deref().and_then(Format::of_path)).unwrap_or(Format::JsonLines);
-    let bar = match output.is_none() && context.out.is_terminal {
+    let progress = match output.is_none() && context.out.is_terminal {
         true => ProgressBar::hidden(),
         false => progress::bar("Exporting", progress::KEYS, snapshot.count(range.clone())?),
     };
+    let source = Selection { snapshot: snapshot.clone(), range: range.clone(), progress };
     if let Some(path) = output {
-        let keys = write_whole(&path, |file| write(&snapshot, &range, format, bar, file))
+        let keys = write_whole(&path, |file| write(source, format, file))
             .with_context(|| format!("{} was not written", path.display()))?;
         let row = || {
             Row::new().with("exported", keys).text("root", snapshot.root()).text("origin", snapshot.origin())
         };
         context.out.emit(row, || format!("Exported {} to {}", show::count(keys, "key"), path.display()))?;
     } else {
-        write(&snapshot, &range, format, bar, context.out.raw())?;
+        write(source, format, context.out.raw())?;
     }
     if snapshot.conflicts(range).next().transpose()?.is_some() {
         let name = context.revision_name(&revision)?;
@@ -152,15 +154,9 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
     Ok(())
 }
 
-fn write(
-    snapshot: &Snapshot,
-    range: &KeyRange,
-    format: Format,
-    bar: ProgressBar,
-    out: impl Write + Send,
-) -> Result<u64> {
-    let scan = || progress::counted(bar.clone(), snapshot.range(range.clone()).map(|entry| Ok(entry?)));
-    larch_formats::write(format, scan, out).map_err(from_formats)
+/// Takes the source, so that its progress bar is gone before anything else is printed.
+fn write(source: Selection, format: Format, out: impl Write + Send) -> Result<u64> {
+    larch_formats::write(format, &source, out).map_err(from_formats)
 }
 
 /// Leaves any earlier file as it was unless `fill` succeeds.

@@ -41,22 +41,26 @@ pub struct History {
     key: Key,
     #[command(flatten)]
     revision: Revision,
+    /// Ask the replica that serves at this host:port about its mainline. A depot knows every write
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "revision")]
+    from: Option<String>,
 }
 
-pub fn history(context: &mut Context, History { key, revision }: History) -> Result<()> {
+pub fn history(context: &mut Context, History { key, revision, from }: History) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
-    let history = snapshot.history(key.bytes()?)?;
+    let history = match &from {
+        Some(address) => context.replica()?.history_from(address, key.bytes()?)?,
+        None => snapshot.history(key.bytes()?)?,
+    };
     for KeyWrite { entry, update } in &history.writes {
         let text = || format!("{}\n  {}", show::commit(entry), show::update(update));
         context.out.emit(|| show::update_row(show::commit_row(entry), update), text)?;
     }
     if history.commits_not_here > 0 {
         let commits = show::count(history.commits_not_here, "commit");
-        context
-            .out
-            .note(format_args!("this replica lacks the changes of {commits}; a depot has the whole history"));
+        context.out.note(format_args!("{commits} could not be searched; ask a depot, with --from ADDRESS"));
     }
-    if snapshot.origin().has_saves {
+    if from.is_none() && snapshot.origin().has_saves {
         context.out.note("saves that are not in a commit yet are not listed; `larch diff` shows them");
     }
     Ok(())

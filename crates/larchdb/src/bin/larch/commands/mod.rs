@@ -88,12 +88,12 @@ pub enum Command {
     Prove(proofs::Prove),
     /// Check a proof against a root, with no replica
     CheckProof(proofs::Check),
-    /// Print or change how long history is kept
+    /// Print or change how long history is kept, and how values merge
     Settings(upkeep::Settings),
     /// Drop history that is past its time, and free its space
     Gc,
     /// Read and rehash everything that is retained
-    Verify,
+    Verify(upkeep::Verify),
     /// Print a script that completes these commands in a shell
     Completions {
         /// The shell
@@ -139,7 +139,7 @@ impl Command {
             Command::CheckProof(it) => proofs::check(context, it),
             Command::Settings(it) => upkeep::settings(context, it),
             Command::Gc => upkeep::gc(context),
-            Command::Verify => upkeep::verify(context),
+            Command::Verify(it) => upkeep::verify(context, it),
             Command::Completions { shell } => {
                 // The generator panics if a write fails, as it does on a closed pipe.
                 let mut script = Vec::new();

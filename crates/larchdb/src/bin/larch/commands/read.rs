@@ -1,17 +1,19 @@
 //! Reading keys: `get`, `scan`, `count` and `root`.
 
-use std::fmt;
-use std::io::Write;
+use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::Args;
+use indicatif::ProgressBar;
 use itertools::Either;
+use larch_formats::fold_parts;
 use larchdb::{ErrorKind, State};
 
 use crate::context::Context;
-use crate::exit::failure;
+use crate::exit::{failure, from_formats};
 use crate::options::{Key, Range, Revision};
 use crate::output::{OneLine, Row, show};
+use crate::selection::Selection;
 
 #[derive(Args)]
 pub struct Get {
@@ -65,29 +67,50 @@ pub struct Scan {
 
 pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let (snapshot, range) = (context.snapshot(&scan.revision)?, scan.range.keys()?);
+    let (json, out) = (context.out.json, context.out.raw());
     let mut conflicts = directed(snapshot.conflicts(range.clone()), scan.reverse);
     let mut next_conflict = conflicts.next().transpose()?;
+    // With no place to stop and no conflicts to keep step with, every core can take a part.
+    if !scan.reverse && scan.limit.is_none() && next_conflict.is_none() {
+        let source = Selection { snapshot: snapshot.clone(), range, progress: ProgressBar::hidden() };
+        let line =
+            |text: &mut Vec<u8>, key: &[u8], value: &[u8]| Ok(scan.line(text, json, key, value, false)?);
+        return fold_parts(&source, line, |text| Ok(out.write_all(&text)?)).map(drop).map_err(from_formats);
+    }
     for entry in directed(snapshot.range(range), scan.reverse).take(scan.limit.unwrap_or(usize::MAX)) {
         let (key, value) = entry?;
-        let value = Some(&value).filter(|_| !scan.keys);
         // A key in conflict always has a provisional value, so the scan meets every one.
         let in_conflict = next_conflict.as_ref().is_some_and(|conflict| conflict.key == key);
         if in_conflict {
             next_conflict = conflicts.next().transpose()?;
         }
-        let row = || {
-            let row =
-                value.iter().fold(Row::new().bytes("key", &key), |row, value| row.bytes("value", value));
-            if in_conflict { row.with("conflict", true) } else { row }
-        };
-        let text = fmt::from_fn(|out| {
-            write!(out, "{}", OneLine(&key))?;
-            value.iter().try_for_each(|value| write!(out, "\t{}", OneLine(value)))?;
-            if in_conflict { out.write_str("\t(conflict)") } else { Ok(()) }
-        });
-        context.out.emit(row, || text)?;
+        scan.line(out, json, &key, &value, in_conflict)?;
     }
     Ok(())
+}
+
+impl Scan {
+    fn line(
+        &self,
+        out: &mut impl Write,
+        json: bool,
+        key: &[u8],
+        value: &[u8],
+        in_conflict: bool,
+    ) -> io::Result<()> {
+        if json {
+            let row = Row::new().bytes("key", key);
+            let row = if self.keys { row } else { row.bytes("value", value) };
+            out.write_all(&if in_conflict { row.with("conflict", true) } else { row }.finish())?;
+        } else {
+            write!(out, "{}", OneLine(key))?;
+            if !self.keys {
+                write!(out, "\t{}", OneLine(value))?;
+            }
+            out.write_all(if in_conflict { b"\t(conflict)" } else { b"" })?;
+        }
+        out.write_all(b"\n")
+    }
 }
 
 fn directed<I: DoubleEndedIterator>(items: I, reverse: bool) -> impl Iterator<Item = I::Item> {

@@ -33,21 +33,28 @@ pub struct Settings {
     /// Days that undo, deltas and a van's own changes are kept
     #[arg(long, value_name = "DAYS")]
     change_days: Option<u32>,
+    /// On a depot, for the whole fleet: merge edits to different fields of a JSON object with no conflict
+    #[arg(long, value_name = "BOOL")]
+    merge_fields: Option<bool>,
 }
 
-pub fn settings(context: &mut Context, Settings { version_days, change_days }: Settings) -> Result<()> {
+pub fn settings(
+    context: &mut Context,
+    Settings { version_days, change_days, merge_fields }: Settings,
+) -> Result<()> {
     let replica = context.replica()?;
+    merge_fields.map(|merges| replica.set_merges_fields(merges)).transpose()?;
     let mut settings = replica.settings()?;
     settings.version_days = version_days.unwrap_or(settings.version_days);
     settings.change_days = change_days.unwrap_or(settings.change_days);
     if version_days.or(change_days).is_some() {
         replica.set_settings(&settings)?;
     }
-    let row =
-        || Row::new().with("version_days", settings.version_days).with("change_days", settings.change_days);
-    context
-        .out
-        .emit(row, || format!("version-days {}\nchange-days {}", settings.version_days, settings.change_days))
+    let (versions, changes, merges) = (settings.version_days, settings.change_days, replica.merges_fields()?);
+    let row = || {
+        Row::new().with("version_days", versions).with("change_days", changes).with("merge_fields", merges)
+    };
+    context.out.emit(row, || format!("version-days {versions}\nchange-days {changes}\nmerge-fields {merges}"))
 }
 
 pub fn gc(context: &mut Context) -> Result<()> {
@@ -56,9 +63,19 @@ pub fn gc(context: &mut Context) -> Result<()> {
     context.out.emit(|| Row::new().with("freed_bytes", freed), || format!("Freed {}", DecimalBytes(freed)))
 }
 
-pub fn verify(context: &mut Context) -> Result<()> {
+#[derive(Args)]
+pub struct Verify {
+    /// Mend any damage from the replica that serves at this host:port
+    #[arg(long, value_name = "ADDRESS")]
+    repair_from: Option<String>,
+}
+
+pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<()> {
     let replica = context.replica()?;
-    let verified = progress::busy("Verifying", || replica.verify())?;
+    let verified = progress::busy("Verifying", || match &repair_from {
+        Some(address) => replica.repair(address),
+        None => replica.verify(),
+    })?;
     let (nodes, bytes, damaged) = (verified.nodes, verified.bytes, &verified.damaged);
     let row = || {
         Row::new()
@@ -75,6 +92,6 @@ pub fn verify(context: &mut Context) -> Result<()> {
     }
     Err(failure(
         ErrorKind::Damaged,
-        "stored data is damaged. `larch serve --peer ADDRESS` mends it from a peer",
+        "stored data is damaged. `larch verify --repair-from ADDRESS` mends it from a peer that has it",
     ))
 }
