@@ -10,7 +10,7 @@ use futures::future::{join_all, pending};
 use futures::{FutureExt, future::BoxFuture};
 use larch_transfer::{Shelf, Swarm, TreeServer};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
 use super::peer::{Failure, Peer, PeerState, PeerStatus};
@@ -52,7 +52,8 @@ pub struct Shared {
     pub(super) hurry: Arc<()>,
     view: Mutex<Arc<View>>,
     refreshing: tokio::sync::Mutex<()>,
-    changed: watch::Sender<()>,
+    /// Not a `watch` channel, which wakes its waiters in a random order and so would not replay.
+    changed: Notify,
     observer: Observer,
 }
 
@@ -92,7 +93,7 @@ impl Node {
             hurry: Arc::default(),
             view: Mutex::new(Arc::new(View::read(replica, None)?)),
             refreshing: tokio::sync::Mutex::default(),
-            changed: watch::Sender::new(()),
+            changed: Notify::new(),
             observer,
         })))
     }
@@ -207,7 +208,7 @@ impl Node {
 
     pub(super) fn update_peer<T>(&self, peer: &Peer, change: impl FnOnce(&mut PeerState) -> T) -> T {
         let result = change(&mut peer.state());
-        peer.changed.send_replace(());
+        peer.changed.notify_waiters();
         // A depot's own tasks do not depend on any one van, and it has hundreds to wake.
         if peer.is_depot() || !self.replica.is_depot() {
             self.wake();
@@ -216,20 +217,18 @@ impl Node {
     }
 
     pub(super) fn wake(&self) {
-        self.changed.send_replace(());
+        self.changed.notify_waiters();
     }
 
     /// Waits until `check` gives something. It is tried whenever the node, or `peer`, changes.
     pub(super) async fn until<T>(&self, peer: Option<&Peer>, mut check: impl FnMut(&View) -> Option<T>) -> T {
-        let mut node_changed = self.changed.subscribe();
-        let mut peer_changed = peer.map_or(&self.changed, |peer| &peer.changed).subscribe();
         loop {
-            node_changed.mark_unchanged();
-            peer_changed.mark_unchanged();
+            let node_changed = self.changed.notified();
+            let peer_changed = peer.map_or(&self.changed, |peer| &peer.changed).notified();
             if let Some(found) = check(&self.view()) {
                 return found;
             }
-            tokio::select! { biased; _ = node_changed.changed() => {}, _ = peer_changed.changed() => {} }
+            tokio::select! { biased; () = node_changed => {}, () = peer_changed => {} }
         }
     }
 

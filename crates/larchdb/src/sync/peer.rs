@@ -6,7 +6,7 @@ use std::sync::Arc;
 use larch_net::{Caller, Traffic};
 use larch_trust::{Certificate, Refusal, Role, Roster};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::message::PlanStep;
@@ -23,7 +23,7 @@ pub struct Peer {
     pub is_brief: bool,
     pub since: Instant,
     pub told: Mutex<Told>,
-    pub changed: watch::Sender<()>,
+    pub changed: Notify,
     state: Mutex<PeerState>,
 }
 
@@ -106,7 +106,7 @@ pub struct PeerStatus {
 
 impl Peer {
     pub fn new(certificate: Certificate, caller: Caller, is_brief: bool, told: Told) -> Peer {
-        let (changed, state) = (watch::Sender::new(()), Mutex::default());
+        let (changed, state) = (Notify::new(), Mutex::default());
         Peer { certificate, caller, is_brief, since: Instant::now(), told: Mutex::new(told), changed, state }
     }
 

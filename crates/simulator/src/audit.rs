@@ -1,0 +1,138 @@
+//! Reading a replica through its public API, and holding it to the model.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use itertools::Itertools;
+use larchdb::{CommitId, Hash, KeyRange, MainlineId, Origin, Replica, Role, Snapshot, State};
+
+use crate::model::{BranchModel, Commits, Contents, History, Seen};
+use crate::violation::Checked;
+use crate::{Check, trace};
+
+/// What a disk is known to hold. A copy of the disk takes a copy of this with it.
+#[derive(Clone, Default)]
+pub struct Known {
+    pub mainline: Option<MainlineId>,
+    pub commits: Commits,
+    pub branches: BTreeMap<String, BranchModel>,
+    /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
+    pub last_read: BTreeMap<String, (Origin, Hash)>,
+}
+
+impl Known {
+    /// Checks whatever has changed since the last audit, and says whether a head moved.
+    pub fn audit(&mut self, replica: &Replica, machine: usize, history: &mut History) -> Checked<bool> {
+        let mut names = replica.branches()?;
+        names.retain(|name| replica.role() == Role::Depot || name != "main");
+        self.branches.retain(|name, branch| !branch.may_vanish || names.contains(name));
+        let gone = self.branches.keys().find(|name| !names.contains(name));
+        Check::SavesSurvive.require(gone.is_none(), || format!("branch {gone:?} is gone"))?;
+
+        // Any branch may hold a commit that was just made on another, so all are recorded first.
+        let mut moved = Vec::new();
+        for name in names {
+            let seen = self.audit_saves(replica, &name, history)?;
+            moved.extend(seen.map(|seen| (name, seen)));
+        }
+        let has_moved = self.audit_mainline(replica, machine, history)? || !moved.is_empty();
+        for (name, seen) in moved {
+            trace::note(
+                "work: a branch moves",
+                format_args!("{name} {:?} {:?}", seen.origin.mainline, seen.origin.commits),
+            );
+            history.check_view(&seen)?;
+            let may_vanish = self.branches.get(&name).is_some_and(|branch| branch.may_vanish);
+            self.branches.insert(name, BranchModel { may_vanish, ..BranchModel::new(seen) });
+        }
+        Ok(has_moved)
+    }
+
+    /// Returns the branch if it is new or has moved.
+    fn audit_saves(&mut self, replica: &Replica, name: &str, history: &mut History) -> Checked<Option<Seen>> {
+        let snapshot = replica.snapshot(name)?;
+        let origin = snapshot.origin();
+        let mark = (origin.clone(), snapshot.root());
+        let branch = self.branches.get_mut(name);
+        if self.last_read.get(name) == Some(&mark) && branch.as_ref().is_some_and(|it| it.doubts.is_empty()) {
+            return Ok(None);
+        }
+        self.last_read.insert(name.into(), mark);
+        let contents = contents_of(&snapshot)?;
+        let branch = match branch {
+            Some(branch) if !branch.has_moved(&origin) => return branch.check_saves(contents).map(|()| None),
+            other => other,
+        };
+
+        Check::SavesSurvive.require(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
+        let log: Vec<_> = snapshot.log()?.try_collect()?;
+        let commits = Rc::new(log.iter().map(|entry| entry.id).collect());
+        if let Some(branch) = branch {
+            history.check_grows(&branch.sealed.commits, &commits)?;
+            let is_new = |id: &CommitId| !history.commits.contains_key(id);
+            let own =
+                log.iter().filter(|it| it.summary.branch == name && it.summary.author == replica.name());
+            let mut made = Vec::new();
+            for id in own.map(|entry| entry.id).filter(is_new).sorted() {
+                let commit = replica.show(&id.to_string())?;
+                let updates = commit.updates(KeyRange::ALL)?.map_ok(|it| (it.key, (it.old, it.new)));
+                made.push((id, updates.try_collect()?));
+            }
+            branch.check_sealing(history, replica.name(), made, &commits)?;
+        }
+        Ok(Some(Seen { origin, commits, contents }))
+    }
+
+    fn audit_mainline(&mut self, replica: &Replica, machine: usize, history: &mut History) -> Checked<bool> {
+        let snapshot = match replica.role() {
+            Role::Depot => replica.status()?.mainline,
+            Role::Van => replica.snapshot("main")?,
+        };
+        let id = snapshot.origin().mainline;
+        if self.mainline == Some(id) {
+            return Ok(false);
+        }
+        // A mainline's id covers its roots, so one that is known needs no second reading.
+        if !history.mainlines.contains_key(&id) {
+            let commits: BTreeSet<_> = snapshot.log()?.map_ok(|entry| entry.id).try_collect()?;
+            let kind = if snapshot.conflict_count() > 0 { "with conflicts" } else { "without conflicts" };
+            trace::note(&format!("work: a mainline is made {kind}"), format_args!("{id:?} {commits:?}"));
+            history.add_mainline(id, Rc::new(commits), &contents_of(&snapshot)?)?;
+        }
+        let commits = history.mainlines[&id].clone();
+        history.check_grows(&self.commits, &commits)?;
+        for &id in commits.difference(&self.commits).filter(|_| replica.role() == Role::Depot) {
+            history.merged_at.entry(id).or_default().insert(machine);
+        }
+        (self.mainline, self.commits) = (Some(id), commits);
+        Ok(true)
+    }
+
+    /// Reads every node that the replica retains.
+    pub fn verify(&self, replica: &Replica) -> Checked {
+        let damaged = replica.verify()?.damaged;
+        Check::HeadsAreWhole.require(damaged.is_empty(), || format!("verify found {damaged:?}"))?;
+        let lacking = self.commits.iter().find(|id| replica.role() == Role::Depot && !holds(replica, **id));
+        Check::ChangesAreKept
+            .require(lacking.is_none(), || format!("a depot lacks the change of {lacking:?}"))
+    }
+}
+
+/// Whether the replica has the commit's change.
+pub fn holds(replica: &Replica, id: CommitId) -> bool {
+    replica.show(&id.to_string()).is_ok_and(|commit| commit.base().is_some())
+}
+
+fn contents_of(snapshot: &Snapshot) -> Checked<Contents> {
+    let entries = snapshot.range(KeyRange::ALL).map_ok(|(key, value)| (key, State::Settled(Some(value))));
+    let mut contents: Contents = entries.try_collect()?;
+    for conflict in snapshot.conflicts(KeyRange::ALL) {
+        let conflict = conflict?;
+        let state = State::Conflict(conflict.sides);
+        let provisional = contents.insert(conflict.key.clone(), state.clone());
+        Check::LatestWrites.require(provisional.as_ref().and_then(State::value) == state.value(), || {
+            format!("{:?} reads as a value that is not its provisional one", conflict.key)
+        })?;
+    }
+    Ok(contents)
+}

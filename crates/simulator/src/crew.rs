@@ -1,0 +1,200 @@
+//! What crews do at their machines.
+
+use itertools::Itertools;
+use larchdb::{Bytes, Choice, Edit, Error, KeyRange, Replica, Role, Settings, State};
+
+use crate::audit::holds;
+use crate::model::{Doubt, show};
+use crate::violation::Problem;
+use crate::world::World;
+use crate::{Check, trace};
+
+const LOCAL_BRANCHES: [&str; 2] = ["trial", "survey"];
+/// Few values, so that keys keep returning to earlier ones.
+const VALUES: [&str; 4] = ["a", "b", "c", ""];
+/// Too long for a leaf, for a conflict's entry, and for a change that travels with its commit.
+const LARGE_VALUES: [usize; 5] = [2100, 2100, 5000, 5000, 36_000];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Task {
+    Save,
+    Commit,
+    Resolve,
+    Undo,
+    Revert,
+    Branch,
+    DeleteBranch,
+    MergeLocal,
+    MergeCrew,
+    MergeMain,
+    Integrate,
+    Collect,
+}
+
+impl World {
+    /// Does one command, in the serving process or in one of its own.
+    pub fn work(&mut self, index: usize, task: Task) {
+        trace::speak_as(&self.machines[index].name);
+        let Some(mut replica) = self.machines[index].replica.clone() else { return };
+        if self.one_in(6) {
+            let opened = self.open(index);
+            replica = self.judge(index, opened.map_err(Problem::from)).unwrap_or(replica);
+            self.end_turn(index, "recovering");
+        }
+        self.audit(index);
+        let names = self.machines[index].known.branches.keys().cloned().collect_vec();
+        let Some(any) = self.choose(names).filter(|_| self.machines[index].is_on) else { return };
+        let branch = if self.has_faults && self.one_in(2) { any } else { replica.default_branch().into() };
+
+        self.maybe_plan_disk_fault(index);
+        match self.attempt(index, &replica, &branch, task) {
+            Ok(Some(detail)) => trace::note(&format!("crew: {task:?}"), format_args!("{branch} {detail}")),
+            Ok(None) => {}
+            Err(error) if is_fair_refusal(task, &error) => trace::note("crew: is told no", error),
+            Err(error) => _ = self.judge::<()>(index, Err(error.into())),
+        }
+        self.machines[index].known.last_read.remove(&branch);
+        self.audit(index);
+        let activity = match task {
+            Task::Collect => "collecting",
+            Task::MergeLocal | Task::MergeCrew | Task::MergeMain | Task::Integrate => "merging",
+            _ => "saving",
+        };
+        self.end_turn(index, activity);
+    }
+
+    /// Says what was done, if anything could be.
+    fn attempt(
+        &mut self,
+        index: usize,
+        replica: &Replica,
+        name: &str,
+        task: Task,
+    ) -> larchdb::Result<Option<String>> {
+        let branch = replica.branch(name)?;
+        let local = self.random.pick(&LOCAL_BRANCHES);
+        let has_local = self.machines[index].known.branches.contains_key(local);
+        let merge = |source: &str| branch.merge(source).map(|_| source.to_owned());
+        let detail = match task {
+            Task::Save => {
+                let edits = (0..=self.random.below(3)).map(|_| self.some_edit()).collect();
+                self.save(index, name, edits)?
+            }
+            Task::Commit => format!("{:?}", branch.commit("")?),
+            Task::Resolve if branch.snapshot()?.conflict_count() > 0 => {
+                let choice = Choice::Side(self.random.below(2) as usize);
+                self.unpredicted(index, name, || branch.resolve(KeyRange::ALL, &choice))?
+            }
+            Task::Undo => self.unpredicted(index, name, || branch.undo())?,
+            Task::Revert => {
+                let commits = self.machines[index].known.branches[name].sealed.commits.clone();
+                let Some(id) = self.choose(commits.iter().skip(1)) else { return Ok(None) };
+                self.unpredicted(index, name, || branch.revert(&id.to_string()))?
+            }
+            Task::Branch if !has_local => replica.create_branch(local, name).map(|_| local.into())?,
+            Task::DeleteBranch if has_local => {
+                self.machines[index].known.branches.entry(local.into()).and_modify(|it| it.may_vanish = true);
+                replica.delete_branch(local).map(|_| local.into())?
+            }
+            Task::MergeLocal if has_local && local != name => merge(local)?,
+            Task::MergeCrew => {
+                let offered = replica.status()?.inbox.into_iter().map(|entry| entry.summary.branch);
+                match self.choose(offered.filter(|it| it.starts_with("crew/") && it != name)) {
+                    Some(crew) => merge(&crew)?,
+                    None => return Ok(None),
+                }
+            }
+            Task::MergeMain if name != "main" => merge("main")?,
+            Task::Integrate if replica.role() == Role::Depot => replica.integrate()?.commits.to_string(),
+            Task::Collect => self.collect(index, replica)?,
+            _ => return Ok(None),
+        };
+        Ok(Some(detail))
+    }
+
+    fn some_edit(&mut self) -> Edit {
+        // The keys that crews fight over lie scattered among those of the first import.
+        let key = format!("key-{:03}", self.random.below(self.plan.hot_keys) * 37);
+        let value = if self.plan.has_large_values && self.one_in(8) {
+            let mut bytes = larch_workload::Random::new(self.random.below(2));
+            Some((0..self.random.pick(&LARGE_VALUES)).map(|_| bytes.bits() as u8).collect())
+        } else {
+            (!self.one_in(5)).then(|| Bytes::from(self.random.pick(&VALUES)))
+        };
+        Edit { key: key.into(), value }
+    }
+
+    pub fn save(&mut self, index: usize, name: &str, edits: Vec<Edit>) -> larchdb::Result<String> {
+        let machine = &mut self.machines[index];
+        let (Some(replica), Some(model)) = (&machine.replica, machine.known.branches.get_mut(name)) else {
+            return Ok(String::new());
+        };
+        let mut expected = model.working.clone();
+        for Edit { key, value } in edits.clone() {
+            match value {
+                Some(value) => expected.insert(key, State::Settled(Some(value))),
+                None => expected.remove(&key),
+            };
+        }
+        let one = |edit: &Edit| format!("{}={}", edit.key.escape_ascii(), show(&[edit.value.clone()].into()));
+        let detail = edits.iter().take(3).map(one).join(" ");
+        model.doubts.push(Doubt::Leaves(expected.clone()));
+        replica.branch(name)?.save(edits)?;
+        model.doubts.pop();
+        model.acknowledge(expected);
+        Ok(detail)
+    }
+
+    fn unpredicted<T>(
+        &mut self,
+        index: usize,
+        name: &str,
+        save: impl FnOnce() -> larchdb::Result<T>,
+    ) -> larchdb::Result<String> {
+        let saved = save();
+        let machine = &mut self.machines[index];
+        let is_in_doubt = saved.as_ref().is_err_and(|error| machine.excuses(error));
+        if saved.is_ok() || is_in_doubt {
+            machine.known.branches.entry(name.into()).and_modify(|it| it.doubts.push(Doubt::Unpredicted));
+        }
+        if saved.is_ok() {
+            self.audit(index);
+            self.machines[index].known.branches.entry(name.into()).and_modify(|it| drop(it.doubts.pop()));
+        }
+        saved.map(|_| String::new())
+    }
+
+    /// Collects, usually with the least retention.
+    fn collect(&mut self, index: usize, replica: &Replica) -> larchdb::Result<String> {
+        if !self.one_in(4) {
+            replica.set_settings(&Settings { version_days: 0, change_days: 0 })?;
+        }
+        let own = self.history.commits.iter().filter(|(_, commit)| commit.author == replica.name());
+        let known = &self.machines[index].known;
+        let shared = &known.branches[replica.default_branch()].sealed.commits;
+        let own =
+            own.map(|(id, _)| *id).filter(|id| shared.contains(id) && holds(replica, *id)).collect_vec();
+        let collected = replica.gc()?;
+
+        for id in own.into_iter().filter(|id| !holds(replica, *id)) {
+            trace::note("work: a van drops its own change", format_args!("{id:?}"));
+            let needed = if self.has_lost_a_depot { 1 } else { self.plan.depots.min(2) as usize };
+            let depots = self.history.merged_at.get(&id).map_or(0, |depots| depots.len());
+            let detail = || format!("it dropped {id:?}, which only {depots} depots had");
+            self.judge(index, Check::ChangesAreKept.require(depots >= needed, detail));
+        }
+        self.audit(index);
+        self.verify(index);
+        Ok(collected.freed_bytes.to_string())
+    }
+}
+
+/// Whether the product may say no to this on a sound replica.
+fn is_fair_refusal(task: Task, error: &Error) -> bool {
+    matches!(
+        (task, error),
+        (Task::Undo, Error::Invalid(_))
+            | (Task::Revert, Error::NotRetained(_))
+            | (Task::MergeCrew, Error::MainlineBehind(_) | Error::MissingChange(_))
+    )
+}

@@ -1,0 +1,210 @@
+//! Everything that goes wrong.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use larchdb::Role;
+use tokio::time::Instant;
+
+use crate::links::Connection;
+use crate::machine::EPOCH;
+use crate::trace;
+use crate::wire::Break;
+use crate::world::World;
+
+const HOUR: i64 = 3600;
+const YEAR: i64 = 365 * 24 * HOUR;
+/// A depot whose clock is wrong by more than a certificate's lifetime shuts everyone out, as it should.
+const DEPOT_CLOCK_ERRORS: [i64; 6] = [0, -7 * HOUR, 7 * HOUR, 100 * 24 * HOUR, -2 * YEAR, 2 * YEAR];
+const VAN_CLOCK_ERRORS: [i64; 6] = [0, -7 * HOUR, 7 * HOUR, 100 * 24 * HOUR, -EPOCH, 70 * YEAR];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Cut,
+    Alter,
+    Split,
+    Pause,
+    Kill,
+    Power,
+    FailedWrite,
+    FullDisk,
+    Clock,
+    RestoreVan,
+    RestoreDepot,
+    EmptyDisk,
+    Revoke,
+    Retire,
+}
+
+impl World {
+    pub fn inflict(&mut self, fault: Fault) -> Option<()> {
+        let index = match fault {
+            Fault::RestoreVan => self.any(|it| it.role == Role::Van && it.is_member)?,
+            Fault::RestoreDepot => self.any(|it| it.role == Role::Depot && it.is_member)?,
+            _ => self.any(|it| it.is_on)?,
+        };
+        trace::speak_as(&self.machines[index].name);
+        match fault {
+            Fault::Cut => {
+                let wires: Vec<_> = self.connections_of(index).map(|it| it.wire.clone()).collect();
+                self.choose(wires)?.cut_after(Some(self.some_cut()));
+            }
+            Fault::Alter => {
+                for Connection { ends, wire } in &self.connections {
+                    let side =
+                        ends.iter().position(|&end| end == index && self.machines[end].role == Role::Van);
+                    side.inspect(|&side| wire.alter(side, Some(self.random.clone())));
+                }
+            }
+            Fault::Split => self.split(),
+            Fault::Pause => {
+                let until = Instant::now() + self.some_time(30_000);
+                trace::note("fault: a machine pauses", format_args!("{:?}", until - Instant::now()));
+                self.machines[index].paused_until = until;
+                self.connections_of(index).for_each(|connection| connection.wire.hold_until(until));
+            }
+            Fault::Kill => {
+                trace::note("fault: processes are killed", "");
+                self.kill(index);
+            }
+            Fault::Power if self.one_in(4) => {
+                trace::note("fault: power is lost while idle", "");
+                self.cut_power(index);
+            }
+            Fault::Power | Fault::FailedWrite => self.plan_disk_fault(index, fault, 60),
+            Fault::FullDisk => self.fill_disk(index),
+            Fault::Clock => {
+                let is_depot = self.machines[index].role == Role::Depot;
+                let error = self.random.pick(if is_depot { &DEPOT_CLOCK_ERRORS } else { &VAN_CLOCK_ERRORS });
+                trace::note("fault: a clock jumps", error);
+                self.machines[index].clock_error.store(error, Relaxed);
+            }
+            Fault::RestoreVan | Fault::RestoreDepot => self.restore(index),
+            Fault::EmptyDisk if self.can_spare(index) && !self.machines[index].has_left => {
+                let role = self.machines[index].role;
+                trace::note(&format!("fault: a {role} gets an empty disk"), "");
+                self.has_lost_a_depot |= role == Role::Depot;
+                self.empty_disk(index);
+            }
+            Fault::EmptyDisk => {}
+            Fault::Revoke => self.revoke(Role::Van)?,
+            Fault::Retire => self.revoke(Role::Depot)?,
+        }
+        Some(())
+    }
+
+    fn is_due(&mut self, fault: Fault, one_in: u64) -> bool {
+        self.has_faults && self.plan.faults.contains(&fault) && self.one_in(one_in)
+    }
+
+    /// Now and then, aims a fault at what the machine is about to do.
+    pub fn maybe_plan_disk_fault(&mut self, index: usize) {
+        for fault in [Fault::Power, Fault::FailedWrite] {
+            if self.is_due(fault, 10) {
+                self.plan_disk_fault(index, fault, 24);
+            }
+        }
+    }
+
+    pub fn maybe_plan_link_fault(&mut self, connection: &Connection) {
+        if self.is_due(Fault::Cut, 4) {
+            connection.wire.cut_after(Some(self.some_cut()));
+        }
+        for (side, &end) in connection.ends.iter().enumerate() {
+            if self.machines[end].role == Role::Van
+                && self.machines[end].is_member
+                && self.is_due(Fault::Alter, 6)
+            {
+                connection.wire.alter(side, Some(self.random.clone()));
+            }
+        }
+    }
+
+    fn some_cut(&mut self) -> (usize, Break) {
+        let most = self.random.pick(&[500, 3000, 3000, 30_000]);
+        (self.random.below(most) as usize, self.random.pick(&[Break::Reset, Break::Reset, Break::Silence]))
+    }
+
+    fn plan_disk_fault(&mut self, index: usize, fault: Fault, most: u64) {
+        let most = self.random.pick(&[3, most / 3, most]);
+        let (count, machine) = (self.random.below(most), &mut self.machines[index]);
+        machine.is_ailing = true;
+        if fault == Fault::Power {
+            machine.disk.power_off_after(count);
+        } else {
+            machine.failing_operation = Some(machine.disk.operations() + count);
+            machine.disk.fail_after(count);
+        }
+    }
+
+    fn fill_disk(&mut self, index: usize) {
+        let (room, machine) = (self.random.pick(&[0, 0, 300, 5000]), &mut self.machines[index]);
+        trace::note("fault: a disk fills", room);
+        machine.is_ailing = true;
+        let disk = machine.disk.clone();
+        disk.set_capacity(Some(disk.used_bytes() + room));
+        let duration = self.some_time(40_000);
+        self.after(duration, move |_| disk.set_capacity(None));
+    }
+
+    fn split(&mut self) {
+        self.split_until = Instant::now() + self.some_time(60_000);
+        for machine in &mut self.machines {
+            machine.side = self.random.below(2) == 0;
+        }
+        let apart: Vec<_> = self.machines.iter().filter(|it| it.side).map(|it| &it.name).collect();
+        trace::note(
+            "fault: the network splits",
+            format_args!("{apart:?} {:?}", self.split_until - Instant::now()),
+        );
+        for Connection { ends: [near, far], wire } in &self.connections {
+            if self.machines[*near].side != self.machines[*far].side {
+                wire.hold_until(self.split_until);
+            }
+        }
+    }
+
+    /// Copies the disk as a power loss would leave it.
+    pub fn back_up(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let copy = machine.disk.copy();
+        copy.crash(self.random.bits());
+        copy.set_capacity(None);
+        trace::speak_as(&machine.name);
+        trace::note("machine: is backed up", "");
+        machine.backup = Some((copy, machine.known.clone()));
+    }
+
+    fn restore(&mut self, index: usize) {
+        let Some((copy, known)) = self.machines[index].backup.clone() else { return self.back_up(index) };
+        let role = self.machines[index].role;
+        trace::note(&format!("fault: a {role} is restored from a copy"), "");
+        self.has_lost_a_depot |= role == Role::Depot;
+        self.kill(index);
+        (self.machines[index].disk, self.machines[index].known) = (copy.copy(), known);
+    }
+
+    /// Ends every fault but wrong clocks. Links that are up stay up, with whatever state they are in.
+    pub fn heal(&mut self) {
+        trace::speak_as("");
+        trace::note("phase: the faults end", "");
+        self.has_faults = false;
+        for Connection { wire, .. } in &self.connections {
+            wire.cut_after(None);
+            (0..2).for_each(|side| wire.alter(side, None));
+            if wire.is_altered() {
+                wire.cut(Break::Reset);
+            }
+        }
+        for index in 0..self.machines.len() {
+            self.end_turn(index, "syncing");
+            let machine = &mut self.machines[index];
+            machine.disk.set_capacity(None);
+            // The end of any process makes the disk forget the faults that were planned.
+            machine.disk.process().kill();
+            machine.failing_operation = None;
+            if machine.has_left {
+                self.stop(index, Break::Reset);
+            }
+        }
+    }
+}

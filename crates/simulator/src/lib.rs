@@ -1,0 +1,37 @@
+//! A seeded simulator that runs Larch's own storage, merging and sync code for a small fleet.
+//!
+//! Only the disks, the clocks, the randomness and the wires are simulated. A seed decides the fleet,
+//! the crews' work and the faults, and replays exactly. `docs/simulator.md` lists the checks.
+
+mod audit;
+mod crew;
+mod faults;
+mod links;
+mod machine;
+mod membership;
+mod model;
+mod scenario;
+mod settle;
+mod trace;
+mod violation;
+mod wire;
+mod world;
+
+use std::panic::catch_unwind;
+
+use tokio::runtime::Builder;
+use tokio::task::LocalSet;
+pub use trace::{Outcome, Verbosity};
+pub use violation::{Check, Violation};
+
+/// Runs one seed on this thread.
+pub fn run(seed: u64, verbosity: Verbosity) -> Outcome {
+    trace::begin(verbosity);
+    // The trace's panic hook records a panic, whether it is here or in a task.
+    let _ = catch_unwind(|| {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        let runtime = runtime.expect("a runtime without I/O needs nothing from the system");
+        LocalSet::new().block_on(&runtime, scenario::play(seed));
+    });
+    trace::end()
+}

@@ -1,0 +1,155 @@
+//! Who dials whom: serving nodes that keep their links, and one-shot syncs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_trust::PublicKey;
+use larchdb::sync::{Event, Link, Node, Observer, Synced};
+use larchdb::{Replica, Role};
+use tokio::time::{Instant, sleep};
+
+use crate::audit::holds;
+use crate::machine::Machine;
+use crate::model::Commits;
+use crate::violation::Problem;
+use crate::wire::{Shape, Wire};
+use crate::world::World;
+use crate::{Check, trace};
+
+pub struct Connection {
+    /// The machine that dialled, and the one that answered.
+    pub ends: [usize; 2],
+    pub wire: Wire,
+}
+
+impl World {
+    pub fn connections_of(&self, index: usize) -> impl Iterator<Item = &Connection> {
+        self.connections.iter().filter(move |connection| connection.ends.contains(&index))
+    }
+
+    /// Connects to a serving machine, if it is in reach, as the holder of `key`.
+    pub fn dial(&mut self, from: usize, key: PublicKey, to: usize) -> Option<Link> {
+        let far = &self.machines[to];
+        let is_split = Instant::now() < self.split_until && far.side != self.machines[from].side;
+        let (node, far_key) = (far.node.clone().filter(|_| far.is_running() && !is_split)?, far.key);
+        let shape = Shape {
+            delay: Duration::from_millis(self.random.pick(&[1, 5, 25, 25, 100, 300])),
+            bytes_per_second: self.random.pick(&[20_000, 250_000, 250_000, 12_000_000]),
+        };
+        let (wire, [near, far]) = Wire::new(shape);
+        let connection = Connection { ends: [from, to], wire };
+        self.maybe_plan_link_fault(&connection);
+        self.connections.retain(|connection| connection.wire.is_in_use());
+        self.connections.push(connection);
+        self.spawn_on(to, async move { drop(node.converse(Link::over(far, key)).await) });
+        Some(Link::over(near, far_key))
+    }
+
+    /// A peer that is nearer the first depot. These links alone connect the fleet.
+    pub fn uplink(&mut self, index: usize) -> Option<usize> {
+        let machine = &self.machines[index];
+        let serving = |role| self.all(|it| it.role == role && it.serves && !it.has_left);
+        let earlier = |role| serving(role).into_iter().filter(|&other| other < index).collect::<Vec<_>>();
+        let choices = match machine.role {
+            Role::Depot => earlier(Role::Depot),
+            Role::Van if machine.is_remote && !earlier(Role::Van).is_empty() => earlier(Role::Van),
+            Role::Van => serving(Role::Depot),
+        };
+        self.choose(choices)
+    }
+
+    /// Any peer that the machine can reach.
+    pub fn neighbour(&mut self, index: usize) -> Option<usize> {
+        let machine = &self.machines[index];
+        let is_near = |other: &Machine| match (machine.role, other.role) {
+            (Role::Van, Role::Depot) => !machine.is_remote,
+            (Role::Depot, Role::Van) => !other.is_remote,
+            _ => true,
+        };
+        let choices = self.all(|other| other.serves && other.name != machine.name && is_near(other));
+        self.choose(choices)
+    }
+
+    pub fn serve(&mut self, index: usize, replica: &Replica) -> larchdb::Result<()> {
+        let node = Node::new(replica, observer())?;
+        self.machines[index].node = Some(node.clone());
+        self.keep_link(index, &node, World::uplink);
+        for _ in 0..self.random.below(self.plan.most_extra_links + 1) {
+            self.keep_link(index, &node, World::neighbour);
+        }
+        self.spawn_on(index, async move { match node.run().await {} });
+        Ok(())
+    }
+
+    fn keep_link(&mut self, index: usize, node: &Node, choose: fn(&mut World, usize) -> Option<usize>) {
+        let (world, node) = (self.shared(), node.clone());
+        self.spawn_on(index, async move {
+            loop {
+                let link = {
+                    let world = &mut *world.borrow_mut();
+                    choose(world, index).and_then(|to| world.dial(index, world.machines[index].key, to))
+                };
+                let was_refused = match link {
+                    Some(link) => matches!(node.converse(link).await, larchdb::Error::Refused(_)),
+                    None => false,
+                };
+                let pause = if was_refused { 10_000 } else { 200 + world.borrow_mut().random.below(3000) };
+                sleep(Duration::from_millis(pause)).await;
+            }
+        });
+    }
+
+    /// Starts a `sync` in a process of its own, unless one is under way.
+    pub fn sync(&mut self, index: usize, to: usize) {
+        if !self.machines[index].is_running() || self.machines[index].syncing_since.is_some() {
+            return;
+        }
+        trace::speak_as(&self.machines[index].name);
+        trace::note("sync: starts", &self.machines[to].name);
+        let node = self.open(index).and_then(|replica| Node::brief(&replica, observer()));
+        let node = self.judge(index, node.map_err(Problem::from));
+        self.end_turn(index, "recovering");
+        let Some(node) = node.filter(|_| self.machines[index].is_on) else { return };
+        let Some(link) = self.dial(index, self.machines[index].key, to) else { return };
+        let (world, machine) = (self.shared(), &mut self.machines[index]);
+        machine.syncing_since = Some(Instant::now());
+        let sealed = machine.known.branches.get(node.replica().default_branch());
+        let sealed = sealed.map(|branch| branch.sealed.commits.clone()).unwrap_or_default();
+        let wire = self.connections.last().map(|connection| connection.wire.clone());
+        self.spawn_on(index, async move {
+            let synced = node.exchange(link).await;
+            let world = &mut *world.borrow_mut();
+            world.machines[index].syncing_since = None;
+            match synced {
+                Ok(_) if wire.is_some_and(|wire| wire.is_altered() || wire.is_broken()) => {}
+                Ok(synced) => world.check_delivery(index, to, &sealed, &synced),
+                Err(error) => trace::note("sync: fails", error),
+            }
+        });
+    }
+
+    /// The peer has every commit of the machine's own that was sealed before the sync and not yet merged.
+    fn check_delivery(&self, index: usize, to: usize, sealed: &Commits, synced: &Synced) {
+        trace::note("sync: succeeds", format_args!("{synced:?}"));
+        let (machine, peer) = (&self.machines[index], &self.machines[to]);
+        let Some(replica) = peer.replica.as_ref().filter(|_| !machine.has_left) else { return };
+        let mut own = sealed.iter().filter(|id| self.history.commits[id].author == machine.name);
+        let lacking = own.find(|id| !self.history.merged_at.contains_key(id) && !holds(replica, **id));
+        self.judge(to, Check::SyncDelivers.require(lacking.is_none(), || format!("it lacks {lacking:?}")));
+    }
+}
+
+pub fn observer() -> Observer {
+    Arc::new(|event| match event {
+        Event::Connected { peer } => trace::note("node: connects", peer),
+        Event::Disconnected { peer, reason, .. } => {
+            trace::note("node: disconnects", format_args!("{peer}: {reason}"))
+        }
+        Event::Refused { reason } => trace::note("node: refuses", reason),
+        Event::Failed { task, reason } => trace::note(&format!("node: fails at {task}"), reason),
+        Event::Mainline { id, commits, .. } => {
+            trace::note("node: reaches a mainline", format_args!("{id:?} {commits}"))
+        }
+        _ => {}
+    })
+}

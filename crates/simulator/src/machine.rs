@@ -1,0 +1,233 @@
+//! One machine: its disk, its clock, its processes, and how they start and die.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use larch_store::{Disk, MemoryDisk};
+use larch_trust::PublicKey;
+use larchdb::sync::Node;
+use larchdb::{Environment, Error, ErrorKind, Invitation, Replica, Role};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use crate::audit::Known;
+use crate::violation::{Checked, Problem};
+use crate::wire::Break;
+use crate::world::World;
+use crate::{Check, Violation, trace};
+
+pub const DIR: &str = "/replica";
+/// The true time at the start of every run.
+pub const EPOCH: i64 = 1_800_000_000;
+
+pub struct Machine {
+    pub name: String,
+    pub role: Role,
+    /// Otherwise it only syncs now and then.
+    pub serves: bool,
+    /// A van that reaches only other vans.
+    pub is_remote: bool,
+    pub disk: MemoryDisk,
+    pub clock_error: Arc<AtomicI64>,
+    pub key: PublicKey,
+    /// Whether its clone has finished.
+    pub is_member: bool,
+    /// With the depot that made it.
+    pub invitation: Option<(usize, Invitation)>,
+    /// Whether it has been revoked. It does not know, and carries on until the faults end.
+    pub has_left: bool,
+    pub known: Known,
+    pub backup: Option<(MemoryDisk, Known)>,
+
+    pub is_on: bool,
+    pub replica: Option<Replica>,
+    pub node: Option<Node>,
+    pub tasks: Vec<JoinHandle<()>>,
+    pub processes: Vec<MemoryDisk>,
+    /// When the one-shot sync that is under way began.
+    pub syncing_since: Option<Instant>,
+    pub paused_until: Instant,
+    pub side: bool,
+    /// Whether its disk has been made to fail since it started.
+    pub is_ailing: bool,
+    /// The disk operation that is planned to fail.
+    pub failing_operation: Option<u64>,
+    audited_syncs: u64,
+}
+
+impl Machine {
+    pub fn new(name: String, role: Role, serves: bool, is_remote: bool) -> Machine {
+        Machine {
+            name,
+            role,
+            serves,
+            is_remote,
+            disk: MemoryDisk::new(),
+            clock_error: Arc::default(),
+            key: PublicKey([0; 32]),
+            is_member: false,
+            invitation: None,
+            has_left: false,
+            known: Known::default(),
+            backup: None,
+            is_on: false,
+            replica: None,
+            node: None,
+            tasks: Vec::new(),
+            processes: Vec::new(),
+            syncing_since: None,
+            paused_until: Instant::now(),
+            side: false,
+            is_ailing: false,
+            failing_operation: None,
+            audited_syncs: 0,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.replica.is_some() && self.paused_until <= Instant::now()
+    }
+
+    fn has_lost_power(&self) -> bool {
+        self.disk.free_bytes(Path::new(DIR)).is_err()
+    }
+
+    /// Whether a planned fault of the disk explains the error.
+    pub fn excuses(&self, error: &Error) -> bool {
+        self.is_ailing && matches!(error.kind(), ErrorKind::Disk | ErrorKind::HeadMoved)
+    }
+}
+
+impl World {
+    /// What a new process on the machine sees.
+    pub fn new_process(&mut self, index: usize) -> Environment {
+        let (started, machine) = (self.started, &mut self.machines[index]);
+        let (disk, error) = (machine.disk.process(), machine.clock_error.clone());
+        machine.processes.push(disk.clone());
+        let clock = move || (EPOCH + started.elapsed().as_secs() as i64 + error.load(Relaxed)).max(0) as u64;
+        let random = Mutex::new(self.random.clone().fork(self.random.bits()));
+        let random = move || std::array::from_fn(|_| random.lock().bits() as u8);
+        Environment { disk: Arc::new(disk), clock: Arc::new(clock), random: Arc::new(random) }
+    }
+
+    /// Opens the replica in a new process.
+    pub fn open(&mut self, index: usize) -> larchdb::Result<Replica> {
+        Replica::open_in(self.new_process(index), Path::new(DIR))
+    }
+
+    pub fn boot(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        if machine.is_on || (machine.has_left && !self.has_faults) {
+            return;
+        }
+        machine.is_on = true;
+        trace::speak_as(&machine.name);
+        trace::note("machine: starts", "");
+        self.maybe_plan_disk_fault(index);
+        let opened = self.open(index);
+        let is_unfinished = |error: &Error| error.kind() == ErrorKind::NotFound;
+        if !self.machines[index].is_member && opened.as_ref().is_err_and(is_unfinished) {
+            return self.start_clone(index);
+        }
+        let started = opened.and_then(|replica| self.start_replica(index, replica));
+        let has_started = self.judge(index, started.map_err(Problem::from)).is_some();
+        self.end_turn(index, "recovering");
+        if has_started {
+            self.verify(index);
+        } else if self.machines[index].is_on {
+            self.kill(index);
+        }
+    }
+
+    pub fn start_replica(&mut self, index: usize, replica: Replica) -> larchdb::Result<()> {
+        let machine = &mut self.machines[index];
+        (machine.is_member, machine.invitation, machine.replica) = (true, None, Some(replica.clone()));
+        machine.known.last_read.clear();
+        if machine.serves {
+            self.serve(index, &replica)?;
+        }
+        self.audit(index);
+        Ok(())
+    }
+
+    /// Ends the machine's processes. It starts again after a while.
+    pub fn kill(&mut self, index: usize) {
+        self.stop(index, Break::Reset);
+        let delay = self.some_time(8000);
+        self.after(delay, move |world| world.boot(index));
+    }
+
+    pub fn cut_power(&mut self, index: usize) {
+        self.machines[index].disk.crash(self.random.bits());
+        self.stop(index, Break::Silence);
+        self.kill(index);
+    }
+
+    pub fn stop(&mut self, index: usize, how: Break) {
+        let machine = &mut self.machines[index];
+        machine.processes.drain(..).for_each(|process| process.kill());
+        machine.tasks.drain(..).for_each(|task| task.abort());
+        (machine.is_on, machine.replica, machine.node) = (false, None, None);
+        (machine.syncing_since, machine.failing_operation) = (None, None);
+        machine.paused_until = Instant::now();
+        self.connections_of(index).for_each(|connection| connection.wire.cut(how));
+    }
+
+    /// Notices what the machine's code has just done to its disk, or its disk to it.
+    pub fn end_turn(&mut self, index: usize, activity: &str) {
+        let machine = &mut self.machines[index];
+        if machine.failing_operation.take_if(|at| machine.disk.operations() > *at).is_some() {
+            trace::note(&format!("fault: a write or fsync fails while {activity}"), "");
+        }
+        if machine.is_ailing && machine.has_lost_power() {
+            trace::note(&format!("fault: power is lost while {activity}"), "");
+            self.cut_power(index);
+        } else if machine.audited_syncs != machine.disk.syncs() {
+            self.audit(index);
+        }
+    }
+
+    pub fn audit(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let Some(replica) = machine.replica.clone().filter(|_| !machine.has_lost_power()) else { return };
+        // A failed audit may have recorded half of what it read, so it works on a copy if it can fail.
+        let before = machine.is_ailing.then(|| machine.known.clone());
+        machine.audited_syncs = machine.disk.syncs();
+        let audited = machine.known.audit(&replica, index, &mut self.history);
+        match (self.judge(index, audited), before) {
+            (Some(true), _) => self.progressed = Instant::now(),
+            (None, Some(before)) => self.machines[index].known = before,
+            _ => {}
+        }
+    }
+
+    pub fn verify(&mut self, index: usize) {
+        let machine = &self.machines[index];
+        if let Some(replica) = &machine.replica {
+            trace::note("check: a replica is verified", "");
+            self.judge(index, machine.known.verify(replica));
+        }
+    }
+
+    /// Records a problem as the run's failure, unless the machine's disk excuses it.
+    pub fn judge<T>(&self, index: usize, checked: Checked<T>) -> Option<T> {
+        let machine = &self.machines[index];
+        let (check, detail) = match checked {
+            Ok(value) => return Some(value),
+            Err(_) if machine.has_lost_power() => return None,
+            Err(Problem::Unreadable(error)) if machine.excuses(&error) => {
+                let is_full = error.to_string().contains("full");
+                trace::note(if is_full { "error: the disk is full" } else { "error: the disk fails" }, error);
+                return None;
+            }
+            Err(Problem::Unreadable(error)) => {
+                (Check::HeadsAreWhole, format!("{error} ({:?})", error.kind()))
+            }
+            Err(Problem::Broken(Violation { check, detail })) => (check, detail),
+        };
+        trace::violate(Violation { check, detail: format!("{}: {detail}", machine.name) });
+        None
+    }
+}

@@ -1,0 +1,104 @@
+//! `larch-sim`: runs a range of seeds, or replays one.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use larch_simulator::{Outcome, Verbosity, run};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Code that loops without yielding never lets simulated time pass, so only the real clock shows it.
+const HUNG_AFTER: Duration = Duration::from_secs(30);
+
+/// Runs a small Larch fleet through seeded faults, and checks it against a model.
+#[derive(Parser)]
+struct Arguments {
+    /// Replays this seed alone, and prints its trace.
+    #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
+    replay: Option<u64>,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many to run at once.
+    #[arg(long, default_value_t = thread::available_parallelism().map_or(1, usize::from))]
+    threads: usize,
+}
+
+#[derive(Default)]
+struct Totals {
+    seeds: u64,
+    failed: u64,
+    simulated: Duration,
+    /// How often each kind of thing happened, and in how many seeds.
+    counts: BTreeMap<String, (u64, u64)>,
+}
+
+impl Totals {
+    fn add(&mut self, seed: u64, outcome: Outcome) {
+        self.seeds += 1;
+        self.simulated += outcome.simulated;
+        for (kind, count) in outcome.counts {
+            let total = self.counts.entry(kind).or_default();
+            *total = (total.0 + count, total.1 + 1);
+        }
+        if let Some(violation) = outcome.violation {
+            self.failed += 1;
+            println!("seed {seed} fails {violation}");
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let (arguments, started) = (Arguments::parse(), Instant::now());
+    let mut totals = Totals::default();
+    if let Some(seed) = arguments.replay {
+        totals.add(seed, run(seed, Verbosity::Trace));
+    } else {
+        run_all(&arguments, &mut totals);
+        println!("{:>10} {:>7}", "times", "seeds");
+        totals.counts.iter().for_each(|(kind, (times, seeds))| println!("{times:>10} {seeds:>7}  {kind}"));
+    }
+    let (hours, seconds) = (totals.simulated.as_secs_f64() / 3600.0, started.elapsed().as_secs_f64());
+    println!(
+        "{} of {} seeds failed; {hours:.1} simulated hours in {seconds:.1} s",
+        totals.failed, totals.seeds
+    );
+    if totals.failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_all(arguments: &Arguments, totals: &mut Totals) {
+    let (next, end) =
+        (Arc::new(AtomicU64::new(arguments.from)), arguments.from.saturating_add(arguments.seeds));
+    let (report, reports) = mpsc::channel();
+    for _ in 0..arguments.threads.max(1) {
+        let (next, report) = (next.clone(), report.clone());
+        thread::spawn(move || {
+            for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < end) {
+                let _ = report.send((seed, None));
+                let _ = report.send((seed, Some(run(seed, Verbosity::Silent))));
+            }
+        });
+    }
+    drop(report);
+    let mut running = std::collections::BTreeSet::new();
+    while let Ok((seed, outcome)) = reports.recv_timeout(HUNG_AFTER) {
+        running.insert(seed);
+        if let Some(outcome) = outcome {
+            running.remove(&seed);
+            totals.add(seed, outcome);
+        }
+    }
+    for seed in running {
+        (totals.seeds, totals.failed) = (totals.seeds + 1, totals.failed + 1);
+        println!("seed {seed} hangs");
+    }
+}

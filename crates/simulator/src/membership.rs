@@ -1,0 +1,140 @@
+//! Founding the fleet, and machines that join it or leave it.
+
+use std::path::Path;
+use std::time::Duration;
+
+use larch_store::MemoryDisk;
+use larch_trust::{PublicKey, SecretKey};
+use larchdb::sync::{CloneOptions, clone_over};
+use larchdb::{Error, Hash, Invitation, Replica, Role};
+use tokio::time::sleep;
+
+use crate::audit::Known;
+use crate::links::observer;
+use crate::machine::{DIR, Machine};
+use crate::trace;
+use crate::violation::Problem;
+use crate::wire::Break;
+use crate::world::{Shared, World};
+
+impl World {
+    pub fn found(&mut self) {
+        let index = self.add_machine(Role::Depot);
+        self.machines[index].is_on = true;
+        let founded = Replica::init_in(self.new_process(index), Path::new(DIR), &self.machines[index].name);
+        let started = founded.and_then(|replica| {
+            self.machines[index].key =
+                PublicKey(replica.members()?[0].key.parse::<Hash>().expect("keys are 32 bytes").0);
+            self.start_replica(index, replica)
+        });
+        self.judge(index, started.map_err(Problem::from));
+    }
+
+    pub fn enlist(&mut self, role: Role) {
+        let index = self.add_machine(role);
+        self.boot(index);
+    }
+
+    fn add_machine(&mut self, role: Role) -> usize {
+        let serves = role == Role::Depot || self.random.below(4) < self.plan.serving_vans_in_four;
+        let name = format!("{role}-{}", self.all(|it| it.role == role).len() + 1);
+        let machine = Machine::new(name, role, serves, role == Role::Van && self.one_in(3));
+        self.machines.push(machine);
+        self.machines.len() - 1
+    }
+
+    pub fn start_clone(&mut self, index: usize) {
+        let world = self.shared();
+        self.spawn_on(index, async move {
+            loop {
+                let invitation = world.borrow_mut().invitation_for(index);
+                if let Some((depot, invitation)) = invitation {
+                    match clone(&world, index, depot, &invitation).await {
+                        Ok(()) => return trace::note("clone: succeeds", ""),
+                        Err(error) => world.borrow_mut().clone_failed(index, depot, &error),
+                    }
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+
+    fn invitation_for(&mut self, index: usize) -> Option<(usize, Invitation)> {
+        if self.machines[index].invitation.is_none() {
+            let depot = self.any_working_depot()?;
+            let Machine { name, role, .. } = &self.machines[index];
+            let invited = self.machines[depot].replica.as_ref()?.invite(name, *role);
+            let invitation = self.judge(depot, invited.map_err(Problem::from));
+            self.end_turn(depot, "inviting");
+            self.machines[index].invitation = invitation.map(|invitation| (depot, invitation));
+        }
+        self.machines[index].invitation.clone()
+    }
+
+    /// An invitation dies with its depot's disk, and then the operator starts again.
+    fn clone_failed(&mut self, index: usize, depot: usize, error: &Error) {
+        trace::note("clone: fails", error);
+        let is_refused = matches!(error, Error::Refused(_)) && self.has_lost_a_depot;
+        if is_refused || !self.machines[depot].is_member {
+            self.empty_disk(index);
+        } else if self.machines[index].is_ailing {
+            // The clone may have finished after all, which starting the machine finds out.
+            self.end_turn(index, "cloning");
+            if self.machines[index].is_on {
+                self.kill(index);
+            }
+        }
+    }
+
+    /// The machine gets a new disk, and joins again under its old name.
+    pub fn empty_disk(&mut self, index: usize) {
+        self.stop(index, Break::Silence);
+        let machine = &mut self.machines[index];
+        (machine.disk, machine.known, machine.backup) = (MemoryDisk::new(), Known::default(), None);
+        (machine.is_member, machine.invitation) = (false, None);
+        self.kill(index);
+    }
+
+    /// Whether the fleet would still have a depot without this machine.
+    pub fn can_spare(&self, index: usize) -> bool {
+        self.all(|it| it.role == Role::Depot && it.is_member && !it.has_left)
+            .iter()
+            .any(|&depot| depot != index)
+    }
+
+    /// Revokes a van or retires a depot.
+    pub fn revoke(&mut self, role: Role) -> Option<()> {
+        let depot = self.any_working_depot()?;
+        let index =
+            self.any(|it| it.role == role && it.is_member && !it.has_left).filter(|&it| it != depot)?;
+        let replica = self.machines[depot].replica.clone()?;
+        // Retiring a depot also shuts out those that it admitted in secret, so the operator waits for word of all.
+        let members = replica.members().ok()?;
+        let is_known =
+            |it: &Machine| it.is_member && members.iter().any(|member| member.key == it.key.to_string());
+        let is_ready = match role {
+            Role::Depot => self.machines.iter().all(is_known),
+            Role::Van => is_known(&self.machines[index]),
+        };
+        is_ready.then_some(())?;
+        trace::speak_as(&self.machines[depot].name);
+        trace::note(&format!("fault: a {role} is revoked"), &self.machines[index].name);
+        self.machines[index].has_left = true;
+        self.has_lost_a_depot |= role == Role::Depot;
+        self.judge(depot, replica.revoke(&self.machines[index].name).map_err(Problem::from));
+        self.end_turn(depot, "revoking");
+        Some(())
+    }
+}
+
+async fn clone(world: &Shared, index: usize, depot: usize, invitation: &Invitation) -> larchdb::Result<()> {
+    let environment = world.borrow_mut().new_process(index);
+    let connect = async |key: SecretKey| {
+        let world = &mut *world.borrow_mut();
+        world.machines[index].key = key.public();
+        world.dial(index, key.public(), depot).ok_or_else(|| Error::Peer("the depot is out of reach".into()))
+    };
+    let options = CloneOptions { observer: Some(observer()), ..CloneOptions::default() };
+    let replica = clone_over(environment, Path::new(DIR), invitation, options, connect).await?;
+    world.borrow_mut().start_replica(index, replica)
+}

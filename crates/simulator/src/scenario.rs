@@ -1,0 +1,157 @@
+//! What a seed decides, and the order of a run.
+
+use std::time::Duration;
+
+use larch_workload::Random;
+use larchdb::{Edit, Role};
+use tokio::time::sleep;
+
+use crate::crew::Task;
+use crate::faults::Fault;
+use crate::machine::Machine;
+use crate::violation::Problem;
+use crate::world::World;
+use crate::{settle, trace};
+
+const MOST_DEPOTS: usize = 4;
+const MOST_VANS: usize = 7;
+
+/// How often each is chosen, relative to the others.
+const TASKS: [(Task, usize); 12] = [
+    (Task::Save, 16),
+    (Task::Commit, 4),
+    (Task::Resolve, 3),
+    (Task::Undo, 2),
+    (Task::Revert, 1),
+    (Task::Branch, 2),
+    (Task::DeleteBranch, 1),
+    (Task::MergeLocal, 4),
+    (Task::MergeCrew, 5),
+    (Task::MergeMain, 1),
+    (Task::Integrate, 3),
+    (Task::Collect, 4),
+];
+const FAULTS: [(Fault, usize); 14] = [
+    (Fault::Cut, 3),
+    (Fault::Alter, 1),
+    (Fault::Split, 3),
+    (Fault::Pause, 2),
+    (Fault::Kill, 2),
+    (Fault::Power, 3),
+    (Fault::FailedWrite, 3),
+    (Fault::FullDisk, 2),
+    (Fault::Clock, 3),
+    (Fault::RestoreVan, 3),
+    (Fault::RestoreDepot, 2),
+    (Fault::EmptyDisk, 1),
+    (Fault::Revoke, 1),
+    (Fault::Retire, 1),
+];
+
+/// Each seed leaves out some tasks and faults, because one that is always there hides the bugs of others.
+#[derive(Debug)]
+pub struct Plan {
+    pub depots: u64,
+    vans: u64,
+    pub serving_vans_in_four: u64,
+    pub most_extra_links: u64,
+    imported_keys: u64,
+    pub hot_keys: u64,
+    pub has_large_values: bool,
+    actions: u64,
+    longest_gap_ms: u64,
+    tasks: Vec<Task>,
+    pub faults: Vec<Fault>,
+}
+
+impl Plan {
+    fn new(random: &mut Random) -> Plan {
+        fn some<T: Copy>(random: &mut Random, all: &[(T, usize)], in_four: u64) -> Vec<T> {
+            let kept = all.iter().filter(|_| random.below(4) < in_four);
+            kept.flat_map(|&(item, weight)| std::iter::repeat_n(item, weight)).collect()
+        }
+        let faults_in_four = 1 + random.below(3);
+        Plan {
+            depots: random.pick(&[1, 2, 2, 3]),
+            vans: random.pick(&[2, 2, 2, 3, 3, 4, 5, 6]),
+            serving_vans_in_four: random.pick(&[1, 3, 3, 4]),
+            most_extra_links: random.below(3),
+            imported_keys: random.pick(&[0, 0, 3, 3, 3, 3, 3, 120]),
+            hot_keys: 1 + random.below(5),
+            has_large_values: random.below(8) == 0,
+            actions: 20 + random.below(60),
+            longest_gap_ms: random.pick(&[300, 2000, 2000, 6000]),
+            tasks: [vec![Task::Save; 4], some(random, &TASKS, 3)].concat(),
+            faults: some(random, &FAULTS, faults_in_four),
+        }
+    }
+}
+
+pub async fn play(seed: u64) {
+    let mut random = Random::new(seed);
+    let plan = Plan::new(&mut random);
+    trace::note("phase: the fleet forms", format_args!("{plan:?}"));
+    let actions = plan.actions;
+    let world = World::new(plan, random);
+    world.borrow_mut().form();
+    for _ in 0..100 {
+        if world.borrow().machines.iter().all(|machine| machine.is_member) {
+            break;
+        }
+        sleep(Duration::from_millis(300)).await;
+    }
+
+    world.borrow_mut().has_faults = true;
+    for _ in (0..actions).take_while(|_| !trace::has_failed()) {
+        let gap = world.borrow_mut().act();
+        sleep(gap).await;
+    }
+    world.borrow_mut().heal();
+    settle::settle(&world).await;
+    trace::note("phase: the run ends", "");
+}
+
+impl World {
+    fn form(&mut self) {
+        self.found();
+        let rows = (0..self.plan.imported_keys).map(|n| Edit::put(format!("key-{n:03}"), format!("{n:>90}")));
+        let imported = self.save(0, "main", rows.collect());
+        self.judge(0, imported.map_err(Problem::from));
+        (1..self.plan.depots).for_each(|_| self.enlist(Role::Depot));
+        (0..self.plan.vans).for_each(|_| self.enlist(Role::Van));
+    }
+
+    /// Does one thing, and says how long to wait before the next.
+    fn act(&mut self) -> Duration {
+        if let Some(index) = self.any(Machine::is_running) {
+            self.act_at(index);
+        }
+        self.some_time(self.plan.longest_gap_ms)
+    }
+
+    fn act_at(&mut self, index: usize) -> Option<()> {
+        let restores =
+            [Fault::RestoreVan, Fault::RestoreDepot].iter().any(|it| self.plan.faults.contains(it));
+        match self.random.below(100) {
+            0..20 => {
+                let fault = self.choose(self.plan.faults.clone())?;
+                self.inflict(fault)?;
+            }
+            20..26 if restores => self.back_up(index),
+            26 => {
+                let (role, most) = self.random.pick(&[(Role::Depot, MOST_DEPOTS), (Role::Van, MOST_VANS)]);
+                (self.all(|it| it.role == role).len() < most).then(|| self.enlist(role))?;
+                trace::note(&format!("machine: a {role} is added late"), "");
+            }
+            27..50 if !self.machines[index].serves || self.one_in(8) => {
+                let peer = self.neighbour(index)?;
+                self.sync(index, peer);
+            }
+            _ => {
+                let task = self.choose(self.plan.tasks.clone())?;
+                self.work(index, task);
+            }
+        }
+        Some(())
+    }
+}

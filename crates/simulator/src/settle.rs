@@ -1,0 +1,192 @@
+//! After the faults: the fleet must reach one mainline with all surviving work, and go quiet.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use itertools::Itertools;
+use larchdb::{CommitId, Edit, Replica, Role};
+use tokio::time::{Instant, sleep};
+
+use crate::audit::holds;
+use crate::machine::Machine;
+use crate::violation::{Checked, Problem};
+use crate::world::{Shared, World};
+use crate::{Check, Violation, trace};
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Longer than any wait in the product, or any pause or split that is still running out.
+const STALLED_AFTER: Duration = Duration::from_secs(130);
+const SETTLED_WITHIN: Duration = Duration::from_secs(900);
+/// Longer than the longest pause between a task's retries.
+const QUIET_FOR: Duration = Duration::from_secs(21);
+const QUIET_ATTEMPTS: u32 = 8;
+/// More than a link's heartbeats in that time.
+const IDLE_BYTES: u64 = 100;
+/// An operator who knows that a disk was lost looks for its effects this soon.
+const OPERATOR_AFTER: Duration = Duration::from_secs(10);
+
+pub async fn settle(world: &Shared) {
+    let healed = Instant::now();
+    world.borrow_mut().progressed = healed;
+    let mut owed = BTreeSet::new();
+    while let Some(unsettled) = { world.borrow_mut().look(&mut owed) } {
+        if trace::has_failed() {
+            return;
+        }
+        if world.borrow().progressed.elapsed() > STALLED_AFTER || healed.elapsed() > SETTLED_WITHIN {
+            trace::note("phase: the fleet stalls", world.borrow().describe());
+            return trace::violate(Violation { check: Check::Converges, detail: unsettled });
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    trace::note("phase: the fleet has settled", "");
+    go_quiet(world).await;
+    world.borrow_mut().check_end(&mut owed);
+}
+
+async fn go_quiet(world: &Shared) {
+    for _ in 0..QUIET_ATTEMPTS {
+        let (before, carried) = world.borrow().activity();
+        sleep(QUIET_FOR).await;
+        let world = world.borrow();
+        let (after, carried_since) = world.activity();
+        if before == after && carried_since <= carried + IDLE_BYTES * world.connections.len() as u64 {
+            return;
+        }
+    }
+    trace::violate(Violation { check: Check::GoesQuiet, detail: "the fleet keeps working".into() });
+}
+
+impl World {
+    fn survivors(&self) -> impl Iterator<Item = (usize, &Machine, &Replica)> {
+        let machines = self.machines.iter().enumerate().filter(|(_, machine)| !machine.has_left);
+        machines.filter_map(|(index, machine)| Some((index, machine, machine.replica.as_ref()?)))
+    }
+
+    /// Events and disk operations so far, and bytes on the open links.
+    fn activity(&self) -> ((u64, u64), u64) {
+        let operations = self.machines.iter().map(|machine| machine.disk.operations()).sum();
+        ((trace::count("node: "), operations), self.connections.iter().map(|it| it.wire.carried()).sum())
+    }
+
+    fn is_by_revoked(&self, id: &CommitId) -> bool {
+        self.machines.iter().any(|it| it.has_left && it.name == self.history.commits[id].author)
+    }
+
+    /// Says what is still unsettled, and helps as far as an operator would. Adds to `owed` the commits that
+    /// survivors hold for mainline.
+    fn look(&mut self, owed: &mut BTreeSet<CommitId>) -> Option<String> {
+        if let Some(machine) = self.machines.iter().find(|it| !it.has_left && !it.is_running()) {
+            return Some(format!("{} is not running", machine.name));
+        }
+        let mut unsettled = None;
+        let mainline = self.survivors().next()?.1.known.mainline;
+        for (index, machine, replica) in self.survivors() {
+            let status = self.judge(index, replica.status().map_err(Problem::from))?;
+            let inbox = status.inbox.iter().map(|entry| entry.id);
+            let inbox =
+                inbox.filter(|id| machine.role == Role::Depot || !self.is_by_revoked(id)).collect_vec();
+            let origin = status.branch.origin();
+            let reasons = [
+                (!inbox.is_empty(), "has commits that are not merged"),
+                (machine.known.mainline != mainline, "is on another mainline"),
+                (origin.has_saves, "has saves that are not shared"),
+                (Some(origin.mainline) != mainline || !origin.commits.is_empty(), "has its branch elsewhere"),
+                (machine.syncing_since.is_some(), "is still syncing"),
+            ];
+            let reason = reasons.iter().find(|(applies, _)| *applies);
+            unsettled = unsettled.or(reason.map(|(_, reason)| format!("{} {reason}", machine.name)));
+            owed.extend(inbox.iter().chain(machine.known.commits.iter()));
+        }
+        if unsettled.as_ref().is_some_and(|reason| !reason.ends_with("syncing")) {
+            self.sync_idle_vans();
+            if self.progressed.elapsed() > OPERATOR_AFTER {
+                self.recover_stranded(owed);
+            }
+        }
+        unsettled
+    }
+
+    /// Vans that do not serve sync less and less often while nothing moves.
+    fn sync_idle_vans(&mut self) {
+        for index in self.all(|it| !it.serves && !it.has_left) {
+            if self.one_in(1 + self.progressed.elapsed().as_secs().min(24) / 8)
+                && let Some(peer) = self.uplink(index)
+            {
+                self.sync(index, peer);
+            }
+        }
+    }
+
+    /// The documented recovery from lost disks. It is allowed only while work rests on a commit that cannot
+    /// get to a depot unaided: vans visit a depot with something saved, and what nobody has is written off.
+    fn recover_stranded(&mut self, owed: &BTreeSet<CommitId>) {
+        let needed: BTreeSet<_> =
+            owed.iter().flat_map(|id| self.history.commits[id].saw.iter().chain([id])).collect();
+        let needed = needed.into_iter().filter(|id| !self.history.written_off.contains(id));
+        let holders =
+            |id| self.survivors().filter(move |(.., replica)| holds(replica, id)).map(|(_, it, _)| it);
+        let is_stranded = |id: &CommitId| {
+            let was_merged = self.history.merged_at.contains_key(id);
+            let can_deliver = |it: &Machine| {
+                it.role == Role::Depot || !(self.is_by_revoked(id) || was_merged && it.is_remote)
+            };
+            !holders(*id).any(can_deliver)
+        };
+        let stranded = needed.copied().filter(is_stranded).collect_vec();
+        let lost = stranded.iter().copied().filter(|id| holders(*id).next().is_none()).collect_vec();
+        let Some(depot) = self.any_working_depot().filter(|_| !stranded.is_empty()) else { return };
+        trace::note("operator: sends every van to a depot", format_args!("{stranded:?}"));
+        let written_off = self.write_off(depot, &lost);
+        self.judge(depot, written_off);
+        for index in self.all(|it| it.role == Role::Van && !it.has_left) {
+            let machine = &self.machines[index];
+            let name = format!("crew/{}", machine.name);
+            let mark = Edit::put(format!("visit-{}", machine.name), format!("{:?}", machine.known.mainline));
+            let saved = self.save(index, &name, vec![mark]);
+            self.judge(index, saved.map_err(Problem::from));
+            self.sync(index, depot);
+        }
+    }
+
+    fn write_off(&mut self, depot: usize, lost: &[CommitId]) -> Checked {
+        let Some(replica) = self.machines[depot].replica.clone() else { return Ok(()) };
+        let awaited = replica.status()?.waiting.into_iter().flat_map(|waiting| waiting.needs);
+        let awaited = awaited.filter(|id| lost.contains(id)).sorted().dedup().collect_vec();
+        if !awaited.is_empty() {
+            trace::note("operator: writes off lost commits", format_args!("{awaited:?}"));
+            self.history.written_off.extend(lost);
+            replica.write_off(&awaited)?;
+            self.audit(depot);
+        }
+        Ok(())
+    }
+
+    fn check_end(&mut self, owed: &mut BTreeSet<CommitId>) {
+        if let Some(detail) = self.look(owed) {
+            trace::violate(Violation { check: Check::GoesQuiet, detail });
+        }
+        for index in self.all(|it| !it.has_left) {
+            let merged = &self.machines[index].known.commits;
+            let missing =
+                owed.iter().find(|id| !merged.contains(id) && !self.history.written_off.contains(id));
+            self.judge(
+                index,
+                Check::Converges.require(missing.is_none(), || format!("{missing:?} never merged")),
+            );
+            self.verify(index);
+        }
+    }
+
+    fn describe(&self) -> String {
+        let one = |(_, machine, replica): (usize, &Machine, &Replica)| {
+            let status = replica.status().map(|status| {
+                let inbox = status.inbox.iter().map(|entry| entry.id).collect_vec();
+                format!("{:?}, inbox {inbox:?}, {:?}", status.branch.origin(), status.waiting)
+            });
+            let peers = machine.node.iter().flat_map(|node| node.peer_statuses()).map(|it| it.name).join(" ");
+            format!("\n  {} at {:?} with [{peers}]: {status:?}", machine.name, machine.known.mainline)
+        };
+        self.survivors().map(one).collect()
+    }
+}

@@ -1,0 +1,64 @@
+//! The ways in which a run can fail.
+
+use std::fmt;
+
+/// A rule that the fleet must keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// A branch holds every acknowledged save, and a commit holds exactly the saves that it seals.
+    SavesSurvive,
+    /// Every head is whole, and a replica opens and answers unless its disk is failing.
+    HeadsAreWhole,
+    /// Neither a mainline nor a branch ever loses a commit.
+    CommitsStay,
+    /// The same commits make the same mainline.
+    OrderIsIrrelevant,
+    /// A key holds the values of its latest writes.
+    LatestWrites,
+    /// A depot keeps every change, and a van keeps its own until depots have it.
+    ChangesAreKept,
+    /// A sync that succeeds has delivered the replica's commits.
+    SyncDelivers,
+    /// Once the faults end, everyone reaches one mainline that holds all surviving work.
+    Converges,
+    /// After that nothing is written, sent or retried, and no task ever spins.
+    GoesQuiet,
+    /// Nothing panics.
+    NoPanic,
+}
+
+/// A broken rule.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which rule.
+    pub check: Check,
+    /// What was seen.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:?}: {}", self.check, self.detail)
+    }
+}
+
+/// Why a look at a replica did not pass.
+pub enum Problem {
+    Broken(Violation),
+    /// Only a failing disk excuses this.
+    Unreadable(larchdb::Error),
+}
+
+pub type Checked<T = ()> = Result<T, Problem>;
+
+impl From<larchdb::Error> for Problem {
+    fn from(error: larchdb::Error) -> Problem {
+        Problem::Unreadable(error)
+    }
+}
+
+impl Check {
+    pub(crate) fn require(self, holds: bool, detail: impl FnOnce() -> String) -> Checked {
+        if holds { Ok(()) } else { Err(Problem::Broken(Violation { check: self, detail: detail() })) }
+    }
+}
