@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use larch_tree::{Hash, Tree};
+use larch_tree::{Hash, Nodes, Tree};
 use larch_trust::{Certificate, FleetId, Identity, Refusal, Role, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +129,22 @@ impl Commit {
             return Err(Error::Malformed("commit: it is too large".into()));
         }
         Ok(())
+    }
+
+    /// Checks a received ledger, and the height that follows from it.
+    pub fn check_ledger(&self, nodes: &dyn Nodes, ledger: Ledger) -> Result<()> {
+        let is_ours =
+            ledger.hash() == self.ledger && ledger.next_height(nodes, &self.parents)? == self.height;
+        if is_ours { Ok(()) } else { Err(self.mismatch("ledger or its height")) }
+    }
+
+    /// Passes a received change, if it is this commit's.
+    pub fn check_change(&self, change: Change) -> Result<Change> {
+        if Change::digest(&change.roots()) == self.change { Ok(change) } else { Err(self.mismatch("change")) }
+    }
+
+    pub fn mismatch(&self, part: &str) -> Error {
+        Error::Malformed(format!("commit {}: its {part} does not match it", self.id().short()))
     }
 
     /// Names the point in history that the commit was made at. Only a replica restored from a

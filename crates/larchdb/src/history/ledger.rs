@@ -81,6 +81,13 @@ impl Ledger {
         Ok(found)
     }
 
+    /// How many edits the commits that `later` has gained hold.
+    pub fn edits_until(self, nodes: &dyn Nodes, later: Ledger) -> Result<u64> {
+        self.difference(nodes, later)?.gained.into_iter().try_fold(0u64, |edits, id| {
+            Ok(edits.saturating_add(later.summary(nodes, id)?.map_or(0, |summary| summary.edits)))
+        })
+    }
+
     /// Whether every commit of `other` is listed here too.
     pub fn covers(self, nodes: &dyn Nodes, other: Ledger) -> Result<bool> {
         Ok(other.len() <= self.len() && other.difference(nodes, self)?.lost.is_empty())

@@ -131,10 +131,7 @@ impl Replica {
         new: Mainline,
     ) -> Result<Retained> {
         const LAST_NUMBER: Table<(), u64> = Table::new("last-mainline");
-        let mut edits = 0u64;
-        for id in base.ledger.difference(session, new.ledger)?.gained {
-            edits = edits.saturating_add(new.ledger.summary(session, id)?.map_or(0, |summary| summary.edits));
-        }
+        let edits = base.ledger.edits_until(session, new.ledger)?;
         let number = LAST_NUMBER.get(session, &())?.unwrap_or(0) + 1;
         let retained = Retained { number, arrived: self.now(), edits, mainline: new };
         LAST_NUMBER.set(batch, &(), &number);

@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use larch_net::Link;
-use larch_store::{Batch, Session, Store};
+use larch_store::{Batch, Record, Session, Store};
 use larch_trust::{Certificate, Identity, Invitation, Refusal, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use super::message::{Request, Welcome, ask};
 use super::{Node, Observer};
+use crate::bundle::Seed;
 use crate::history::{Mainline, Table, Version, plain_record, tables};
 use crate::replica::{IDENTITY, current};
 use crate::{Environment, Error, Replica, Result, names};
@@ -33,6 +34,7 @@ struct Joining {
 pub struct CloneOptions {
     /// Another replica on this machine. Its `main` is hard-linked, or copied across file systems, and
     /// only what differs is fetched. It need not be of this fleet: a local import of the same data serves.
+    /// Or a file with a whole [bundle](crate::bundle) of this fleet.
     pub seed: Option<PathBuf>,
     /// Is told of progress.
     pub observer: Option<Observer>,
@@ -46,13 +48,24 @@ pub async fn clone_over(
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
-    let store = open_or_create(&environment, dir, invitation, options.seed.as_deref())?;
+    let seed = options.seed.as_deref();
+    let bundle = seed.filter(|it| it.is_file()).map(|path| Seed::open(path, invitation.fleet)).transpose()?;
+    let store = open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()))?;
     let _alone = store
         .try_lock("clone")?
         .ok_or_else(|| Error::Invalid(format!("{} is being cloned already", dir.display())))?;
     let session = store.session()?;
     if IDENTITY.has(&session, &())? {
         return Err(larch_store::Error::Exists(dir.into()).into());
+    }
+    // Before any link is opened, because it may take long.
+    if let Some(bundle) = bundle
+        && session.get(SEED)?.is_none()
+        && current(&session)?.mainline == Mainline::default()
+    {
+        let mut batch = Batch::default();
+        batch.set(SEED, Record { trees: bundle.unpack(&session)?.trees().into(), ..Record::default() });
+        session.commit(batch)?;
     }
     let fresh = || Joining { key: SecretKey::from_seed((environment.random)()), certificate: None };
     let mut joining = JOINING.get(&session, &())?.unwrap_or_else(fresh);

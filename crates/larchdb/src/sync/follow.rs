@@ -165,19 +165,15 @@ impl Node {
         };
         let base = retained(&session, step.claim.from)?
             .ok_or_else(|| Error::NotRetained(format!("mainline {}", step.claim.from)))?;
-        let (mut reader, mut new) = (Reader::open(&self.shelf, parcel)?, base);
-        for tree in new.trees_mut() {
-            *tree = reader.apply(&session, *tree)?;
-        }
-        if new.id() != step.claim.to {
+        let new = Reader::new(self.shelf.blocks(parcel)?).apply_step(&session, base, step.claim.to);
+        if matches!(new, Err(Error::Malformed(_))) {
             self.shelf.remove(parcel.id)?;
-            return Err(Error::Malformed(format!("delta: it does not lead to mainline {}", step.claim.to)));
         }
-        self.arrive(base, new, step, true)
+        self.arrive(base, new?, step, true)
     }
 
     /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
-    fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
+    pub(crate) fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
         let _turn = self.replica.lock_mainline()?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         if tables::RETAINED.has(&session, &new.id())? {
@@ -205,7 +201,7 @@ impl Node {
     }
 }
 
-fn newest_first(session: &Session) -> Result<Vec<MainlineId>> {
+pub fn newest_first(session: &Session) -> Result<Vec<MainlineId>> {
     let all: Vec<_> =
         tables::RETAINED.all(session).map_ok(|(id, it)| (Reverse(it.number), id)).try_collect()?;
     let mut starts = all.into_iter().sorted().map(|(_, id)| id).take(MOST_STARTS).collect_vec();

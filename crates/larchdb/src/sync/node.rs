@@ -36,7 +36,7 @@ pub struct Shared {
     pub(super) replica: Replica,
     /// Whether the node is for one exchange, and so should neither wait for better peers nor retry.
     pub(super) is_brief: bool,
-    pub(super) shelf: Shelf,
+    pub(crate) shelf: Shelf,
     pub(super) swarm: Swarm,
     pub(super) trees: TreeServer,
     pub(super) peers: Mutex<Vec<Arc<Peer>>>,

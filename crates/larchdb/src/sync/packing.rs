@@ -6,7 +6,7 @@
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_transfer::{Parcel, Shelf};
+
 use larch_tree::{Difference, Edit, Tree};
 
 use super::Node;
@@ -14,10 +14,10 @@ use super::message::{Cargo, Package};
 use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
 use super::sections::{self, Reader, Section};
+use crate::Result;
 use crate::history::{Change, Commit, CommitId, HeldCommit, State, Update};
 use crate::replica::{held, retained};
 use crate::streams::batches;
-use crate::{Error, Result};
 
 /// A parcel up to this size comes with its commit, which saves two round trips. A cut resends it whole.
 const LARGEST_INLINE: u64 = 32 << 10;
@@ -50,7 +50,9 @@ impl Node {
         let Packed { is_patched, parcel, .. } = match PACKED.get(session, &held.id)?.filter(is_usable) {
             Some(packed) => packed,
             None => {
-                let parcel = pack(&self.shelf, session, base.unwrap_or_default(), held)?;
+                let sections = sections_of(session, base.unwrap_or_default(), held)?;
+                let parcel =
+                    self.shelf.put(sections::blocks(session, held.commit.summary.edits, sections))?;
                 let (packed, mut batch) = (
                     Packed { is_patched: base.is_some(), parcel, made: self.replica.now() },
                     Batch::default(),
@@ -76,7 +78,7 @@ fn plain(update: Update) -> Result<Difference, Update> {
     }
 }
 
-pub fn pack(shelf: &Shelf, session: &Session, base: Tree, held: &HeldCommit) -> Result<Parcel> {
+pub fn sections_of<'a>(session: &'a Session, base: Tree, held: &HeldCommit) -> Result<Vec<Section<'a>>> {
     let (mut start, mut conflicted) = (base, Change::default());
     for batch in batches(held.change.updates(session), Update::weight) {
         let (edits, others): (Vec<_>, Vec<_>) = batch?.into_iter().map(plain).partition_result();
@@ -89,20 +91,11 @@ pub fn pack(shelf: &Shelf, session: &Session, base: Tree, held: &HeldCommit) -> 
     let edits = held.change.updates(session).filter_map_ok(|update| plain(update).ok()).map(|edit| Ok(edit?));
     let patches = [Section::between(session, base, start), Section { base: start, changes: Box::new(edits) }];
     let whole = conflicted.trees_mut().map(|tree| Section::between(session, Tree::EMPTY, *tree));
-    sections::write(shelf, session, held.commit.summary.edits, patches.into_iter().chain(whole))
+    Ok(patches.into_iter().chain(whole).collect())
 }
 
-/// The change in `parcel`, checked against `commit`.
-pub fn unpack(
-    shelf: &Shelf,
-    session: &Session,
-    base: Tree,
-    parcel: Parcel,
-    commit: &Commit,
-) -> Result<Change> {
-    let mismatch =
-        || Error::Malformed(format!("commit {}: its change does not match it", commit.id().short()));
-    let mut reader = Reader::open(shelf, parcel)?;
+/// The change that `reader` holds, checked against `commit`.
+pub fn unpack(mut reader: Reader, session: &Session, base: Tree, commit: &Commit) -> Result<Change> {
     let start = reader.apply(session, base)?;
     let update =
         |Difference { key, old, new }| Update { key, old: State::Settled(old), new: State::Settled(new) };
@@ -112,7 +105,7 @@ pub fn unpack(
             let batch = batch?;
             edits += batch.len() as u64;
             if edits > commit.summary.edits {
-                return Err(mismatch());
+                return Err(commit.mismatch("change"));
             }
             change = change.with(session, &batch)?;
             Ok(())
@@ -124,5 +117,5 @@ pub fn unpack(
         *tree = reader.apply(session, Tree::EMPTY)?;
     }
     add(&mut conflicted.updates(session))?;
-    if Change::digest(&change.roots()) != commit.change { Err(mismatch()) } else { Ok(change) }
+    commit.check_change(change)
 }

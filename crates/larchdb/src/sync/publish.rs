@@ -7,6 +7,7 @@ use larch_tree::KeyRange;
 use super::Node;
 use super::sections::{self, Section};
 use super::step::{Claim, HEAD, KeptStep, STEPS, Step};
+use super::view::View;
 use crate::Result;
 use crate::history::{Mainline, MainlineId, tables};
 use crate::replica::{NEXT, current, retained};
@@ -27,6 +28,17 @@ impl Node {
     pub(super) async fn publish_steps(&self) -> Result<()> {
         self.until(None, |view| (!view.is_published()).then_some(())).await;
         self.write(Node::publish_next).await
+    }
+
+    /// Publishes until the head vouches for mainline. Another process may be doing the same.
+    pub(crate) fn publish_all(&self) -> Result<()> {
+        while !View::read(&self.replica, None)?.is_published() {
+            match self.publish_next() {
+                Err(crate::Error::Store(larch_store::Error::Changed { .. })) => {}
+                published => published?,
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn publish_next(&self) -> Result<()> {
@@ -70,12 +82,8 @@ impl Node {
     ) -> Result<Step> {
         let encode = |base: Mainline| {
             let trees = base.trees().into_iter().zip(to.trees());
-            sections::write(
-                &self.shelf,
-                session,
-                edits,
-                trees.map(|(old, new)| Section::between(session, old, new)),
-            )
+            let sections = trees.map(|(old, new)| Section::between(session, old, new));
+            self.shelf.put(sections::blocks(session, edits, sections))
         };
         let claim = Claim {
             from,
@@ -117,7 +125,12 @@ impl Node {
         Ok(chains.filter_map(Result::transpose).next().transpose()?.unwrap_or_default())
     }
 
-    fn chain(&self, session: &Session, mut from: MainlineId, to: MainlineId) -> Result<Option<Vec<Step>>> {
+    pub(crate) fn chain(
+        &self,
+        session: &Session,
+        mut from: MainlineId,
+        to: MainlineId,
+    ) -> Result<Option<Vec<Step>>> {
         let mut steps = Vec::new();
         while from != to {
             let step = STEPS.get(session, &from)?.map(|kept| kept.step);

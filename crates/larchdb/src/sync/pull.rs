@@ -14,6 +14,7 @@ use super::message::{Cargo, Package, Request, ask};
 use super::packing::unpack;
 use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
+use super::sections::Reader;
 use super::{Event, Node};
 use crate::history::{Change, Commit, CommitId, HeldCommit, Inbox, Ledger, Version, tables};
 use crate::replica::{HeadEdit, current, retained};
@@ -127,9 +128,7 @@ impl Node {
             Some(kept) => kept.ledger,
             None => Ledger(self.fetch_tree(peer, commit.ledger, mine.ledger.0, &mut sessions).await?),
         };
-        if ledger.next_height(sessions.last().unwrap_or(&session), &commit.parents)? != id.height {
-            return Err(Error::Malformed(format!("commit {}: its height is wrong", id.short())));
-        }
+        commit.check_ledger(sessions.last().unwrap_or(&session), ledger)?;
         let mut held = HeldCommit {
             id,
             commit,
@@ -169,7 +168,8 @@ impl Node {
         self.write(move |node| {
             let base = retained(&session, held.commit.mainline)?.filter(|_| is_patched).unwrap_or_default();
             let keeper = sessions.last().unwrap_or(&session);
-            held.change = unpack(&node.shelf, keeper, base.version.contents, parcel, &held.commit)?;
+            let reader = Reader::new(node.shelf.blocks(parcel)?);
+            held.change = unpack(reader, keeper, base.version.contents, &held.commit)?;
             keep(keeper, &held, Some(Packed { is_patched, parcel, made: held.arrived })).map(|()| true)
         })
         .await

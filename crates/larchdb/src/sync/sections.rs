@@ -4,10 +4,11 @@ use std::iter::Peekable;
 
 use bytes::Bytes;
 use larch_delta::Effort;
-use larch_transfer::{Parcel, Shelf};
+
 use larch_tree::{Difference, KeyRange, Nodes, Tree};
 
-use crate::Result;
+use crate::history::{Mainline, MainlineId};
+use crate::{Error, Result};
 
 /// Above this a change is a bulk load, which goes by LAN, where the strong codec would be the bottleneck.
 const MOST_STRONG_EDITS: u64 = 4_000_000;
@@ -24,32 +25,31 @@ impl<'a> Section<'a> {
     }
 }
 
-pub fn write<'a>(
-    shelf: &Shelf,
+/// The blocks of `sections`, which hold about this many `edits`.
+pub fn blocks<'a>(
     nodes: &'a dyn Nodes,
     edits: u64,
     sections: impl IntoIterator<Item = Section<'a>>,
-) -> Result<Parcel> {
+) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
     let effort = if edits <= MOST_STRONG_EDITS { Effort::Strong } else { Effort::Fast };
-    let blocks = (0u8..).zip(sections).flat_map(|(number, Section { base, changes })| {
+    (0u8..).zip(sections).flat_map(move |(number, Section { base, changes })| {
         larch_delta::encode(nodes, base, changes, effort).map(move |block| match block {
             Ok(block) => Ok(Bytes::from([&[number], &block[..]].concat())),
             Err(error) => Err(larch_transfer::Error::Other(Box::new(crate::Error::from(error)))),
         })
-    });
-    Ok(shelf.put(blocks)?)
+    })
 }
 
 /// Reads a parcel's sections in order. Nothing read can be trusted until the result's roots are checked.
-pub struct Reader {
-    blocks: Peekable<Box<dyn Iterator<Item = larch_transfer::Result<Bytes>>>>,
+pub struct Reader<'b> {
+    blocks: Peekable<Box<dyn Iterator<Item = larch_transfer::Result<Bytes>> + 'b>>,
     next_section: u8,
 }
 
-impl Reader {
-    pub fn open(shelf: &Shelf, parcel: Parcel) -> Result<Reader> {
-        let blocks: Box<dyn Iterator<Item = _>> = Box::new(shelf.blocks(parcel)?);
-        Ok(Reader { blocks: blocks.peekable(), next_section: 0 })
+impl<'b> Reader<'b> {
+    pub fn new(blocks: impl Iterator<Item = larch_transfer::Result<Bytes>> + 'b) -> Reader<'b> {
+        let blocks: Box<dyn Iterator<Item = _>> = Box::new(blocks);
+        Reader { blocks: blocks.peekable(), next_section: 0 }
     }
 
     /// The changes in the next section.
@@ -67,6 +67,18 @@ impl Reader {
             block.map(|it| it.slice(1..)).map_err(|error| larch_delta::Error::Other(Box::new(error)))
         });
         larch_delta::decode(nodes, base, blocks).map(|difference| Ok(difference?))
+    }
+
+    /// The mainline that a step's sections make of `base`, which must be `to`.
+    pub fn apply_step(mut self, nodes: &dyn Nodes, mut base: Mainline, to: MainlineId) -> Result<Mainline> {
+        for tree in base.trees_mut() {
+            *tree = self.apply(nodes, *tree)?;
+        }
+        if base.id() == to {
+            Ok(base)
+        } else {
+            Err(Error::Malformed(format!("delta: it does not lead to mainline {to}")))
+        }
     }
 
     /// `base` with the next section applied.

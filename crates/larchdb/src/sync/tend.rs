@@ -78,7 +78,7 @@ impl Node {
     }
 
     /// Brings the branch up to date. If it has saves, that takes `may_seal`.
-    pub(super) fn update_branch(&self, may_seal: bool) -> Result<()> {
+    pub(crate) fn update_branch(&self, may_seal: bool) -> Result<()> {
         let replica = &self.replica;
         let _commits = replica.lock_commits()?;
         let mut edit = HeadEdit::begin(replica, replica.default_branch())?;

@@ -160,7 +160,7 @@ fn write(source: Selection, format: Format, out: impl Write + Send) -> Result<u6
 }
 
 /// Leaves any earlier file as it was unless `fill` succeeds.
-fn write_whole<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Result<T> {
+pub fn write_whole<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Result<T> {
     let earlier = path.metadata().ok();
     // A device or a named pipe must be written, not replaced.
     if earlier.as_ref().is_some_and(|about| !about.is_file()) {

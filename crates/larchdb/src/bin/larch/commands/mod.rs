@@ -1,6 +1,7 @@
 //! The commands, a file for each group. The comments on [`Command`] are the program's help.
 
 mod branches;
+mod bundle;
 mod changes;
 mod conflicts;
 mod files;
@@ -74,6 +75,9 @@ pub enum Command {
     Resolve(conflicts::Resolve),
     /// Exchange work with a peer, both ways, then merge main into the crew branch
     Sync(sync::Exchange),
+    /// Carry work in a file, where there is no link
+    #[command(subcommand)]
+    Bundle(bundle::Command),
     /// Keep in sync with peers until stopped. A depot also integrates
     Serve(serve::Serve),
     /// On a depot: merge the crews' commits into main now
@@ -130,6 +134,7 @@ impl Command {
             Command::Conflicts(it) => conflicts::list(context, it),
             Command::Resolve(it) => conflicts::resolve(context, it),
             Command::Sync(it) => sync::sync(context, it),
+            Command::Bundle(it) => bundle::run(context, it),
             Command::Serve(it) => serve::serve(context, it),
             Command::Integrate(it) => upkeep::integrate(context, it),
             Command::Invite(it) => fleet::invite(context, it),

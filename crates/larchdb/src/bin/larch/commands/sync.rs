@@ -26,8 +26,8 @@ pub struct Join {
     /// The file that `larch invite` printed, or - for standard input
     #[arg(long, value_name = "FILE")]
     invite: PathBuf,
-    /// Take the data from this replica on a local disk, and fetch only what is newer
-    #[arg(long, value_name = "DIR")]
+    /// Take the data from this bundle, or this replica on a local disk, and fetch only what is newer
+    #[arg(long, value_name = "PATH")]
     seed: Option<PathBuf>,
 }
 

@@ -1,0 +1,136 @@
+//! `bundle`: sync by file.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use clap::{Args, Subcommand};
+use larchdb::bundle::{Applied, Bundle, Scope};
+use larchdb::{MainlineId, Replica, Role};
+
+use super::files::write_whole;
+use super::write::print_save;
+use crate::context::Context;
+use crate::exit::invalid;
+use crate::output::{Row, progress, show};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write a bundle. By default a van's holds its unsent commits, and a depot's all of mainline
+    Create(Create),
+    /// Take in a bundle, as a sync with its maker would
+    Apply {
+        /// The bundle, or - for standard input
+        file: PathBuf,
+    },
+    /// Say who made a bundle and what it holds, with no replica
+    Info {
+        /// The bundle, or - for standard input
+        file: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct Create {
+    /// Where to write it
+    file: PathBuf,
+    /// Carry whatever the maker of this other bundle lacks
+    #[arg(long, value_name = "BUNDLE", group = "scope")]
+    reply_to: Option<PathBuf>,
+    /// Carry what mainline has gained since this mainline
+    #[arg(long, value_name = "MAINLINE", group = "scope")]
+    since: Option<String>,
+    /// Carry all of mainline, for `larch clone --seed`
+    #[arg(long, group = "scope")]
+    whole: bool,
+    /// Carry only the commits that mainline lacks
+    #[arg(long, group = "scope")]
+    commits: bool,
+}
+
+pub fn run(context: &mut Context, command: Command) -> Result<()> {
+    match command {
+        Command::Create(it) => create(context, it),
+        Command::Apply { file } => apply(context, &file),
+        Command::Info { file } => {
+            let bundle = Bundle::read(open(&file)?)?;
+            let maker = format!("{}, a {} of fleet {}", bundle.maker, bundle.role, bundle.fleet);
+            context.out.emit(|| row(&bundle), || format!("Made by {maker}\nCarries {}", contents(&bundle)))
+        }
+    }
+}
+
+fn create(context: &mut Context, Create { file, reply_to, since, whole, commits }: Create) -> Result<()> {
+    if file == Path::new("-") {
+        return Err(invalid("a bundle is not text; give it a file or a named pipe"));
+    }
+    let replica = context.replica()?;
+    let scope = match (reply_to, since) {
+        (Some(other), _) => Scope::Reply(Box::new(Bundle::read(open(&other)?)?)),
+        (_, Some(since)) => Scope::Since(mainline_named(&replica, &since)?),
+        _ if whole || replica.role() == Role::Depot && !commits => Scope::Whole,
+        _ => Scope::Commits,
+    };
+    let bar = progress::bar("Writing", progress::BYTES_SO_FAR, 0);
+    let bundle = write_whole(&file, |out| Ok(replica.write_bundle(&scope, bar.wrap_write(out))?));
+    drop(bar);
+    let bundle = bundle.with_context(|| format!("{} was not written", file.display()))?;
+    context.out.emit(|| row(&bundle), || format!("Wrote {}, with {}", file.display(), contents(&bundle)))
+}
+
+/// A full id may name a mainline whose trees are gone but whose steps are still stored.
+fn mainline_named(replica: &Replica, name: &str) -> Result<MainlineId> {
+    match (replica.snapshot(name), name.parse()) {
+        (Ok(snapshot), _) => Ok(snapshot.origin().mainline),
+        (Err(_), Ok(id)) => Ok(MainlineId(id)),
+        (Err(error), Err(_)) => Err(error.into()),
+    }
+}
+
+fn apply(context: &mut Context, file: &Path) -> Result<()> {
+    let replica = context.replica()?;
+    let size = file.metadata().map_or(0, |about| about.len());
+    let bar =
+        progress::bar("Applying", if size > 0 { progress::BYTES } else { progress::BYTES_SO_FAR }, size);
+    let Applied { bundle, commits_taken, commits_refused, mainline, commits_gained } =
+        replica.apply_bundle(bar.wrap_read(open(file)?))?;
+    drop(bar);
+    let row = Row::new()
+        .with("maker", &bundle.maker)
+        .text("mainline", mainline)
+        .with("commits_taken", commits_taken);
+    let row = row.with("commits_refused", commits_refused).with("commits_gained", commits_gained);
+    let [taken, gained] = [commits_taken, commits_gained].map(|count| show::count(count, "commit"));
+    let done = format!("Applied the bundle of {}: {taken} taken, {gained} new in mainline", bundle.maker);
+    let branch = replica.default_branch();
+    print_save(context, &done, row, branch, &replica.snapshot(branch)?)?;
+    if commits_refused > 0 {
+        context.out.note(format_args!("left out {} by revoked vans", show::count(commits_refused, "commit")));
+    }
+    Ok(())
+}
+
+fn open(path: &Path) -> Result<Box<dyn Read>> {
+    if path == Path::new("-") {
+        return Ok(Box::new(io::stdin()));
+    }
+    Ok(Box::new(
+        File::open(path).map_err(|error| invalid(format!("cannot read {}: {error}", path.display())))?,
+    ))
+}
+
+fn row(bundle: &Bundle) -> Row {
+    let row = Row::new().with("maker", &bundle.maker).text("role", bundle.role).text("fleet", bundle.fleet);
+    let [mainline, base] = [bundle.mainline, bundle.base].map(|id| id.map(|id| id.to_string()));
+    row.with("commits", bundle.commits).with("mainline", mainline).with("base", base)
+}
+
+fn contents(bundle: &Bundle) -> String {
+    let commits = show::count(bundle.commits, "commit");
+    match (bundle.base, bundle.mainline) {
+        (_, None) => commits,
+        (None, Some(mainline)) => format!("{commits} and all of mainline {mainline}"),
+        (Some(base), Some(mainline)) => format!("{commits} and mainline from {base} to {mainline}"),
+    }
+}

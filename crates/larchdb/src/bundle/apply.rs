@@ -1,0 +1,209 @@
+//! Taking in a bundle, with the checks that sync makes.
+
+use std::collections::BTreeSet;
+use std::io::Read;
+use std::sync::Arc;
+
+use larch_store::{Batch, Session};
+use larch_trust::{Certificate, Fact, Role, Roster};
+
+use super::header::{Bundle, Header, Leg};
+use super::stream::Reader;
+use crate::encoding::decode;
+use crate::history::{Change, Commit, HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
+use crate::replica::{HeadEdit, commit_if_any, current, retained};
+use crate::sync::{Node, packing::unpack, sections};
+use crate::{Error, Replica, Result};
+
+/// What [`Replica::apply_bundle`] did.
+#[derive(Clone, Debug)]
+pub struct Applied {
+    /// What the bundle said of itself.
+    pub bundle: Bundle,
+    /// How many of its commits were new here.
+    pub commits_taken: u64,
+    /// How many were left out because their authors are revoked.
+    pub commits_refused: u64,
+    /// This replica's mainline afterwards.
+    pub mainline: MainlineId,
+    /// How many commits that gained.
+    pub commits_gained: u64,
+}
+
+impl Replica {
+    /// Takes in a bundle's commits and mainline, as a sync with its maker would. A depot then integrates, and a
+    /// van merges mainline into its default branch. Applying a bundle again does nothing.
+    ///
+    /// One from another fleet or a revoked replica, or made for a base that is not here, is refused and changes
+    /// nothing. So is a damaged one, except that whole steps of mainline before the damage are kept.
+    pub fn apply_bundle(&self, input: impl Read) -> Result<Applied> {
+        let (header, mut reader) = Header::open(input)?;
+        let (session, maker) = (self.session()?, reader.maker.clone());
+        let roster = header.check(
+            &maker,
+            Roster::clone(&*self.roster(&session)?),
+            self.is_depot().then(|| self.now()),
+        )?;
+        let before = current(&session)?.mainline;
+        let (mut ledger, bulk_base, legs_to_skip) = self.find_bases(&session, &header, before)?;
+
+        let mut commits = Vec::new();
+        for _ in 0..header.commits {
+            let held = self.read_commit(&mut reader, &session, ledger, bulk_base.version)?;
+            ledger = held.ledger;
+            commits.push(held);
+        }
+        let node = Node::brief(self, Arc::new(drop))?;
+        // A leg is kept only once what follows it has been read, so the last waits for the end of the file.
+        let mut unkept: Option<(Session, Mainline, Mainline, &Leg)> = None;
+        let keep = |(_session, base, new, leg): (Session, _, _, &Leg)| {
+            self.learn(header.facts.clone())?;
+            node.arrive(base, new, &leg.step, false)
+        };
+        for (index, leg) in header.legs.iter().enumerate() {
+            if index < legs_to_skip {
+                reader.blocks().try_for_each(|block| block.map(drop))?;
+                continue;
+            }
+            unkept.take().map(keep).transpose()?;
+            let session = self.session()?;
+            let base =
+                retained(&session, leg.from)?.ok_or_else(|| wrong_base("mainline", leg.from, before))?;
+            let new = sections::Reader::new(reader.blocks()).apply_step(&session, base, leg.step.claim.to)?;
+            unkept = Some((session, base, new, leg));
+        }
+        reader.finish()?;
+
+        unkept.map(keep).transpose()?;
+        self.take_word(&header, &maker, &roster)?;
+        let carried = commits.len();
+        if maker.role() != Role::Depot {
+            drop_revoked(&mut commits, &roster);
+        }
+        let commits_taken = self.keep_commits(&commits)?;
+        if self.is_depot() {
+            self.integrate()?;
+        } else {
+            node.update_branch(true)?;
+        }
+        let after = current(&self.session()?)?.mainline;
+        Ok(Applied {
+            bundle: Bundle::describe(&header, &maker),
+            commits_taken,
+            commits_refused: (carried - commits.len()) as u64,
+            mainline: after.id(),
+            commits_gained: after.ledger.len() - before.ledger.len(),
+        })
+    }
+
+    /// Takes what a greeting would have brought: facts, the fleet's policy, and renewals both ways.
+    fn take_word(&self, header: &Header, maker: &Certificate, roster: &Roster) -> Result<()> {
+        let listed = roster.member(&maker.key()).map(|member| member.certificate);
+        let admission = listed.is_none().then(|| Fact::Admitted(maker.clone()));
+        self.learn(header.facts.iter().cloned().chain(admission).collect())?;
+        self.renew(listed.unwrap_or(maker))?;
+        if maker.role() == Role::Depot || !self.is_depot() {
+            self.update_policy(|old| old.max(header.policy))?;
+        }
+        let renewed = header.renewed.clone().filter(|renewed| renewed.key() == self.key());
+        renewed.map_or(Ok(()), |renewed| self.adopt_certificate(renewed))
+    }
+
+    /// The bases of the commits, and how many legs lead only to where this replica has been.
+    fn find_bases(
+        &self,
+        session: &Session,
+        header: &Header,
+        ours: Mainline,
+    ) -> Result<(Ledger, Mainline, usize)> {
+        let ledger = match tables::LEDGERS.get(session, &header.ledger_base)? {
+            Some(kept) => kept.ledger,
+            None if header.ledger_base == Ledger::default().hash() => Ledger::default(),
+            None => return Err(wrong_base("the mainline whose ledger is", header.ledger_base, ours)),
+        };
+        let bulk_base = retained(session, header.bulk_base)?
+            .ok_or_else(|| wrong_base("mainline", header.bulk_base, ours))?;
+        if self.is_depot() && !header.legs.is_empty() && header.commits == 0 {
+            let advice =
+                "depots merge for themselves, so make one with `--reply-to` a bundle from this depot";
+            return Err(Error::Invalid(format!("the bundle holds only a mainline for vans; {advice}")));
+        }
+        let mut skipped = 0;
+        for (index, leg) in header.legs.iter().enumerate() {
+            if self.is_depot() || tables::RETAINED.has(session, &leg.step.claim.to)? {
+                skipped = index + 1;
+            }
+        }
+        match header.legs.get(skipped) {
+            Some(leg) if retained(session, leg.from)?.is_none() => {
+                Err(wrong_base("mainline", leg.from, ours))
+            }
+            _ => Ok((ledger, bulk_base, skipped)),
+        }
+    }
+
+    fn read_commit(
+        &self,
+        reader: &mut Reader<impl Read>,
+        session: &Session,
+        ledger: Ledger,
+        bulk_base: Version,
+    ) -> Result<HeldCommit> {
+        let (commit, signature): (Commit, _) = decode(&reader.item()?)?;
+        commit.check(self.fleet(), &signature)?;
+        let ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, ledger.0)?);
+        commit.check_ledger(session, ledger)?;
+        let mut sections = sections::Reader::new(reader.blocks());
+        let change = if commit.bulk {
+            let mut apply = |mut version: Version| {
+                for tree in version.trees_mut() {
+                    *tree = sections.apply(session, *tree)?;
+                }
+                Ok::<_, Error>(version)
+            };
+            let before = apply(bulk_base)?;
+            commit.check_change(Change { before, after: apply(before)? })?
+        } else {
+            unpack(sections, session, Default::default(), &commit)?
+        };
+        Ok(HeldCommit { id: commit.id(), commit, signature, arrived: self.now(), change, ledger })
+    }
+
+    /// Stores, all at once, the commits that are of use here. Returns how many were new.
+    fn keep_commits(&self, commits: &[HeldCommit]) -> Result<u64> {
+        let (session, mut batch, mut taken) = (self.session()?, Batch::default(), 0);
+        let ledger = current(&session)?.mainline.ledger;
+        for held in commits {
+            let is_merged = ledger.has_merged(&session, held.id)?;
+            let is_here = if is_merged {
+                !self.is_depot() || tables::COMMITS.has(&session, &held.id)?
+            } else {
+                tables::INBOX.has(&session, &held.id)?
+            };
+            if !is_here {
+                HeadEdit::store_commit(&mut batch, held, !is_merged);
+                taken += 1;
+            }
+        }
+        commit_if_any(&session, batch).map(|()| taken)
+    }
+}
+
+/// A van may pass on a revoked crew's commit only for the sake of another crew's work that was built on it.
+fn drop_revoked(commits: &mut Vec<HeldCommit>, roster: &Roster) {
+    let mut needed = BTreeSet::new();
+    commits.sort_by_key(|held| std::cmp::Reverse(held.id));
+    commits.retain(|held| {
+        let is_kept = needed.contains(&held.id) || roster.standing(&held.commit.certificate).is_ok();
+        needed.extend(held.commit.parents.iter().copied().filter(|_| is_kept));
+        is_kept
+    });
+}
+
+fn wrong_base(kind: &str, base: impl std::fmt::Display, ours: Mainline) -> Error {
+    Error::Invalid(format!(
+        "the bundle was made for {kind} {base}, which this replica does not have; it is at {}. Make a bundle \
+         here, and have the other replica answer it with `larch bundle create FILE --reply-to BUNDLE`",
+        ours.id()
+    ))
+}

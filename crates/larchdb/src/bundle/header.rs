@@ -1,0 +1,102 @@
+//! The first item of a bundle, which says enough to refuse it before anything is changed.
+
+use std::io::Read;
+
+use larch_tree::Hash;
+use larch_trust::{Certificate, Fact, FleetId, Role, Roster};
+use serde::{Deserialize, Serialize};
+
+use super::stream::Reader;
+use crate::Result;
+use crate::encoding::decode;
+use crate::history::{Mainline, MainlineId};
+use crate::replica::Policy;
+use crate::sync::step::Step;
+
+/// After it come the commits, each with the blocks of its ledger and of its change, and then each leg's blocks.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Header {
+    /// The maker's mainline, and then earlier ones that it keeps. A reply starts from one of them.
+    pub mainlines: Vec<MainlineId>,
+    /// How many commits the maker's mainline has.
+    pub mainline_commits: u64,
+    pub facts: Vec<Fact>,
+    pub policy: Policy,
+    /// A fresh certificate for the replica that this answers.
+    pub renewed: Option<Certificate>,
+    pub commits: u64,
+    /// The first commit's ledger is a delta from this one, and each further one from the one before.
+    pub ledger_base: Hash,
+    /// What the trees of bulk commits are deltas from.
+    pub bulk_base: MainlineId,
+    pub legs: Vec<Leg>,
+}
+
+/// A delta from one mainline to the one that `step` vouches for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Leg {
+    pub from: MainlineId,
+    pub step: Step,
+}
+
+impl Header {
+    pub fn open<R: Read>(input: R) -> Result<(Header, Reader<R>)> {
+        let mut reader = Reader::begin(input)?;
+        Ok((decode(&reader.item()?)?, reader))
+    }
+
+    /// Checks the maker and every leg against `roster`, and returns that with the bundle's facts in it.
+    pub fn check(&self, maker: &Certificate, mut roster: Roster, now: Option<u64>) -> Result<Roster> {
+        roster.admit(maker, maker.key(), now)?;
+        for fact in &self.facts {
+            roster.learn(fact.clone())?;
+        }
+        roster.standing(maker)?;
+        // As in sync, the word of a depot that has since been retired is not enough for a mainline.
+        self.legs.iter().try_for_each(|leg| leg.step.check(&roster))?;
+        Ok(roster)
+    }
+}
+
+/// What a bundle says of itself.
+#[derive(Clone, Debug)]
+pub struct Bundle {
+    /// The fleet that it belongs to.
+    pub fleet: FleetId,
+    /// The name of the replica that made it.
+    pub maker: String,
+    /// Whether that is a depot or a van.
+    pub role: Role,
+    /// How many commits it carries.
+    pub commits: u64,
+    /// The mainline that it brings a van to, if any.
+    pub mainline: Option<MainlineId>,
+    /// The mainline that a van needs for that. `None` if it needs none, and the bundle can seed a new replica.
+    pub base: Option<MainlineId>,
+    pub(super) certificate: Certificate,
+    pub(super) makers_mainlines: Vec<MainlineId>,
+    pub(super) makers_commits: u64,
+}
+
+impl Bundle {
+    /// Reads the start of a bundle. Only applying it shows whether the rest is sound and its maker trusted.
+    pub fn read(input: impl Read) -> Result<Bundle> {
+        let (header, reader) = Header::open(input)?;
+        reader.maker.check(reader.maker.fleet())?;
+        Ok(Bundle::describe(&header, &reader.maker))
+    }
+
+    pub(super) fn describe(header: &Header, maker: &Certificate) -> Bundle {
+        Bundle {
+            fleet: maker.fleet(),
+            maker: maker.name().into(),
+            role: maker.role(),
+            commits: header.commits,
+            mainline: header.legs.last().map(|leg| leg.step.claim.to),
+            base: header.legs.first().map(|leg| leg.from).filter(|from| *from != Mainline::default().id()),
+            certificate: maker.clone(),
+            makers_mainlines: header.mainlines.clone(),
+            makers_commits: header.mainline_commits,
+        }
+    }
+}

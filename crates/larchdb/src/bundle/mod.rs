@@ -1,0 +1,16 @@
+//! Carrying work in a file, where there is no link or the link is too thin.
+//!
+//! A bundle holds what one side of a sync would have sent: commits, and the way to the maker's mainline.
+//! [`Replica::write_bundle`](crate::Replica::write_bundle) makes one, and
+//! [`Replica::apply_bundle`](crate::Replica::apply_bundle) checks it as sync checks a peer. Both stream.
+
+mod apply;
+mod header;
+mod seed;
+mod stream;
+mod write;
+
+pub use apply::Applied;
+pub use header::Bundle;
+pub(crate) use seed::Seed;
+pub use write::Scope;

@@ -1,0 +1,45 @@
+//! A whole bundle as the first data of a new replica, which has no certificate yet.
+
+use std::fs::File;
+use std::path::Path;
+
+use larch_store::Session;
+use larch_trust::{FleetId, Roster};
+
+use super::header::{Header, Leg};
+use super::stream::Reader;
+use crate::history::Mainline;
+use crate::sync::sections;
+use crate::{Error, Result};
+
+/// A bundle that has been found fit to seed from.
+pub struct Seed {
+    leg: Option<Leg>,
+    reader: Reader<File>,
+}
+
+impl Seed {
+    pub fn open(path: &Path, fleet: FleetId) -> Result<Seed> {
+        let (mut header, reader) = Header::open(File::open(path)?)?;
+        header.check(&reader.maker, Roster::new(fleet), None)?;
+        let leg = header.legs.pop();
+        if header.commits > 0 || leg.as_ref().is_some_and(|leg| leg.from != Mainline::default().id()) {
+            let advice = "make one with `larch bundle create FILE --whole`";
+            return Err(Error::Invalid(format!("{} holds only changes; {advice}", path.display())));
+        }
+        Ok(Seed { leg, reader })
+    }
+
+    /// Writes the mainline's trees through `session`.
+    pub fn unpack(mut self, session: &Session) -> Result<Mainline> {
+        let mut mainline = Mainline::default();
+        if let Some(leg) = self.leg {
+            mainline = sections::Reader::new(self.reader.blocks()).apply_step(
+                session,
+                mainline,
+                leg.step.claim.to,
+            )?;
+        }
+        self.reader.finish().map(|()| mainline)
+    }
+}

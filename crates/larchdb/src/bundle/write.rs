@@ -1,0 +1,205 @@
+//! Choosing what goes in a bundle, and writing it.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use larch_store::Session;
+use larch_trust::{Certificate, Role};
+
+use super::header::{Bundle, Header, Leg};
+use super::stream::Writer;
+use crate::encoding::encode;
+use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
+use crate::replica::{POLICY, current, held, retained};
+use crate::sync::sections::{self, Section};
+use crate::sync::step::HEAD;
+use crate::sync::{Node, follow::newest_first, packing::sections_of};
+use crate::{Error, Replica, Result};
+
+/// A ledger up to this size goes whole to an unknown recipient, which then needs nothing to take the commits.
+const SMALL_LEDGER: u64 = 20_000;
+/// How many of its mainlines a bundle names, for the sake of a reply.
+const NAMED_MAINLINES: usize = 16;
+
+/// What a bundle is to carry. All but [`Scope::Whole`] carry the commits that mainline lacks.
+#[derive(Clone, Debug)]
+pub enum Scope {
+    /// Only those commits: a crew's work, on its way to a depot.
+    Commits,
+    /// All of mainline, which seeds a new replica and suits any van.
+    Whole,
+    /// What mainline has gained since this one, for vans that have it.
+    Since(MainlineId),
+    /// Whatever the maker of that bundle lacks.
+    Reply(Box<Bundle>),
+}
+
+/// A bundle's contents, before they are encoded.
+struct Contents {
+    commits: Vec<HeldCommit>,
+    /// What the recipient is known to have.
+    known: Option<Mainline>,
+    legs: Vec<Leg>,
+}
+
+impl Replica {
+    /// Seals the default branch's saves, and writes a bundle to `out`. It is signed but not encrypted.
+    pub fn write_bundle(&self, scope: &Scope, out: impl Write) -> Result<Bundle> {
+        let node = Node::brief(self, Arc::new(drop))?;
+        let recipient = match scope {
+            Scope::Reply(bundle) => Some(self.admit_recipient(bundle)?),
+            _ => None,
+        };
+        if self.is_depot() {
+            self.integrate()?;
+            node.publish_all()?;
+        } else {
+            self.seal_default_branch()?;
+        }
+        let session = self.session()?;
+        let Contents { commits, known, legs } = choose(&node, &session, scope)?;
+
+        let mine = current(&session)?.mainline;
+        let has_bulk = commits.iter().any(|held| held.commit.bulk);
+        let bulk_base = if has_bulk { known.unwrap_or(mine) } else { Mainline::default() };
+        let large_ledger = commits.first().map(|held| held.ledger).filter(|it| it.len() > SMALL_LEDGER);
+        let mut ledger =
+            known.map(|it| it.ledger).or(large_ledger).filter(|_| !commits.is_empty()).unwrap_or_default();
+        let is_for_depot = recipient.is_some_and(|it| it.role() == Role::Depot);
+        let roster = self.roster(&session)?;
+        let newest = recipient.and_then(|old| roster.member(&old.key()).filter(|it| it.certificate != old));
+        let header = Header {
+            mainlines: [mine.id()]
+                .into_iter()
+                .chain(newest_first(&session)?)
+                .unique_by(|id| id.0)
+                .take(NAMED_MAINLINES)
+                .collect(),
+            mainline_commits: mine.ledger.len(),
+            policy: POLICY.get(&session, &())?.unwrap_or_default(),
+            facts: roster.facts().filter(|fact| is_for_depot || fact.for_vans()).cloned().collect(),
+            renewed: newest.map(|member| member.certificate.clone()),
+            commits: commits.len() as u64,
+            ledger_base: ledger.hash(),
+            bulk_base: bulk_base.id(),
+            legs,
+        };
+
+        let maker = self.identity(&session)?;
+        let bundle = Bundle::describe(&header, &maker.certificate);
+        let mut writer = Writer::begin(out, maker)?;
+        writer.item(&encode(&header))?;
+        for held in &commits {
+            write_commit(
+                &mut writer,
+                &session,
+                held,
+                std::mem::replace(&mut ledger, held.ledger),
+                bulk_base.version,
+            )?;
+        }
+        for leg in &header.legs {
+            write_leg(&mut writer, &node, &session, leg)?;
+        }
+        writer.finish().map(|()| bundle)
+    }
+
+    /// No data goes to a replica that would not be let in over a link.
+    fn admit_recipient<'a>(&self, bundle: &'a Bundle) -> Result<&'a Certificate> {
+        self.roster(&self.session()?)?.admit(&bundle.certificate, bundle.certificate.key(), None)?;
+        Ok(&bundle.certificate)
+    }
+}
+
+fn choose(node: &Node, session: &Session, scope: &Scope) -> Result<Contents> {
+    let load = |ids: Vec<_>| ids.into_iter().map(|id| held(session, id)).collect::<Result<Vec<_>>>();
+    let (mut commits, nothing) = (load(tables::INBOX.keys(session)?)?, Mainline::default().id());
+    let (starts, recipient) = match scope {
+        Scope::Commits => return Ok(Contents { commits, known: None, legs: Vec::new() }),
+        Scope::Whole => {
+            commits.clear();
+            (vec![nothing], None)
+        }
+        Scope::Since(start) => (vec![*start], None),
+        Scope::Reply(bundle) => ([&bundle.makers_mainlines[..], &[nothing]].concat(), Some(bundle)),
+    };
+    let known = starts.iter().filter_map(|id| retained(session, *id).transpose()).next().transpose()?;
+    // Depots merge for themselves, so they need the commits and not the mainline.
+    if recipient.is_some_and(|it| it.role == Role::Depot) {
+        let merged =
+            known.unwrap_or_default().ledger.difference(session, current(session)?.mainline.ledger)?.gained;
+        for id in merged {
+            commits.extend(tables::COMMITS.get(session, &id)?);
+        }
+        commits.sort_by_key(|held| held.id);
+        return Ok(Contents { commits, known, legs: Vec::new() });
+    }
+    // A van gets other crews' work from a depot through mainline. Its own it may have lost.
+    commits
+        .retain(|held| !node.replica().is_depot() || recipient.is_some_and(|it| it.maker == held.author()));
+    let own_commits = current(session)?.mainline.ledger.len();
+    if recipient.is_some_and(|it| it.makers_commits >= own_commits) {
+        return Ok(Contents { commits, known, legs: Vec::new() });
+    }
+    for start in starts {
+        if let Some(legs) = legs_from(node, session, start)? {
+            return Ok(Contents { commits, known, legs });
+        }
+    }
+    Err(Error::NotRetained("that mainline".into()))
+}
+
+/// One direct leg if this replica still has the trees of `from`, or else the steps that it has stored.
+fn legs_from(node: &Node, session: &Session, from: MainlineId) -> Result<Option<Vec<Leg>>> {
+    let Some(head) = HEAD.get(session, &())?.filter(|head| head.claim.to != from) else {
+        return Ok(Some(Vec::new()));
+    };
+    if retained(session, from)?.is_some() {
+        return Ok(Some(vec![Leg { from, step: head }]));
+    }
+    let steps = node.chain(session, from, head.claim.to)?;
+    Ok(steps.map(|steps| steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()))
+}
+
+fn write_commit(
+    writer: &mut Writer<impl Write>,
+    session: &Session,
+    held: &HeldCommit,
+    ledger: Ledger,
+    bulk_base: Version,
+) -> Result<()> {
+    writer.item(&encode(&(&held.commit, &held.signature)))?;
+    writer.blocks(sections::blocks(session, 0, [Section::between(session, ledger.0, held.ledger.0)]))?;
+    if !held.commit.bulk {
+        // Whole values, because by the time that a file arrives its base may have been collected.
+        let sections = sections_of(session, Default::default(), held)?;
+        return writer.blocks(sections::blocks(session, held.commit.summary.edits, sections));
+    }
+    let (before, after) = (held.change.before, held.change.after);
+    let pairs = [(bulk_base, before), (before, after)]
+        .into_iter()
+        .flat_map(|(old, new)| old.trees().into_iter().zip(new.trees()));
+    writer.blocks(sections::blocks(
+        session,
+        u64::MAX,
+        pairs.map(|(old, new)| Section::between(session, old, new)),
+    ))
+}
+
+fn write_leg(writer: &mut Writer<impl Write>, node: &Node, session: &Session, leg: &Leg) -> Result<()> {
+    let claim = leg.step.claim;
+    if let Some(parcel) = claim.parcel.filter(|parcel| claim.from == leg.from && node.shelf.has(*parcel)) {
+        return writer.blocks(node.shelf.blocks(parcel)?);
+    }
+    let trees = |id| retained(session, id)?.ok_or_else(|| Error::NotRetained(format!("mainline {id}")));
+    let (old, new) = (trees(leg.from)?, trees(claim.to)?);
+    let edits =
+        if old.version.is_empty() { u64::MAX } else { old.ledger.edits_until(session, new.ledger)? };
+    let pairs = old.trees().into_iter().zip(new.trees());
+    writer.blocks(sections::blocks(
+        session,
+        edits,
+        pairs.map(|(old, new)| Section::between(session, old, new)),
+    ))
+}
