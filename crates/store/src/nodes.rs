@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_tree::{Link, Node, Place};
+use larch_tree::{Link, Node, Nodes, Place};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::prelude::*;
@@ -15,9 +15,12 @@ use crate::store::Core;
 use crate::{DiskFile, Result};
 
 /// Smaller batches are not worth handing to other threads.
-const PARALLEL_BATCH: usize = 48;
+const MIN_TASKS: usize = 4;
+const READS_PER_TASK: usize = 24;
 /// Entries this close are prefetched as one range.
 const PREFETCH_GAP: u64 = 4096;
+/// Leaves that are read in bulk are cached only while this much stays free, so never by default.
+const KEPT_FROM_BULK: u64 = 288 << 20;
 const TYPICAL_NODE: u64 = 4096;
 /// The node's own fields, the allocator's, and the cache's.
 const NODE_OVERHEAD: usize = 256;
@@ -37,12 +40,29 @@ pub(crate) fn node_cache(bytes: u64) -> NodeCache {
     Cache::with_weighter((bytes / TYPICAL_NODE).max(1) as usize, bytes, ByMemory)
 }
 
-/// Maps in order, in parallel if the batch is large and the caller is not parallel already.
-pub(crate) fn map_batch<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Send + Sync) -> Vec<U> {
-    if items.len() >= PARALLEL_BATCH && rayon::current_thread_index().is_none() {
-        items.par_iter().with_min_len(8).map(map).collect()
+/// Maps in order: in parallel if there are enough items, at `per_task` each, and the caller is not parallel already.
+pub(crate) fn map_batch<T: Sync, U: Send>(
+    items: &[T],
+    per_task: usize,
+    map: impl Fn(&T) -> U + Send + Sync,
+) -> Vec<U> {
+    if items.len() >= MIN_TASKS * per_task && rayon::current_thread_index().is_none() {
+        items.par_iter().with_min_len(per_task).map(map).collect()
     } else {
         items.iter().map(map).collect()
+    }
+}
+
+/// Reads with no help from the thread pool, for one who holds a lock that the pool's threads may wait for.
+pub(crate) struct OnThisThread<'a>(pub &'a Core);
+
+impl Nodes for OnThisThread<'_> {
+    fn read(&self, link: &Link) -> larch_tree::Result<Arc<Node>> {
+        Ok(self.0.read(link)?)
+    }
+
+    fn write(&self, _: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
+        Err(larch_tree::Error::other("nodes cannot be written while the log is locked"))
     }
 }
 
@@ -74,11 +94,12 @@ impl Core {
             links.iter().map(|link| (link, self.cached(link))).collect();
         let misses: Vec<Link> =
             hits.iter().filter(|(_, hit)| hit.is_none()).map(|(link, _)| **link).collect();
+        let has_room = !misses.is_empty() && self.cache.weight() + KEPT_FROM_BULK < self.cache.capacity();
         let mut loaded = self.load_many(&misses, Ok).into_iter();
         let nodes = hits.into_iter().filter_map(|(link, hit)| {
             hit.map(Ok).or_else(|| {
                 Some(loaded.next()?.map(Arc::new).inspect(|node| {
-                    if link.level > 0 {
+                    if link.level > 0 || has_room {
                         self.cache.insert(link.place, node.clone());
                     }
                 }))
@@ -96,7 +117,7 @@ impl Core {
         if links.len() > 1 {
             self.prefetch(links);
         }
-        map_batch(links, |link| self.load(link).and_then(&check))
+        map_batch(links, READS_PER_TASK, |link| self.load(link).and_then(&check))
     }
 
     fn prefetch(&self, links: &[Link]) {

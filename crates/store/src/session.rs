@@ -6,11 +6,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use larch_tree::{Link, Node, Nodes, Place};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
-use crate::nodes::map_batch;
+use crate::nodes::{OnThisThread, map_batch};
 use crate::processes::Pin;
 use crate::segment::{Entry, SegmentId};
 use crate::store::Core;
@@ -18,6 +19,8 @@ use crate::{Batch, Error, Record, Result};
 
 /// The most nodes in one append, which bounds both its memory and the time that it holds a lock.
 const WRITE_BATCH: usize = 512;
+/// So many neighbours share one choice of codec.
+const ENCODE_GROUP: usize = 16;
 
 /// A snapshot of all records, and the way to read and write nodes. Clones share everything.
 ///
@@ -92,7 +95,7 @@ impl Session {
             core.bulk.seal_through(last)?;
         }
         let appender = core.log.appender()?;
-        let admitted = appender.newest().admit(self, batch);
+        let admitted = appender.newest().admit(&OnThisThread(core), batch);
         let outcome = match admitted {
             Ok(update) if update.changes.is_empty() => Ok(()),
             Ok(update) => Ok(appender.append_update(update).map(drop)?),
@@ -123,7 +126,9 @@ impl Session {
 
     fn write_batch(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
         let State { core, snapshot, written, uncommitted, is_folding, .. } = &*self.0;
-        let entries = map_batch(nodes, |node| Entry::encode(node)).into_iter().collect::<Result<Vec<_>>>()?;
+        let groups: Vec<_> = nodes.chunks(ENCODE_GROUP).collect();
+        let encoded = map_batch(&groups, 1, |group| Entry::encode_all(group));
+        let entries: Vec<Entry> = encoded.into_iter().flatten_ok().try_collect()?;
         let size = entries.iter().map(|entry| u64::from(entry.size())).sum();
         let is_large =
             uncommitted.fetch_add(size, Relaxed) + size > core.log.options.bulk_threshold() && !is_folding;

@@ -8,6 +8,8 @@ use crate::{KeyRange, Link, Node, Nodes, Result, Tree, nodes::read_all, value::l
 
 /// The most leaves that a scan reads at once. It starts with one, so a short scan reads no more than it needs.
 const MAX_READ_AHEAD: usize = 64;
+/// A long scan reads all the leaves under this many parents at once, which is enough to share among threads.
+const MAX_PARENTS_AHEAD: usize = 16;
 
 impl Tree {
     /// The keys of `range` with their values, in order.
@@ -93,13 +95,32 @@ impl Range<'_> {
                 }
                 return Ok(Some(index));
             }
-            let more = if node.level() == 1 { (self.leaves_read / 2).min(MAX_READ_AHEAD - 1) } else { 0 };
-            let links: Vec<Link> =
+            let (level, affordable) = (node.level(), self.leaves_read / 2);
+            let more = match level {
+                1 => affordable.min(MAX_READ_AHEAD - 1),
+                2 => (affordable / MAX_READ_AHEAD).min(MAX_PARENTS_AHEAD).saturating_sub(1),
+                _ => 0,
+            };
+            let mut links: Vec<Link> =
                 [index].into_iter().chain(entries.take(more)).map(|i| node.branch(i).0).collect();
-            self.leaves_read += if node.level() == 1 { links.len() } else { 0 };
+            let skips_parents = level == 2 && more > 0;
+            if skips_parents {
+                links = self.children_in_range(&links, forward)?;
+            }
+            self.leaves_read += if level == 1 || skips_parents { links.len() } else { 0 };
             self.push(&links, forward)?;
         }
         Ok(None)
+    }
+
+    /// Both `parents` and the result are in the order that they will be visited.
+    fn children_in_range(&self, parents: &[Link], forward: bool) -> Result<Vec<Link>> {
+        let mut links = Vec::new();
+        for node in read_all(self.nodes, parents)? {
+            let children = node.entries_in(&self.range).map(|index| node.branch(index).0);
+            if forward { links.extend(children) } else { links.extend(children.rev()) }
+        }
+        Ok(links)
     }
 
     /// Opens `links`, which are in the order that they will be visited.

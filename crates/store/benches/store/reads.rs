@@ -1,11 +1,13 @@
 //! Sessions, point reads, scans and verification.
 
 use anyhow::{Result, ensure};
-use larch_store::Options;
 use larch_tree::KeyRange;
 use larch_workload::Random;
 
 use crate::bench::{Bench, megabytes, timed, tree_of};
+
+/// The default, and room for everything.
+const CACHES: [u64; 2] = [256 << 20, 2 << 30];
 
 pub fn run(bench: &Bench) -> Result<()> {
     let (_, seconds) = timed(|| (0..1_000_000).try_for_each(|_| Ok(drop(bench.store.session()?))))?;
@@ -14,7 +16,7 @@ pub fn run(bench: &Bench) -> Result<()> {
     let mut random = Random::new(1);
     let records: Vec<_> =
         (0..1_000_000).map(|_| bench.workload.record(random.below(bench.workload.keys))).collect();
-    for cache_bytes in [Options::default().cache_bytes, 2 << 30] {
+    for cache_bytes in CACHES {
         let session = bench.open(cache_bytes)?.session()?;
         let tree = tree_of(&session, "main")?;
         let pass = || {
@@ -26,11 +28,17 @@ pub fn run(bench: &Bench) -> Result<()> {
         println!("point reads, {:.0} MB cache: {first:.0}/s, then {second:.0}/s", megabytes(cache_bytes));
     }
 
-    let session = bench.store.session()?;
-    let tree = tree_of(&session, "main")?;
-    let (count, seconds) = timed(|| Ok(tree.range(&session, KeyRange::ALL).filter(Result::is_ok).count()))?;
-    ensure!(count as u64 == tree.len());
-    println!("scan: {:.0} keys/s", count as f64 / seconds);
+    for cache_bytes in CACHES {
+        let session = bench.open(cache_bytes)?.session()?;
+        let tree = tree_of(&session, "main")?;
+        let pass = || {
+            let (count, seconds) =
+                timed(|| Ok(tree.range(&session, KeyRange::ALL).filter(Result::is_ok).count()))?;
+            ensure!(count as u64 == tree.len());
+            Ok(count as f64 / seconds)
+        };
+        println!("scan, {:.0} MB cache: {:.0} keys/s, then {:.0}", megabytes(cache_bytes), pass()?, pass()?);
+    }
 
     let (verified, seconds) = timed(|| Ok(bench.store.verify()?))?;
     ensure!(verified.damaged.is_empty());

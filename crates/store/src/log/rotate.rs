@@ -68,17 +68,11 @@ impl Appender<'_> {
     }
 
     fn rotate(&self, size: u32) -> Result<()> {
-        let Log { directory, options, shared, pins, tail, .. } = self.log;
+        let Log { directory, options, shared, tail, .. } = self.log;
         let sync_guard = self.sync()?;
         let (old_file, end) = (self.log.file(), self.end());
-        let (pin, file) = SegmentId::create(directory, shared, pins, true)?;
-        let next = NextLog {
-            directory,
-            options,
-            id: pin.segment,
-            next_segment: shared.get(Word::NextSegment),
-            size,
-        };
+        let (id, file) = SegmentId::create_log(directory, shared)?;
+        let next = NextLog { directory, options, id, next_segment: shared.get(Word::NextSegment), size };
 
         shared.set(Word::Appending, 1);
         let prepared = next.prepare(&*file, &self.newest()).and_then(|start| {

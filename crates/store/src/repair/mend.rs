@@ -47,8 +47,8 @@ impl Store {
         for (place, node) in nodes {
             let places: Vec<Place> =
                 node.children().map(|child| children[&fingerprint(child.hash)]).collect();
-            let entry = Entry::encode(&node.clone().with_places(places)?)?;
-            segments.entry(split(*place).0).or_default().push((*place, entry));
+            let entries = Entry::encode_all(&[node.clone().with_places(places)?.into()])?;
+            segments.entry(split(*place).0).or_default().extend([*place].into_iter().zip(entries));
         }
         for (id, entries) in segments {
             self.replace_entries(id, &entries)?;
@@ -84,7 +84,7 @@ impl Store {
             }
         }
         if !missing.is_empty() {
-            let (pin, file) = SegmentId::create(&log.directory, &log.shared, &log.pins, false)?;
+            let (pin, file) = SegmentId::create_bulk(&log.directory, &log.shared, &log.pins)?;
             let rows: Vec<Row> =
                 missing.keys().map(|&fingerprint| Row { fingerprint, ..Row::default() }).collect();
             write_footer(&*file, pin.segment, 0, &rows, 0)?;

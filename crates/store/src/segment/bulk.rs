@@ -64,7 +64,7 @@ impl Bulk {
             Some(segment) if segment.state == State::Open => segment,
             _ => {
                 self.reserve.provide_for(0)?;
-                let (pin, file) = SegmentId::create(&self.directory, &self.shared, &self.pins, false)?;
+                let (pin, file) = SegmentId::create_bulk(&self.directory, &self.shared, &self.pins)?;
                 unsealed.push_back_mut(Unsealed {
                     pin: pin.into(),
                     file,

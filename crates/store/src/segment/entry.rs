@@ -1,35 +1,20 @@
 //! A node as it is stored.
 //!
 //! ```text
-//! checksum: u64 | postcard: (codec, places of the children) | canonical bytes, perhaps compressed
+//! checksum: u64 | postcard: (places of the children, packed canonical bytes)
 //! ```
 //!
 //! The checksum covers the node's own hash and place too, so a read that passes it needs no rehashing.
 
-use std::cell::RefCell;
-use std::io;
+use std::sync::Arc;
 
-use bytes::Bytes;
-use larch_tree::{Hash, Link, MAX_NODE, Node, Place};
-use serde::{Deserialize, Serialize};
+use larch_tree::{Hash, Link, Node, Place};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zstd::bulk::{Compressor, Decompressor};
 
+use super::codec::{Chooser, Packed};
 use crate::Result;
 
 const CHECKSUM: usize = 8;
-const LEVEL: i32 = 1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Option<Compressor<'static>>> = const { RefCell::new(None) };
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
-
-#[derive(Serialize, Deserialize)]
-enum Codec {
-    Plain,
-    Zstd { len: u16 },
-}
 
 /// Enough of a hash to find a node by.
 pub(crate) fn fingerprint(hash: Hash) -> u64 {
@@ -44,29 +29,22 @@ pub(crate) struct Entry {
     body: Vec<u8>,
 }
 
-fn compress(bytes: &[u8]) -> io::Result<Vec<u8>> {
-    COMPRESSOR.with_borrow_mut(|slot| match slot {
-        Some(compressor) => compressor.compress(bytes),
-        None => slot.insert(Compressor::new(LEVEL)?).compress(bytes),
-    })
-}
-
 impl Entry {
-    pub fn encode(node: &Node) -> Result<Entry> {
-        let canonical = node.canonical();
-        // Inner nodes are mostly hashes, and are the ones that every save rewrites.
-        let compressed = (node.level() == 0).then(|| compress(canonical)).transpose()?;
-        let (codec, payload) = match &compressed {
-            Some(bytes) if bytes.len() < canonical.len() => {
-                (Codec::Zstd { len: canonical.len() as u16 }, &bytes[..])
-            }
-            _ => (Codec::Plain, &canonical[..]),
+    /// Encodes nodes that are likely to be alike, such as neighbours in a tree.
+    pub fn encode_all(nodes: &[Arc<Node>]) -> Result<Vec<Entry>> {
+        let mut chooser = Chooser::for_batch(nodes.len());
+        let encode = |node: &Arc<Node>| {
+            // Inner nodes are mostly hashes, and are the ones that every save rewrites.
+            let packed = match node.level() {
+                0 => chooser.pack(node.canonical())?,
+                _ => Packed::Plain(node.canonical()[..].into()),
+            };
+            let room = Vec::with_capacity(16 + node.places().len() * 6 + packed.size());
+            let body = postcard::to_extend(&(node.places(), packed), room)?;
+            let fingerprint = fingerprint(node.hash());
+            Ok(Entry { fingerprint, checksum: xxh3_64_with_seed(&body, fingerprint), body })
         };
-        let room = Vec::with_capacity(8 + node.places().len() * 6 + payload.len());
-        let mut body = postcard::to_extend(&(codec, node.places()), room)?;
-        body.extend_from_slice(payload);
-        let fingerprint = fingerprint(node.hash());
-        Ok(Entry { fingerprint, checksum: xxh3_64_with_seed(&body, fingerprint), body })
+        nodes.iter().map(encode).collect()
     }
 
     /// Its stored size, which always fits a row.
@@ -98,15 +76,7 @@ impl Entry {
     }
 }
 
-fn unpack(body: &[u8]) -> Option<(Bytes, Vec<Place>)> {
-    let ((codec, places), payload) = postcard::take_from_bytes(body).ok()?;
-    let canonical = match codec {
-        Codec::Plain => payload.to_vec(),
-        Codec::Zstd { len } => {
-            let mut bytes = Vec::with_capacity(usize::from(len).min(MAX_NODE));
-            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(payload, &mut bytes)).ok()?;
-            bytes
-        }
-    };
-    Some((canonical.into(), places))
+fn unpack(body: &[u8]) -> Option<(Vec<u8>, Vec<Place>)> {
+    let (places, packed): (_, Packed) = postcard::from_bytes(body).ok()?;
+    Some((packed.unpack()?, places))
 }

@@ -40,23 +40,37 @@ impl SegmentId {
         file_name.parse().ok().filter(|id| format!("{id:010}") == file_name).map(SegmentId)
     }
 
-    /// Creates an empty segment, which is pinned before it exists.
-    pub fn create(
+    /// Creates an empty bulk segment, which is pinned before it exists.
+    pub fn create_bulk(
         directory: &Directory,
         shared: &Shared,
         pins: &Arc<Pins>,
-        is_log: bool,
     ) -> Result<(Pin, Arc<dyn DiskFile>)> {
-        loop {
-            let number = shared.increment(Word::NextSegment);
-            let id = u32::try_from(number.saturating_mul(2) | u64::from(!is_log))
-                .map_err(|_| io::Error::other("the store has used up its segment numbers: clone it"))?;
-            let pin = pins.segment(SegmentId(id));
-            match directory.open(&pin.segment.name(), Access::CreateNew) {
-                // Left by a process that crashed before it committed.
-                Err(Error::Io(error)) if error.kind() == ErrorKind::AlreadyExists => {}
-                file => return Ok((pin, file?)),
-            }
+        create(directory, shared, 1, |id| pins.segment(id))
+    }
+
+    /// Creates an empty log. It needs no pin, since a collector waits for the lock that the caller holds.
+    /// And it must have none: a pinned log is read for roots, and this one may never be finished.
+    pub fn create_log(directory: &Directory, shared: &Shared) -> Result<(SegmentId, Arc<dyn DiskFile>)> {
+        create(directory, shared, 0, |id| id)
+    }
+}
+
+fn create<T>(
+    directory: &Directory,
+    shared: &Shared,
+    parity: u64,
+    claim: impl Fn(SegmentId) -> T,
+) -> Result<(T, Arc<dyn DiskFile>)> {
+    loop {
+        let id = u32::try_from(shared.increment(Word::NextSegment).saturating_mul(2) | parity)
+            .map(SegmentId)
+            .map_err(|_| io::Error::other("the store has used up its segment numbers: clone it"))?;
+        let claimed = claim(id);
+        match directory.open(&id.name(), Access::CreateNew) {
+            // Left by a process that crashed before it committed.
+            Err(Error::Io(error)) if error.kind() == ErrorKind::AlreadyExists => {}
+            file => return Ok((claimed, file?)),
         }
     }
 }

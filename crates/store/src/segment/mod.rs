@@ -1,9 +1,11 @@
 //! Segments: files of compressed nodes, which never change once they are sealed.
 
 mod bulk;
+mod codec;
 mod entry;
 mod footer;
 mod id;
+mod numbers;
 mod sealed;
 mod writer;
 

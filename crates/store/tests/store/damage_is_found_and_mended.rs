@@ -130,11 +130,13 @@ fn a_session_that_holds_the_node_from_before_a_mend_keeps_its_children() {
     // The same nodes twice, so that the mended root names the other copy of its children.
     save(&store, "twin", &contents).unwrap();
     let link = save(&store, "head", &contents).unwrap().root().unwrap();
+    store.collect().unwrap();
     let session = store.session().unwrap();
     let root = session.read(&link).unwrap();
     let damage = Damage { link, root: Tree::from_root(link), path: Vec::new(), record: "head".into() };
     let other = open(&disk).unwrap();
     other.mend(&damage, root.canonical().clone()).unwrap();
     other.collect().unwrap();
+    store.release_memory();
     assert!(root.children().all(|child| session.read(&child).is_ok()));
 }

@@ -65,6 +65,7 @@ impl Writer {
             .args(["--ignored", "--nocapture", "sound_store::writer"])
             .env(WRITER_DIR, dir)
             .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
             .spawn()
             .unwrap();
         let (lines, saved) = (BufReader::new(child.stdout.take().unwrap()).lines(), saved.clone());
@@ -76,10 +77,10 @@ impl Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        let had_failed = self.0.try_wait().unwrap().is_some();
         self.0.kill().unwrap();
         self.0.wait().unwrap();
-        assert!(!had_failed || std::thread::panicking(), "a writer failed");
+        let complaints = std::io::read_to_string(self.0.stderr.take().unwrap()).unwrap();
+        assert!(complaints.is_empty() || std::thread::panicking(), "a writer failed: {complaints}");
     }
 }
 
