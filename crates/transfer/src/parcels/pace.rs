@@ -43,6 +43,11 @@ impl<const PIECES: usize> Rate<PIECES> {
         self.bytes / self.seconds.max(1e-3)
     }
 
+    /// Whether this rate would reach `other`, but for one stall such as `other` has met.
+    pub fn could_match(&self, other: &Self) -> bool {
+        self.bytes >= other.per_second() * (self.seconds - other.jitter)
+    }
+
     pub fn rests_on(&self, pieces: usize, time: Duration) -> bool {
         self.bytes >= (pieces * PIECE) as f64 && self.seconds >= time.as_secs_f64()
     }

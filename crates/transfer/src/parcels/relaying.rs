@@ -18,6 +18,8 @@ const MAX_CREDIT: f64 = (64 * PIECE) as f64;
 /// If a trial after a hasty measure has not earned this much in this time, the measure is doubted.
 const CLEAR_CREDIT: f64 = (16 * PIECE) as f64;
 const DOUBT_AFTER: Duration = Duration::from_secs(10);
+/// Vans are not dropped before they have sent what the depot sends in this many stalls.
+const HEARING: u32 = 4;
 const LEAST_MEASURE: Duration = Duration::from_millis(400);
 /// The rates here rest on this many pieces at most.
 const MEMORY: usize = 64;
@@ -34,6 +36,7 @@ pub struct Relaying {
     together: Rate<MEMORY>,
     /// Bytes from vans since the depot's last piece.
     relayed: usize,
+    relayed_in_trial: usize,
     last_relayed: Option<Instant>,
     terms_served: u32,
 }
@@ -73,6 +76,7 @@ impl Relaying {
     /// A piece came from a van while the depot was sending.
     pub fn van_sent(&mut self, bytes: usize) {
         self.relayed += bytes;
+        self.relayed_in_trial += bytes;
         self.last_relayed = Some(Instant::now());
     }
 
@@ -85,22 +89,20 @@ impl Relaying {
         if vans_sending || relayed > 0 || lately {
             self.judge_vans(bytes as f64 + WORTH * relayed as f64, took, round_trip);
         } else if !self.is_on() {
-            self.measure_depot(bytes as f64, took);
+            self.measure_depot(bytes as f64, took, round_trip);
         }
     }
 
-    fn measure_depot(&mut self, bytes: f64, took: Duration) {
+    fn measure_depot(&mut self, bytes: f64, took: Duration, round_trip: Duration) {
         self.alone.add(bytes, took);
-        let rests_on =
-            |pieces, stalls| self.alone.rests_on(pieces, LEAST_MEASURE.max(self.alone.jitter() * stalls));
+        let least = LEAST_MEASURE.max(round_trip * 2);
+        let rests_on = |pieces, stalls| self.alone.rests_on(pieces, least.max(self.alone.jitter() * stalls));
         let (glanced, measured, now) = (rests_on(4, 3), rests_on(32, 6), Instant::now());
         match self.phase {
             Phase::Glancing if glanced => self.try_vans(Some(now + DOUBT_AFTER)),
             Phase::Measuring if measured => self.try_vans(None),
-            // A longer look shows that the vans were blamed for the depot's own slowness.
-            Phase::Off { .. } if measured && self.alone.per_second() < self.together.per_second() => {
-                self.try_vans(None)
-            }
+            // A longer look shows that the vans may have been blamed for the depot's own slowness.
+            Phase::Off { .. } if measured && self.together.could_match(&self.alone) => self.try_vans(None),
             Phase::Off { until } if now >= until => {
                 self.terms_served += 1;
                 self.phase = Phase::Measuring;
@@ -115,9 +117,10 @@ impl Relaying {
         let (alone, now) = (self.alone.per_second(), Instant::now());
         let credit = (credit + earned - alone * took.as_secs_f64()).min(MAX_CREDIT);
         let doubt_at = doubt_at.filter(|_| credit < CLEAR_CREDIT);
-        // One lost packet holds the depot's pieces back for a round trip, and a glance may have met none.
+        // One lost packet holds the depot's pieces back for a round trip or two, and a glance may have met none.
         let stall = doubt_at.map_or(Duration::ZERO, |_| round_trip).max(self.alone.jitter());
-        if credit < -MAX_DEBT - alone * stall.as_secs_f64() {
+        let heard_out = self.relayed_in_trial as f64 >= alone * (stall * HEARING).as_secs_f64();
+        if heard_out && credit < -MAX_DEBT - alone * self.alone.jitter().as_secs_f64() {
             tracing::debug!("other vans add no speed; fetching from the depot alone");
             self.stop_vans(Phase::Off { until: self.end_of_term() });
         } else if doubt_at.is_some_and(|at| now >= at) {
@@ -135,7 +138,7 @@ impl Relaying {
             "the depot alone gives {:.0} bytes a second; trying other vans",
             self.alone.per_second()
         );
-        self.together = Rate::default();
+        (self.together, self.relayed_in_trial) = (Rate::default(), 0);
         self.phase = Phase::On { credit: 0.0, until: self.end_of_term(), doubt_at };
     }
 

@@ -29,6 +29,15 @@ async fn three_links_take_two_fifths_of_the_time_and_fetch_nothing_twice() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stalls_after_lost_packets_are_not_blamed_on_relays() {
+    let (bytes, largest_parcel) = (20 * MB, 8 * MB);
+    let night =
+        Night { links: Links::Three, vans: 12, bytes, largest_parcel, round_trip_ms: 600, loss: 0.01 };
+    let night = night.run().await;
+    assert!(night.time < 0.6, "{night:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shared_radio_is_not_spent_on_relaying() {
     for round_trip_ms in [50, 600] {
         let night = night(Links::Radio, round_trip_ms).await;

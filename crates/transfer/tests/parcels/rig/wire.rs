@@ -96,7 +96,9 @@ async fn carry(
                 sleep_until(sent).await;
             }
             way.carried.fetch_add(len as u64, Relaxed);
-            let repair = if random.random_bool(way.loss) { way.round_trip } else { Duration::ZERO };
+            // Later packets reveal a loss. After the last one, only a timer does.
+            let repair = if len == PACKET { way.round_trip * 5 / 4 } else { way.round_trip * 2 };
+            let repair = repair * random.random_bool(way.loss).into();
             depart.send((sent + way.round_trip / 2 + repair, packet)).ok()?;
             acknowledge.send((sent + way.round_trip, len)).ok()?;
             if len == 0 {
