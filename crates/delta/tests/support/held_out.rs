@@ -43,7 +43,7 @@ fn log_line(fields: &mut Fields, _: &[u8], row: u64) -> Vec<u8> {
 fn xml(fields: &mut Fields, _: &[u8], row: u64) -> Vec<u8> {
     let mut text = format!("<order id='{row}' revision='{}'>\n", fields.counter(9, 1));
     for _ in 0..=fields.next(15).below(8) {
-        let mut item = Random::new(row ^ text.matches('\n').count() as u64 * 977);
+        let mut item = Random::new(row ^ (text.matches('\n').count() as u64 * 977));
         let (sku, name) = (item.below(100_000), words(&mut item, 3, 1000));
         text +=
             &format!("  <item sku='A-{sku:05}'><name>{name}</name><count>{}</count></item>\n", item.below(9));
