@@ -15,8 +15,9 @@ pub const MIRRORED: Table<(), KeptLedger> = Table::new("mirrored");
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
 const BYTES_PER_EDIT: u64 = 6000;
-/// History may always take this much, however small the data.
-const LEAST_ALLOWANCE: u64 = 16 << 20;
+/// A replica smaller than this keeps versions by age alone.
+const SMALL_VAN: u64 = 64 << 20;
+const SMALL_DEPOT: u64 = 1 << 30;
 /// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
 const MOST_VAN_MAINLINES: usize = 64;
 
@@ -49,8 +50,16 @@ impl Replica {
     }
 
     fn version_allowance(&self, usage: &Usage) -> u64 {
-        let share = if self.is_depot() { usage.disk_bytes / 4 * 3 } else { usage.disk_bytes / 8 };
-        share.max(LEAST_ALLOWANCE).min(usage.free_bytes / 2)
+        let (share, small) = if self.is_depot() {
+            (usage.disk_bytes / 4 * 3, SMALL_DEPOT)
+        } else {
+            (usage.disk_bytes / 8, SMALL_VAN)
+        };
+        if usage.disk_bytes < small.min(usage.free_bytes) {
+            u64::MAX
+        } else {
+            share.min(usage.free_bytes / 2)
+        }
     }
 
     fn drop_mainlines(&self, oldest: u64, allowance: u64) -> Result<()> {

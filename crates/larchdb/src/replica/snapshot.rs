@@ -1,6 +1,7 @@
 //! Reading one version.
 
 use std::fmt;
+use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -93,6 +94,23 @@ impl Snapshot {
     /// The number of keys in `range`, without reading them.
     pub fn count(&self, range: KeyRange) -> Result<u64> {
         Ok(self.contents().count(&self.session, range)?)
+    }
+
+    /// Cuts `range` into ascending parts of `keys` keys, the last perhaps fewer, for threads to read.
+    pub fn split(&self, range: KeyRange, keys: u64) -> Result<impl Iterator<Item = Result<KeyRange>>> {
+        let total = self.count(range.clone())?;
+        let below = self.count(KeyRange { start: Bound::Unbounded, end: range.end.clone() })? - total;
+        let ranks = (below..below + total).step_by(keys.max(1) as usize).skip(1);
+        let cuts = ranks.map(|rank| {
+            let (key, _) = self.contents().select_entries(&self.session, &[rank])?.remove(0);
+            Ok(Bound::Excluded(key))
+        });
+        let mut start = range.start;
+        Ok(cuts.chain([Ok(range.end)]).map_ok(move |end| {
+            let next =
+                if let Bound::Excluded(key) = &end { Bound::Included(key.clone()) } else { Bound::Unbounded };
+            KeyRange { start: std::mem::replace(&mut start, next), end }
+        }))
     }
 
     /// The number of open conflicts.

@@ -45,12 +45,15 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     let (mut kept, mut dropped) = (BTreeSet::new(), BTreeSet::new());
     kept.extend(HEAD.get(&session, &())?.and_then(|head| head.claim.parcel).map(|parcel| parcel.id));
 
-    let mut room = (usage.disk_bytes / if replica.is_depot() { 2 } else { 16 }).max(LEAST_ALLOWANCE);
+    let allowance = (usage.disk_bytes / if replica.is_depot() { 2 } else { 16 }).max(LEAST_ALLOWANCE);
+    let mut used = 0;
     let steps: Vec<_> = STEPS.all(&session).try_collect()?;
     for (from, it) in steps.into_iter().sorted_by_key(|(_, it)| Reverse(it.step.claim.commits)) {
         let parcel = it.step.claim.parcel;
-        if room > 0 && it.arrived >= oldest.min(recently) {
-            room = room.saturating_sub(parcel.map_or(0, |parcel| parcel.bytes));
+        // Tonight's steps give way only to a disk that is filling up: vans are still fetching them.
+        let is_fresh = it.arrived >= recently && used < usage.free_bytes / 2;
+        if is_fresh || (it.arrived >= oldest && used < allowance) {
+            used += parcel.map_or(0, |parcel| parcel.bytes);
             kept.extend(parcel.map(|parcel| parcel.id));
         } else {
             STEPS.remove(&mut batch, &from);
