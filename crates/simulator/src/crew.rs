@@ -4,6 +4,7 @@ use itertools::Itertools;
 use larchdb::{Bytes, Choice, Edit, Error, KeyRange, Replica, Role, Settings, State};
 
 use crate::audit::holds;
+use crate::machine::Machine;
 use crate::model::{Doubt, show};
 use crate::violation::Problem;
 use crate::world::World;
@@ -72,44 +73,61 @@ impl World {
         task: Task,
     ) -> larchdb::Result<Option<String>> {
         let branch = replica.branch(name)?;
-        let local = self.random.pick(&LOCAL_BRANCHES);
-        let has_local = self.machines[index].known.branches.contains_key(local);
+        let known = &self.machines[index].known.branches;
+        let is_suitable =
+            |local: &&str| known.contains_key(*local) != (task == Task::Branch) && *local != name;
+        let local = self.choose(LOCAL_BRANCHES.into_iter().filter(is_suitable).collect_vec());
         let merge = |source: &str| branch.merge(source).map(|_| source.to_owned());
-        let detail = match task {
-            Task::Save => {
+        let detail = match (task, local) {
+            (Task::Save, _) => {
                 let edits = (0..=self.random.below(3)).map(|_| self.some_edit()).collect();
                 self.save(index, name, edits)?
             }
-            Task::Commit => format!("{:?}", branch.commit("")?),
-            Task::Resolve if branch.snapshot()?.conflict_count() > 0 => {
+            (Task::Commit, _) => format!("{:?}", branch.commit("")?),
+            (Task::Resolve, _) if branch.snapshot()?.conflict_count() > 0 => {
                 let choice = Choice::Side(self.random.below(2) as usize);
                 self.unpredicted(index, name, || branch.resolve(KeyRange::ALL, &choice))?
             }
-            Task::Undo => self.unpredicted(index, name, || branch.undo())?,
-            Task::Revert => {
+            (Task::Undo, _) => self.unpredicted(index, name, || branch.undo())?,
+            (Task::Revert, _) => {
                 let commits = self.machines[index].known.branches[name].sealed.commits.clone();
                 let Some(id) = self.choose(commits.iter().skip(1)) else { return Ok(None) };
                 self.unpredicted(index, name, || branch.revert(&id.to_string()))?
             }
-            Task::Branch if !has_local => replica.create_branch(local, name).map(|_| local.into())?,
-            Task::DeleteBranch if has_local => {
+            (Task::Branch, Some(local)) => replica.create_branch(local, name).map(|_| local.into())?,
+            (Task::DeleteBranch, Some(local)) => {
                 self.machines[index].known.branches.entry(local.into()).and_modify(|it| it.may_vanish = true);
                 replica.delete_branch(local).map(|_| local.into())?
             }
-            Task::MergeLocal if has_local && local != name => merge(local)?,
-            Task::MergeCrew => {
+            (Task::MergeLocal, Some(local)) => merge(local)?,
+            (Task::MergeCrew, _) => {
                 let offered = replica.status()?.inbox.into_iter().map(|entry| entry.summary.branch);
                 match self.choose(offered.filter(|it| it.starts_with("crew/") && it != name)) {
                     Some(crew) => merge(&crew)?,
                     None => return Ok(None),
                 }
             }
-            Task::MergeMain if name != "main" => merge("main")?,
-            Task::Integrate if replica.role() == Role::Depot => replica.integrate()?.commits.to_string(),
-            Task::Collect => self.collect(index, replica)?,
+            (Task::MergeMain, _) if name != "main" => merge("main")?,
+            (Task::Integrate, _) if replica.role() == Role::Depot => replica.integrate()?.commits.to_string(),
+            (Task::Collect, _) => self.collect(index, replica)?,
             _ => return Ok(None),
         };
         Ok(Some(detail))
+    }
+
+    /// A machine where the task has something to work on, if there is any.
+    pub fn place_for(&mut self, task: Task) -> Option<usize> {
+        let suits = |machine: &Machine| match task {
+            Task::MergeLocal | Task::DeleteBranch => machine.known.branches.len() > 1,
+            Task::Integrate => machine.role == Role::Depot,
+            Task::MergeCrew => machine
+                .replica
+                .iter()
+                .filter_map(|it| it.status().ok())
+                .any(|status| status.inbox.iter().any(|entry| entry.summary.author != machine.name)),
+            _ => true,
+        };
+        self.any(|machine| machine.is_running() && suits(machine))
     }
 
     fn some_edit(&mut self) -> Edit {

@@ -2,12 +2,13 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use larchdb::Role;
+use larchdb::{Edit, Role};
 use tokio::time::Instant;
 
 use crate::links::Connection;
 use crate::machine::EPOCH;
 use crate::trace;
+use crate::violation::Problem;
 use crate::wire::Break;
 use crate::world::World;
 
@@ -144,6 +145,15 @@ impl World {
         disk.set_capacity(Some(disk.used_bytes() + room));
         let duration = self.some_time(40_000);
         self.after(duration, move |_| disk.set_capacity(None));
+        // The log has room in hand, which small saves would take a long time to use up.
+        if self.one_in(3)
+            && let Some(replica) = self.machines[index].replica.clone()
+        {
+            let value = Vec::from_iter((0..10_000).flat_map(|_| self.random.bits().to_le_bytes()));
+            let saved = self.save(index, replica.default_branch(), vec![Edit::put("filler", value)]);
+            self.judge(index, saved.map_err(Problem::from));
+            self.end_turn(index, "saving");
+        }
     }
 
     fn split(&mut self) {

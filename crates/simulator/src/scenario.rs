@@ -149,6 +149,7 @@ impl World {
             }
             _ => {
                 let task = self.choose(self.plan.tasks.clone())?;
+                let index = self.place_for(task)?;
                 self.work(index, task);
             }
         }

@@ -90,6 +90,7 @@ impl Node {
                     .collect::<Result<_>>()
             })
             .await?;
+        tracing::debug!(peer = peer.name(), ?offers, "merged commits are offered again");
         self.announce(peer, &self.view());
         peer.told.lock().news_sent += 1;
         tell(&peer.caller, &Notice::News(Box::new(News { offers, ..News::default() })));

@@ -139,6 +139,7 @@ impl Node {
     }
 
     async fn fetch_mainline(&self, peer: &Peer, head: Step) -> Result<()> {
+        tracing::debug!(peer = peer.name(), "no steps lead to the mainline, so trees are compared");
         let [ledger, version @ ..] = self.roots_of(peer, head.claim.to).await?;
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;
@@ -186,6 +187,8 @@ impl Node {
         if new.ledger.covers(&session, current(&session)?.mainline.ledger)? {
             self.replica.install(&session, &mut batch, &kept)?;
             HEAD.set(&mut batch, &(), step);
+        } else {
+            tracing::debug!(mainline = ?new.id(), "a mainline that lacks commits of ours is kept on the side");
         }
         Ok(session.commit(batch)?)
     }

@@ -125,6 +125,7 @@ impl Node {
 
     async fn replay(&self, step: PlanStep) -> Result<usize> {
         let (from, to) = (step.from, step.to);
+        tracing::debug!(?from, ?to, "another depot's step is replayed");
         let (merged, reached) = self
             .write(move |node| {
                 let merged = node.replica.advance_mainline(|session, mainline| {

@@ -83,6 +83,7 @@ impl Node {
         depot: &Peer,
         to: MainlineId,
     ) -> Result<(Vec<PlanStep>, Vec<crate::CommitId>)> {
+        tracing::debug!(peer = depot.name(), "depots share no mainline, so ledgers are compared");
         let roots = self.roots_of(depot, to).await?;
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;

@@ -173,6 +173,7 @@ impl Node {
                 }
                 _ => return Ok(Some(from)),
             };
+            tracing::debug!(?from, ?to, edits, "a direct step is built");
             self.make_step(&session, &mut batch, Some(base), from, target, edits)?;
             session.commit(batch)?;
             return Ok(Some(from));

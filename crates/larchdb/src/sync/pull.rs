@@ -85,8 +85,10 @@ impl Node {
         if !self.write(move |node| node.lacks(id, is_twin)).await? {
             return Ok(());
         }
+        tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
         let mut whole = false;
         while !self.fetch_commit(peer, id, whole).await? {
+            tracing::debug!(?id, "a commit's base is not here, so it is fetched whole");
             if std::mem::replace(&mut whole, true) {
                 return Err(Error::Malformed(
                     "answer: it is patched, though a whole change was asked for".into(),

@@ -108,6 +108,7 @@ impl Node {
             &head.tips,
         );
         let Some(twin) = tables::SLOTS.get(session, &slot)? else { return Ok(None) };
+        tracing::debug!(?twin, "this replica is a copy whose original went on to commit");
         let committed = held(session, twin)?.change;
         for batch in
             batches(Change { before: head.sealed, after: head.working }.updates(session), Update::weight)
@@ -135,7 +136,10 @@ impl Node {
             match (crate::history::BranchHead { mainline, tips: vec![id], ..Default::default() })
                 .pending(session, &[])
             {
-                Ok(_) => later.push(id),
+                Ok(_) => {
+                    tracing::debug!(?id, "a later commit of this replica's own is taken back");
+                    later.push(id);
+                }
                 Err(Error::MissingChange(_)) => {}
                 Err(error) => return Err(error),
             }
