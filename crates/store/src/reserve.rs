@@ -18,8 +18,8 @@ impl Reserve {
     /// so that they, and not the collector, are the ones who find the disk full.
     pub fn provide_for(&self, added: u32) -> Result<()> {
         let file = self.directory.open(RESERVE, Access::Create)?;
-        // A new log needs the least. The most is the live part of a segment that is worth rewriting.
-        let least = u64::from(self.options.log_bytes / 8) + 1024;
+        let least = self.least();
+        // The live part of a segment that is worth rewriting.
         let most = least + u64::from(self.options.segment_bytes / 4 * 3);
         let size = file.size()?;
         let wanted = (size + u64::from(added / 4)).clamp(least, most);
@@ -30,6 +30,18 @@ impl Reserve {
             file.allocate(wanted)?;
         }
         Ok(())
+    }
+
+    /// Twice what a new log needs.
+    fn least(&self) -> u64 {
+        u64::from(self.options.log_bytes / 8) + 1024
+    }
+
+    /// Frees a little room for a commit that lets data go, but never what the collector cannot do without.
+    pub fn lend(&self, bytes: u32) -> Result<()> {
+        let file = self.directory.open(RESERVE, Access::Create)?;
+        let left = file.size()?.checked_sub(bytes.into()).filter(|left| *left >= self.least() / 2);
+        Ok(file.set_len(left.ok_or(Error::Full)?)?)
     }
 
     /// Frees the room until the result is dropped. Meanwhile no writer may take more.

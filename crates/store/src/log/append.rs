@@ -74,11 +74,22 @@ impl Appender<'_> {
         }
         let mut cursor = self.log.tail.lock().cursor;
         let next_segment = self.log.shared.get(Word::NextSegment);
-        self.append(&commit_frame(&mut cursor, self.durable_offset(), next_segment, update)?, 0)?;
+        let removes = update.changes.iter().any(|(_, change)| change.record.is_none());
+        let frame = commit_frame(&mut cursor, self.durable_offset(), next_segment, update)?;
+        match self.append(&frame, 0) {
+            Err(Error::Full) if removes => {
+                self.catch_up()?;
+                // If the failed write left the frame whole after all, it is in.
+                if self.end() < cursor.at {
+                    self.grow_into_reserve(cursor.at.offset)?;
+                    self.append(&frame, 0)?;
+                }
+            }
+            outcome => outcome?,
+        }
         Ok(cursor.at)
     }
 
-    /// Records how much is durable, so that rot in the last commit cannot pass for a torn write.
     pub(super) fn append_mark(&self) -> Result<()> {
         let (mut cursor, mut bytes) = (self.log.tail.lock().cursor, Vec::new());
         cursor.write(&mut bytes, Kind::Mark, self.durable_offset(), |_| {});
@@ -111,6 +122,13 @@ impl Appender<'_> {
         shared.advance(Word::End, end);
         shared.set(Word::Appending, 0);
         Ok(())
+    }
+
+    fn grow_into_reserve(&self, needed: u32) -> Result<()> {
+        let (file, step) = (self.log.file(), self.log.options.log_step());
+        let old = file.size()?.min(needed.into()) as u32;
+        self.log.reserve.lend((needed - old).next_multiple_of(step))?;
+        write_zeros(&*file, old, needed, step)
     }
 
     /// Makes the file at least `needed` bytes long, and returns its size.

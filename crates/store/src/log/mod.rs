@@ -12,7 +12,6 @@ mod sync;
 mod tail;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Condvar, Mutex};
 
@@ -42,7 +41,6 @@ pub(crate) struct Log {
     /// Whether a thread of this process is syncing for the others.
     has_leader: Mutex<bool>,
     synced: Condvar,
-    has_synced: AtomicBool,
 }
 
 impl Log {

@@ -32,20 +32,27 @@ impl Log {
             Some(tail) => tail,
             None => open_current(&directory, &shared)?,
         };
-        Ok(Log {
+        // Recovery syncs nothing if a mark already covers the last commit.
+        let is_unmarked = is_first
+            && shared.position(Word::Durable).offset > tail.checkpoint_end
+            && shared.get(Word::Syncing) == 0;
+        let log = Log {
             append_lock: FairLock::open(&directory, &shared, "append")?,
             sync_lock: FairLock::open(&directory, &shared, "sync")?,
             reserve: Reserve { directory: directory.clone(), options },
             tail: Mutex::new(tail),
             has_leader: Mutex::new(false),
             synced: Condvar::new(),
-            has_synced: false.into(),
             directory,
             options,
             shared,
             pins,
             door,
-        })
+        };
+        if is_unmarked {
+            log.mark();
+        }
+        Ok(log)
     }
 }
 

@@ -1,7 +1,5 @@
 //! Making the log durable, once for all who wait.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use parking_lot::MutexGuard;
 
 use super::append::Appender;
@@ -28,9 +26,16 @@ impl Log {
             let outcome = MutexGuard::unlocked(&mut has_leader, || self.lead(position));
             *has_leader = false;
             self.synced.notify_all();
-            outcome?;
+            drop(has_leader);
+            return outcome.map(|()| self.mark());
         }
         Ok(())
+    }
+
+    /// Records how much is durable, so that rot in the last commit cannot pass for a torn write.
+    /// The mark is not synced, and nothing is lost without it.
+    pub(super) fn mark(&self) {
+        let _ = self.appender().and_then(|appender| appender.append_mark());
     }
 
     fn lead(&self, position: Position) -> Result<()> {
@@ -53,7 +58,6 @@ impl Log {
         file.sync()?;
         self.shared.advance(Word::Durable, end);
         self.shared.set(Word::Syncing, 0);
-        self.has_synced.store(true, Relaxed);
         Ok(())
     }
 }
@@ -80,14 +84,5 @@ impl Appender<'_> {
         }
         log.sync_file(&*file)?;
         Ok(guard)
-    }
-}
-
-impl Drop for Log {
-    fn drop(&mut self) {
-        if self.has_synced.load(Relaxed) {
-            // The mark only sharpens the diagnosis of later damage. Nothing is lost without it.
-            let _ = self.appender().and_then(|appender| appender.append_mark());
-        }
     }
 }

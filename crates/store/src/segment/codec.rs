@@ -134,7 +134,7 @@ mod tests {
 
     fn text(rng: &mut impl Rng) -> Vec<u8> {
         let alphabets: [&[u8]; 5] =
-            [b"0123456789", b"0-", b"-9,\xff\0", b"000000000000000000001-a", b"/09:.-"];
+            [b"0123456789", b"0-", b"-9,\xff\0\xb5", b"000000000000000000001-a", b"/09:.-"];
         let (alphabet, longest) = (alphabets.choose(rng).unwrap(), [3, 40, MAX_NODE].choose(rng).unwrap());
         (0..rng.random_range(0..=*longest)).map(|_| *alphabet.choose(rng).unwrap()).collect()
     }

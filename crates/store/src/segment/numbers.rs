@@ -3,6 +3,8 @@
 //! Numbers defeat a general compressor twice: they cut its matches short, and they share one code with
 //! letters. With each number replaced by one `0` the rest repeats, and digits pack at three in ten bits.
 
+use itertools::Itertools;
+
 /// The most digits in a number. A longer run is several numbers.
 const LONGEST: usize = 15;
 /// Set in a shape if a minus sign comes first. The low bits count the digits.
@@ -31,27 +33,59 @@ pub(super) struct Parts<T> {
     pub digits: T,
 }
 
-pub(super) fn split(text: &[u8]) -> Parts<Vec<u8>> {
-    let (mut skeleton, mut shapes) = (Vec::with_capacity(text.len()), Vec::with_capacity(text.len() / 2));
-    let mut digits = Vec::with_capacity(text.len() + DOZEN);
-    let mut at = 0;
-    while let Some(&byte) = text.get(at) {
-        if !byte.is_ascii_digit() {
-            skeleton.push(byte);
-            at += 1;
-            continue;
-        }
-        let number = text[at..].iter().take(LONGEST).take_while(|byte| byte.is_ascii_digit());
-        let before = digits.len();
-        digits.extend(number.map(|digit| digit - b'0'));
-        let count = digits.len() - before;
-        let has_minus = skeleton.last() == Some(&b'-');
-        skeleton.truncate(skeleton.len() - usize::from(has_minus));
-        skeleton.push(b'0');
-        shapes.push(count as u8 | (MINUS * u8::from(has_minus)));
-        at += count;
+/// The top bit of each byte of `word` that is a digit.
+fn digit_bits(word: u64) -> u64 {
+    const ONES: u64 = u64::MAX / 255;
+    let from_zero = word ^ (ONES * b'0' as u64);
+    !(((from_zero & (ONES * 0x7f)) + ONES * (0x80 - 10)) | from_zero) & (ONES * 0x80)
+}
+
+/// Where each run of digits begins and ends, in the whole blocks of `text`.
+fn edges(text: &[u8]) -> impl Iterator<Item = usize> {
+    let mut carry = 0;
+    text.as_chunks::<64>().0.iter().enumerate().flat_map(move |(index, block)| {
+        // The product gathers a word's eight top bits into its top byte.
+        let gather =
+            |word: &[u8; 8]| digit_bits(u64::from_le_bytes(*word)).wrapping_mul(0x0002_0408_1020_4081) >> 56;
+        let digits = block.as_chunks().0.iter().rfold(0, |bits, word| bits << 8 | gather(word));
+        let mut edges = digits ^ (digits << 1 | carry);
+        carry = digits >> 63;
+        std::iter::from_fn(move || {
+            let bit = (edges != 0).then(|| edges.trailing_zeros() as usize)?;
+            edges &= edges - 1;
+            Some(index * 64 + bit)
+        })
+    })
+}
+
+/// Appends the first `len` bytes of `from`. Most are few, and a copy of fixed size needs no branch on how few.
+fn append(to: &mut Vec<u8>, from: &[u8], len: usize) {
+    let end = to.len() + len;
+    match from.first_chunk::<16>() {
+        Some(chunk) if len <= 16 => to.extend_from_slice(chunk),
+        _ => to.extend_from_slice(&from[..len]),
     }
-    digits.resize(digits.len().next_multiple_of(DOZEN), 0);
+    to.truncate(end);
+}
+
+pub(super) fn split(text: &[u8]) -> Parts<Vec<u8>> {
+    // Padding ends the last run, and fills the last block.
+    let padded = [text, &[0; 64]].concat();
+    let [mut skeleton, mut shapes, mut digits] = [(); 3].map(|()| Vec::with_capacity(padded.len()));
+    let mut at = 0;
+    for (mut start, end) in edges(&padded).tuples() {
+        while start < end {
+            let (count, has_minus) = (LONGEST.min(end - start), start > 0 && padded[start - 1] == b'-');
+            append(&mut skeleton, &padded[at..], start - at - usize::from(has_minus));
+            skeleton.push(b'0');
+            shapes.push(count as u8 | (MINUS * u8::from(has_minus)));
+            append(&mut digits, &padded[start..], count);
+            start += count;
+            at = start;
+        }
+    }
+    skeleton.extend_from_slice(&text[at..]);
+    digits.resize(digits.len().next_multiple_of(DOZEN), b'0');
     Parts { skeleton, shapes, digits: pack(&digits) }
 }
 
@@ -62,7 +96,7 @@ fn pack(digits: &[u8]) -> Vec<u8> {
             .as_chunks()
             .0
             .iter()
-            .map(|&[a, b, c]| u64::from(a) * 100 + u64::from(b) * 10 + u64::from(c));
+            .map(|&[a, b, c]| u64::from(a % 16) * 100 + u64::from(b % 16) * 10 + u64::from(c % 16));
         packed.extend_from_slice(
             &groups.rfold(0, |bits, group| bits << 10 | group).to_le_bytes()[..PACKED_DOZEN],
         );

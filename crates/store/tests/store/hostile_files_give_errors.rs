@@ -59,7 +59,7 @@ fn is_log(path: &Path) -> bool {
 fn rot_in_any_byte_of_the_log_never_passes_for_a_torn_write() {
     let (disk, store) = new_store();
     (1..=3).for_each(|n| set(&store.session().unwrap(), "head", data(n)).unwrap());
-    drop(store);
+    // The store stays open, so each copy is what a killed process would leave.
     for offset in 0..400 {
         let disk = disk.copy();
         disk.flip(&segments(&disk)[0], offset).unwrap();
