@@ -17,7 +17,7 @@ pub const LEAST_PIECE: u64 = 4 << 10;
 /// The most requests that are unanswered or whose entries are not yet written.
 const MAX_REQUESTS: usize = 128;
 /// The most weight that those may add up to.
-const MAX_WEIGHT: u64 = 96 << 20;
+const MAX_WEIGHT: u64 = 48 << 20;
 /// The least traffic that is worth an fsync.
 const LEAST_SAVED: u64 = 16 << 10;
 const DISTANT: Duration = Duration::from_millis(20);
