@@ -128,3 +128,17 @@ fn a_clone_seeded_from_a_local_import_fetches_only_what_differs() {
         |event| if let larchdb::sync::Event::Disconnected { sent, .. } = event { Some(sent) } else { None };
     assert!(fleet.served.events.iter().find_map(sent).unwrap() < 10_000);
 }
+
+#[test]
+fn a_van_does_not_download_its_own_day_yet_can_relay_it() {
+    let fleet = Fleet::with_keys(20_000);
+    let (van, other) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&van)
+        .save((0..1000).map(|n| Edit::put(key(n * 20), larchdb::Hash::of(key(n).as_bytes()).0.to_vec())))
+        .unwrap();
+    let own = fleet.sync(&van).traffic;
+    assert!(own.sent > 32_000 && own.received < 3000, "{own:?}");
+
+    let relayed = other.sync(&serve(&van, &[]).address).unwrap();
+    assert!(relayed.is_same_mainline && relayed.traffic.received < 40_000, "{relayed:?}");
+}

@@ -57,6 +57,12 @@ impl Node {
                 continue;
             }
             let last = queued.last().map(|step| step.claim.to);
+            if last.is_none()
+                && !view.inbox.is_empty()
+                && self.write(move |node| node.derive_step(&head)).await?
+            {
+                continue;
+            }
             let steps = match self.route_from(&peer, head, last).await {
                 Err(Error::Net(larch_net::Error::Closed(_))) if !self.is_brief => continue,
                 steps => steps.inspect_err(|_| self.give_up_on(&peer, head))?,

@@ -19,6 +19,7 @@ mod housekeeping;
 mod lead;
 mod message;
 mod node;
+mod own_step;
 pub(crate) mod packing;
 mod parcels;
 mod peer;

@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
+use larch_transfer::Parcel;
 use larch_tree::KeyRange;
 
 use super::Node;
@@ -80,23 +81,30 @@ impl Node {
         to: Mainline,
         edits: u64,
     ) -> Result<Step> {
-        let encode = |base: Mainline| {
-            let trees = base.trees().into_iter().zip(to.trees());
-            let sections = trees.map(|(old, new)| Section::between(session, old, new));
-            self.shelf.put(sections::blocks(session, edits, sections))
-        };
         let claim = Claim {
             from,
             to: to.id(),
             commits: to.ledger.len(),
             edits,
-            parcel: base.map(encode).transpose()?,
+            parcel: base.map(|base| self.encode_step(session, base, to, edits)).transpose()?,
         };
         let step = Step::sign(claim, &self.replica.identity(session)?);
         if base.is_some() {
             STEPS.set(batch, &from, &KeptStep { step, arrived: self.replica.now() });
         }
         Ok(step)
+    }
+
+    pub(super) fn encode_step(
+        &self,
+        session: &Session,
+        base: Mainline,
+        to: Mainline,
+        edits: u64,
+    ) -> Result<Parcel> {
+        let trees = base.trees().into_iter().zip(to.trees());
+        let sections = trees.map(|(old, new)| Section::between(session, old, new));
+        Ok(self.shelf.put(sections::blocks(session, edits, sections))?)
     }
 
     /// Steps to the head from the first of `starts` that has any.
