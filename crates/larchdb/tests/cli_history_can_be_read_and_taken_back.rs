@@ -27,6 +27,7 @@ fn old_versions_stay_readable() {
         [&history[0]["commit"], &history[0]["author"], &history[0]["old"]],
         [&second[..], "depot-1", "1"]
     );
+    assert!(larch.ok("show before").ends_with("first\n+ a\t1"));
     assert!(larch.ok("show").ends_with("second\n~ a\n    1 -> 2"));
 }
 

@@ -58,7 +58,9 @@ fn failures_have_their_own_codes() {
     let larch = Scratch::with_depot();
     larch.fails(1, "import absent.jsonl", "absent.jsonl");
     larch.fails(2, "put a", "<VALUE");
-    larch.fails(3, "-C nowhere root", "nowhere");
+    larch.fails(3, "-C nowhere root", "larch init");
+    larch.fails(2, "serve --peer depot-1", "host:port");
+    larch.fails(4, "export -o parcels.xlsx", "--format");
     larch.fails(3, "root nothing", "nothing");
     larch.fails(4, &format!("put {} v", "k".repeat(1025)), "1024");
     larch.fails(4, "put a --file /dev/zero", "too long");

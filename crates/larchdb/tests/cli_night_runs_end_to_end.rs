@@ -110,3 +110,25 @@ fn a_used_invitation_and_a_revoked_van_are_refused() {
     assert!(members.iter().any(|member| member["name"] == "van-1" && member["revoked"] == true));
     larch.fails(6, &format!("-C van-1 sync {address}"), "revoked");
 }
+
+#[test]
+fn damage_is_reported_and_mended_from_a_peer() {
+    let larch = Scratch::with_depot();
+    let row = |i: u64| format!("{i},{}\n", i.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    larch.write("rows.csv", format!("key,value\n{}", String::from_iter((0..300_000).map(row))));
+    larch.ok("import rows.csv");
+    let (_server, address) = larch.serve("depot");
+    larch.add_van("van-1", &address);
+    let segments = larch.path("van-1/segments").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    for path in segments {
+        let mut bytes = std::fs::read(&path).unwrap();
+        if let Some(byte) = bytes.get_mut(100_000).filter(|byte| **byte != 0) {
+            *byte ^= 1;
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
+    larch.fails(8, "-C van-1 verify", "--repair-from");
+    larch.fails(8, "-C van-1 export", "damaged");
+    larch.ok(&format!("-C van-1 verify --repair-from {address}"));
+    assert!(larch.ok("-C van-1 export") == larch.ok("export"));
+}

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::io;
 use std::process::ExitCode;
 
-use larchdb::ErrorKind;
+use larchdb::{ErrorKind, Refusal};
 
 use crate::output::{Row, to_stderr};
 
@@ -55,12 +55,31 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
             error.to_string(),
             |all, cause| if all.contains(&cause) { all } else { format!("{all}: {cause}") },
         );
+    let advice = error.downcast_ref().and_then(advice);
+    let message = advice.map_or(message.clone(), |advice| format!("{message}; {advice}"));
     if json {
         to_stderr(&Row::new().with("error", name).with("code", code).with("message", message).finish());
     } else {
         to_stderr(format!("larch: {message}").as_bytes());
     }
     ExitCode::from(code)
+}
+
+/// The next step, where it is a command and so not for the library to name.
+fn advice(error: &larchdb::Error) -> Option<&'static str> {
+    use larchdb::Error::{NotFound, Refused, Store};
+    Some(match error {
+        Store(larch_store::Error::NotAStore { .. }) => {
+            "name a replica with -C DIR, or make one with `larch init` or `larch clone`"
+        }
+        Refused(Refusal::NotOwner { .. }) => "save on this replica's own branch, and a depot will merge it",
+        NotFound { kind: "member", .. } => "`larch members` lists them",
+        NotFound { kind: "commit", .. } => "`larch log` lists them",
+        NotFound { kind: "branch", .. } => "`larch branch` lists them, and `larch branch NAME` makes one",
+        NotFound { kind: "tag", .. } => "`larch tag` lists them",
+        NotFound { .. } => "`larch branch`, `larch tag` and `larch log` list them, and --prefix selects keys",
+        _ => return None,
+    })
 }
 
 fn kind(error: &(dyn Error + 'static)) -> Option<ErrorKind> {

@@ -92,6 +92,20 @@ impl Range {
     }
 }
 
+/// Checks the form of an address, or of several with commas between, which a server would otherwise dial for ever.
+pub fn address(text: &str) -> Result<String, &'static str> {
+    let has_port = |one: &str| {
+        one.trim().rsplit_once(':').is_some_and(|(host, port)| {
+            !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
+        })
+    };
+    if text.split(',').all(has_port) {
+        Ok(text.into())
+    } else {
+        Err("an address is host:port, such as 127.0.0.1:7400")
+    }
+}
+
 /// A file, or standard input for `-`, with its length if that is known.
 pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
     if path == "-" {

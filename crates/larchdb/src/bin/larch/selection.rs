@@ -1,6 +1,7 @@
 //! A range of one version, as the writers of files read it.
 
 use indicatif::ProgressBar;
+use itertools::Itertools;
 use larch_formats::{Entry, Source};
 use larchdb::{KeyRange, Snapshot};
 
@@ -13,7 +14,8 @@ pub struct Selection {
 impl Source for Selection {
     fn parts(&self, keys: u64) -> impl Iterator<Item = larch_tree::Result<KeyRange>> {
         self.progress.reset();
-        std::iter::once(Ok(self.range.clone())).inspect(move |_| self.progress.inc(keys))
+        let parts = std::iter::once(self.snapshot.split(self.range.clone(), keys)).flatten_ok();
+        parts.map(|part| Ok(part??)).inspect(move |_| self.progress.inc(keys))
     }
 
     fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use indicatif::HumanCount;
 use itertools::Itertools;
 use larchdb::{Changed, ErrorKind, Update};
 
@@ -65,7 +66,7 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(&self.0.iter().map(|(name, count)| format!("{count} {name}")).join(", "))
+        out.write_str(&self.0.iter().map(|(name, count)| format!("{} {name}", HumanCount(*count))).join(", "))
     }
 }
 
@@ -91,22 +92,24 @@ pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<(
 
 #[derive(Args)]
 pub struct Show {
-    /// The commit, as `larch log` names it [default: the branch's newest]
+    /// A commit as `larch log` names it, or a branch or tag for its newest [default: the branch being worked on]
     commit: Option<String>,
     #[command(flatten)]
     listing: Listing,
 }
 
 pub fn show(context: &mut Context, Show { commit, listing }: Show) -> Result<()> {
-    let commit = match commit {
-        Some(commit) => commit,
-        None => {
-            let newest = context.snapshot(&Revision::default())?.log()?.next().transpose()?;
-            let none = || failure(ErrorKind::NotFound, "there is no commit yet; `larch commit` makes one");
-            newest.ok_or_else(none)?.id.to_string()
+    let (replica, name) = (context.replica()?, context.revision_name(&Revision { revision: commit })?);
+    let view = match replica.show(&name) {
+        Err(larchdb::Error::NotFound { .. }) => {
+            let newest = replica.snapshot(&name)?.log()?.next().transpose()?;
+            let none = || {
+                failure(ErrorKind::NotFound, format!("{name} has no commit yet; `larch commit` makes one"))
+            };
+            replica.show(&newest.ok_or_else(none)?.id.to_string())?
         }
+        found => found?,
     };
-    let view = context.replica()?.show(&commit)?;
     context.out.emit(|| show::commit_row(&view.entry), || show::commit(&view.entry))?;
     listing.print(&mut context.out, Row::new, view.updates(listing.range.keys()?)?)
 }

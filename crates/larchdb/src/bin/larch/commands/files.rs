@@ -131,7 +131,7 @@ pub struct Export {
 pub fn export(context: &mut Context, Export { revision, output, format, range }: Export) -> Result<()> {
     let (snapshot, range) = (context.snapshot(&revision)?, range.keys()?);
     let output = output.filter(|path| path != Path::new("-"));
-    let format = format.or(output.as_deref().and_then(Format::of_path)).unwrap_or(Format::JsonLines);
+    let format = format.map_or_else(|| format_to_write(output.as_deref()), Ok)?;
     let progress = match output.is_none() && context.out.is_terminal {
         true => ProgressBar::hidden(),
         false => progress::bar("Exporting", progress::KEYS, snapshot.count(range.clone())?),
@@ -152,6 +152,20 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
         context.out.note(format_args!("some of these values are provisional: see `larch conflicts {name}`"));
     }
     Ok(())
+}
+
+/// A file called `parcels.xlsx` that held JSON Lines would only mislead.
+fn format_to_write(path: Option<&Path>) -> Result<Format> {
+    let Some((path, extension)) = path.zip(path.and_then(Path::extension)) else {
+        return Ok(Format::JsonLines);
+    };
+    let format = Format::of_path(path).filter(|_| !extension.eq_ignore_ascii_case("tsv"));
+    format.ok_or_else(|| {
+        invalid(format!(
+            "name the file .jsonl, .csv or .geojson in place of .{}, or give --format",
+            extension.display()
+        ))
+    })
 }
 
 /// Takes the source, so that its progress bar is gone before anything else is printed.

@@ -42,7 +42,7 @@ pub struct History {
     #[command(flatten)]
     revision: Revision,
     /// Ask the replica that serves at this host:port about its mainline. A depot knows every write
-    #[arg(long, value_name = "ADDRESS", conflicts_with = "revision")]
+    #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address, conflicts_with = "revision")]
     from: Option<String>,
 }
 

@@ -12,10 +12,10 @@ use crate::output::events::{self, EventLog};
 #[command(group(ArgGroup::new("links").required(true).multiple(true)))]
 pub struct Serve {
     /// Take connections at this host:port. Port 0 picks a free one
-    #[arg(long, value_name = "ADDRESS", group = "links")]
+    #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address, group = "links")]
     listen: Option<String>,
     /// Stay connected to this host:port. Repeat it for more peers; put commas between alternatives
-    #[arg(long = "peer", value_name = "ADDRESS", group = "links")]
+    #[arg(long = "peer", value_name = "ADDRESS", value_parser = crate::options::address, group = "links")]
     peers: Vec<String>,
     /// How much to log on standard error: error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", env = "LARCH_LOG", default_value = "info")]

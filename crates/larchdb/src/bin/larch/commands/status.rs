@@ -14,7 +14,13 @@ const MOST_LISTED: usize = 10;
 pub fn status(context: &mut Context) -> Result<()> {
     let replica = context.replica()?;
     let (status, branch) = (replica.status()?, replica.default_branch());
-    context.out.emit(|| row(&status, &replica), || lines(&status, branch).join("\n"))
+    context.out.emit(|| row(&status, &replica), || lines(&status, branch).join("\n"))?;
+    let current = context.branch_name()?;
+    if current != branch {
+        let version = show::version(&replica.snapshot(&current)?);
+        context.out.note(format_args!("the branch being worked on is {current}: {version}"));
+    }
+    Ok(())
 }
 
 fn row(status: &Status, replica: &Replica) -> Row {

@@ -20,6 +20,7 @@ const LONGEST_INVITATION: usize = 64 << 10;
 #[derive(Args)]
 pub struct Join {
     /// The host:port of the depot that made the invitation
+    #[arg(value_parser = crate::options::address)]
     address: String,
     /// A new or empty directory, or that of a clone to resume [default: the one named by -C]
     dir: Option<PathBuf>,
@@ -44,6 +45,7 @@ pub fn clone(context: &mut Context, Join { address, dir, invite, seed }: Join) -
 #[derive(Args)]
 pub struct Exchange {
     /// The host:port of a replica that is serving
+    #[arg(value_parser = crate::options::address)]
     address: String,
 }
 
@@ -60,6 +62,12 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
     let done = format!("Synced with {peer}: {sent} sent, {received} received, {gained} new in mainline");
     let branch = replica.default_branch();
     print_save(context, &done, row, branch, &replica.snapshot(branch)?)?;
+    let current = context.branch_name()?;
+    if current != branch {
+        context
+            .out
+            .note(format_args!("a sync sends only {branch}; merge {current} into it to share that work"));
+    }
     if commits_waiting > 0 && !context.out.json {
         let waiting = show::count(commits_waiting as u64, "commit");
         context.out.note(format_args!("mainline still lacks {waiting}; `larch status` lists them"));

@@ -66,7 +66,7 @@ pub fn gc(context: &mut Context) -> Result<()> {
 #[derive(Args)]
 pub struct Verify {
     /// Mend any damage from the replica that serves at this host:port
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address)]
     repair_from: Option<String>,
 }
 
