@@ -132,7 +132,10 @@ impl World {
     fn check_delivery(&self, index: usize, to: usize, sealed: &Commits, synced: &Synced) {
         trace::note("sync: succeeds", format_args!("{synced:?}"));
         let (machine, peer) = (&self.machines[index], &self.machines[to]);
-        let Some(replica) = peer.replica.as_ref().filter(|_| !machine.has_left) else { return };
+        let takes_commits = machine.role == Role::Van || peer.role == Role::Depot;
+        let Some(replica) = peer.replica.as_ref().filter(|_| !machine.has_left && takes_commits) else {
+            return;
+        };
         let mut own = sealed.iter().filter(|id| self.history.commits[id].author == machine.name);
         let lacking = own.find(|id| !self.history.merged_at.contains_key(id) && !holds(replica, **id));
         self.judge(to, Check::SyncDelivers.require(lacking.is_none(), || format!("it lacks {lacking:?}")));

@@ -79,7 +79,7 @@ impl World {
         if let Some(machine) = self.machines.iter().find(|it| !it.has_left && !it.is_running()) {
             return Some(format!("{} is not running", machine.name));
         }
-        let mut unsettled = None;
+        let (mut unsettled, mut needed) = (None, BTreeSet::new());
         let mainline = self.survivors().next()?.1.known.mainline;
         for (index, machine, replica) in self.survivors() {
             let status = self.judge(index, replica.status().map_err(Problem::from))?;
@@ -96,12 +96,14 @@ impl World {
             ];
             let reason = reasons.iter().find(|(applies, _)| *applies);
             unsettled = unsettled.or(reason.map(|(_, reason)| format!("{} {reason}", machine.name)));
-            owed.extend(inbox.iter().chain(machine.known.commits.iter()));
+            needed.extend(inbox.iter().chain(machine.known.commits.iter()));
+            needed.extend(status.waiting.iter().flat_map(|waiting| &waiting.needs));
         }
+        owed.extend(&needed);
         if unsettled.as_ref().is_some_and(|reason| !reason.ends_with("syncing")) {
             self.sync_idle_vans();
             if self.progressed.elapsed() > OPERATOR_AFTER {
-                self.recover_stranded(owed);
+                self.recover_stranded(needed);
             }
         }
         unsettled
@@ -120,10 +122,7 @@ impl World {
 
     /// The documented recovery from lost disks. It is allowed only while work rests on a commit that cannot
     /// get to a depot unaided: vans visit a depot with something saved, and what nobody has is written off.
-    fn recover_stranded(&mut self, owed: &BTreeSet<CommitId>) {
-        let needed: BTreeSet<_> =
-            owed.iter().flat_map(|id| self.history.commits[id].saw.iter().chain([id])).collect();
-        let needed = needed.into_iter().filter(|id| !self.history.written_off.contains(id));
+    fn recover_stranded(&mut self, needed: BTreeSet<CommitId>) {
         let holders =
             |id| self.survivors().filter(move |(.., replica)| holds(replica, id)).map(|(_, it, _)| it);
         let is_stranded = |id: &CommitId| {
@@ -133,7 +132,7 @@ impl World {
             };
             !holders(*id).any(can_deliver)
         };
-        let stranded = needed.copied().filter(is_stranded).collect_vec();
+        let stranded = needed.into_iter().filter(is_stranded).collect_vec();
         let lost = stranded.iter().copied().filter(|id| holders(*id).next().is_none()).collect_vec();
         let Some(depot) = self.any_working_depot().filter(|_| !stranded.is_empty()) else { return };
         trace::note("operator: sends every van to a depot", format_args!("{stranded:?}"));
@@ -155,7 +154,7 @@ impl World {
         let awaited = awaited.filter(|id| lost.contains(id)).sorted().dedup().collect_vec();
         if !awaited.is_empty() {
             trace::note("operator: writes off lost commits", format_args!("{awaited:?}"));
-            self.history.written_off.extend(lost);
+            self.history.written_off.extend(&awaited);
             replica.write_off(&awaited)?;
             self.audit(depot);
         }

@@ -60,7 +60,7 @@ pub struct News {
 pub enum Request {
     /// Redeems an invitation, in place of a `Hello`. Answer: `Result<Welcome, Refusal>`.
     Join { secret: [u8; 32] },
-    /// Answer: `Package`. Unless `whole`, the change may be patched against the commit's mainline.
+    /// Answer: `Option<Package>`. Unless `whole`, the change may be patched against the commit's mainline.
     Commit { id: CommitId, whole: bool },
     /// Answer: `Vec<Step>`, to the head from the first of these that has any; empty if none has.
     Route { from: Vec<MainlineId> },

@@ -21,8 +21,8 @@ use crate::{Error, Replica, Result};
 
 /// Other processes write to the replica too, and only polling shows it.
 const POLL_EVERY: Duration = Duration::from_millis(100);
-const FIRST_RETRY: Duration = Duration::from_millis(250);
-const LAST_RETRY: Duration = Duration::from_secs(20);
+pub const FIRST_RETRY: Duration = Duration::from_millis(250);
+pub const LAST_RETRY: Duration = Duration::from_secs(20);
 
 /// A replica that keeps itself in sync with whatever peers it is given.
 ///

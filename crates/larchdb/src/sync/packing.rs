@@ -15,28 +15,28 @@ use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
 use super::sections::{self, Reader, Section};
 use crate::Result;
-use crate::history::{Change, Commit, CommitId, HeldCommit, State, Update};
-use crate::replica::{held, retained};
+use crate::history::{Change, Commit, CommitId, HeldCommit, State, Update, tables};
+use crate::replica::retained;
 use crate::streams::batches;
 
 /// A parcel up to this size comes with its commit, which saves two round trips. A cut resends it whole.
 const LARGEST_INLINE: u64 = 32 << 10;
 
 impl Node {
-    pub(super) async fn package(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<Package> {
+    pub(super) async fn package(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<Option<Package>> {
         let _turn = self.coders.acquire().await;
         // Depots keep many mainlines. A van is likely to have only the one that it reported.
         let (their_mainline, is_depot) = (peer.state().mainline(), peer.is_depot());
         self.work(move |node| {
             let session = node.replica.session()?;
-            let held = held(&session, id)?;
+            let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
             let may_patch = !whole && (is_depot || their_mainline == held.commit.mainline);
             let cargo = if held.commit.bulk {
                 Cargo::Trees(held.change.roots())
             } else {
                 node.cargo(&session, &held, may_patch)?
             };
-            Ok(Package { commit: held.commit, signature: held.signature, cargo })
+            Ok(Some(Package { commit: held.commit, signature: held.signature, cargo }))
         })
         .await
     }

@@ -1,7 +1,6 @@
 //! Fetching the commits that a peer has and this replica lacks.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -11,6 +10,7 @@ use larch_tree::{Hash, Tree};
 use tokio::time::sleep;
 
 use super::message::{Cargo, Package, Request, ask};
+use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::packing::unpack;
 use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
@@ -22,7 +22,6 @@ use crate::{Error, Result};
 
 /// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
 const AT_ONCE: usize = 192;
-const RETRY_AFTER: Duration = Duration::from_secs(3);
 
 impl Node {
     pub(super) async fn keep_pulling(&self, peer: &Peer) -> Infallible {
@@ -42,9 +41,10 @@ impl Node {
     }
 
     async fn pull(&self, peer: &Peer, id: CommitId) {
+        let mut pause = FIRST_RETRY;
         while let Err(error) = self.claim_and_fetch(peer, id).await {
             self.report_failure("fetching a commit", &error);
-            let is_final = matches!(error, Error::Refused(_) | Error::Net(larch_net::Error::Refused(_)));
+            let is_final = matches!(error, Error::Refused(_) | Error::MissingChange(_));
             // A van that carried a revoked van's commit has done nothing wrong itself.
             if !peer.state().withheld.contains(&id) {
                 self.update_peer(peer, |state| state.failure = Some(error.into()));
@@ -52,7 +52,10 @@ impl Node {
             if is_final || self.is_brief {
                 break;
             }
-            sleep(RETRY_AFTER).await;
+            // Nothing waits for a commit that has failed once, since it may go on failing for hours.
+            self.update_peer(peer, |state| state.pulling.remove(&id));
+            sleep(pause).await;
+            pause = LAST_RETRY.min(pause * 2);
         }
         let withheld = peer.state().withheld.clone();
         let needed = if withheld.is_empty() { Vec::new() } else { self.needed().await.unwrap_or_default() };
@@ -116,7 +119,8 @@ impl Node {
 
     /// False if the change came patched against a mainline that is not here.
     async fn fetch_commit(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<bool> {
-        let Package { commit, signature, cargo } = ask(&peer.caller, &Request::Commit { id, whole }).await?;
+        let package: Option<Package> = ask(&peer.caller, &Request::Commit { id, whole }).await?;
+        let Package { commit, signature, cargo } = package.ok_or(Error::MissingChange(id))?;
         if commit.id() != id {
             return Err(Error::Malformed(format!("answer: it is not commit {}", id.short())));
         }

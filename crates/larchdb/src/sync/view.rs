@@ -19,7 +19,7 @@ pub struct View {
     pub root: Hash,
     pub commits: u64,
     pub head: Option<Step>,
-    /// Every mainline that a van has reached, with the empty one. Depots leave this out.
+    /// Every mainline that a van has reached, with the empty one. A depot has these only in its clone.
     pub reached: Arc<BTreeSet<MainlineId>>,
     /// Whether a van has applied steps of a chain that lacks some of its own mainline.
     pub has_fork: bool,
@@ -63,14 +63,15 @@ impl View {
             }
         }
         let (mut reached, mut has_fork) = (BTreeSet::from([Mainline::default().id()]), false);
-        if !replica.is_depot() {
+        let branch = tables::BRANCHES.get(&session, &replica.default_branch().into())?;
+        if !replica.is_depot() || branch.is_none() {
             for item in tables::RETAINED.all(&session) {
                 let (id, retained) = item?;
                 reached.insert(id);
                 has_fork |= retained.number > newest.number;
             }
         }
-        let branch = tables::BRANCHES.get(&session, &replica.default_branch().into())?.map(|head| {
+        let branch = branch.map(|head| {
             let mainline = head.mainline.id();
             let slot = || Commit::slot_of(replica.name(), replica.default_branch(), mainline, &head.tips);
             BranchView {

@@ -97,11 +97,11 @@ impl BranchModel {
             format!("it saved {} but sealed {}", describe(&saves), describe(&sealed))
         })?;
 
-        let mut saw = self.sealed.commits.clone();
+        let (base, mut saw) = (self.sealed.origin.mainline, self.sealed.commits.clone());
         for (id, change) in made {
             trace::note("work: a commit is made", format_args!("{id:?} {}", describe(&change)));
             let writes = change.into_iter().map(|(key, (_, new))| (key, values(&new))).collect();
-            history.commits.insert(id, Commit { author: author.into(), saw: saw.clone(), writes });
+            history.commits.insert(id, Commit { author: author.into(), base, saw: saw.clone(), writes });
             Rc::make_mut(&mut saw).insert(id);
         }
         Ok(())
@@ -115,7 +115,7 @@ impl History {
         self.check_closed(&seen.commits)?;
         let Some(mainline) = self.mainlines.get(&seen.origin.mainline) else { return Ok(()) };
         let pending = seen.commits.difference(mainline).collect_vec();
-        if pending.iter().all(|id| self.commits[id].saw.is_superset(mainline)) {
+        if pending.iter().all(|id| self.commits[id].base == seen.origin.mainline) {
             return self.check_latest_writes(&seen.commits, &seen.contents);
         }
         let own = self.latest_writes(pending.into_iter());

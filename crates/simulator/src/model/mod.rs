@@ -25,6 +25,8 @@ pub const ABSENT: &State = &State::Settled(None);
 
 pub struct Commit {
     pub author: String,
+    /// The mainline that its branch rested on.
+    pub base: MainlineId,
     pub saw: Commits,
     pub writes: BTreeMap<Bytes, Values>,
 }
@@ -61,7 +63,12 @@ impl History {
     fn check_closed(&self, commits: &Commits) -> Checked {
         commits.iter().try_for_each(|id| {
             Check::SavesSurvive.require(self.commits.contains_key(id), || format!("nobody made {id:?}"))?;
-            self.check_grows(&self.commits[id].saw, commits)
+            let mut missing = self.commits[id].saw.difference(commits);
+            // Nothing can wait for a commit that only a lost one names.
+            let is_lost =
+                |id| self.written_off.iter().any(|lost| lost == id || self.commits[lost].saw.contains(id));
+            let missing = missing.find(|id| !is_lost(*id));
+            Check::CommitsStay.require(missing.is_none(), || format!("{id:?} is there without {missing:?}"))
         })
     }
 
