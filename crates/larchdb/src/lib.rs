@@ -28,6 +28,7 @@ mod error;
 mod history;
 mod names;
 mod replica;
+pub mod rows;
 mod streams;
 pub mod sync;
 

@@ -24,9 +24,9 @@ pub struct List {
 pub fn list(context: &mut Context, List { revision, range }: List) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
     for conflict in snapshot.conflicts(range.keys()?) {
-        let Conflict { key, sides } = conflict?;
-        let text = || format!("{}{}", OneLine(&key), show::sides(&sides));
-        context.out.emit(|| show::sides_row(Row::new().bytes("key", &key), &sides), text)?;
+        let conflict = conflict?;
+        let text = || format!("{}{}", OneLine(&conflict.key), show::sides(&conflict.sides));
+        context.out.emit(|| show::conflict_row(&conflict), text)?;
     }
     if context.out.is_terminal && !context.out.json {
         context.out.note(match snapshot.conflict_count() {

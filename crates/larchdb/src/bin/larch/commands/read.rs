@@ -99,9 +99,7 @@ impl Scan {
         in_conflict: bool,
     ) -> io::Result<()> {
         if json {
-            let row = Row::new().bytes("key", key);
-            let row = if self.keys { row } else { row.bytes("value", value) };
-            out.write_all(&if in_conflict { row.with("conflict", true) } else { row }.finish())?;
+            out.write_all(&show::entry_row(key, (!self.keys).then_some(value), in_conflict).finish())?;
         } else {
             write!(out, "{}", OneLine(key))?;
             if !self.keys {

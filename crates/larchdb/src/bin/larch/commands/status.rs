@@ -3,10 +3,10 @@
 use anyhow::Result;
 use indicatif::DecimalBytes;
 use itertools::Itertools;
-use larchdb::{CommitId, Replica, Role, Status, Waiting};
+use larchdb::{CommitId, Role, Status, Waiting};
 
 use crate::context::Context;
-use crate::output::{Row, show};
+use crate::output::show;
 
 /// A depot's inbox can hold thousands.
 const MOST_LISTED: usize = 10;
@@ -14,28 +14,13 @@ const MOST_LISTED: usize = 10;
 pub fn status(context: &mut Context) -> Result<()> {
     let replica = context.replica()?;
     let (status, branch) = (replica.status()?, replica.default_branch());
-    context.out.emit(|| row(&status, &replica), || lines(&status, branch).join("\n"))?;
+    context.out.emit(|| show::status_row(&status, &replica), || lines(&status, branch).join("\n"))?;
     let current = context.branch_name()?;
     if current != branch {
         let version = show::version(&replica.snapshot(&current)?);
         context.out.note(format_args!("the branch being worked on is {current}: {version}"));
     }
     Ok(())
-}
-
-fn row(status: &Status, replica: &Replica) -> Row {
-    let mainline =
-        show::version_row(Row::new().text("id", status.mainline.origin().mainline), &status.mainline);
-    let mainline = mainline.with("commits", status.mainline_commits).with("arrived", status.mainline_arrived);
-    let branch = show::version_row(Row::new().with("name", replica.default_branch()), &status.branch);
-    let waiting = |Waiting { id, needs }: &Waiting| Row::new().text("commit", id).texts("needs", needs);
-    show::replica_row(replica)
-        .row("mainline", mainline)
-        .row("branch", branch.with("uncommitted_edits", status.unsealed_edits))
-        .rows("inbox", status.inbox.iter().map(show::commit_row))
-        .rows("waiting", status.waiting.iter().map(waiting))
-        .with("disk_bytes", status.usage.disk_bytes)
-        .with("free_bytes", status.usage.free_bytes)
 }
 
 fn lines(status: &Status, branch: &str) -> Vec<String> {

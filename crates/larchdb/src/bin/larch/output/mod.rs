@@ -3,7 +3,6 @@
 mod escape;
 pub mod events;
 pub mod progress;
-mod row;
 pub mod show;
 
 use std::fmt::Display;
@@ -12,7 +11,7 @@ use std::io::{self, BufWriter, IsTerminal, Stdout, Write};
 use anyhow::Result;
 
 pub use escape::{Guarded, OneLine};
-pub use row::Row;
+pub use larchdb::rows::Row;
 
 pub struct Output {
     stdout: BufWriter<Guarded<Stdout>>,

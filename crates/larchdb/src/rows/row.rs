@@ -1,4 +1,4 @@
-//! One line of `--json` output.
+//! One JSON object, written as it is built.
 
 use std::fmt::Display;
 
@@ -8,21 +8,31 @@ use serde::Serialize;
 /// A JSON object whose members stay in the order that they were added.
 pub struct Row(Vec<u8>);
 
+impl Default for Row {
+    fn default() -> Row {
+        Row::new()
+    }
+}
+
 impl Row {
+    /// An empty object.
     pub fn new() -> Row {
         Row(Vec::with_capacity(256))
     }
 
+    /// Adds a member.
     pub fn with(self, name: &str, value: impl Serialize) -> Row {
         let mut row = self.named(name);
         serde_json::to_writer(&mut row.0, &value).expect("strings, numbers and lists of them are JSON");
         row
     }
 
+    /// Adds a value as its text.
     pub fn text(self, name: &str, value: impl Display) -> Row {
         self.with(name, format_args!("{value}"))
     }
 
+    /// Adds a list of values as their texts.
     pub fn texts(self, name: &str, values: impl IntoIterator<Item = impl Display>) -> Row {
         self.with(name, values.into_iter().map(|value| value.to_string()).collect::<Vec<_>>())
     }
@@ -34,12 +44,14 @@ impl Row {
         row
     }
 
+    /// Adds an object.
     pub fn row(self, name: &str, inner: Row) -> Row {
         let mut row = self.named(name);
         row.0.extend(inner.finish());
         row
     }
 
+    /// Adds a list of objects.
     pub fn rows(self, name: &str, rows: impl IntoIterator<Item = Row>) -> Row {
         let mut row = self.named(name);
         let rows: Vec<_> = rows.into_iter().map(Row::finish).collect();
@@ -47,6 +59,7 @@ impl Row {
         row
     }
 
+    /// The JSON, with no line ending.
     pub fn finish(mut self) -> Vec<u8> {
         self.0.extend_from_slice(if self.0.is_empty() { b"{}" } else { b"}" });
         self.0

@@ -1,0 +1,135 @@
+//! The JSON that `larch --json` and the HTTP API both give, so that the two cannot drift apart.
+
+mod row;
+
+use larch_formats::json::{FieldChange, changed_fields};
+pub use row::Row;
+
+use crate::{Bytes, Conflict, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting};
+
+/// Who a replica is.
+pub fn replica_row(replica: &Replica) -> Row {
+    Row::new().with("name", replica.name()).text("role", replica.role()).text("fleet", replica.fleet())
+}
+
+/// Adds a version's root, size and place in history.
+pub fn version_row(row: Row, version: &Snapshot) -> Row {
+    let row = row.text("root", version.root()).with("keys", version.len());
+    row.with("conflicts", version.conflict_count()).text("origin", version.origin())
+}
+
+/// A commit, as a log lists it.
+pub fn commit_row(entry: &LogEntry) -> Row {
+    let summary = &entry.summary;
+    let row =
+        Row::new().text("commit", entry.id).with("author", &summary.author).with("branch", &summary.branch);
+    let row = row.with("time", summary.time).with("message", &summary.message).with("edits", summary.edits);
+    row.with("in_mainline", entry.in_mainline)
+}
+
+/// A value, or that there is none, as in a row for import.
+pub fn value_row(row: Row, value: Option<&Bytes>) -> Row {
+    match value {
+        Some(value) => row.bytes("value", value),
+        None => row.with("delete", true),
+    }
+}
+
+/// Adds the sides of a conflict.
+pub fn sides_row(row: Row, sides: &[Side]) -> Row {
+    let side = |side: &Side| value_row(Row::new(), side.value.as_ref()).with("authors", &side.authors);
+    row.rows("sides", sides.iter().map(side))
+}
+
+/// Adds a key's value, and its sides if it is in conflict.
+pub fn state_row(row: Row, state: &State) -> Row {
+    let row = value_row(row, state.value());
+    match state {
+        State::Settled(_) => row,
+        State::Conflict(sides) => sides_row(row.with("conflict", true), sides),
+    }
+}
+
+/// The fields that an update changed, if both values are JSON objects.
+pub fn fields_of(update: &Update) -> Vec<FieldChange<'_>> {
+    update
+        .old
+        .value()
+        .zip(update.new.value())
+        .and_then(|(old, new)| changed_fields(old, new))
+        .unwrap_or_default()
+}
+
+/// What became of a key.
+#[derive(Clone, Copy)]
+pub enum Change {
+    /// It was absent.
+    Added,
+    /// It has another value, or other sides.
+    Changed,
+    /// It is now absent.
+    Deleted,
+}
+
+impl Change {
+    /// What `update` did.
+    pub fn of(update: &Update) -> Change {
+        match (update.old.value(), update.new.value()) {
+            (None, _) => Change::Added,
+            (_, None) => Change::Deleted,
+            _ => Change::Changed,
+        }
+    }
+
+    /// The word for it.
+    pub fn name(self) -> &'static str {
+        ["added", "changed", "deleted"][self as usize]
+    }
+}
+
+/// Adds how one key differs between two versions.
+pub fn update_row(row: Row, update: &Update) -> Row {
+    let mut row = row.bytes("key", &update.key).with("change", Change::of(update).name());
+    for (name, state) in [("old", &update.old), ("new", &update.new)] {
+        row = match state.value() {
+            Some(value) => row.bytes(name, value),
+            None => row.with(name, ()),
+        };
+    }
+    if let State::Conflict(sides) = &update.new {
+        row = sides_row(row.with("conflict", true), sides);
+    } else if update.old.is_conflict() {
+        row = row.with("resolved", true);
+    }
+    match fields_of(update) {
+        fields if fields.is_empty() => row,
+        fields => row.texts("fields", fields.iter().map(|field| &field.path)),
+    }
+}
+
+/// How a replica stands.
+pub fn status_row(status: &Status, replica: &Replica) -> Row {
+    let mainline = version_row(Row::new().text("id", status.mainline.origin().mainline), &status.mainline);
+    let mainline = mainline.with("commits", status.mainline_commits).with("arrived", status.mainline_arrived);
+    let branch = version_row(Row::new().with("name", replica.default_branch()), &status.branch);
+    let waiting = |Waiting { id, needs }: &Waiting| Row::new().text("commit", id).texts("needs", needs);
+    replica_row(replica)
+        .row("mainline", mainline)
+        .row("branch", branch.with("uncommitted_edits", status.unsealed_edits))
+        .rows("inbox", status.inbox.iter().map(commit_row))
+        .rows("waiting", status.waiting.iter().map(waiting))
+        .with("disk_bytes", status.usage.disk_bytes)
+        .with("free_bytes", status.usage.free_bytes)
+}
+
+/// One entry of a scan. `value` is left out when only keys were asked for.
+pub fn entry_row(key: &[u8], value: Option<&[u8]>, in_conflict: bool) -> Row {
+    let row = Row::new().bytes("key", key);
+    let row = if let Some(value) = value { row.bytes("value", value) } else { row };
+    if in_conflict { row.with("conflict", true) } else { row }
+}
+
+/// An open conflict.
+pub fn conflict_row(conflict: &Conflict) -> Row {
+    sides_row(Row::new().bytes("key", &conflict.key), &conflict.sides)
+}
