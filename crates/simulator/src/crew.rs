@@ -176,8 +176,10 @@ impl World {
             machine.known.branches.entry(name.into()).and_modify(|it| it.doubts.push(Doubt::Unpredicted));
         }
         if saved.is_ok() {
-            self.audit(index);
-            self.machines[index].known.branches.entry(name.into()).and_modify(|it| drop(it.doubts.pop()));
+            // If the power went just after the save, the doubt lasts until the machine is up again.
+            if self.audit(index) {
+                self.machines[index].known.branches.entry(name.into()).and_modify(|it| drop(it.doubts.pop()));
+            }
         }
         saved.map(|_| String::new())
     }

@@ -189,18 +189,23 @@ impl World {
         }
     }
 
-    pub fn audit(&mut self, index: usize) {
+    /// False if the replica could not be read.
+    pub fn audit(&mut self, index: usize) -> bool {
         let machine = &mut self.machines[index];
-        let Some(replica) = machine.replica.clone().filter(|_| !machine.has_lost_power()) else { return };
+        let Some(replica) = machine.replica.clone().filter(|_| !machine.has_lost_power()) else {
+            return false;
+        };
         // A failed audit may have recorded half of what it read, so it works on a copy if it can fail.
         let before = machine.is_ailing.then(|| machine.known.clone());
         machine.audited_syncs = machine.disk.syncs();
         let audited = machine.known.audit(&replica, index, &mut self.history);
-        match (self.judge(index, audited), before) {
+        let has_moved = self.judge(index, audited);
+        match (has_moved, before) {
             (Some(true), _) => self.progressed = Instant::now(),
             (None, Some(before)) => self.machines[index].known = before,
             _ => {}
         }
+        has_moved.is_some()
     }
 
     pub fn verify(&mut self, index: usize) {

@@ -87,11 +87,12 @@ impl World {
             let inbox =
                 inbox.filter(|id| machine.role == Role::Depot || !self.is_by_revoked(id)).collect_vec();
             let origin = status.branch.origin();
+            let is_ahead = origin.commits.iter().any(|id| !self.is_by_revoked(id));
             let reasons = [
                 (!inbox.is_empty(), "has commits that are not merged"),
                 (machine.known.mainline != mainline, "is on another mainline"),
                 (origin.has_saves, "has saves that are not shared"),
-                (Some(origin.mainline) != mainline || !origin.commits.is_empty(), "has its branch elsewhere"),
+                (Some(origin.mainline) != mainline || is_ahead, "has its branch elsewhere"),
                 (machine.syncing_since.is_some(), "is still syncing"),
             ];
             let reason = reasons.iter().find(|(applies, _)| *applies);

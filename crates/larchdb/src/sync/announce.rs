@@ -45,7 +45,8 @@ impl Node {
             twin: told.twin.take(),
             ..News::default()
         };
-        news.head = view.head.filter(|head| told.head.replace(head.claim.to) != Some(head.claim.to));
+        news.head = view.head.filter(|&head| told.head.replace(head) != Some(head));
+        news.has_parcel = news.head.and_then(|head| head.claim.parcel).is_some_and(|it| self.shelf.has(it));
 
         news.policy =
             Some(view.policy).filter(|&policy| std::mem::replace(&mut told.policy, policy) != policy);

@@ -174,7 +174,7 @@ impl Node {
     }
 
     async fn hear_news(&self, peer: &Peer, news: News) -> Result<()> {
-        let News { facts, head, offers, distance, mirrored, twin, policy } = news;
+        let News { facts, head, has_parcel, offers, distance, mirrored, twin, policy } = news;
         if !facts.is_empty() {
             self.write(|node| node.replica.learn(facts)).await?;
         }
@@ -195,7 +195,9 @@ impl Node {
         let twin = twin.filter(|_| !self.replica.is_depot());
         let backlog = self.update_peer(peer, |state| {
             state.news_heard += 1;
-            state.head = head.or(state.head);
+            if head.is_some() {
+                (state.head, state.has_parcel, state.out_of_reach) = (head, has_parcel, None);
+            }
             state.distance = distance.map(|links| links.clamp(1, UNREACHED)).or(state.distance);
             state.mirrored = mirrored.filter(|_| peer.is_depot()).or(state.mirrored);
             state.twin = twin.or(state.twin);

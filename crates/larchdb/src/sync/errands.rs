@@ -32,6 +32,7 @@ impl Node {
             let peer = self.greet(&mut link).await?;
             tokio::select! { biased;
                 error = self.talk(&peer, link) => Err(error),
+                never = self.retrying("reading the replica", || self.poll_replica()) => match never {},
                 done = errand(&peer) => done,
             }
         };

@@ -35,7 +35,9 @@ impl Node {
         let (queue, mut queued) = mpsc::channel(STEPS_AHEAD);
         let applying = async {
             while let Some((step, mut fetch)) = queued.recv().await {
-                while timeout(REPORT_EVERY, &mut fetch).await.ok().transpose()?.is_none() {
+                // A peer may have lost the parcel, so after a failure each is asked for a route.
+                let doubt = |_: &_| self.peers().iter().for_each(|peer| peer.state().has_parcel = false);
+                while timeout(REPORT_EVERY, &mut fetch).await.ok().transpose().inspect_err(doubt)?.is_none() {
                     let (done, total) = self.swarm.progress();
                     self.report(Event::Downloading { done, total });
                 }
@@ -94,6 +96,9 @@ impl Node {
         let offer = |peer: Arc<Peer>| {
             let state = peer.state();
             let head = state.head.filter(|head| state.out_of_reach != Some(head.claim.to))?;
+            if peer.caller.is_closed() || !head.still_counts(&view.roster) {
+                return None;
+            }
             let to = head.claim.to;
             let is_new = head.claim.commits >= frontier
                 && !view.reached.contains(&to)
@@ -111,7 +116,7 @@ impl Node {
     /// Checked steps towards `head`, from `last` if possible and else from a mainline that is here.
     async fn route_from(&self, peer: &Peer, head: Step, last: Option<MainlineId>) -> Result<Vec<Step>> {
         let view = self.view();
-        if head.claim.parcel.is_some() && head.claim.from == last.unwrap_or(view.mainline) {
+        if peer.state().has_parcel && head.claim.from == last.unwrap_or(view.mainline) {
             return Ok(vec![head]);
         }
         // The newest start nearly always serves, so the rest are listed only if it does not.

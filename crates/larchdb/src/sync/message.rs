@@ -45,6 +45,8 @@ pub struct News {
     pub facts: Vec<Fact>,
     /// The step that led to the sender's mainline.
     pub head: Option<Step>,
+    /// Whether the sender has that step's parcel. It may have come to the mainline another way.
+    pub has_parcel: bool,
     /// Commits that the sender holds and the receiver may lack.
     pub offers: Vec<CommitId>,
     /// How many links lie between a van and the nearest depot.

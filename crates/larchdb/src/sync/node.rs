@@ -148,7 +148,7 @@ impl Node {
         }
     }
 
-    async fn poll_replica(&self) -> Result<()> {
+    pub(super) async fn poll_replica(&self) -> Result<()> {
         sleep(POLL_EVERY).await;
         self.refresh().await
     }

@@ -31,6 +31,8 @@ pub struct Peer {
 pub struct PeerState {
     pub news_heard: u64,
     pub head: Option<Step>,
+    /// Whether the peer can be asked for the parcel of its head.
+    pub has_parcel: bool,
     pub distance: Option<u8>,
     pub mirrored: Option<MainlineId>,
     /// This van's own commit that the peer holds, until it is here too.
@@ -54,7 +56,7 @@ pub struct PeerState {
 pub struct Told {
     pub news_sent: u64,
     pub roster: Option<Arc<Roster>>,
-    pub head: Option<MainlineId>,
+    pub head: Option<Step>,
     pub offers: BTreeSet<CommitId>,
     pub distance: Option<u8>,
     pub mirrored: Option<(MainlineId, Instant)>,

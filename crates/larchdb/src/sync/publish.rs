@@ -45,10 +45,13 @@ impl Node {
     pub(super) fn publish_next(&self) -> Result<()> {
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         let newest = current(&session)?;
-        let from = HEAD.get(&session, &())?.map_or_else(|| Mainline::default().id(), |head| head.claim.to);
-        if from == newest.mainline.id() {
+        let head = HEAD.get(&session, &())?;
+        let from = head.map_or_else(|| Mainline::default().id(), |head| head.claim.to);
+        let roster = self.replica.roster(&session)?;
+        if from == newest.mainline.id() && head.is_none_or(|head| head.still_counts(&roster)) {
             return Ok(());
         }
+        roster.standing(&self.replica.identity(&session)?.certificate)?;
         let next =
             NEXT.get(&session, &from)?.map(|to| tables::RETAINED.get(&session, &to)).transpose()?.flatten();
         let step = match retained(&session, from)?.zip(next) {
@@ -139,9 +142,10 @@ impl Node {
         mut from: MainlineId,
         to: MainlineId,
     ) -> Result<Option<Vec<Step>>> {
-        let mut steps = Vec::new();
+        let (mut steps, roster) = (Vec::new(), self.replica.roster(session)?);
         while from != to {
-            let step = STEPS.get(session, &from)?.map(|kept| kept.step);
+            let step =
+                STEPS.get(session, &from)?.map(|kept| kept.step).filter(|step| step.still_counts(&roster));
             let is_whole = |step: &Step| step.claim.parcel.is_some_and(|parcel| self.shelf.has(parcel));
             let Some(step) = step.filter(is_whole).filter(|_| steps.len() < LONGEST_ROUTE) else {
                 return Ok(None);

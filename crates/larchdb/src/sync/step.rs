@@ -44,6 +44,11 @@ impl Step {
         Step { claim, signer: depot.certificate.key(), signature: depot.sign(SIGNED_AS, &encode(&claim)) }
     }
 
+    /// Whether a step that was checked earlier still counts. Its depot may have been retired since.
+    pub fn still_counts(&self, roster: &Roster) -> bool {
+        !roster.is_revoked(&self.signer)
+    }
+
     /// Only a depot in good standing may move `main`.
     pub fn check(&self, roster: &Roster) -> Result<(), Refusal> {
         let unknown =

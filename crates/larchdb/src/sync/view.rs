@@ -81,16 +81,17 @@ impl View {
                 open_slot: head.has_saves().then(slot),
             }
         });
+        let roster = replica.roster(&session)?;
         Ok(View {
             sequence: session.sequence(),
             mainline: newest.mainline.id(),
             root: newest.mainline.version.contents.hash(),
             commits: newest.mainline.ledger.len(),
-            head: HEAD.get(&session, &())?,
+            head: HEAD.get(&session, &())?.filter(|head| head.still_counts(&roster)),
             reached: Arc::new(reached),
             has_fork,
             inbox,
-            roster: replica.roster(&session)?,
+            roster,
             policy: POLICY.get(&session, &())?.unwrap_or_default(),
             branch,
         })
