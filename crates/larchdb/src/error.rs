@@ -76,7 +76,7 @@ pub enum ErrorKind {
 impl Error {
     /// The broad cause.
     pub fn kind(&self) -> ErrorKind {
-        use larch_store::Error::{Changed, Exists, NewerFormat, NotAStore, TooLarge};
+        use larch_store::Error::{Changed, Exists, NewerFormat, NotAStore, NotEmpty, TooLarge};
         match self {
             Error::Transfer(larch_transfer::Error::Shelf(_)) => ErrorKind::Disk,
             Error::Shared(error) => error.kind(),
@@ -87,6 +87,9 @@ impl Error {
             | Error::MissingChange(_)
             | Error::MainlineBehind(_) => ErrorKind::NotFound,
             Error::Exists { .. } | Error::Invalid(_) => ErrorKind::Invalid,
+            Error::Refused(
+                Refusal::BadName { .. } | Refusal::NameTaken { .. } | Refusal::InvitationDamaged,
+            ) => ErrorKind::Invalid,
             Error::Refused(_) => ErrorKind::Refused,
             Error::Peer(_) | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
             Error::Malformed(_) | Error::Delta(_) | Error::Tree(larch_tree::Error::Damaged { .. }) => {
@@ -95,7 +98,7 @@ impl Error {
             Error::Tree(_) => ErrorKind::Invalid,
             Error::Store(error) if error.is_damage() => ErrorKind::Damaged,
             Error::Store(NotAStore(_)) => ErrorKind::NotFound,
-            Error::Store(Exists(_) | NewerFormat(_) | TooLarge { .. }) => ErrorKind::Invalid,
+            Error::Store(Exists(_) | NotEmpty(_) | NewerFormat(_) | TooLarge { .. }) => ErrorKind::Invalid,
             Error::Store(Changed { .. }) => ErrorKind::HeadMoved,
             Error::Store(_) | Error::Io(_) => ErrorKind::Disk,
         }

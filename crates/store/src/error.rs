@@ -29,6 +29,9 @@ pub enum Error {
     /// The directory already holds a store.
     #[error("there is already a store in {0}")]
     Exists(PathBuf),
+    /// The directory holds other files, which a new store might overwrite.
+    #[error("{0} holds other files: choose an empty or a new directory")]
+    NotEmpty(PathBuf),
     /// A later release wrote the store.
     #[error("the store has format {0}, which is newer than this program: upgrade Larch")]
     NewerFormat(u32),

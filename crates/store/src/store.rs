@@ -55,6 +55,14 @@ impl Store {
         fill: impl FnOnce(&Directory) -> Result<(u64, Catalog)>,
     ) -> Result<Store> {
         let options = options.bounded();
+        directory.disk.create_dir_all(&directory.root)?;
+        // A mount point has `lost+found`, and an attempt that was cut short left `segments`.
+        let names = directory.disk.list(&directory.root)?;
+        if !names.iter().any(|name| name == SEGMENTS)
+            && names.iter().any(|name| name != "lost+found" && name != RUN)
+        {
+            return Err(Error::NotEmpty(directory.root));
+        }
         for name in [SEGMENTS, RUN] {
             directory.disk.create_dir_all(&directory.path(name))?;
         }
