@@ -4,14 +4,16 @@
 //! different ways, it applies the other chain on the side until that has caught up.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Fetch;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::announce::DEPOT_GRACE;
 use super::message::{Request, ask};
@@ -27,12 +29,15 @@ use crate::{Error, Result};
 /// How many steps may be downloading or waiting to be applied.
 const STEPS_AHEAD: usize = 48;
 const MOST_STARTS: usize = 64;
+/// A peer that could not supply its mainline may have had a passing fault, or may have become the only source.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 impl Node {
     /// Downloads steps while it applies earlier ones. Returns when it must start again from what is stored.
     pub(super) async fn follow(&self) -> Result<()> {
         let (queue, mut queued) = mpsc::channel(STEPS_AHEAD);
+        let unapplied = Mutex::new(VecDeque::new());
         let applying = async {
             while let Some((step, mut fetch)) = queued.recv().await {
                 // A peer may have lost the parcel, so after a failure each is asked for a route.
@@ -42,23 +47,27 @@ impl Node {
                     self.report(Event::Downloading { done, total });
                 }
                 self.write(move |node| node.apply_step(&step)).await?;
+                unapplied.lock().pop_front();
             }
             Ok(())
         };
-        tokio::select! { biased; ended = applying => ended, ended = self.queue_steps(queue) => ended }
+        tokio::select! { biased; ended = applying => ended, ended = self.queue_steps(queue, &unapplied) => ended }
     }
 
-    async fn queue_steps(&self, queue: mpsc::Sender<(Step, Fetch)>) -> Result<()> {
-        let mut queued: Vec<Step> = Vec::new();
+    async fn queue_steps(
+        &self,
+        queue: mpsc::Sender<(Step, Fetch)>,
+        unapplied: &Mutex<VecDeque<Step>>,
+    ) -> Result<()> {
         loop {
-            let (peer, head) = self.until(None, |view| self.best_source(view, &queued)).await;
+            let source = self.until(None, |view| self.best_source(view, &unapplied.lock()));
+            let Ok((peer, head)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
             let view = self.view();
-            queued.retain(|step| !view.reached.contains(&step.claim.to));
             if head.claim.to == view.mainline {
                 self.write(move |node| node.adopt_head(&head)).await?;
                 continue;
             }
-            let last = queued.last().map(|step| step.claim.to);
+            let last = unapplied.lock().back().map(|step| step.claim.to);
             if last.is_none()
                 && !view.inbox.is_empty()
                 && self.write(move |node| node.derive_step(&head)).await?
@@ -83,7 +92,7 @@ impl Node {
                             return Ok(());
                         };
                         room.send((step, self.swarm.fetch(parcel, peer.name())));
-                        queued.push(step);
+                        unapplied.lock().push_back(step);
                     }
                 }
             }
@@ -91,11 +100,13 @@ impl Node {
     }
 
     /// The peer with the furthest mainline that this van has neither reached nor queued.
-    fn best_source(&self, view: &View, queued: &[Step]) -> Option<(Arc<Peer>, Step)> {
-        let frontier = queued.last().map_or(0, |step| step.claim.commits).max(view.commits);
+    fn best_source(&self, view: &View, queued: &VecDeque<Step>) -> Option<(Arc<Peer>, Step)> {
+        let frontier = queued.back().map_or(0, |step| step.claim.commits).max(view.commits);
         let offer = |peer: Arc<Peer>| {
             let state = peer.state();
-            let head = state.head.filter(|head| state.out_of_reach != Some(head.claim.to))?;
+            let is_worth_retrying = state.gave_up_at.is_some_and(|at| at.elapsed() >= ASK_AGAIN_AFTER);
+            let head =
+                state.head.filter(|head| state.out_of_reach != Some(head.claim.to) || is_worth_retrying)?;
             if peer.caller.is_closed() || !head.still_counts(&view.roster) {
                 return None;
             }
@@ -146,7 +157,9 @@ impl Node {
     }
 
     fn give_up_on(&self, peer: &Peer, head: Step) {
-        self.update_peer(peer, |state| state.out_of_reach = Some(head.claim.to));
+        self.update_peer(peer, |state| {
+            (state.out_of_reach, state.gave_up_at) = (Some(head.claim.to), Some(Instant::now()))
+        });
     }
 
     async fn fetch_mainline(&self, peer: &Peer, head: Step) -> Result<()> {

@@ -47,6 +47,7 @@ pub struct PeerState {
     pub planned: Option<(MainlineId, MainlineId)>,
     /// A mainline of the peer's that this van could not get from it.
     pub out_of_reach: Option<MainlineId>,
+    pub gave_up_at: Option<Instant>,
     /// The last thing that went wrong with the peer's work, for whoever waits on it.
     pub failure: Option<Failure>,
 }
