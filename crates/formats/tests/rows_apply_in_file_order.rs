@@ -32,7 +32,7 @@ fn every_byte_survives_export_and_import() {
 
 #[test]
 fn large_values_among_small_ones_survive_export_and_import() {
-    let length = |i: usize| if i % 1024 == 0 { 3 << 20 } else { i * 2 };
+    let length = |i: usize| if i.is_multiple_of(1024) { 3 << 20 } else { i * 2 };
     let all: Edits = (0..3000).map(|i| (format!("{i:04}").into(), Some(vec![b'v'; length(i)]))).collect();
     assert!(edits(export(Format::JsonLines, &all).unwrap(), &ReadOptions::default()) == all);
 }
@@ -62,6 +62,14 @@ fn the_first_malformed_row_is_named() {
 fn a_value_over_the_limit_is_named() {
     let file = format!("{}{{\"key\":\"a\",\"value\":\"{}\"}}", rows(2), "v".repeat((64 << 20) + 1));
     assert_refused(file, &ReadOptions::default(), &["line 3:", "too long"]);
+}
+
+#[test]
+fn the_largest_value_fits_in_base64_and_with_escapes() {
+    for pair in [[0xff, 0xfe], [b'"', b'v']] {
+        let largest = vec![(b"a".to_vec(), Some(pair.repeat(32 << 20)))];
+        assert!(edits(export(Format::JsonLines, &largest).unwrap(), &ReadOptions::default()) == largest);
+    }
 }
 
 #[test]

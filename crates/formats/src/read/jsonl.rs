@@ -18,6 +18,9 @@ use crate::{Error, Result};
 /// The longest row that can be valid: every byte of it spelled as `\u0000`.
 const MAX_LINE: usize = 6 * (MAX_KEY + MAX_VALUE) + 1024;
 
+/// The longest without escapes: all of it in base64.
+const MAX_PLAIN_LINE: usize = (MAX_KEY + MAX_VALUE) / 3 * 4 + 1024;
+
 const SHAPE: &str = r#"A row is {"key": "...", "value": "..."} or {"key": "...", "delete": true}, on one line. For other records, name their id field with --key"#;
 
 pub(super) fn read(input: impl Read, key_field: Option<&str>, intake: &mut Intake) -> Result<()> {
@@ -41,6 +44,7 @@ struct Pieces<R> {
 impl<R: Read> Pieces<R> {
     fn next(&mut self) -> Result<Option<(Piece, usize)>> {
         let mut text = take(&mut self.rest);
+        let mut allowed = MAX_PLAIN_LINE + 5 * text.len();
         loop {
             let searched = text.len();
             text.reserve(PIECE_BYTES);
@@ -54,7 +58,8 @@ impl<R: Read> Pieces<R> {
             if !text[..PIECE_BYTES].trim_ascii_start().starts_with(b"{") {
                 return Err(Error::row(self.line, format!("this is not a JSON object. {SHAPE}")));
             }
-            if text.len() > MAX_LINE {
+            allowed += 5 * memchr_iter(b'\\', &text[searched..]).count();
+            if text.len() > allowed.min(MAX_LINE) {
                 return Err(Error::row(self.line, "the line is too long: a value can have 64 MiB at most"));
             }
         }
