@@ -54,12 +54,6 @@ impl Node {
         }
     }
 
-    /// A van merges the commits that a depot lists for each mainline, fetching the crews' own changes.
-    pub(super) async fn replay_lists(&self) -> Result<()> {
-        let step = self.until(None, |view| self.replayable(view)).await;
-        self.replay(step).await.map(drop)
-    }
-
     /// A depot that has just started would lead itself, and fork the chain, if it merged before its links opened.
     async fn wait_for_other_depots(&self) {
         let is_in_touch = |view: &View| view.roster.depots().nth(1).is_none() || !self.depots().is_empty();

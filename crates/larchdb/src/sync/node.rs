@@ -122,7 +122,7 @@ impl Node {
             tasks.push(self.retrying("merging", || self.lead_or_replay()).boxed());
             tasks.push(self.retrying("publishing", || self.publish_steps()).boxed());
         } else {
-            tasks.push(self.retrying("replaying mainline", || self.replay_lists()).boxed());
+            tasks.push(self.retrying("following mainline", || self.follow()).boxed());
         }
         join_all(tasks).await;
         pending().await

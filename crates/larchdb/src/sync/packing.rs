@@ -30,7 +30,7 @@ impl Node {
         self.work(move |node| {
             let session = node.replica.session()?;
             let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
-            let may_patch = !whole && (is_depot || node.replica.is_depot() || their_mainline == held.commit.mainline);
+            let may_patch = !whole && (is_depot || their_mainline == held.commit.mainline);
             let cargo = if held.commit.bulk {
                 Cargo::Trees(held.change.roots())
             } else {

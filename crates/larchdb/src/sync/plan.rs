@@ -24,7 +24,7 @@ impl Node {
             (true, true) => self.learn_plan(peer).await.inspect_err(|error| {
                 self.update_peer(peer, |state| state.failure = Some(Error::Peer(error.to_string()).into()));
             }),
-            (false, true) if !self.is_brief => self.learn_plan(peer).await,
+            (false, true) if !self.is_brief => self.make_up_for(peer).await,
             _ => std::future::pending().await,
         }
     }

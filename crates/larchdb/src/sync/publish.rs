@@ -56,7 +56,8 @@ impl Node {
             NEXT.get(&session, &from)?.map(|to| tables::RETAINED.get(&session, &to)).transpose()?.flatten();
         let step = match retained(&session, from)?.zip(next) {
             Some((base, next)) if newest.number - next.number < MOST_UNPUBLISHED => {
-                let is_eager = false;
+                let is_eager =
+                    next.edits <= if base.version.is_empty() { SMALL_COPY } else { MOST_EAGER_EDITS };
                 self.make_step(
                     &session,
                     &mut batch,
