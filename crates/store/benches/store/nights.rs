@@ -41,7 +41,8 @@ pub fn run(bench: &Bench) -> Result<()> {
         let (worst, seconds) = timed(|| worst_save_during(bench, || Ok(bench.store.collect().map(drop)?)))?;
         beside.push(worst);
         alone.push(worst_save_during(bench, || {
-            Ok(std::thread::sleep(std::time::Duration::from_secs_f64(seconds)))
+            std::thread::sleep(std::time::Duration::from_secs_f64(seconds));
+            Ok(())
         })?);
     }
     println!("longest save, ms: {} beside a collection, {} without", spread(beside), spread(alone));

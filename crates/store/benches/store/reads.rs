@@ -10,7 +10,7 @@ use crate::bench::{Bench, megabytes, timed, tree_of};
 const CACHES: [u64; 2] = [256 << 20, 2 << 30];
 
 pub fn run(bench: &Bench) -> Result<()> {
-    let (_, seconds) = timed(|| (0..1_000_000).try_for_each(|_| Ok(drop(bench.store.session()?))))?;
+    let (_, seconds) = timed(|| (0..1_000_000).try_for_each(|_| Ok(bench.store.session().map(drop)?)))?;
     println!("session: {seconds:.2} us");
 
     let mut random = Random::new(1);
@@ -21,7 +21,8 @@ pub fn run(bench: &Bench) -> Result<()> {
         let tree = tree_of(&session, "main")?;
         let pass = || {
             records.iter().try_for_each(|(key, value)| {
-                Ok(ensure!(tree.get(&session, key)?.as_deref() == Some(&value[..])))
+                ensure!(tree.get(&session, key)?.as_deref() == Some(&value[..]));
+                Ok(())
             })
         };
         let (first, second) = (1e6 / timed(pass)?.1, 1e6 / timed(pass)?.1);

@@ -69,8 +69,8 @@ impl Writer {
             .spawn()
             .unwrap();
         let (lines, saved) = (BufReader::new(child.stdout.take().unwrap()).lines(), saved.clone());
-        let counts = lines.filter_map(|line| line.unwrap().strip_prefix("saved ")?.parse().ok());
-        std::thread::spawn(move || counts.map(|count| saved.send(count)).collect::<Result<(), _>>());
+        let mut counts = lines.filter_map(|line| line.unwrap().strip_prefix("saved ")?.parse().ok());
+        std::thread::spawn(move || counts.try_for_each(|count| saved.send(count)));
         Writer(child)
     }
 }

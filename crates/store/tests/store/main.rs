@@ -11,6 +11,7 @@ mod damage_is_found_and_mended;
 mod hooked_disk;
 mod hostile_files_give_errors;
 mod killed_processes_leave_a_sound_store;
+mod old_stores_still_open;
 mod records_match_a_model;
 mod script;
 mod small_commits_are_cheap;
