@@ -39,7 +39,7 @@ impl Identity {
     pub fn revoke(&self, who: &Certificate, roster: &Roster) -> Result<Fact, Refusal> {
         self.certificate.require_depot()?;
         who.check(self.certificate.fleet())?;
-        Ok(Fact::Revoked(Revocation::sign(self, who, roster.signed_by(who.key()))))
+        Ok(Fact::Revoked(Revocation::sign(self, who, roster.kept_from(who.key()))))
     }
 
     /// Makes an invitation. The caller remembers `secret`, and honours it once.

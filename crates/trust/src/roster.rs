@@ -155,11 +155,15 @@ impl Roster {
         Ok(())
     }
 
-    /// The grants and revocations that `key` is known to have signed.
-    pub(crate) fn signed_by(&self, key: PublicKey) -> BTreeSet<Mark> {
+    /// What outlives the revocation of a depot: the grants and revocations that it is known to have signed,
+    /// and every member's place, since it may have renewed any of them unseen.
+    pub(crate) fn kept_from(&self, key: PublicKey) -> BTreeSet<Mark> {
         let grants =
             self.facts().flat_map(|fact| fact.subject().chain()).filter(|(signer, _)| *signer == key);
         let revocations = self.revocations().filter(|revocation| revocation.by().key() == key);
+        let is_depot = self.member(&key).is_some_and(|member| member.certificate.role() == Role::Depot);
+        let members = self.members().filter(|member| is_depot && !member.revoked);
+        let grants = grants.chain(members.filter_map(|member| member.certificate.chain().last()));
         grants.map(|(_, grant)| grant.mark()).chain(revocations.map(Revocation::mark)).collect()
     }
 
