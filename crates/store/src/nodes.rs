@@ -16,7 +16,7 @@ use crate::{DiskFile, Result};
 
 /// Smaller batches are not worth handing to other threads.
 const MIN_TASKS: usize = 4;
-const READS_PER_TASK: usize = 10;
+const READS_PER_TASK: usize = 24;
 /// Entries this close are prefetched as one range.
 const PREFETCH_GAP: u64 = 4096;
 /// Leaves that are read in bulk are cached only while this much stays free, so never by default.
