@@ -96,10 +96,11 @@ impl Pace {
         // Until TCP has found the link's rate, it is taken for a van's usual link.
         let (guess, round_trips) = if self.delivered < YOUNG { (USUAL_RATE, 6) } else { (0.0, 3) };
         let best = self.peak.max(rate).max(guess);
-        let needed = best
-            * (1.25 * round_trip.as_secs_f64() + self.rate.jitter.min(round_trip.as_secs_f64()))
+        // A lost packet can hold up the request, and another the answer.
+        let stalls = (self.rate.jitter() * 2).min(round_trip * 3);
+        let needed = best * (round_trip * 5 / 4 + stalls).as_secs_f64()
             + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
-        let deepest = rate * MAX_DEPTH.max(round_trip * round_trips).as_secs_f64();
+        let deepest = rate * MAX_DEPTH.max(round_trip * round_trips + stalls).as_secs_f64();
         // One early arrival can suggest any rate, so the window grows no faster than answers bear it out.
         (needed.min(deepest) as usize).min(self.delivered.saturating_mul(2).saturating_add(FIRST_WINDOW))
             + PIECE
