@@ -26,6 +26,8 @@ mod encoding;
 mod environment;
 mod error;
 mod history;
+#[cfg(feature = "http")]
+pub mod http;
 mod names;
 mod replica;
 pub mod rows;

@@ -27,6 +27,18 @@ impl KeyRange {
         KeyRange { start: Bound::Included(Bytes::copy_from_slice(prefix)), end }
     }
 
+    /// The keys that begin with `prefix`, are not below `from` and are below `to`, where those are given.
+    pub fn within(prefix: Option<Bytes>, from: Option<Bytes>, to: Option<Bytes>) -> KeyRange {
+        let mut range = prefix.map_or(KeyRange::ALL, |prefix| KeyRange::prefix(&prefix));
+        if let Some(from) = from.filter(|from| !range.starts_after(from)) {
+            range.start = Bound::Included(from);
+        }
+        if let Some(to) = to.filter(|to| !range.ends_before(to)) {
+            range.end = Bound::Excluded(to);
+        }
+        range
+    }
+
     /// Whether `key` is in the range.
     pub fn contains(&self, key: &[u8]) -> bool {
         !self.starts_after(key) && !self.ends_before(key)

@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use larch_store::Session;
 use larch_tree::{Hash, KeyRange, Proof, Tree};
 
@@ -89,6 +89,25 @@ impl Snapshot {
     /// The entries in `range`, ascending. Reverse the iterator to descend.
     pub fn range(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<(Bytes, Bytes)>> + Send {
         self.contents().range(&self.session, range).map(|entry| Ok(entry?))
+    }
+
+    /// The entries in `range`, either way, each with whether its key is in conflict.
+    pub fn marked_range(
+        &self,
+        range: KeyRange,
+        reverse: bool,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes, bool)>> + Send {
+        let directed = |tree: Tree| {
+            let entries = tree.range(&self.session, range.clone());
+            if reverse { Either::Left(entries.rev()) } else { Either::Right(entries) }
+        };
+        let mut conflicts = directed(self.head.working.conflicts).peekable();
+        directed(self.contents()).map(move |entry| {
+            let (key, value) = entry?;
+            // A key in conflict always has a provisional value, so the scan meets every one.
+            let conflict = conflicts.next_if(|next| next.as_ref().map_or(true, |(next, _)| *next == key));
+            Ok((key, value, conflict.transpose()?.is_some()))
+        })
     }
 
     /// The number of keys in `range`, without reading them.

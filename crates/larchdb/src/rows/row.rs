@@ -65,6 +65,12 @@ impl Row {
         self.0
     }
 
+    /// Appends the JSON to `out`, as a line.
+    pub fn write_line(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.finish());
+        out.push(b'\n');
+    }
+
     fn separated(mut self) -> Row {
         self.0.push(if self.0.is_empty() { b'{' } else { b',' });
         self

@@ -17,6 +17,8 @@ pub type Observer = Arc<dyn Fn(Event) + Send + Sync>;
 pub enum Event {
     /// The node takes connections at this address.
     Listening { address: SocketAddr },
+    /// The HTTP API and the status page are served at this URL.
+    Http { url: String },
     /// A peer was admitted.
     Connected { peer: String },
     /// Its link closed, after this many bytes each way.

@@ -15,6 +15,7 @@ mod conversation;
 mod errands;
 mod event;
 pub(crate) mod follow;
+mod health;
 mod housekeeping;
 mod lead;
 mod message;
@@ -36,6 +37,7 @@ mod view;
 
 pub use clone::{CloneOptions, clone_over};
 pub use event::{Event, Observer};
+pub use health::{Health, TaskFailures};
 pub use larch_net::{Link, Traffic};
 pub use node::Node;
 pub(crate) use parcels::drop_old_parcels;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
+use super::health::Troubles;
 use super::peer::{Failure, Peer, PeerState, PeerStatus};
 use super::view::View;
 use super::{Event, Observer, answer, parcels};
@@ -48,6 +49,7 @@ pub struct Shared {
     pub(super) direct: tokio::sync::Mutex<BTreeSet<(MainlineId, MainlineId)>>,
     /// Counts failures of the node's own tasks, with the last.
     pub(super) failure: Mutex<(u64, Option<Failure>)>,
+    pub(super) troubles: Mutex<Troubles>,
     /// Cloned by each peer that waits for its commits to merge.
     pub(super) hurry: Arc<()>,
     view: Mutex<Arc<View>>,
@@ -90,6 +92,7 @@ impl Node {
             coders: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)),
             direct: tokio::sync::Mutex::default(),
             failure: Mutex::default(),
+            troubles: Mutex::default(),
             hurry: Arc::default(),
             view: Mutex::new(Arc::new(View::read(replica, None)?)),
             refreshing: tokio::sync::Mutex::default(),
@@ -137,15 +140,20 @@ impl Node {
         loop {
             let started = tokio::time::Instant::now();
             let Err(error) = task().await else { continue };
-            self.report_failure(name, &error);
-            if !matches!(error, Error::Net(_)) {
-                let mut failure = self.failure.lock();
-                *failure = (failure.0 + 1, Some(error.into()));
-            }
-            self.wake();
+            self.note_failure(name, error);
             pause = if started.elapsed() > LAST_RETRY { FIRST_RETRY } else { LAST_RETRY.min(pause * 2) };
             sleep(pause).await;
         }
+    }
+
+    /// Reports a failure, and tells those who wait on the node. Damage starts a search for it, and a repair.
+    pub(crate) fn note_failure(&self, task: &'static str, error: Error) {
+        self.report_failure(task, &error);
+        if !matches!(error, Error::Net(_)) {
+            let mut failure = self.failure.lock();
+            *failure = (failure.0 + 1, Some(error.into()));
+        }
+        self.wake();
     }
 
     pub(super) async fn poll_replica(&self) -> Result<()> {
@@ -232,11 +240,12 @@ impl Node {
         }
     }
 
-    pub(super) fn report(&self, event: Event) {
+    pub(crate) fn report(&self, event: Event) {
         (self.observer)(event);
     }
 
     pub(super) fn report_failure(&self, task: &'static str, error: &Error) {
+        self.troubles.lock().note(task, error);
         let reason = error.to_string();
         self.report(if matches!(error, Error::Refused(_)) {
             Event::Refused { reason }

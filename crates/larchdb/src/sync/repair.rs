@@ -37,6 +37,7 @@ impl Node {
             };
             rest = if has_finished && damaged.is_empty() { REST_AFTER_PASS } else { SCRUB_EVERY };
             let started = Instant::now();
+            self.troubles.lock().damaged_nodes = damaged.len();
             if !damaged.is_empty() {
                 let found =
                     Error::Malformed(format!("data on this disk: {} nodes are damaged", damaged.len()));
@@ -44,6 +45,7 @@ impl Node {
                 for peer in self.peers() {
                     damaged = self.repair_from(&peer, damaged).await?;
                 }
+                self.troubles.lock().damaged_nodes = damaged.len();
                 rest = if damaged.is_empty() { rest } else { ASK_AGAIN_AFTER };
             }
             // Work that keeps failing must not keep the disk busy with checks.

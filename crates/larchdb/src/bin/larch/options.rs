@@ -3,7 +3,6 @@
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Read};
-use std::ops::Bound;
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
@@ -81,14 +80,7 @@ impl Range {
     pub fn keys(&self) -> Result<KeyRange> {
         let bytes =
             |argument: &Option<OsString>| argument.as_ref().map(|text| self.spelling.bytes(text)).transpose();
-        let mut range = bytes(&self.prefix)?.map_or(KeyRange::ALL, |prefix| KeyRange::prefix(&prefix));
-        if let Some(from) = bytes(&self.from)?.filter(|from| !range.starts_after(from)) {
-            range.start = Bound::Included(from);
-        }
-        if let Some(to) = bytes(&self.to)?.filter(|to| !range.ends_before(to)) {
-            range.end = Bound::Excluded(to);
-        }
-        Ok(range)
+        Ok(KeyRange::within(bytes(&self.prefix)?, bytes(&self.from)?, bytes(&self.to)?))
     }
 }
 

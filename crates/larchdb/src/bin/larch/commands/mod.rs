@@ -12,6 +12,7 @@ mod read;
 mod serve;
 mod status;
 mod sync;
+mod token;
 mod upkeep;
 mod write;
 
@@ -80,6 +81,8 @@ pub enum Command {
     Bundle(bundle::Command),
     /// Keep in sync with peers until stopped. A depot also integrates
     Serve(serve::Serve),
+    /// Print the token that `serve --http` asks for, or replace it
+    Token(token::Show),
     /// On a depot: merge the crews' commits into main now
     Integrate(upkeep::Integrate),
     /// On a depot: print a single-use invitation for a new replica
@@ -136,6 +139,7 @@ impl Command {
             Command::Sync(it) => sync::sync(context, it),
             Command::Bundle(it) => bundle::run(context, it),
             Command::Serve(it) => serve::serve(context, it),
+            Command::Token(it) => token::token(context, it),
             Command::Integrate(it) => upkeep::integrate(context, it),
             Command::Invite(it) => fleet::invite(context, it),
             Command::Members => fleet::members(context),

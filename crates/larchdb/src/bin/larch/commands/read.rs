@@ -5,7 +5,6 @@ use std::io::{self, Write};
 use anyhow::Result;
 use clap::Args;
 use indicatif::ProgressBar;
-use itertools::Either;
 use larch_formats::fold_parts;
 use larchdb::{ErrorKind, State};
 
@@ -68,22 +67,15 @@ pub struct Scan {
 pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let (snapshot, range) = (context.snapshot(&scan.revision)?, scan.range.keys()?);
     let (json, out) = (context.out.json, context.out.raw());
-    let mut conflicts = directed(snapshot.conflicts(range.clone()), scan.reverse);
-    let mut next_conflict = conflicts.next().transpose()?;
     // With no place to stop and no conflicts to keep step with, every core can take a part.
-    if !scan.reverse && scan.limit.is_none() && next_conflict.is_none() {
+    if !scan.reverse && scan.limit.is_none() && snapshot.conflicts(range.clone()).next().is_none() {
         let source = Selection { snapshot: snapshot.clone(), range, progress: ProgressBar::hidden() };
         let line =
             |text: &mut Vec<u8>, key: &[u8], value: &[u8]| Ok(scan.line(text, json, key, value, false)?);
         return fold_parts(&source, line, |text| Ok(out.write_all(&text)?)).map(drop).map_err(from_formats);
     }
-    for entry in directed(snapshot.range(range), scan.reverse).take(scan.limit.unwrap_or(usize::MAX)) {
-        let (key, value) = entry?;
-        // A key in conflict always has a provisional value, so the scan meets every one.
-        let in_conflict = next_conflict.as_ref().is_some_and(|conflict| conflict.key == key);
-        if in_conflict {
-            next_conflict = conflicts.next().transpose()?;
-        }
+    for entry in snapshot.marked_range(range, scan.reverse).take(scan.limit.unwrap_or(usize::MAX)) {
+        let (key, value, in_conflict) = entry?;
         scan.line(out, json, &key, &value, in_conflict)?;
     }
     Ok(())
@@ -109,10 +101,6 @@ impl Scan {
         }
         out.write_all(b"\n")
     }
-}
-
-fn directed<I: DoubleEndedIterator>(items: I, reverse: bool) -> impl Iterator<Item = I::Item> {
-    if reverse { Either::Left(items.rev()) } else { Either::Right(items) }
 }
 
 #[derive(Args)]

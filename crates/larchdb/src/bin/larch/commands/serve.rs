@@ -1,7 +1,10 @@
 //! `serve`: runs a node until a signal stops it.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use clap::{ArgGroup, Args};
+use larchdb::http::{HttpOptions, HttpServer, TlsFiles};
 use larchdb::sync::{Node, ServeOptions};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -17,27 +20,42 @@ pub struct Serve {
     /// Stay connected to this host:port. Repeat it for more peers; put commas between alternatives
     #[arg(long = "peer", value_name = "ADDRESS", value_parser = crate::options::address, group = "links")]
     peers: Vec<String>,
+    /// Serve the HTTP API, the status page and metrics at this host:port. `larch token` prints the credential
+    #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address, group = "links")]
+    http: Option<String>,
+    /// Serve HTTPS with this PEM certificate chain, as any address but loopback must
+    #[arg(long, value_name = "FILE", requires_all = ["http", "http_key"])]
+    http_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "http_cert")]
+    http_key: Option<PathBuf>,
     /// How much to log on standard error: error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", env = "LARCH_LOG", default_value = "info")]
     log: tracing::Level,
 }
 
-pub fn serve(context: &mut Context, Serve { listen, peers, log }: Serve) -> Result<()> {
+pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
+    let Serve { listen, peers, http, http_cert, http_key, log } = serve;
     events::log_to_stderr(log, context.out.json);
     let (replica, events) = (context.replica()?, EventLog::start(context.out.json));
     // The workers only move bytes. Whatever takes time runs on other threads.
     let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let _inside = runtime.enter();
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (node, options) = (Node::new(&replica, events.observer())?, ServeOptions { listen, peers });
+    let tls = http_cert.zip(http_key).map(|(certificate, key)| TlsFiles { certificate, key });
+    let http = http.map(|address| HttpServer::start(&node, &HttpOptions { address, tls })).transpose()?;
     let stopped = runtime.block_on(async {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let (node, options) = (Node::new(&replica, events.observer())?, ServeOptions { listen, peers });
         tokio::select! { biased;
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
             Err(error) = node.serve(&options) => Err(error.into()),
         }
     });
+    if let Some(http) = http {
+        http.stop();
+    }
     // Every step is atomic and resumes, so there is no reason to wait for a long one.
     runtime.shutdown_background();
     events.finish();

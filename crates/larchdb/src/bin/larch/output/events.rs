@@ -75,6 +75,7 @@ fn describe(event: Event) -> (&'static str, Vec<(&'static str, Value)>) {
     let text = |value: &dyn ToString| json!(value.to_string());
     match event {
         Event::Listening { address } => ("listening", vec![("address", text(&address))]),
+        Event::Http { url } => ("http", vec![("url", json!(url))]),
         Event::Connected { peer } => ("connected", vec![("peer", json!(peer))]),
         Event::Disconnected { peer, reason, sent, received } => (
             "disconnected",

@@ -1,0 +1,67 @@
+//! Differences and conflicts.
+
+use hyper::header::HeaderName;
+use itertools::Itertools;
+
+use super::saved;
+use crate::http::call::Call;
+use crate::http::lines::Lines;
+use crate::http::problem::{Outcome, Problem};
+use crate::http::reply;
+use crate::rows::{Row, commit_row, conflict_row, update_row};
+use crate::{Choice, KeyRange};
+
+pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
+    let (replica, query) = (call.replica(), &call.query);
+    let old = match query.text("old") {
+        Some(old) => replica.snapshot(old)?,
+        None => replica.status()?.mainline,
+    };
+    let new = replica.snapshot(query.text("new").unwrap_or(call.branch_name()))?;
+    lines.come_from(&new);
+    reply::set(&mut lines.headers, HeaderName::from_static("larch-old-root"), old.root());
+    lines.rows(old.diff(&new, query.range()).take(query.limit()).map_ok(|it| update_row(Row::new(), &it)))
+}
+
+pub fn show(call: &Call, lines: &mut Lines) -> Outcome<()> {
+    let commit = call.replica().show(call.query.required("commit")?)?;
+    lines.row(commit_row(&commit.entry))?;
+    lines.rows(commit.updates(call.query.range())?.map_ok(|it| update_row(Row::new(), &it)))
+}
+
+pub fn conflicts(call: &Call, lines: &mut Lines) -> Outcome<()> {
+    let version = call.snapshot()?;
+    lines.come_from(&version);
+    lines.rows(version.conflicts(call.query.range()).take(call.query.limit()).map_ok(|it| conflict_row(&it)))
+}
+
+pub fn resolve(call: &mut Call) -> Outcome {
+    let (query, branch) = (&call.query, call.branch()?);
+    let has_range = ["prefix", "from", "after", "to"].iter().any(|name| query.bytes(name).is_some());
+    let range = match (query.bytes("key"), has_range || query.flag("all")) {
+        (Some(key), false) => KeyRange::from(key..=key),
+        (None, true) => query.range(),
+        _ => {
+            return Err(Problem::invalid(
+                "say which conflicts to settle: either one key, or a range or all=true",
+            ));
+        }
+    };
+    let choice = match (query.parsed::<usize>("side"), query.parsed("author"), query.flag("provisional")) {
+        (Some(side @ 1..), None, false) if query.bytes("key").is_some() => Choice::Side(side - 1),
+        (None, Some(author), false) => Choice::Author(author),
+        (None, None, true) => Choice::Provisional,
+        _ => {
+            return Err(Problem::invalid(
+                "give one of author, provisional=true, or side (counting from 1, for one key only)",
+            ));
+        }
+    };
+    let (resolved, version) = branch.resolve(range.clone(), &choice)?;
+    if resolved == 0 && version.conflicts(range).next().is_some() {
+        return Err(Problem::invalid("no side fits that choice; /v1/conflicts lists the sides"));
+    } else if resolved == 0 && query.bytes("key").is_some() {
+        return Err(Problem::not_found(format!("that key is not in conflict on {}", branch.name())));
+    }
+    Ok(saved(Row::new().with("resolved", resolved), &branch, &version))
+}

@@ -1,0 +1,74 @@
+//! Ranges and whole versions.
+
+use hyper::StatusCode;
+use itertools::Itertools;
+use larch_formats::{Entry, Source, fold_parts};
+
+use super::read_from;
+use crate::http::call::Call;
+use crate::http::lines::Lines;
+use crate::http::problem::Outcome;
+use crate::http::reply;
+use crate::rows::{Row, entry_row, status_row, version_row};
+use crate::{KeyRange, Snapshot};
+
+/// Fewer keys than this are not worth waking other cores for.
+const LEAST_PARALLEL_KEYS: u64 = 20_000;
+
+pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
+    let (version, range, limit) = (call.snapshot()?, call.query.range(), call.query.limit());
+    let (reverse, has_values) = (call.query.flag("reverse"), !call.query.flag("keys"));
+    lines.come_from(&version);
+    if !reverse
+        && limit == usize::MAX
+        && version.count(range.clone())? >= LEAST_PARALLEL_KEYS
+        && version.conflicts(range.clone()).next().is_none()
+        && let Ok(_turn) = call.shared.parallel_scans.try_acquire()
+    {
+        let line = |text: &mut Vec<u8>, key: &[u8], value: &[u8]| {
+            entry_row(key, has_values.then_some(value), false).write_line(text);
+            Ok(())
+        };
+        fold_parts(&Selection(&version, range), line, |text| Ok(lines.send(text)?))?;
+        return Ok(());
+    }
+    let entries = version.marked_range(range, reverse).take(limit);
+    lines.rows(
+        entries
+            .map_ok(|(key, value, in_conflict)| entry_row(&key, has_values.then_some(&value), in_conflict)),
+    )
+}
+
+struct Selection<'a>(&'a Snapshot, KeyRange);
+
+impl Source for Selection<'_> {
+    fn parts(&self, keys: u64) -> impl Iterator<Item = larch_tree::Result<KeyRange>> {
+        std::iter::once(self.0.split(self.1.clone(), keys)).flatten_ok().map(|part| Ok(part??))
+    }
+
+    fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {
+        self.0.range(range).map(|entry| Ok(entry?))
+    }
+}
+
+pub fn count(call: &mut Call) -> Outcome {
+    let version = call.snapshot()?;
+    Ok(read_from(&version, Row::new().with("count", version.count(call.query.range())?)))
+}
+
+pub fn root(call: &mut Call) -> Outcome {
+    let version = call.snapshot()?;
+    Ok(reply::json_from(&version, version_row(Row::new(), &version)))
+}
+
+pub fn status(call: &mut Call) -> Outcome {
+    Ok(reply::json(status_row(&call.replica().status()?, call.replica())))
+}
+
+/// Anyone may ask, so the answer has no names, paths or sizes.
+pub fn health(call: &mut Call) -> Outcome {
+    let problems = call.shared.node.health().map_or(vec!["failing"], |health| health.problems());
+    let status = if problems.is_empty() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let row = Row::new().with("healthy", problems.is_empty()).with("problems", problems);
+    Ok(reply::with_status(status, reply::json(row)))
+}

@@ -1,0 +1,55 @@
+//! One admitted request, as its handler sees it.
+
+use std::sync::Arc;
+
+use hyper::HeaderMap;
+
+use super::conditions::Conditions;
+use super::problem::{Outcome, Problem};
+use super::query::Query;
+use super::server::Shared;
+use super::upload::Upload;
+use crate::{Branch, Replica, Snapshot};
+
+pub struct Call {
+    pub shared: Arc<Shared>,
+    pub query: Query,
+    pub headers: HeaderMap,
+    pub conditions: Conditions,
+    pub upload: Upload,
+}
+
+impl Call {
+    pub fn replica(&self) -> &Replica {
+        self.shared.node.replica()
+    }
+
+    pub fn branch_name(&self) -> &str {
+        self.query.text("branch").unwrap_or(self.replica().default_branch())
+    }
+
+    pub fn revision(&self) -> &str {
+        self.query.text("at").unwrap_or(self.branch_name())
+    }
+
+    /// The version to read.
+    pub fn snapshot(&self) -> Outcome<Snapshot> {
+        Ok(self.replica().snapshot(self.revision())?)
+    }
+
+    /// The branch to write, which must have the root that `If-Match` gives.
+    pub fn branch(&self) -> Outcome<Branch> {
+        let branch = self.replica().branch(self.branch_name())?;
+        if self.conditions.if_none_match.is_some() {
+            return Err(Problem::invalid("If-None-Match applies only to single keys"));
+        }
+        let Some(tags) = self.conditions.if_match.as_ref().filter(|tags| !tags.has_star) else {
+            return Ok(branch);
+        };
+        // This spares a doomed upload. The save checks again, under the branch's lock.
+        match branch.snapshot()?.root() {
+            root if tags.listed.contains(&root) => Ok(branch.expecting(root)),
+            root => Err(Problem::moved(format!("the branch is at {root}; read it again and retry"))),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! `If-Match` and `If-None-Match`, as RFC 9110 section 13 defines them.
+
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, IF_MATCH, IF_NONE_MATCH};
+
+use super::problem::{Outcome, Problem};
+use crate::encoding::digest;
+use crate::{Hash, State};
+
+pub struct Conditions {
+    pub if_match: Option<Tags>,
+    pub if_none_match: Option<Tags>,
+}
+
+/// What one of the headers lists. Tags that this server cannot have made match nothing, and are left out.
+#[derive(Default)]
+pub struct Tags {
+    pub has_star: bool,
+    pub listed: Vec<Hash>,
+}
+
+impl Conditions {
+    pub fn of(headers: &HeaderMap) -> Outcome<Conditions> {
+        Ok(Conditions {
+            if_match: Tags::of(headers, IF_MATCH)?,
+            if_none_match: Tags::of(headers, IF_NONE_MATCH)?,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.if_match.is_none() && self.if_none_match.is_none()
+    }
+
+    /// `If-Match` on one key takes the key's own tag, or the root of the whole version.
+    pub fn require_match(&self, tag: Option<Hash>, root: Hash) -> Outcome<()> {
+        match &self.if_match {
+            Some(tags) if !tags.matches(tag) && !tags.listed.contains(&root) => {
+                Err(Problem::moved("the key is not as If-Match expects; read it again and retry"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn is_known(&self, tag: Option<Hash>) -> bool {
+        self.if_none_match.as_ref().is_some_and(|tags| tags.matches(tag))
+    }
+}
+
+impl Tags {
+    fn of(headers: &HeaderMap, name: HeaderName) -> Outcome<Option<Tags>> {
+        let mut tags = Tags::default();
+        for item in headers.get_all(&name).iter().flat_map(|line| line.as_bytes().split(|&byte| byte == b','))
+        {
+            let quoted = match item.trim_ascii() {
+                b"*" => {
+                    tags.has_star = true;
+                    continue;
+                }
+                [b'W', b'/', b'"', .., b'"'] if name == IF_MATCH => continue,
+                [b'W', b'/', b'"', quoted @ .., b'"'] | [b'"', quoted @ .., b'"'] => quoted,
+                _ => {
+                    return Err(Problem::invalid(format!("{name} takes * or an ETag with its double quotes")));
+                }
+            };
+            tags.listed.extend(hex::FromHex::from_hex(quoted).map(Hash));
+        }
+        Ok(headers.contains_key(name).then_some(tags))
+    }
+
+    fn matches(&self, tag: Option<Hash>) -> bool {
+        tag.is_some_and(|tag| self.has_star || self.listed.contains(&tag))
+    }
+}
+
+/// The ETag of one key, or `None` if it is absent. It changes when a conflict opens or closes too.
+pub fn tag_of(state: &State) -> Option<Hash> {
+    match state {
+        State::Settled(value) => value.as_ref().map(|value| digest("larch value tag", &Hash::of(value))),
+        State::Conflict(sides) => Some(digest("larch conflict tag", sides)),
+    }
+}

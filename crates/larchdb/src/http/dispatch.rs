@@ -1,0 +1,127 @@
+//! From a request to its handler: the route, the credential, the parameters and the body.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method, Request, StatusCode};
+use itertools::Itertools;
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use super::Token;
+use super::call::Call;
+use super::conditions::Conditions;
+use super::lines::Lines;
+use super::problem::{Outcome, Problem};
+use super::query::Query;
+use super::reply::{self, Reply};
+use super::routes::{Audience, Handler, ROUTES, Route};
+use super::server::Shared;
+use super::token::Access;
+use super::upload::Upload;
+use crate::Replica;
+
+const ON_EVERY_REPLY: [(HeaderName, &str); 2] =
+    [(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
+
+pub async fn answer(shared: Arc<Shared>, request: Request<Incoming>) -> Reply {
+    let (started, (head, body)) = (Instant::now(), request.into_parts());
+    let upload = Upload::new(body, head.headers.contains_key(header::EXPECT));
+    let method = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
+    let at_path = || ROUTES.iter().filter(|route| route.path == head.uri.path());
+    let route = at_path().find(|route| route.method == method);
+    let audience = at_path().next().map_or(Audience::Programs, |route| route.audience);
+
+    let mut reply = match (admit(shared.node.replica(), &head.headers, audience), route) {
+        (Err(problem), _) => challenge(&problem, audience),
+        (Ok(Access::Read), Some(route)) if route.method != "GET" => {
+            Problem::new(StatusCode::FORBIDDEN, "refused", "this token may only read").reply()
+        }
+        (Ok(_), Some(route)) => {
+            run(shared.clone(), route, head, upload).await.unwrap_or_else(|it| it.reply())
+        }
+        (Ok(_), None) => no_route(&at_path().map(|route| route.method).join(", ")),
+    };
+    reply.headers_mut().extend(ON_EVERY_REPLY.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    // The operation's name stands for the URL, which may hold keys or a misplaced token.
+    let (operation, status) = (route.map_or("unknown", |route| route.name), reply.status().as_u16());
+    tracing::debug!(operation, status, micros = started.elapsed().as_micros() as u64, "answered");
+    reply
+}
+
+/// A browser resends a Basic password unasked, from any site, so only pages take one, and they change nothing.
+pub fn admit(replica: &Replica, headers: &HeaderMap, audience: Audience) -> Outcome<Access> {
+    if audience == Audience::Anyone {
+        return Ok(Access::Read);
+    }
+    let offered = headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+    let offered = offered.and_then(|(scheme, text)| match audience {
+        _ if scheme.eq_ignore_ascii_case("bearer") => Some(text.trim().into()),
+        Audience::Browsers if scheme.eq_ignore_ascii_case("basic") => {
+            let pair = BASE64_STANDARD.decode(text.trim()).ok()?;
+            pair.rsplit(|&byte| byte == b':').next().map(Vec::from)
+        }
+        _ => None,
+    });
+    // The file is read each time, so that a rotation takes effect at once. If it is gone, no one is admitted.
+    offered.and_then(|offered: Vec<u8>| Token::read(replica).ok()?.allows(&offered)).ok_or_else(|| {
+        let message = "this needs the token that `larch token` prints: send `Authorization: Bearer TOKEN`, \
+                       or give it to the status page as the password";
+        Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", message)
+    })
+}
+
+fn challenge(problem: &Problem, audience: Audience) -> Reply {
+    let (mut reply, scheme) =
+        (problem.reply(), if audience == Audience::Browsers { "Basic" } else { "Bearer" });
+    reply::set(reply.headers_mut(), header::WWW_AUTHENTICATE, format_args!("{scheme} realm=\"larch\""));
+    reply
+}
+
+fn no_route(methods: &str) -> Reply {
+    if methods.is_empty() {
+        return Problem::not_found("there is no such operation; /v1/openapi.json lists them").reply();
+    }
+    let mut reply = Problem::new(StatusCode::METHOD_NOT_ALLOWED, "invalid", format!("use {methods}")).reply();
+    reply::set(reply.headers_mut(), header::ALLOW, methods);
+    reply
+}
+
+async fn run(shared: Arc<Shared>, route: &'static Route, head: Parts, mut upload: Upload) -> Outcome {
+    let query = Query::parse(head.uri.query().unwrap_or_default(), route.parameters())?;
+    let conditions = Conditions::of(&head.headers)?;
+    if !route.is_conditional() && route.method != "GET" && !conditions.is_empty() {
+        return Err(Problem::invalid("this operation takes neither If-Match nor If-None-Match"));
+    }
+    upload.receive(route.takes, &shared.uploads).await?;
+    let mut call = Call { shared, query, headers: head.headers, conditions, upload };
+    let (done, answered) = oneshot::channel();
+    spawn_blocking(move || {
+        let problem = match route.handler {
+            Handler::Whole(handle) => match handle(&mut call) {
+                Ok(reply) => return drop(done.send(reply)),
+                Err(problem) => {
+                    _ = done.send(problem.reply());
+                    problem
+                }
+            },
+            Handler::Lines(handle) => {
+                let mut lines = Lines::new(done);
+                let outcome = handle(&call, &mut lines);
+                lines.finish(&outcome);
+                let Err(problem) = outcome else { return };
+                problem
+            }
+        };
+        if let Some(fault) = problem.fault {
+            call.shared.node.note_failure("answering HTTP", *fault);
+        }
+    });
+    answered.await.map_err(|_| {
+        Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "bug", "the request failed; see the log")
+    })
+}

@@ -1,0 +1,36 @@
+//! The HTTP API, the status page, the metrics and the health check of a serving [`Node`](crate::sync::Node).
+//!
+//! `routes.rs` lists every operation. The server dispatches on that list and the OpenAPI description
+//! is made from it.
+//!
+//! ```
+//! use larchdb::http::{HttpOptions, HttpServer, Token};
+//! use larchdb::{Replica, sync::Node};
+//!
+//! # let dir = tempfile::tempdir()?;
+//! let replica = Replica::init(dir.path().join("depot"), "depot-1")?;
+//! let node = Node::new(&replica, std::sync::Arc::new(drop))?;
+//! let server = HttpServer::start(&node, &HttpOptions { address: "127.0.0.1:0".into(), tls: None })?;
+//! println!("curl --oauth2-bearer {} {}/v1/status", Token::load(&replica)?.full(), server.url());
+//! server.stop();
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod api;
+mod call;
+mod conditions;
+mod dispatch;
+mod lines;
+mod openapi;
+mod problem;
+mod query;
+mod reply;
+mod routes;
+mod server;
+mod tls;
+mod token;
+mod upload;
+
+pub use server::{HttpOptions, HttpServer};
+pub use tls::TlsFiles;
+pub use token::Token;

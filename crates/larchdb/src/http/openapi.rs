@@ -1,0 +1,110 @@
+//! The OpenAPI description, made from the routes that the server dispatches on.
+
+use serde_json::{Value, json};
+
+use super::call::Call;
+use super::problem::Outcome;
+use super::query::{Kind, Parameter};
+use super::reply::{self, JSON, JSON_LINES, OCTETS};
+use super::routes::{Audience, Handler, ROUTES, Route};
+use super::upload::Takes;
+
+const COMPONENTS: &str = include_str!("components.json");
+
+pub fn serve(_: &mut Call) -> Outcome {
+    let mut paths = json!({});
+    for route in ROUTES {
+        paths[route.path][route.method.to_lowercase()] = operation(route);
+    }
+    let description = json!({
+        "openapi": "3.1.0",
+        "info": {
+            "title": "Larch",
+            "version": env!("CARGO_PKG_VERSION"),
+            "description": "A versioned, ordered key-value store. In an answer of type application/x-ndjson, \
+                            the schema is that of each line. A stream that fails is cut, never ended cleanly.",
+        },
+        "paths": paths,
+        "components": serde_json::from_str::<Value>(COMPONENTS).expect("components.json is JSON"),
+    });
+    Ok(reply::whole(JSON, format!("{description:#}\n")))
+}
+
+fn component(kind: &str, name: &str) -> Value {
+    json!({ "$ref": format!("#/components/{kind}/{name}") })
+}
+
+fn operation(route: &Route) -> Value {
+    let mut parameters: Vec<_> = route.parameters().flat_map(spellings).collect();
+    parameters.extend(route.is_conditional().then(|| component("parameters", "If-Match")));
+    parameters.extend(route.is_for_one_key().then(|| component("parameters", "If-None-Match")));
+    let mut operation = json!({
+        "operationId": route.name,
+        "summary": route.about,
+        "parameters": parameters,
+        "responses": responses(route),
+        "security": match route.audience {
+            Audience::Anyone => json!([]),
+            Audience::Browsers => json!([{ "token": [] }, { "password": [] }]),
+            Audience::Programs => json!([{ "token": [] }]),
+        },
+    });
+    let bytes = json!({ "schema": { "type": "string", "format": "binary" } });
+    match route.takes {
+        Takes::Nothing => {}
+        Takes::Value => operation["requestBody"] = json!({ "content": { OCTETS: bytes } }),
+        Takes::File => {
+            operation["requestBody"] =
+                json!({ "description": "A file of rows", "content": { OCTETS: bytes } })
+        }
+    }
+    operation
+}
+
+fn spellings(parameter: &Parameter) -> Vec<Value> {
+    let Parameter { name, kind, about } = *parameter;
+    let spelling = |name: &str, about: &str, schema| json!({ "name": name, "in": "query", "description": about, "required": kind == Kind::RequiredText, "schema": schema });
+    let schema = match kind {
+        Kind::Bytes | Kind::Text | Kind::RequiredText => json!({ "type": "string" }),
+        Kind::OneOf(words) => json!({ "type": "string", "enum": words }),
+        Kind::Number => json!({ "type": "integer", "format": "int64", "minimum": 0 }),
+        Kind::Flag => json!({ "type": "boolean" }),
+    };
+    let mut spellings = vec![spelling(name, about, schema)];
+    if kind == Kind::Bytes {
+        let about = format!("In place of {name}, for bytes that are not text");
+        spellings.push(spelling(&format!("{name}_base64"), &about, component("schemas", "Base64")));
+    }
+    spellings
+}
+
+fn responses(route: &Route) -> Value {
+    let content = match route.handler {
+        _ if route.gives.contains('/') => json!({ route.gives: {} }),
+        Handler::Whole(_) => json!({ JSON: { "schema": component("schemas", route.gives) } }),
+        Handler::Lines(_) => json!({ JSON_LINES: { "schema": component("schemas", route.gives) } }),
+    };
+    let mut responses = json!({ "200": { "description": "Done", "content": content } });
+    let mut failures = vec!["400"];
+    if route.audience == Audience::Anyone {
+        responses["503"] = json!({ "description": "Something is wrong", "content": content });
+    } else {
+        failures.extend(["401", "403", "404", "500", "507"]);
+    }
+    if route.parameters().any(|it| matches!(it.name, "branch" | "at")) {
+        let names = ["ETag", "Larch-Root", "Larch-Origin"].into_iter();
+        let names =
+            names.chain((route.is_for_one_key() && route.method == "GET").then_some("Larch-Conflict"));
+        responses["200"]["headers"] = names.map(|name| (name, component("headers", name))).collect();
+    }
+    if route.is_for_one_key() && route.method == "GET" {
+        responses["304"] = json!({ "description": "The key is as If-None-Match says" });
+    }
+    failures.extend((route.method == "POST" && route.gives == "Named").then_some("409"));
+    failures.extend(route.is_conditional().then_some("412"));
+    failures.extend((route.takes == Takes::Value).then_some("413"));
+    for status in failures {
+        responses[status] = component("responses", status);
+    }
+    responses
+}

@@ -1,0 +1,82 @@
+//! Failed requests, and the status code for each cause.
+
+use hyper::StatusCode;
+
+use super::reply::{self, Reply};
+use crate::rows::Row;
+use crate::{Error, ErrorKind};
+
+pub type Outcome<T = Reply> = Result<T, Problem>;
+
+pub struct Problem {
+    pub status: StatusCode,
+    name: &'static str,
+    pub message: String,
+    /// A fault of the replica's own, which the health check should know of.
+    pub fault: Option<Box<Error>>,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, name: &'static str, message: impl Into<String>) -> Problem {
+        Problem { status, name, message: message.into(), fault: None }
+    }
+
+    pub fn invalid(message: impl Into<String>) -> Problem {
+        Problem::new(StatusCode::BAD_REQUEST, "invalid", message)
+    }
+
+    pub fn not_found(message: impl Into<String>) -> Problem {
+        Problem::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    pub fn moved(message: impl Into<String>) -> Problem {
+        Problem::new(StatusCode::PRECONDITION_FAILED, "head_moved", message)
+    }
+
+    pub fn row(&self) -> Row {
+        Row::new().with("error", self.name).with("message", &self.message)
+    }
+
+    pub fn reply(&self) -> Reply {
+        reply::with_status(self.status, reply::json(self.row()))
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Problem {
+        let message = error.to_string();
+        let own = |status, name, error| Problem {
+            fault: Some(Box::new(error)),
+            ..Problem::new(status, name, &message)
+        };
+        match error.kind() {
+            _ if matches!(error, Error::Exists { .. }) => {
+                Problem::new(StatusCode::CONFLICT, "exists", message)
+            }
+            ErrorKind::Invalid => Problem::invalid(message),
+            ErrorKind::NotFound => Problem::not_found(message),
+            ErrorKind::HeadMoved => Problem::moved(message),
+            ErrorKind::Refused => Problem::new(StatusCode::FORBIDDEN, "refused", message),
+            ErrorKind::Peer => Problem::new(StatusCode::BAD_GATEWAY, "peer", message),
+            ErrorKind::Damaged => own(StatusCode::INTERNAL_SERVER_ERROR, "damaged", error),
+            ErrorKind::Disk => own(StatusCode::INSUFFICIENT_STORAGE, "disk", error),
+        }
+    }
+}
+
+impl From<larch_formats::Error> for Problem {
+    fn from(error: larch_formats::Error) -> Problem {
+        match error {
+            larch_formats::Error::Tree(error) => Error::from(error).into(),
+            larch_formats::Error::Spill(error) => Error::from(error).into(),
+            error => Problem::invalid(error.to_string()),
+        }
+    }
+}
+
+/// The only writes that a handler makes itself are to its client.
+impl From<std::io::Error> for Problem {
+    fn from(error: std::io::Error) -> Problem {
+        Problem::invalid(error.to_string())
+    }
+}

@@ -1,0 +1,199 @@
+//! Every operation, with what it takes and gives.
+
+use super::api::{changes, history, names, read, value, watch, write};
+use super::call::Call;
+use super::lines::Lines;
+use super::openapi;
+use super::problem::Outcome;
+use super::query::Kind::{Bytes, Flag, Number, OneOf, RequiredText, Text};
+use super::query::{Kind, Parameter};
+use super::upload::Takes;
+
+pub struct Route {
+    pub method: &'static str,
+    pub path: &'static str,
+    pub name: &'static str,
+    pub about: &'static str,
+    pub audience: Audience,
+    pub takes: Takes,
+    /// A schema in `components.json`, or a media type.
+    pub gives: &'static str,
+    pub handler: Handler,
+    parameters: &'static [&'static [Parameter]],
+}
+
+/// Handlers run on threads that may block.
+#[derive(Clone, Copy)]
+pub enum Handler {
+    Whole(fn(&mut Call) -> Outcome),
+    Lines(fn(&Call, &mut Lines) -> Outcome<()>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Audience {
+    Anyone,
+    Browsers,
+    Programs,
+}
+
+const fn parameter(name: &'static str, kind: Kind, about: &'static str) -> Parameter {
+    Parameter { name, kind, about }
+}
+
+const BRANCH: Parameter =
+    parameter("branch", Text, "The branch. The default is main on a depot and crew/NAME on a van");
+const VERSION: &[Parameter] = &[
+    BRANCH,
+    parameter("at", Text, "A branch, tag, commit or retained mainline to read in place of the branch"),
+];
+const KEY: Parameter = parameter("key", Bytes, "The key, of up to 1,024 bytes");
+const LIMIT: Parameter = parameter("limit", Number, "Stop after this many lines");
+const NAME: Parameter = parameter("name", RequiredText, "The name");
+const COMMIT: Parameter = parameter("commit", RequiredText, "A commit, such as 17-9f3a");
+const RANGE: &[Parameter] = &[
+    parameter("prefix", Bytes, "Only keys that start with this"),
+    parameter("from", Bytes, "Only this key and later ones"),
+    parameter("after", Bytes, "Only keys after this one, as for the next page"),
+    parameter("to", Bytes, "Only keys before this one"),
+];
+const SCAN: &[Parameter] = &[
+    LIMIT,
+    parameter("reverse", Flag, "Start from the last key"),
+    parameter("keys", Flag, "Leave out the values"),
+];
+const IMPORT: &[Parameter] = &[
+    BRANCH,
+    parameter("format", OneOf(&["jsonl", "csv", "geojson"]), "The default is to judge by the contents"),
+    parameter("key", Text, "The field that identifies each record. The whole record is then the value"),
+    parameter("replace", Flag, "Delete the keys that the file lacks"),
+    parameter("keep", OneOf(&["first", "last"]), "Which of the records that share an id to keep"),
+    parameter("skip_missing", Flag, "Leave out records that have no id"),
+    parameter("encoding", Text, "Such as windows-1252"),
+];
+const DIFF: &[Parameter] = &[
+    parameter("old", Text, "The version to compare from. The default is mainline"),
+    parameter("new", Text, "The version to compare to. The default is the branch"),
+    BRANCH,
+    LIMIT,
+];
+const WATCH: &[Parameter] =
+    &[BRANCH, parameter("since", Text, "First report what differs from this version")];
+const RESOLVE: &[Parameter] = &[
+    BRANCH,
+    parameter("key", Bytes, "The one key to settle"),
+    parameter("all", Flag, "Settle every conflict"),
+    parameter("side", Number, "Keep this side of one key, counting from 1"),
+    parameter("author", Text, "Keep what this replica wrote"),
+    parameter("provisional", Flag, "Keep the value that reads return now"),
+];
+const AUTHOR: Parameter = parameter("author", Text, "Only the commits of this replica");
+const MESSAGE: Parameter = parameter("message", Text, "What the work was");
+const SOURCE: Parameter = parameter("revision", RequiredText, "The branch, tag, commit or mainline to merge");
+
+use Handler::{Lines as Stream, Whole};
+
+#[rustfmt::skip]
+pub const ROUTES: &[Route] = &[
+    route("GET", "/v1/value", Whole(value::get), &[&[KEY], VERSION])
+        .is("get", "application/octet-stream", "Read a key's value, byte for byte"),
+    route("PUT", "/v1/value", Whole(value::put), &[&[KEY, BRANCH]]).taking(Takes::Value)
+        .is("put", "Saved", "Save the body as a key's value, which also settles a conflict on it"),
+    route("DELETE", "/v1/value", Whole(value::delete), &[&[KEY, BRANCH]])
+        .is("delete", "Saved", "Delete a key, if it is there"),
+    route("GET", "/v1/entry", Whole(value::entry), &[&[KEY], VERSION])
+        .is("entry", "State", "Read a key as JSON, with its sides if it is in conflict"),
+    route("GET", "/v1/proof", Whole(value::prove), &[&[KEY], VERSION])
+        .is("prove", "Proof", "Prove a key's value or absence under the root"),
+    route("GET", "/v1/scan", Stream(read::scan), &[VERSION, RANGE, SCAN])
+        .is("scan", "Entry", "List keys and values, in order"),
+    route("GET", "/v1/count", Whole(read::count), &[VERSION, RANGE])
+        .is("count", "Count", "Count keys, without reading them"),
+    route("GET", "/v1/root", Whole(read::root), &[VERSION])
+        .is("root", "Version", "Name a version"),
+    route("POST", "/v1/save", Whole(write::save), &[&[BRANCH]]).taking(Takes::File)
+        .is("save", "Imported", "Save rows of JSON Lines, all or none"),
+    route("POST", "/v1/import", Whole(write::import), &[IMPORT]).taking(Takes::File)
+        .is("import", "Imported", "Save a JSON Lines, CSV or GeoJSON file of any size, all or none"),
+    route("GET", "/v1/diff", Stream(changes::diff), &[DIFF, RANGE])
+        .is("diff", "Update", "List the keys that differ between two versions"),
+    route("GET", "/v1/watch", Stream(watch::watch), &[WATCH, RANGE])
+        .is("watch", "WatchLine", "Follow a branch's changes as they happen"),
+    route("GET", "/v1/conflicts", Stream(changes::conflicts), &[VERSION, RANGE, &[LIMIT]])
+        .is("conflicts", "Conflict", "List open conflicts, with their sides and authors"),
+    route("POST", "/v1/resolve", Whole(changes::resolve), &[RESOLVE, RANGE])
+        .is("resolve", "Resolved", "Settle the conflicts of a key, a range or all, by side, author or provisional value"),
+    route("POST", "/v1/commit", Whole(history::commit), &[&[BRANCH, MESSAGE]])
+        .is("commit", "Committed", "Fold the saves since the last commit into one"),
+    route("POST", "/v1/merge", Whole(history::merge), &[&[SOURCE, BRANCH]])
+        .is("merge", "Saved", "Merge a version into the branch"),
+    route("POST", "/v1/undo", Whole(history::undo), &[&[BRANCH]])
+        .is("undo", "Saved", "Take back the newest save or merge"),
+    route("POST", "/v1/revert", Whole(history::revert), &[&[COMMIT, BRANCH]])
+        .is("revert", "Saved", "Save the opposite of a commit's change"),
+    route("POST", "/v1/cherry-pick", Whole(history::cherry_pick), &[&[COMMIT, BRANCH]])
+        .is("cherry_pick", "Saved", "Save a commit's change on the branch"),
+    route("POST", "/v1/integrate", Whole(history::integrate), &[])
+        .is("integrate", "Integrated", "On a depot: merge the crews' commits into main now"),
+    route("GET", "/v1/log", Stream(history::log), &[VERSION, &[AUTHOR, LIMIT]])
+        .is("log", "Commit", "List commits, newest first"),
+    route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT], RANGE])
+        .is("show", "ShowLine", "Give a commit, and then what it changed"),
+    route("GET", "/v1/history", Whole(history::of_key), &[&[KEY], VERSION])
+        .is("history", "History", "List the commits that wrote a key, newest first"),
+    route("GET", "/v1/branches", Stream(names::branches), &[])
+        .is("branches", "Named", "List the branches"),
+    route("POST", "/v1/branches", Whole(names::create_branch), &[&[NAME], VERSION])
+        .is("create_branch", "Named", "Make a local branch"),
+    route("DELETE", "/v1/branches", Whole(names::delete_branch), &[&[NAME]])
+        .is("delete_branch", "Named", "Delete a local branch"),
+    route("GET", "/v1/tags", Stream(names::tags), &[])
+        .is("tags", "Named", "List the tags"),
+    route("POST", "/v1/tags", Whole(names::create_tag), &[&[NAME], VERSION])
+        .is("create_tag", "Named", "Name a version, and keep it readable"),
+    route("DELETE", "/v1/tags", Whole(names::delete_tag), &[&[NAME]])
+        .is("delete_tag", "DeletedTag", "Delete a tag"),
+    route("GET", "/v1/status", Whole(read::status), &[])
+        .is("status", "Status", "Say how the replica stands"),
+    route("GET", "/health", Whole(read::health), &[]).open_to(Audience::Anyone)
+        .is("health", "Health", "Say whether the replica is doing its job"),
+    route("GET", "/v1/openapi.json", Whole(openapi::serve), &[]).open_to(Audience::Browsers)
+        .is("openapi", "OpenApi", "This description"),
+];
+
+const fn route(
+    method: &'static str,
+    path: &'static str,
+    handler: Handler,
+    parameters: &'static [&'static [Parameter]],
+) -> Route {
+    let (audience, takes) = (Audience::Programs, Takes::Nothing);
+    Route { method, path, handler, parameters, audience, takes, name: "", gives: "", about: "" }
+}
+
+impl Route {
+    const fn is(self, name: &'static str, gives: &'static str, about: &'static str) -> Route {
+        Route { name, gives, about, ..self }
+    }
+
+    const fn taking(self, takes: Takes) -> Route {
+        Route { takes, ..self }
+    }
+
+    const fn open_to(self, audience: Audience) -> Route {
+        Route { audience, ..self }
+    }
+
+    pub fn parameters(&self) -> impl Iterator<Item = &'static Parameter> + Clone + use<> {
+        self.parameters.iter().copied().flatten()
+    }
+
+    pub fn is_for_one_key(&self) -> bool {
+        matches!(self.path, "/v1/value" | "/v1/entry")
+    }
+
+    /// Whether it heeds `If-Match`: it is for one key, or it moves a branch.
+    pub fn is_conditional(&self) -> bool {
+        let has = |name| self.parameters().any(|it| it.name == name);
+        self.is_for_one_key() || (self.method == "POST" && has("branch") && !has("name"))
+    }
+}

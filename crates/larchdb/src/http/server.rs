@@ -1,0 +1,177 @@
+//! Listening, connections and shutdown.
+
+use std::convert::Infallible;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::{TlsFiles, Token, api, dispatch, upload};
+use crate::sync::{Event, Node};
+use crate::{Error, Result};
+
+/// Further connections wait to be accepted.
+const MOST_CONNECTIONS: usize = 1024;
+/// How long a connection may be silent, between requests or within one, or leave a stream unread.
+pub(super) const PATIENCE: Duration = Duration::from_secs(75);
+const GRACE_AT_STOP: Duration = Duration::from_secs(3);
+/// Each holds tens of megabytes. Further scans use one core each.
+const MOST_PARALLEL_SCANS: usize = 2;
+
+/// Where the HTTP server listens.
+#[derive(Clone, Debug)]
+pub struct HttpOptions {
+    /// A `host:port`. Without `tls` it must be a loopback address, because the token travels in every request.
+    pub address: String,
+    /// Serve HTTPS with these files.
+    pub tls: Option<TlsFiles>,
+}
+
+/// A running HTTP server. It has threads of its own, so no load of requests can starve the node's links.
+pub struct HttpServer {
+    url: String,
+    shared: Arc<Shared>,
+    /// Taken on drop.
+    running: Option<(Runtime, JoinHandle<()>)>,
+}
+
+/// What all requests share.
+pub(super) struct Shared {
+    pub node: Node,
+    pub stopping: watch::Sender<bool>,
+    /// The store's sequence, kept fresh while anything watches it.
+    pub sequence: watch::Sender<u64>,
+    pub watch_began: Notify,
+    pub parallel_scans: Semaphore,
+    pub uploads: upload::Limits,
+}
+
+impl HttpServer {
+    /// Starts to answer requests about `node`, and makes the replica's [`Token`] if it has none.
+    pub fn start(node: &Node, options: &HttpOptions) -> Result<HttpServer> {
+        let tls = options.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
+        let cannot = |error| Error::Invalid(format!("cannot serve HTTP at {}: {error}", options.address));
+        let address = options.address.to_socket_addrs().map_err(cannot)?.next();
+        let address = address.ok_or_else(|| cannot(std::io::ErrorKind::AddrNotAvailable.into()))?;
+        if tls.is_none() && !address.ip().to_canonical().is_loopback() {
+            return Err(Error::Invalid(format!(
+                "{address} is open to the network, which the token would cross in clear. Give --http-cert and \
+                 --http-key for HTTPS, or serve on 127.0.0.1 and reach it through `ssh -L` or a TLS proxy"
+            )));
+        }
+        Token::load(node.replica())?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4)))
+            .max_blocking_threads(MOST_CONNECTIONS)
+            .thread_name("http")
+            .enable_all()
+            .build()?;
+        let listener = listen(&runtime, address).map_err(cannot)?;
+        let url = format!("http{}://{}", if tls.is_some() { "s" } else { "" }, listener.local_addr()?);
+        let shared = Arc::new(Shared {
+            node: node.clone(),
+            stopping: watch::Sender::new(false),
+            sequence: watch::Sender::new(0),
+            watch_began: Notify::new(),
+            parallel_scans: Semaphore::new(MOST_PARALLEL_SCANS),
+            uploads: upload::Limits::default(),
+        });
+        runtime.spawn(api::watch::follow_store(shared.clone()));
+        let accepting = runtime.spawn(accept(listener, tls, shared.clone()));
+        node.report(Event::Http { url: url.clone() });
+        Ok(HttpServer { url, shared, running: Some((runtime, accepting)) })
+    }
+
+    /// Such as `http://127.0.0.1:7480`, with the port that was picked.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Takes no more requests, ends the watches, and gives other requests three seconds to finish.
+    /// It blocks, so call it outside async code. Dropping the server cuts everything at once.
+    pub fn stop(mut self) {
+        self.shared.stopping.send_replace(true);
+        if let Some((runtime, accepting)) = &mut self.running {
+            _ = runtime.block_on(accepting);
+        }
+    }
+}
+
+impl Drop for HttpServer {
+    fn drop(&mut self) {
+        self.shared.stopping.send_replace(true);
+        if let Some((runtime, _)) = self.running.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl Shared {
+    pub async fn stopped(&self) {
+        _ = self.stopping.subscribe().wait_for(|is_stopping| *is_stopping).await;
+    }
+}
+
+fn listen(runtime: &Runtime, address: SocketAddr) -> std::io::Result<TcpListener> {
+    let _inside = runtime.enter();
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MOST_CONNECTIONS as u32)
+}
+
+async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, shared: Arc<Shared>) {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! { biased;
+            () = shared.stopped() => break,
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+                Ok((stream, _)) => _ = connections.spawn(open(stream, tls.clone(), shared.clone())),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    sleep(Duration::from_millis(200)).await;
+                }
+            },
+        }
+    }
+    drop(listener);
+    _ = timeout(GRACE_AT_STOP, async { while connections.join_next().await.is_some() {} }).await;
+    connections.shutdown().await;
+}
+
+async fn open(stream: TcpStream, tls: Option<TlsAcceptor>, shared: Arc<Shared>) {
+    _ = stream.set_nodelay(true);
+    match tls {
+        None => converse(stream, shared).await,
+        Some(tls) => match timeout(PATIENCE, tls.accept(stream)).await {
+            Ok(Ok(stream)) => converse(stream, shared).await,
+            _ => tracing::debug!("an HTTPS handshake failed"),
+        },
+    }
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, shared: Arc<Shared>) {
+    let service = service_fn(|request| {
+        let shared = shared.clone();
+        async { Ok::<_, Infallible>(dispatch::answer(shared, request).await) }
+    });
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(PATIENCE).title_case_headers(true);
+    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+    tokio::select! { biased;
+        _ = &mut connection => return,
+        () = shared.stopped() => connection.as_mut().graceful_shutdown(),
+    }
+    _ = connection.await;
+}

@@ -1,0 +1,73 @@
+//! ETags give compare-and-swap, on one key or on a whole branch.
+#![cfg(feature = "http")]
+
+mod http_support;
+
+use http_support::Served;
+
+#[test]
+fn racing_increments_all_count() {
+    let Served { client, .. } = &Served::new();
+    client.send("PUT /v1/value?key=n", &[("If-None-Match", "*")], "0").is(200);
+    client.send("PUT /v1/value?key=n", &[("If-None-Match", "*")], "9").is(412);
+    let increment = |by_root: bool| {
+        let read = client.ok("GET /v1/value?key=n");
+        let next = read.text().parse::<u32>().unwrap() + 1;
+        let written = if by_root {
+            let root = format!("\"{}\"", read.header("larch-root"));
+            client.send("POST /v1/save", &[("If-Match", &root)], format!(r#"{{"key":"n","value":"{next}"}}"#))
+        } else {
+            client.send("PUT /v1/value?key=n", &[("If-Match", read.header("etag"))], next.to_string())
+        };
+        written.status != 412 && written.is(200).status == 200
+    };
+    std::thread::scope(|scope| {
+        for thread in 0..6 {
+            scope.spawn(move || (0..20).for_each(|_| while !increment(thread % 2 == 0) {}));
+        }
+    });
+    assert_eq!(client.ok("GET /v1/value?key=n").text(), "120");
+}
+
+#[test]
+fn a_keys_tag_ignores_other_keys_and_a_root_does_not() {
+    let Served { client, .. } = &Served::new();
+    let first = client.send("PUT /v1/value?key=a", &[], "1");
+    let (tag, root) = (first.header("etag"), format!("\"{}\"", first.header("larch-root")));
+    client.send("PUT /v1/value?key=b", &[("If-Match", &root)], "2").is(200);
+    client.send("PUT /v1/value?key=a", &[("If-Match", &root)], "3").is(412);
+    client.send("GET /v1/value?key=a", &[("If-None-Match", tag)], "").is(304);
+    for (tag, status) in
+        [(tag.trim_matches('"'), 400), (&format!("W/{tag}"), 412), ("\"x\"", 412), (tag, 200), ("*", 412)]
+    {
+        client.send("DELETE /v1/value?key=a", &[("If-Match", tag)], "").is(status);
+    }
+    client.send("POST /v1/tags?name=t", &[("If-Match", &root)], "").is(400);
+}
+
+#[test]
+fn a_conflict_shows_in_every_read_and_changes_the_tag() {
+    let served = Served::new();
+    let client = &served.client;
+    served.collide("k", ["one", "two"]);
+    let read = client.ok("GET /v1/value?key=k");
+    assert_eq!((&*read.text(), read.header("larch-conflict")), ("two", "true"));
+    for line in ["entry?key=k", "proof?key=k", "scan", "scan?reverse=true"] {
+        assert_eq!(client.ok(&format!("GET /v1/{line}")).json()["conflict"], true);
+    }
+    assert_eq!(client.ok("GET /v1/conflicts").json()["sides"][0]["value"], "one");
+
+    for vague in [
+        "provisional=true",
+        "key=k",
+        "all=true&side=1",
+        "key=k&side=0",
+        "key=k&side=3",
+        "prefx=z&provisional=true",
+    ] {
+        client.call(&format!("POST /v1/resolve?{vague}")).is(400);
+    }
+    assert_eq!(client.ok("POST /v1/resolve?key=k&side=2").json()["resolved"], 1);
+    assert_eq!(client.ok("GET /v1/value?key=k").header("larch-conflict"), "");
+    client.send("PUT /v1/value?key=k", &[("If-Match", read.header("etag"))], "three").is(412);
+}

@@ -1,0 +1,57 @@
+//! Only the health check is open, and the token never crosses a network in clear.
+#![cfg(feature = "http")]
+
+mod http_support;
+
+use std::os::unix::fs::PermissionsExt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use http_support::Served;
+use larchdb::http::{HttpOptions, HttpServer, Token};
+use larchdb::sync::Node;
+
+#[test]
+fn every_described_operation_checks_the_credential() {
+    let Served { replica, client, .. } = &Served::new();
+    let token = Token::load(replica).unwrap();
+    let reader = client.authorized_by(&format!("Bearer {}", token.read_only()));
+    let browser =
+        client.authorized_by(&format!("Basic {}", BASE64_STANDARD.encode(format!("any:{}", token.full()))));
+    let promoted = format!("Bearer {}", token.read_only().replace("read_", ""));
+    let description = browser.ok("GET /v1/openapi.json").json();
+    for (path, methods) in description["paths"].as_object().unwrap() {
+        for (method, operation) in methods.as_object().unwrap() {
+            let line = format!("{} {path}?unknown", method.to_uppercase());
+            let refused = if path == "/health" { 400 } else { 401 };
+            for authorization in ["", "Bearer ", "Bearer larch_00", &promoted] {
+                client.authorized_by(authorization).call(&line).is(refused);
+            }
+            reader.call(&line).is(if method == "get" { 400 } else { 403 });
+            // A browser sends its password from any site, so that must never reach a write.
+            let is_page = operation["security"][1].is_object();
+            assert!(!is_page || method == "get");
+            browser.call(&line).is(if is_page { 400 } else { refused });
+        }
+    }
+    assert_eq!(client.authorized_by("").ok("GET /health").json()["healthy"], true);
+}
+
+#[test]
+fn rotating_shuts_out_the_old_token_and_its_watches() {
+    let Served { replica, client, .. } = &Served::new();
+    let mut watch = client.stream("GET /v1/watch");
+    watch.next().unwrap().unwrap();
+    let token = Token::rotate(replica).unwrap();
+    assert_eq!(replica.dir().join("http-token").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    client.call("GET /v1/root").is(401);
+    client.authorized_by(&format!("Bearer {}", token.full())).ok("PUT /v1/value?key=secret");
+    assert_eq!(watch.next().unwrap().unwrap()["error"], "unauthorized");
+}
+
+#[test]
+fn an_address_beyond_loopback_is_refused_without_tls() {
+    let served = Served::new();
+    let node = Node::new(&served.replica, std::sync::Arc::new(drop)).unwrap();
+    let refused = HttpServer::start(&node, &HttpOptions { address: "0.0.0.0:0".into(), tls: None });
+    assert!(refused.err().unwrap().to_string().contains("in clear"));
+}
