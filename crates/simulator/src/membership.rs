@@ -136,5 +136,6 @@ async fn clone(world: &Shared, index: usize, depot: usize, invitation: &Invitati
     };
     let options = CloneOptions { observer: Some(observer()), ..CloneOptions::default() };
     let replica = clone_over(environment, Path::new(DIR), invitation, options, connect).await?;
-    world.borrow_mut().start_replica(index, replica)
+    let world = &mut *world.borrow_mut();
+    world.start_replica(index, replica).map(|()| world.verify(index))
 }

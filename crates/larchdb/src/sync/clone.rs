@@ -9,9 +9,10 @@ use larch_trust::{Certificate, Identity, Invitation, Refusal, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use super::message::{Request, Welcome, ask};
+use super::step::{HEAD, STEPS};
 use super::{Node, Observer};
 use crate::bundle::Seed;
-use crate::history::{Mainline, Table, Version, plain_record, tables};
+use crate::history::{CommitId, Mainline, Table, Version, plain_record, tables};
 use crate::replica::{IDENTITY, current};
 use crate::{Environment, Error, Replica, Result, names};
 
@@ -94,14 +95,48 @@ pub async fn clone_over(
     let replica = Replica::assemble(environment, dir, store, Identity { key: joining.key, certificate });
     replica.learn(facts)?;
     plant_seed(&replica)?;
-    Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?.exchange(link).await?;
+    let exchanged =
+        Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?.exchange(link).await;
+    if matches!(&exchanged, Err(Error::Shared(error)) if matches!(**error, Error::MissingChange(_))) {
+        forget_mainline(&replica)?;
+    }
+    exchanged?;
 
+    let _turn = replica.lock_mainline()?;
     let (session, mut batch) = (replica.session()?, Batch::default());
+    if replica.is_depot() && !lacking_changes(&session)?.is_empty() {
+        return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
+    }
     JOINING.remove(&mut batch, &());
     batch.remove(LIKENESS);
     replica.declare_ready(&session, &mut batch)?;
     session.commit(batch)?;
     Ok(replica)
+}
+
+/// The commits in mainline whose changes are not here. A depot must have them all.
+pub fn lacking_changes(session: &Session) -> Result<Vec<CommitId>> {
+    let merged = current(session)?.mainline.ledger.commits(session, &[]);
+    let lacking = merged.map(|entry| {
+        let (id, _) = entry?;
+        Ok((!tables::COMMITS.has(session, &id)?).then_some(id))
+    });
+    lacking.filter_map(Result::transpose).collect()
+}
+
+/// The source has been restored, and has lost part of the mainline that was copied. The next attempt
+/// takes the source's own, and keeps the contents only to compare with.
+fn forget_mainline(replica: &Replica) -> Result<()> {
+    tracing::debug!("the copy is ahead of its source, so it starts again");
+    let _turn = replica.lock_mainline()?;
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    let contents = current(&session)?.mainline.version.contents;
+    batch.set(LIKENESS, Record { trees: vec![contents], ..Record::default() });
+    tables::MAINLINE.remove(&mut batch, &());
+    HEAD.remove(&mut batch, &());
+    tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));
+    STEPS.keys(&session)?.iter().for_each(|id| STEPS.remove(&mut batch, id));
+    Ok(session.commit(batch)?)
 }
 
 fn save(session: &Session, joining: &Joining) -> Result<()> {

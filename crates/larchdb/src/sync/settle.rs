@@ -6,6 +6,7 @@ use larch_net::{Link, Traffic};
 use larch_trust::Refusal;
 
 use super::Node;
+use super::clone::lacking_changes;
 use super::message::{Request, Settled, ask};
 use super::peer::Peer;
 use super::view::View;
@@ -96,17 +97,15 @@ impl Node {
 
     /// A depot holds the change of every commit in its mainline.
     async fn fetch_history(&self, depot: &Peer) -> Result<()> {
-        let all = self.work(|node| {
-            let session = node.replica.session()?;
-            Ok::<_, crate::Error>(
-                crate::history::Ledger::default()
-                    .difference(&session, current(&session)?.mainline.ledger)?
-                    .gained,
-            )
-        });
-        let all = all.await?;
-        self.update_peer(depot, |state| state.wanted.extend(all));
-        self.until_done(depot, |_| depot.state().has_nothing_to_pull()).await
+        // Mainline may move meanwhile, and bring commits that were never offered.
+        loop {
+            let lacking = self.work(|node| lacking_changes(&node.replica.session()?)).await?;
+            if lacking.is_empty() {
+                return Ok(());
+            }
+            self.update_peer(depot, |state| state.wanted.extend(lacking));
+            self.until_done(depot, |_| depot.state().has_nothing_to_pull()).await?;
+        }
     }
 
     /// Waits until this replica has all that it will take of what the peer has now.
