@@ -87,7 +87,10 @@ fn assert_order_is_immaterial(disk: &MemoryDisk, rng: &mut ChaCha8Rng, seed: u64
         let copy = in_memory(&disk.copy());
         let mut order = Vec::from_iter(0..CREWS);
         order.shuffle(rng);
-        order.into_iter().map(|n| home(&copy).merge(&crew(n)).unwrap().origin()).last().unwrap()
+        for number in order {
+            home(&copy).merge(&crew(number)).unwrap();
+        }
+        main_of(&copy).origin()
     };
     assert_eq!(finish(rng), finish(rng), "seed {seed}");
 }
