@@ -1,0 +1,91 @@
+# Parcels and the swarm
+
+**The problem.** A van's night is the download of about 170 MB, in parcels of 1 KB to 8 MB, over 2 Mbit/s links
+with round trips of 50 to 600 ms. With a link to each of three peers it should take 0.4 of the time on one. A cut
+should cost one piece, and everything but the data should cost under 1%.
+
+Most figures here are simulated: production code and real TLS in paused time, over pipes that model rate, delay,
+slow start and the stall after a lost packet. Vans form a ring, and each also has a link to the depot. *Time* is the
+worst van's, over the time that the parcels' bytes need on one link. *Download* and *upload* are the worst van's, over
+those bytes. `cargo run --release -p larch-transfer --example parcel_nights` prints this table, for 170 MB and 5 vans:
+
+| Links | Round trip, ms | Time: no loss, 1% | Download | Upload: no loss, 1% |
+|---|---|---|---|---|
+| One | 50 | 1.003, 1.003 | 1.003 | 0.002, 0.002 |
+| One | 600 | 1.006, 1.010 | 1.003 | 0.002, 0.002 |
+| Three | 50 | 0.342, 0.342 | 1.004 | 0.67, 0.67 |
+| Three | 600 | 0.346, 0.371 | 1.004 | 0.67, 0.68 |
+| One shared radio | 50 | 1.003, 1.003 | 1.003 | 0.008, 0.008 |
+| One shared radio | 600 | 1.007, 1.010 | 1.004 | 0.013, 0.032 |
+
+The limit for three links is 0.333. When vans relay at all is the subject of `when-to-relay.md`.
+
+## The manifest is pieces too
+
+A flat list of hashes would be one message that cannot be resumed: 10 MB, or 40 s, for a parcel of 10 GB. A proof
+with each piece would cost 256 bytes a piece in an 8 MB parcel, 0.8%. So hashes form a tree with 1,000 children to a
+node, and its nodes are fetched, checked, resumed and relayed like any other piece, for 0.1%. A parcel under 32,000
+bytes has no manifest. The root and the first pieces are asked for together, so the manifest costs no round trip.
+
+A partial file has no record of what it holds. Opening it hashes it, so no resume point can run ahead of its data.
+Pieces are synced every 2 s, which bounds what a power loss costs and is not needed for correctness.
+
+| Piece, bytes | All overhead, one link | Download, three links |
+|---|---|---|
+| 16,000 | 0.81% | 1.0068 |
+| **32,000** | 0.49% | 1.0045 |
+| 64,000 | 0.34% | 1.0031 |
+
+Time was within 0.005 for all three. The largest would save 0.15% and double the worst cost of a cut.
+
+## Which piece to ask for, and how many
+
+These are nights of 40 MB and 6 vans with three links. Each rival changes one thing in the first row. They are in
+commit 5b89cbb, behind `LARCH_RIVAL`. Losses stalled for one round trip then; the model is harsher now.
+
+| Design | 50 ms | 600 ms | 600 ms, 1% loss |
+|---|---|---|---|
+| Shares by salt, measured window, horizon of 128 pieces | 0.346 | 0.378 | 0.451 |
+| Every van asks in order | 1.003 | 1.016 | 1.025 |
+| At random, among pieces that no neighbour has | 0.348 | 0.443 | 0.519 |
+| Horizon of 32 pieces | 0.402 | 0.572 | 0.844 |
+| Horizon of 256 pieces | 0.345 | 0.367 | 0.401 |
+| No preference for pieces that only one van has | 0.345 | 0.377 | 0.450 |
+| A fixed window of 4 pieces | 0.345 | 0.559 | 0.832 |
+| A fixed window of 32 pieces | 0.401 | 0.471 | 0.511 |
+
+- **In order, there is nothing to trade.** Random choice mends that at 50 ms, but at 600 ms neighbours ask the depot
+  for the same piece before they hear of each other's. So each van announces one salt, and a piece is the share of
+  the neighbour whose salt scores highest with it. A van that runs out takes others' shares from the far end.
+- **The horizon** is how far past the first missing piece a van may choose. A far one delays early parcels, and so
+  their applying. It is now 24 windows, between 96 and 320 pieces.
+- **Rarest first gained nothing** with two neighbours, against our guess, and was removed.
+- **A deep window is slow too,** which we had not expected. The window is the peak rate times 1.25 round trips, plus
+  0.3 s, plus room for the stalls that the link has shown. It uses the peak because a window that is too small
+  lowers the measured rate, which would shrink it again.
+
+A piece is asked of a second peer only once it is 8 times later than that peer's usual answer, or 3 times if that
+peer is idle. With a neighbour that stalls, crawls at 20 kbit/s or alters pieces, a 16 s download stays under 19 s.
+
+## Real nights
+
+Real processes under `larch-fleet`, on a shared 32-core machine at a load of 30 to 60, one run each:
+`--workload opaque --keys 600000 --vans 10 --edits 10000 --congestion steady`. That day is 17% of the keys, far
+denser than a real one, and was chosen to move 17 MB a van with little CPU. Seconds are the worst van's, from the
+links opening to its event for the final mainline.
+
+| Round trip, loss | First mainline at the depot | One link | Three links | Ratio | One radio |
+|---|---|---|---|---|---|
+| 50 ms, none | 8 | 82.9 | 36.7 | 0.44 | 82.2 |
+| 50 ms, 1% | 8 | 83.5 | 35.3 | 0.42 | 83.2 |
+| 600 ms, none | 12 | 88.1 | 45.3 | 0.51 | 89.6 |
+| 600 ms, 1% | 12 | 92.8 | 55.2 to 56.2 (3 runs) | 0.60 | 91.8 |
+
+**At this size the target of 0.4 is missed.** The first 8 to 12 s go on the crews' uploads, which three links do not
+shorten. From the first mainline on, the ratios are 0.38, 0.36, 0.44 and 0.54, and at 600 ms about 6 s of that is slow
+start, first on the depot's link and then on the vans'. Both costs are fixed, and the full night is ten times as
+long, but only the simulation has run that. Before the window allowed for stalls in both directions, the last row's
+three links took 62.9 s.
+
+Over loopback, with TLS and a real disk, one 1 GB parcel moves at 250 to 280 MB/s. A server that sent 8 MB to each of
+300 unshaped clients at once peaked at 46 to 48 MB, because it reads each piece only when the link has room for it.

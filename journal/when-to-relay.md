@@ -1,0 +1,49 @@
+# When to relay
+
+**The problem.** With a link to each of three peers, relaying cuts the night to a third. If the three share one
+radio it gains nothing, and each van uploads two thirds of the fleet's day for it. Nothing tells a replica which it
+has, and a setting would be wrong as soon as the van moved. The figures are simulated, in the units of
+`parcels-and-the-swarm.md`, for 40 MB and 6 vans with no loss.
+
+| Rule | Three links, time: 50 ms, 600 ms | One radio, upload: 50 ms, 600 ms |
+|---|---|---|
+| Never relay while a depot is there (the one-link night) | 1.003, 1.016 | 0.002, 0.002 |
+| Always relay (commit 5b89cbb) | 0.346, 0.380 | 0.669, 0.657 |
+| **Measure** | 0.346, 0.378 | 0.021, 0.035 |
+
+Measuring costs no time, because in the first second a neighbour has nothing to give.
+
+**The rule.** Measure the depot alone, then let vans send. Each relayed byte earns 0.35, and each byte by which the
+depot falls short of its own rate costs 1. On separate links the balance climbs. On one radio it falls, and a debt of
+three pieces ends the trial. Either verdict is tested again after 1, 4 and then every 16 minutes. Pieces that no
+depot offers are always fetched from vans.
+
+## Loss broke it four times
+
+The first version (54a8f07) was right on clean links at once. At 600 ms with 1% loss it was wrong both ways: on 170 MB,
+three links took 0.98 and one radio uploaded 0.19. TCP holds everything behind a lost packet for a round trip and then
+delivers it in a burst, so a second's measurement says little. On real nights, first measures of a 239 KB/s link ran
+from 69 to 542 KB/s.
+
+| What went wrong | The repair |
+|---|---|
+| The stall was booked against the vans, and the burst after it to the depot alone, which drifted up to 370 KB/s | The depot's own rate is frozen during a trial |
+| A low first measure made one radio look like a gain | A trial that has not clearly paid after 10 s leads to a longer measure |
+| Just after vans stopped, the depot measured slow, and they were called back | A verdict is reopened only on 32 pieces |
+| One stall in a trial's first second dropped good relays for a minute | No verdict until vans have sent what the depot sends in four stalls |
+
+The last showed first on real nights, where the worst van took 83 s in place of 56. The runner's link stalls for 1.25
+to 2 round trips, and our model had stalled for one. With the model corrected, the simulation failed in the same way
+(0.93 on 20 MB, now 0.56), and that case is a test. Counting the hearing in round trips still failed for one van in
+twelve, because neighbours in slow start send too little to judge. Counting it in relayed bytes worked, and ties the
+evidence to what it costs.
+
+## What it still costs
+
+A trial on one radio is a fixed waste. On real nights of 17 MB, the median van uploaded 0.7 MB more than with one link
+at 50 ms, 1.2 MB more at 600 ms, and 2.6 MB more at 600 ms with 1% loss. That is 4% to 15% of so short a night, and in
+simulation 0.6% to 3% of a full one. On a lossy long link we chose to spend those bytes, since a wrong "no" costs a minute
+at a third of the speed.
+
+A trial holds each van to four pieces in flight, which cut the waste at 600 ms by a sixth. Remembering the verdict
+across restarts would save the first trial, and is not done.
