@@ -13,12 +13,13 @@ mod reader;
 mod state;
 mod tcp;
 mod tls;
+mod work;
 
 pub use caller::{Caller, Incoming, Reply, Traffic};
 pub use error::{Error, Result};
 pub use link::Link;
 pub use tcp::{Listener, dial};
-use tokio::runtime::{Handle, RuntimeFlavor};
+pub use work::{simulate_work, work};
 
 /// The largest message.
 pub const MAX_MESSAGE: usize = 80 << 20;
@@ -26,17 +27,3 @@ pub const MAX_MESSAGE: usize = 80 << 20;
 pub const CHANNELS: u8 = 8;
 /// How many calls may await their answers on one channel. Further calls wait their turn.
 pub const MAX_CALLS: usize = 256;
-
-/// Runs blocking work off the runtime's threads. On a current-thread runtime it runs in place, which keeps
-/// simulations deterministic.
-pub async fn work<T: Send + 'static>(f: impl FnOnce() -> T + Send + 'static) -> T {
-    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
-        return f();
-    }
-    match tokio::task::spawn_blocking(f).await.map_err(|error| error.try_into_panic()) {
-        Ok(value) => value,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and is about to drop this task too.
-        Err(Err(_)) => std::future::pending().await,
-    }
-}

@@ -136,6 +136,9 @@ impl World {
         let value = if self.plan.has_large_values && self.one_in(8) {
             let mut bytes = larch_workload::Random::new(self.random.below(2));
             Some((0..self.random.pick(&LARGE_VALUES)).map(|_| bytes.bits() as u8).collect())
+        } else if self.plan.merges_fields && !self.one_in(8) {
+            let [x, y] = [(); 2].map(|()| self.random.pick(&[0, 0, 0, 1, 2]));
+            Some(format!(r#"{{"x":{x},"y":{y}}}"#).into())
         } else {
             (!self.one_in(5)).then(|| Bytes::from(self.random.pick(&VALUES)))
         };

@@ -34,6 +34,7 @@ pub enum Fault {
     EmptyDisk,
     Revoke,
     Retire,
+    HastyWriteOff,
 }
 
 impl World {
@@ -87,6 +88,13 @@ impl World {
                 self.empty_disk(index);
             }
             Fault::EmptyDisk => {}
+            Fault::HastyWriteOff => {
+                for depot in self.all(|it| it.role == Role::Depot && it.is_running()) {
+                    let written_off =
+                        self.write_off(depot, "fault: commits are written off in haste", |_| true);
+                    self.judge(depot, written_off);
+                }
+            }
             Fault::Revoke => self.revoke(Role::Van)?,
             Fault::Retire => self.revoke(Role::Depot)?,
         }
@@ -175,6 +183,9 @@ impl World {
 
     /// Copies the disk as a power loss would leave it.
     pub fn back_up(&mut self, index: usize) {
+        if !self.audit(index) {
+            return;
+        }
         let machine = &mut self.machines[index];
         let copy = machine.disk.copy();
         copy.crash(self.random.bits());

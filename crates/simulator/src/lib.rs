@@ -6,6 +6,7 @@
 mod audit;
 mod crew;
 mod faults;
+mod jobs;
 mod links;
 mod machine;
 mod membership;

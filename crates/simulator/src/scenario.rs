@@ -11,7 +11,7 @@ use crate::faults::Fault;
 use crate::machine::Machine;
 use crate::violation::Problem;
 use crate::world::World;
-use crate::{settle, trace};
+use crate::{jobs, settle, trace};
 
 const MOST_DEPOTS: usize = 4;
 const MOST_VANS: usize = 7;
@@ -31,7 +31,7 @@ const TASKS: [(Task, usize); 12] = [
     (Task::Integrate, 3),
     (Task::Collect, 4),
 ];
-const FAULTS: [(Fault, usize); 14] = [
+const FAULTS: [(Fault, usize); 15] = [
     (Fault::Cut, 3),
     (Fault::Alter, 1),
     (Fault::Split, 3),
@@ -46,6 +46,7 @@ const FAULTS: [(Fault, usize); 14] = [
     (Fault::EmptyDisk, 1),
     (Fault::Revoke, 1),
     (Fault::Retire, 1),
+    (Fault::HastyWriteOff, 3),
 ];
 
 /// Each seed leaves out some tasks and faults, because one that is always there hides the bugs of others.
@@ -58,6 +59,8 @@ pub struct Plan {
     imported_keys: u64,
     pub hot_keys: u64,
     pub has_large_values: bool,
+    pub merges_fields: bool,
+    slow_jobs_in_sixteen: u64,
     actions: u64,
     longest_gap_ms: u64,
     tasks: Vec<Task>,
@@ -79,6 +82,8 @@ impl Plan {
             imported_keys: random.pick(&[0, 0, 3, 3, 3, 3, 3, 120]),
             hot_keys: 1 + random.below(5),
             has_large_values: random.below(8) == 0,
+            merges_fields: random.below(5) == 0,
+            slow_jobs_in_sixteen: random.pick(&[0, 1, 2, 6]),
             actions: 20 + random.below(60),
             longest_gap_ms: random.pick(&[300, 2000, 2000, 6000]),
             tasks: [vec![Task::Save; 4], some(random, &TASKS, 3)].concat(),
@@ -91,6 +96,7 @@ pub async fn play(seed: u64) {
     let mut random = Random::new(seed);
     let plan = Plan::new(&mut random);
     trace::note("phase: the fleet forms", format_args!("{plan:?}"));
+    jobs::set_pace(random.clone().fork(0), plan.slow_jobs_in_sixteen);
     let actions = plan.actions;
     let world = World::new(plan, random);
     world.borrow_mut().form();
@@ -114,6 +120,9 @@ pub async fn play(seed: u64) {
 impl World {
     fn form(&mut self) {
         self.found();
+        if let Some(founder) = self.machines[0].replica.as_ref().filter(|_| self.plan.merges_fields) {
+            self.judge(0, founder.set_merges_fields(true).map_err(Problem::from));
+        }
         let rows = (0..self.plan.imported_keys).map(|n| Edit::put(format!("key-{n:03}"), format!("{n:>90}")));
         let imported = self.save(0, "main", rows.collect());
         self.judge(0, imported.map_err(Problem::from));

@@ -137,7 +137,7 @@ impl World {
         let lost = stranded.iter().copied().filter(|id| holders(*id).next().is_none()).collect_vec();
         let Some(depot) = self.any_working_depot().filter(|_| !stranded.is_empty()) else { return };
         trace::note("operator: sends every van to a depot", format_args!("{stranded:?}"));
-        let written_off = self.write_off(depot, &lost);
+        let written_off = self.write_off(depot, "operator: writes off lost commits", |id| lost.contains(id));
         self.judge(depot, written_off);
         for index in self.all(|it| it.role == Role::Van && !it.has_left) {
             let machine = &self.machines[index];
@@ -149,15 +149,19 @@ impl World {
         }
     }
 
-    fn write_off(&mut self, depot: usize, lost: &[CommitId]) -> Checked {
+    /// Writes off the commits that a depot lacks and waits for, if `is_lost` says so.
+    pub fn write_off(&mut self, depot: usize, kind: &str, is_lost: impl Fn(&CommitId) -> bool) -> Checked {
         let Some(replica) = self.machines[depot].replica.clone() else { return Ok(()) };
         let awaited = replica.status()?.waiting.into_iter().flat_map(|waiting| waiting.needs);
-        let awaited = awaited.filter(|id| lost.contains(id)).sorted().dedup().collect_vec();
+        let awaited =
+            awaited.filter(|id| is_lost(id) && !holds(&replica, *id)).sorted().dedup().collect_vec();
         if !awaited.is_empty() {
-            trace::note("operator: writes off lost commits", format_args!("{awaited:?}"));
+            trace::speak_as(replica.name());
+            trace::note(kind, format_args!("{awaited:?}"));
             self.history.written_off.extend(&awaited);
+            self.history.writing_off.entry(replica.name().into()).or_default().extend(&awaited);
             replica.write_off(&awaited)?;
-            self.audit(depot);
+            self.end_turn(depot, "merging");
         }
         Ok(())
     }

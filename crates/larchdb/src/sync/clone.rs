@@ -125,13 +125,14 @@ pub fn lacking_changes(session: &Session) -> Result<Vec<CommitId>> {
 }
 
 /// The source has been restored, and has lost part of the mainline that was copied. The next attempt
-/// takes the source's own, and keeps the contents only to compare with.
+/// takes the source's own. The contents stay to compare with, and the commits go round again.
 fn forget_mainline(replica: &Replica) -> Result<()> {
     tracing::debug!("the copy is ahead of its source, so it starts again");
     let _turn = replica.lock_mainline()?;
     let (session, mut batch) = (replica.session()?, Batch::default());
     let contents = current(&session)?.mainline.version.contents;
     batch.set(LIKENESS, Record { trees: vec![contents], ..Record::default() });
+    tables::COMMITS.keys(&session)?.iter().for_each(|id| tables::INBOX.set(&mut batch, id, &()));
     tables::MAINLINE.remove(&mut batch, &());
     HEAD.remove(&mut batch, &());
     tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));

@@ -1,6 +1,6 @@
 //! What one branch ought to hold, and the moves that it may make.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -88,7 +88,9 @@ impl BranchModel {
         let twins = twins.filter(|it| it.author == author && it.saw == self.sealed.commits).collect_vec();
         let is_sealed = |contents: &Contents| {
             let saves = difference(&self.sealed.contents, contents);
-            let in_twin = |key, new| twins.iter().any(|twin| twin.writes.get(key) == Some(&values(new)));
+            let in_twin = |key, new| {
+                twins.iter().any(|twin| twin.writes.get(key).is_some_and(|[_, it]| *it == values(new)))
+            };
             sealed.iter().all(|(key, update)| saves.get(key) == Some(update))
                 && saves.iter().all(|(key, (_, new))| sealed.contains_key(key) || in_twin(key, new))
         };
@@ -100,32 +102,17 @@ impl BranchModel {
         let (base, mut saw) = (self.sealed.origin.mainline, self.sealed.commits.clone());
         for (id, change) in made {
             trace::note("work: a commit is made", format_args!("{id:?} {}", describe(&change)));
-            let writes = change.into_iter().map(|(key, (_, new))| (key, values(&new))).collect();
-            history.commits.insert(id, Commit { author: author.into(), base, saw: saw.clone(), writes });
+            let inherited = saw.iter().flat_map(|id| history.commits[id].outranks.iter().chain([id]));
+            let mut outranks: BTreeSet<_> = inherited.copied().collect();
+            // Only a write-off changes nothing. Later commits outrank what it names, should that turn up.
+            for lost in history.writing_off.get(author).into_iter().flatten().filter(|_| change.is_empty()) {
+                outranks.extend(history.commits[lost].outranks.iter().chain([lost]));
+            }
+            let writes =
+                change.into_iter().map(|(key, (old, new))| (key, [&old, &new].map(values))).collect();
+            let commit = Commit { author: author.into(), base, saw: saw.clone(), outranks, writes };
+            history.commits.insert(id, commit);
             Rc::make_mut(&mut saw).insert(id);
-        }
-        Ok(())
-    }
-}
-
-impl History {
-    /// A branch's view is provisional if mainline has moved under its pending commits. Even then it
-    /// shows the latest of their writes, and mainline's state for every other key.
-    pub fn check_view(&self, seen: &Seen) -> Checked {
-        self.check_closed(&seen.commits)?;
-        let Some(mainline) = self.mainlines.get(&seen.origin.mainline) else { return Ok(()) };
-        let pending = seen.commits.difference(mainline).collect_vec();
-        if pending.iter().all(|id| self.commits[id].base == seen.origin.mainline) {
-            return self.check_latest_writes(&seen.commits, &seen.contents);
-        }
-        let own = self.latest_writes(pending.into_iter());
-        let others =
-            self.latest_writes(mainline.iter()).into_iter().filter(|(key, _)| !own.contains_key(key));
-        for (key, expected) in others.chain(own.clone()) {
-            let found = values(seen.contents.get(key).unwrap_or(ABSENT));
-            Check::LatestWrites.require(found.is_superset(&expected), || {
-                format!("{key:?} is {} on a branch, which hides {}", show(&found), show(&expected))
-            })?;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! its branch, and a key's values are found by comparing every pair of writes.
 
 mod branch;
+mod latest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -28,7 +29,10 @@ pub struct Commit {
     /// The mainline that its branch rested on.
     pub base: MainlineId,
     pub saw: Commits,
-    pub writes: BTreeMap<Bytes, Values>,
+    /// Those, what they saw, and what they wrote off.
+    pub outranks: BTreeSet<CommitId>,
+    /// Each key's values before and after.
+    pub writes: BTreeMap<Bytes, [Values; 2]>,
 }
 
 /// Everything that has happened anywhere in the fleet, on lost disks too.
@@ -40,6 +44,8 @@ pub struct History {
     /// The depots whose mainlines have held each commit.
     pub merged_at: BTreeMap<CommitId, BTreeSet<usize>>,
     pub written_off: BTreeSet<CommitId>,
+    /// What the operator has asked each depot to write off.
+    pub writing_off: BTreeMap<String, Vec<CommitId>>,
 }
 
 impl History {
@@ -70,44 +76,6 @@ impl History {
             let missing = missing.find(|id| !is_lost(*id));
             Check::CommitsStay.require(missing.is_none(), || format!("{id:?} is there without {missing:?}"))
         })
-    }
-
-    fn check_latest_writes(&self, commits: &Commits, contents: &Contents) -> Checked {
-        // A commit that is lost for good takes with it the knowledge of what it saw.
-        let is_exact = commits.iter().all(|id| self.commits[id].saw.is_disjoint(&self.written_off));
-        let latest = self.latest_writes(commits.iter());
-        let absent = Values::from([None]);
-        for key in latest.keys().copied().merge(contents.keys()).dedup() {
-            let expected = latest.get(key).unwrap_or(&absent);
-            let found = values(contents.get(key).unwrap_or(ABSENT));
-            let is_written = |value| commits.iter().any(|id| self.commits[id].wrote(key, value));
-            let is_right = found == *expected
-                || (!is_exact && found.is_superset(expected) && found.iter().all(is_written));
-            Check::LatestWrites.require(is_right, || {
-                format!("{key:?} is {} and not {} after {commits:?}", show(&found), show(expected))
-            })?;
-        }
-        Ok(())
-    }
-
-    /// For each key, the values of the writes that no other write to it has seen.
-    fn latest_writes<'a>(&self, commits: impl Iterator<Item = &'a CommitId>) -> BTreeMap<&Bytes, Values> {
-        let mut writers: BTreeMap<&Bytes, Vec<(&CommitId, &Commit)>> = BTreeMap::new();
-        for id in commits {
-            let commit = &self.commits[id];
-            commit.writes.keys().for_each(|key| writers.entry(key).or_default().push((id, commit)));
-        }
-        let latest = writers.into_iter().map(|(key, writers)| {
-            let unseen = writers.iter().filter(|(id, _)| writers.iter().all(|(_, it)| !it.saw.contains(id)));
-            (key, unseen.flat_map(|(_, commit)| commit.writes[key].iter().cloned()).collect())
-        });
-        latest.collect()
-    }
-}
-
-impl Commit {
-    fn wrote(&self, key: &Bytes, value: &Option<Bytes>) -> bool {
-        self.writes.get(key).is_some_and(|values| values.contains(value))
     }
 }
 

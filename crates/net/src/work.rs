@@ -1,0 +1,41 @@
+//! Blocking work, on threads or in a simulation.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::time::sleep;
+
+/// How long a job waits before it runs, and after. `None` runs it in place.
+type Delays = fn() -> Option<[Duration; 2]>;
+
+thread_local!(static SIMULATED: Cell<Option<Delays>> = const { Cell::new(None) });
+
+/// Makes [`work`] take simulated time on this thread's current-thread runtimes, so that other tasks run
+/// meanwhile as they would beside a real thread.
+pub fn simulate_work(delays: Delays) {
+    SIMULATED.set(Some(delays));
+}
+
+/// Runs blocking work off the runtime's threads. On a current-thread runtime it runs in place, which keeps
+/// simulations deterministic.
+pub async fn work<T: Send + 'static>(f: impl FnOnce() -> T + Send + 'static) -> T {
+    let job = if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        let Some([before, after]) = SIMULATED.get().and_then(|delays| delays()) else { return f() };
+        // Like a thread, the task carries on if its caller is dropped.
+        tokio::spawn(async move {
+            sleep(before).await;
+            let value = f();
+            sleep(after).await;
+            value
+        })
+    } else {
+        tokio::task::spawn_blocking(f)
+    };
+    match job.await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
