@@ -43,7 +43,7 @@ pub struct Output {
 pub enum Phase {
     /// Print a plan that deals a scenario's replicas out to hosts
     Plan(Box<Layout>),
-    /// On the host of depot-1: found the fleet, import the base and write the invitations
+    /// On every host: import the base. The host of depot-1 also founds the fleet and writes the invitations
     Found(OnHost),
     /// On every host: clone its replicas. The host of depot-1 serves the others until you stop it
     Prepare(OnHost),
@@ -56,6 +56,9 @@ pub enum Phase {
         /// When the links open, in Unix seconds; the same on every host, and at least 5 seconds ahead
         #[arg(long, value_name = "TIME")]
         at: u32,
+        /// End before the limit, once this host's replicas have all the work and nobody has needed them for this long
+        #[arg(long, value_name = "SECONDS")]
+        linger: Option<u32>,
     },
     /// On every host: print its report of the night, as JSON
     Report(OnNight),

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use crate::{
     host::{Host, for_each},
     log::{self, Event, Log},
-    model::Model,
+    model::{Model, Span},
     notes, rows,
     topology::Member,
 };
@@ -53,7 +53,9 @@ impl Host {
             }
         }
         if !keys.is_empty() {
-            for history in Model::new(self.scenario(), &self.source, night, Some(&keys)).histories() {
+            for history in
+                Model::new(self.scenario(), &self.source, night, Some(&keys)).histories(&Span::default())
+            {
                 for (van, value) in history.today() {
                     days.get_mut(&van).map(|rows| rows::write_row(rows, history.key, value)).transpose()?;
                 }

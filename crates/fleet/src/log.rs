@@ -29,8 +29,8 @@ pub enum Event {
     Opened(f64),
     /// An event of `larch serve`.
     Said(serde_json::Value),
-    /// Since that time, the replica has held a mainline with the whole day in it.
-    Whole(f64),
+    /// Since that time, the replica has held this mainline, which has the whole day in it.
+    Whole { since: f64, mainline: String },
     /// Bytes since the last such entry.
     Traffic { up: u64, down: u64 },
     /// So far, by the process with that id.

@@ -78,7 +78,7 @@ async fn run_locally(local: &Local, dir: &Path) -> Result<ExitCode> {
     let mut nights = Vec::new();
     for night in 0..plan.scenario.nights {
         step(&format!("day {}", night + 1), host.day(night)).await?;
-        step(&format!("night {}", night + 1), host.night(night, None)).await?;
+        step(&format!("night {}", night + 1), host.night(night, None, Some(0.0))).await?;
         let summary = Summary::merge(&plan, &[step("checking", host.report(night)).await?])?;
         let failed = !summary.problems.is_empty();
         nights.push(summary);
@@ -117,9 +117,9 @@ async fn run_phase(phase: Phase) -> Result<ExitCode> {
             let (host, night) = open_night(on).await?;
             host.day(night).await?;
         }
-        Phase::Night { on, at } => {
+        Phase::Night { on, at, linger } => {
             let (host, night) = open_night(on).await?;
-            host.night(night, Some(at.into())).await?;
+            host.night(night, Some(at.into()), linger.map(f64::from)).await?;
         }
         Phase::Report(on) => {
             let (host, night) = open_night(on).await?;

@@ -1,6 +1,6 @@
 //! Founding the fleet, and giving every replica its first copy. None of this is shaped or timed.
 
-use std::{collections::BTreeMap, fs, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, fs, net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
@@ -14,6 +14,7 @@ use tokio::{
 use crate::{
     files,
     host::{Host, for_each},
+    larch::Larch,
     model::Source,
     plan::LOOPBACK,
     rows,
@@ -35,9 +36,11 @@ pub(crate) fn replacement_name(depot: Member, night: usize) -> String {
 }
 
 impl Host {
-    /// Makes the first depot, imports the base, and writes the invitations.
+    /// Imports the base. On the founder's host, that makes the first depot, and writes the invitations.
     pub async fn found(&self) -> Result<()> {
-        ensure!(self.holds(Member::FOUNDER), "run `found` on the host that has {}", Member::FOUNDER);
+        if !self.holds(Member::FOUNDER) {
+            return self.import_likeness().await;
+        }
         let (scenario, larch) = (self.scenario(), self.larch(Member::FOUNDER));
         ensure!(
             !larch.dir.exists(),
@@ -46,6 +49,10 @@ impl Host {
         );
         larch.create(&["init", "--name", &Member::FOUNDER.to_string()], &[]).await?;
         larch.import(base_rows(&self.source)).await?;
+
+        // Until it is merged, the import is not among mainline's commits, which are counted below.
+        larch.run(["commit"]).await?;
+        larch.run(["integrate"]).await?;
 
         let mut invited = Vec::new();
         for member in scenario.members().skip(1) {
@@ -68,7 +75,7 @@ impl Host {
         self.mark_joined(Member::FOUNDER, &Member::FOUNDER.to_string())
     }
 
-    /// Clones this host's replicas: the first over the network, and the rest as hard links to it.
+    /// Clones this host's replicas: as hard links to its own import of the base.
     /// The founder's host of a plan with several hosts then serves the others until it is stopped.
     pub async fn prepare(&self) -> Result<()> {
         let invitations = self.read_invitations()?;
@@ -87,8 +94,12 @@ impl Host {
             let join = async |member: Member, seed| {
                 self.join(member, &member.to_string(), &address, &invitations, seed).await
             };
-            join(first, None).await?;
-            for_each(self.members().skip(1), |member| join(member, Some(first))).await?;
+            if !self.has_joined(first) {
+                self.import_likeness().await?;
+                join(first, Some(self.likeness().dir)).await?;
+            }
+            files::remove_dir(&self.likeness().dir).await?;
+            for_each(self.members().skip(1), |member| join(member, Some(self.larch(first).dir))).await?;
             if first == Member::FOUNDER && self.plan.hosts.len() > 1 {
                 eprintln!("serving first copies: stop this once `prepare` has ended on every other host");
                 std::future::pending::<()>().await;
@@ -107,6 +118,22 @@ impl Host {
         founder.end(Signal::TERM).await.map(drop)
     }
 
+    /// A replica of no fleet that holds the base, so that a hundred hosts need not each fetch it from the founder.
+    fn likeness(&self) -> Larch {
+        Larch { program: self.own.larch.clone(), dir: self.own.dir.join("base") }
+    }
+
+    async fn import_likeness(&self) -> Result<()> {
+        let larch = self.likeness();
+        // An import is all or nothing, so any key means that it is done.
+        if larch.run(["count"]).await.is_ok_and(|keys| keys != "0") {
+            return Ok(());
+        }
+        files::remove_dir(&larch.dir).await?;
+        larch.create(&["init", "--name", "base"], &[]).await?;
+        larch.import(base_rows(&self.source)).await
+    }
+
     pub(crate) fn read_invitations(&self) -> Result<Invitations> {
         files::read_json(&self.invitations)
             .context("copy the invitations here from the host that ran `found`")
@@ -119,7 +146,7 @@ impl Host {
         name: &str,
         founder: &str,
         invitations: &Invitations,
-        seed: Option<Member>,
+        seed: Option<PathBuf>,
     ) -> Result<()> {
         if self.has_joined(member) {
             return Ok(());
@@ -128,7 +155,6 @@ impl Host {
             invitations.by_name.get(name).with_context(|| format!("there is no invitation for {name}"))?;
         let file = tempfile::NamedTempFile::new_in(&self.own.dir)?;
         fs::write(&file, invitation)?;
-        let seed = seed.map(|seed| self.larch(seed).dir);
         let mut options = vec!["--invite".as_ref(), file.path().as_os_str()];
         options.extend(seed.iter().flat_map(|seed| ["--seed".as_ref(), seed.as_os_str()]));
         self.larch(member).create(&["clone", founder], &options).await?;
@@ -149,7 +175,7 @@ impl Host {
         files::write_json(&self.joined_path(member), &name)
     }
 
-    fn joined_path(&self, member: Member) -> std::path::PathBuf {
+    fn joined_path(&self, member: Member) -> PathBuf {
         self.own.dir.join(format!("logs/{member}.joined"))
     }
 

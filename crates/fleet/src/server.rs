@@ -27,6 +27,12 @@ pub enum Announcement {
         address: SocketAddr,
     },
     Mainline(Mainline),
+    Connected {
+        peer: String,
+    },
+    Disconnected {
+        peer: String,
+    },
     #[serde(other)]
     Other,
 }
@@ -91,7 +97,7 @@ impl Server {
             match announcement {
                 Announcement::Listening { address } => listening = Some(address),
                 Announcement::Mainline(mainline) => holding = Some(mainline),
-                Announcement::Other => {}
+                _ => {}
             }
             if let Some(ready) = listening.zip(holding.clone()) {
                 return Ok(ready);

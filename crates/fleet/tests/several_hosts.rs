@@ -3,16 +3,35 @@
 
 mod common;
 
-use std::{fs, net::TcpListener, process::Command, time::SystemTime};
+use std::{
+    fs,
+    net::TcpListener,
+    process::{Child, Command},
+    time::SystemTime,
+};
 
 use common::{fleet, larch, succeed, wait_until};
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const HOSTS: [&str; 3] = ["yard", "east", "west"];
 
+/// A phase in the background, which a failing test must not leave behind.
+struct Running(Child);
+
+impl Running {
+    fn start(mut command: Command) -> Running {
+        Running(command.spawn().expect("it starts"))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
 fn plan(dir: &std::path::Path) -> Value {
-    let scenario = "--vans 4 --van-links 2 --keys 5000 --edits 200 --workload opaque --night-limit 15";
+    let scenario = "--vans 4 --van-links 2 --keys 5000 --edits 200 --workload opaque --night-limit 120";
     let mut command =
         fleet(dir, &format!("plan --depot-hosts yard --van-hosts east,west --dir . {scenario}"));
     let mut plan: Value = serde_json::from_str(&succeed(command.arg("--larch").arg(larch()))).expect("JSON");
@@ -36,22 +55,21 @@ fn a_host_that_dies_in_mid_night_carries_on_and_a_stray_write_is_caught() {
     let phase = |phase: &str, host: &str| fleet(dir, &format!("{phase} plan.json --host {host}"));
 
     succeed(&mut phase("found", "yard"));
-    let mut founder = phase("prepare", "yard").spawn().expect("it starts");
+    let founder = Running::start(phase("prepare", "yard"));
     for host in ["east", "west"] {
         succeed(&mut phase("prepare", host));
         succeed(&mut phase("day", host));
     }
-    kill_process(Pid::from_child(&founder), Signal::TERM).expect("it is still serving");
-    founder.wait().expect("it ends");
+    drop(founder);
 
     let at = SystemTime::UNIX_EPOCH.elapsed().expect("a clock").as_secs() + 3;
-    let night = |host| phase(&format!("night --at {at}"), host).spawn().expect("it starts");
+    let night = |host| Running::start(phase(&format!("night --at {at} --linger 4"), host));
     let mut running = HOSTS.map(night);
     let log = dir.join("west/logs/night-1.jsonl");
     wait_until("bytes flow", || fs::read_to_string(&log).is_ok_and(|log| log.contains("traffic")));
-    running[2].kill().and_then(|()| running[2].wait()).expect("it dies");
+    running[2].0.kill().and_then(|()| running[2].0.wait()).expect("it dies");
     running[2] = night("west");
-    assert!(running.iter_mut().all(|night| night.wait().expect("it ends").success()));
+    assert!(running.iter_mut().all(|night| night.0.wait().expect("it ends").success()));
 
     let check = || {
         for host in HOSTS {

@@ -9,7 +9,7 @@ mod source;
 use std::collections::{BTreeSet, HashSet};
 
 use rayon::prelude::*;
-pub use source::Source;
+pub use source::{Source, Span};
 
 use crate::{scenario::Scenario, topology::Member};
 
@@ -70,9 +70,12 @@ impl<'a> Model<'a> {
         Model { scenario, source, night, visits }
     }
 
-    /// Every key that a crew has visited, in order.
-    pub fn histories(&self) -> impl Iterator<Item = History<'_>> {
-        self.visits.chunk_by(|a, b| a.0 == b.0).map(|visits| {
+    /// Every key of that span that a crew has visited, in order.
+    pub fn histories(&self, span: &Span) -> impl Iterator<Item = History<'_>> + use<'_> {
+        let position = |bound: &Vec<u8>| self.visits.partition_point(|(key, _)| **key < **bound);
+        let start = span.from.as_ref().map_or(0, position);
+        let end = span.to.as_ref().map_or(self.visits.len(), position);
+        self.visits[start..end].chunk_by(|a, b| a.0 == b.0).map(|visits| {
             let mut history = History { model: self, key: &visits[0].0, writes: Vec::new() };
             for &(_, shift) in visits {
                 history.replay(shift);
@@ -82,10 +85,10 @@ impl<'a> Model<'a> {
     }
 
     /// For each van, tonight. A van that is back from an absence has all earlier nights to learn.
-    pub fn raw_bytes(&self) -> Vec<RawBytes> {
+    pub fn raw_bytes(&self, span: &Span) -> Vec<RawBytes> {
         let mut sent = vec![0; self.scenario.vans];
         let (mut tonight, mut ever) = (0, 0);
-        for history in self.histories() {
+        for history in self.histories(span) {
             for write in history.latest(|shift| self.arrival(shift) <= self.night) {
                 let bytes = (history.key.len() + write.value.as_ref().map_or(0, Vec::len)) as u64;
                 ever += bytes;

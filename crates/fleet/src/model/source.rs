@@ -7,6 +7,14 @@ use larch_workload::Workload;
 
 use crate::rows::Entry;
 
+/// A range of keys, `from` included and `to` not, and the indexes of the base's entries in it.
+#[derive(Default)]
+pub struct Span {
+    pub from: Option<Vec<u8>>,
+    pub to: Option<Vec<u8>>,
+    pub base: Range<u64>,
+}
+
 pub enum Source {
     Generated {
         workload: Workload,
@@ -48,6 +56,16 @@ impl Source {
             Source::Generated { workload, .. } => workload.record(index),
             Source::Editions { old, .. } => old[index as usize].clone(),
         })
+    }
+
+    /// All keys, cut into about `count` spans with equal shares of the base.
+    pub fn spans(&self, count: u64) -> Vec<Span> {
+        let (len, step) = (self.base_len(), self.base_len().div_ceil(count).max(1));
+        let bound =
+            |at| (0 < at && at < len).then(|| self.base(at..at + 1).flat_map(|(key, _)| key).collect());
+        let span =
+            |start| Span { from: bound(start), to: bound(start + step), base: start..len.min(start + step) };
+        (0..len.max(1)).step_by(step as usize).map(span).collect()
     }
 
     pub fn base_value(&self, key: &[u8]) -> Option<Vec<u8>> {

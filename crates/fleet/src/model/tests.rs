@@ -49,7 +49,7 @@ fn the_model_matches_explicit_knowledge_when_vans_are_away_and_values_recur() {
         }
         mainline.extend(scenario.present(night).filter_map(|van| known.get(&van)).flatten());
         known.extend(scenario.present(night).map(|van| (van, mainline.clone())));
-        for history in Model::new(&scenario, &source, night, None).histories() {
+        for history in Model::new(&scenario, &source, night, None).histories(&Default::default()) {
             assert_eq!(history.mainline(), sides(&source, &writes, &mainline, history.key));
             conflicts += usize::from(history.mainline().len() > 1);
         }

@@ -3,30 +3,29 @@
 mod chores;
 mod links;
 mod progress;
+mod replica;
 mod supervisor;
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use tokio::{
-    sync::{SetOnce, watch},
+    sync::SetOnce,
     task::JoinSet,
     time::{Instant, sleep},
 };
 
+use self::replica::Replica;
 use crate::{
     host::Host,
     log::{Event, Log, unix_now},
     prepare::Invitations,
     scenario::Scenario,
-    server::Mainline,
     topology::Member,
 };
 
@@ -35,6 +34,9 @@ use crate::{
 const HEAD_START: f64 = 3.0;
 /// Depots are linked all day, so they get this long to find one another.
 const DEPOTS_MEET: f64 = 1.5;
+
+/// More than idle links carry between two entries of the log.
+const HEARTBEAT_BYTES: u64 = 1_000;
 
 type Tasks = JoinSet<Result<()>>;
 
@@ -46,25 +48,17 @@ struct Night {
     replicas: BTreeMap<Member, Replica>,
     /// The Unix time at which the vans' links open.
     opens: SetOnce<f64>,
+    /// The Unix time at which a replica here last moved more than heartbeats.
+    last_busy: Mutex<f64>,
     over: SetOnce<()>,
-}
-
-/// What the tasks of a night know of one replica on this host.
-#[derive(Default)]
-struct Replica {
-    /// Where its server listens. Empty while there is none.
-    listening: watch::Sender<String>,
-    /// Its newest mainline, and the Unix time at which it was announced.
-    mainline: watch::Sender<(Mainline, f64)>,
-    whole: SetOnce<()>,
-    up: Arc<AtomicU64>,
-    down: Arc<AtomicU64>,
 }
 
 impl Host {
     /// Runs `night`, which counts from 0. The links open at the Unix time `at`, or else as soon as every
     /// server is up. To carry on after a crash, run it again with the same time.
-    pub async fn night(self: &Arc<Host>, number: usize, at: Option<f64>) -> Result<()> {
+    ///
+    /// With `linger`, the night ends once this host is done and has not been needed for that many seconds.
+    pub async fn night(self: &Arc<Host>, number: usize, at: Option<f64>, linger: Option<f64>) -> Result<()> {
         let limit = self.scenario().night_limit;
         ensure!(at.is_none_or(|at| unix_now() < at + limit), "that night is over: give a later --at");
         let night = Arc::new(Night {
@@ -74,6 +68,7 @@ impl Host {
             log: Log::append(&self.log_path(number))?,
             replicas: self.present(number).into_iter().map(|member| (member, Replica::default())).collect(),
             opens: SetOnce::new(),
+            last_busy: Mutex::new(0.0),
             over: SetOnce::new(),
         });
         let (mut helpers, mut servers) = (Tasks::new(), Tasks::new());
@@ -88,7 +83,7 @@ impl Host {
             helpers.spawn(night.clone().keep_collecting(member));
         }
         tokio::select! {
-            ended = night.open_and_wait(at) => ended?,
+            ended = night.open_and_wait(at, linger) => ended?,
             error = first_error(&mut helpers) => return Err(error),
             error = first_error(&mut servers) => return Err(error),
         }
@@ -105,7 +100,7 @@ impl Night {
         self.host.scenario()
     }
 
-    async fn open_and_wait(&self, at: Option<f64>) -> Result<()> {
+    async fn open_and_wait(&self, at: Option<f64>, linger: Option<f64>) -> Result<()> {
         if at.is_none() {
             self.servers_listen(|_| true).await?;
         }
@@ -114,8 +109,7 @@ impl Night {
         self.log.write(None, Event::Opened(opens))?;
         self.opens.set(opens)?;
         tokio::select! {
-            // A host that holds only part of the fleet cannot know when the rest no longer needs it.
-            settled = self.settle(), if self.host.plan.hosts.len() == 1 => settled,
+            settled = self.settle(linger.unwrap_or(0.0)), if linger.is_some() => settled,
             () = self.until(self.scenario().night_limit) => Ok(()),
         }
     }
@@ -141,6 +135,9 @@ impl Night {
     fn log_traffic(&self, member: Member) -> Result<()> {
         let replica = &self.replicas[&member];
         let [up, down] = [&replica.up, &replica.down].map(|bytes| bytes.swap(0, Ordering::Relaxed));
+        if up + down > HEARTBEAT_BYTES {
+            *self.last_busy.lock() = unix_now();
+        }
         if up + down == 0 { Ok(()) } else { self.log.write(Some(member), Event::Traffic { up, down }) }
     }
 

@@ -1,4 +1,4 @@
-//! Telling when a replica has the whole day, and when a fleet on one host has nothing left to do.
+//! Telling when a replica has the whole day, and when a host has nothing left to do.
 
 use std::sync::Arc;
 
@@ -6,20 +6,29 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use super::{Night, sleep_seconds};
-use crate::{host::for_each, log::Event, notes, scenario::Fault, topology::Member};
+use crate::{
+    host::for_each,
+    log::{Event, unix_now},
+    notes,
+    scenario::Fault,
+    server::Mainline,
+    topology::Member,
+};
 
 impl Night {
     pub(super) async fn await_whole_day(self: Arc<Self>, member: Member) -> Result<()> {
         let (replica, commits) = (&self.replicas[&member], self.commits_when_whole());
         let mut mainline = replica.mainline.subscribe();
-        mainline.wait_for(|(mainline, _)| !mainline.id.is_empty() && mainline.commits >= commits).await?;
-        while !self.has_all_markers(member, notes::day_prefix(self.number)).await {
+        let whole = loop {
+            let (held, since) = mainline.borrow_and_update().clone();
+            let may_be_whole = !held.id.is_empty() && held.commits >= commits;
+            if may_be_whole && self.has_all_markers(member, &held, notes::day_prefix(self.number)).await {
+                break Event::Whole { since, mainline: held.id };
+            }
             mainline.changed().await?;
-        }
-        // The markers may have come from a newer mainline than the one that woke us, so take the newest.
-        let (_, since) = *mainline.borrow();
+        };
         self.log_traffic(member)?;
-        self.log.write(Some(member), Event::Whole(since))?;
+        self.log.write(Some(member), whole)?;
         Ok(replica.whole.set(())?)
     }
 
@@ -33,37 +42,45 @@ impl Night {
         self.invitations.base_commits + days.count() as u64
     }
 
-    async fn has_all_markers(&self, member: Member, prefix: String) -> bool {
+    async fn has_all_markers(&self, member: Member, mainline: &Mainline, prefix: String) -> bool {
         if self.scenario().save_every.is_none() {
             return true;
         }
         let vans = self.scenario().present(self.number).filter(|member| member.is_van()).count();
-        let markers = self.host.larch(member).run(["export", "main", "--prefix", &prefix]).await;
+        let markers = self.host.larch(member).run(["export", &mainline.id, "--prefix", &prefix]).await;
         markers.is_ok_and(|markers| markers.lines().count() == vans)
     }
 
-    /// Returns once every replica is up and holds the same mainline, with all the work, and every crew's
-    /// branch has it too.
-    pub(super) async fn settle(&self) -> Result<()> {
+    /// Returns once this host's replicas agree, and for `linger` seconds have moved no data and, if they
+    /// are depots, have had no van linked. So vans' hosts leave first, and depots' hosts after them.
+    pub(super) async fn settle(&self, linger: f64) -> Result<()> {
         let scenario = self.scenario();
         let faulty = scenario.fault(self.number) != Fault::None;
         self.until(if faulty { scenario.fault_at + scenario.fault_for } else { 0.0 }).await;
         for replica in self.replicas.values() {
             replica.whole.wait().await;
         }
-        while !self.is_settled().await? {
+        let is_whole_fleet = self.host.plan.hosts.len() == 1;
+        loop {
+            let mut depots = self.replicas.iter().filter(|(member, _)| !member.is_van());
+            if !is_whole_fleet && depots.any(|(_, depot)| depot.is_linked_to_a_van()) {
+                *self.last_busy.lock() = unix_now();
+            }
+            let idle = unix_now() - *self.last_busy.lock();
+            if idle >= linger && self.replicas_agree().await? {
+                return Ok(());
+            }
             sleep_seconds(0.2).await;
         }
-        Ok(())
     }
 
-    async fn is_settled(&self) -> Result<bool> {
-        let saves_are_in = self.has_all_markers(Member::FOUNDER, notes::last_save_prefix(self.number)).await;
-        let (agreed, _) = self.replicas[&Member::FOUNDER].mainline.borrow().clone();
-        let agrees = |replica: &super::Replica| {
-            !replica.listening.borrow().is_empty() && replica.mainline.borrow().0.id == agreed.id
-        };
-        if !saves_are_in || !self.replicas.values().all(agrees) {
+    /// Whether all are up and hold one mainline, with the night's last saves, and every branch has it too.
+    async fn replicas_agree(&self) -> Result<bool> {
+        let Some((&first, replica)) = self.replicas.first_key_value() else { return Ok(true) };
+        let (agreed, _) = replica.mainline.borrow().clone();
+        let all_serve_it = self.replicas.values().all(|replica| replica.is_serving(&agreed));
+        if !all_serve_it || !self.has_all_markers(first, &agreed, notes::last_save_prefix(self.number)).await
+        {
             return Ok(false);
         }
         let branch_root = async |member| self.host.larch(member).run(["root"]).await;

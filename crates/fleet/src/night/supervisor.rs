@@ -11,7 +11,7 @@ use crate::{
     plan::LOOPBACK,
     prepare::replacement_name,
     scenario::Fault,
-    server::{Announcement, Server, Usage},
+    server::{Server, Usage},
     topology::Member,
 };
 
@@ -59,7 +59,7 @@ impl Night {
                 .usage()
                 .map(|usage| self.log.write(Some(member), Event::Used(server.id(), usage)))
                 .transpose()?;
-            self.replicas[&member].listening.send_replace(String::new());
+            self.replicas[&member].forget_server();
             match outcome {
                 Outcome::NightOver => return self.bury(member, server, Signal::TERM).await,
                 Outcome::Died => {
@@ -116,11 +116,7 @@ impl Night {
                         return Ok(Outcome::Died);
                     };
                     self.log.write(Some(member), Event::Said(printed))?;
-                    match announcement {
-                        Announcement::Listening { address } => drop(replica.listening.send_replace(address.to_string())),
-                        Announcement::Mainline(mainline) => drop(replica.mainline.send_replace((mainline, unix_now()))),
-                        Announcement::Other => {}
-                    }
+                    self.replicas[&member].hear(announcement);
                 }
             }
         }

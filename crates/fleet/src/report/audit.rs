@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
 use itertools::{EitherOrBoth, Itertools};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     host::Host,
     larch::Larch,
-    model::{Model, RawBytes, Sides, Source},
+    model::{Model, RawBytes, Sides, Source, Span},
     notes,
     rows::{Entry, Row},
     topology::Member,
@@ -43,41 +44,56 @@ impl Host {
             return Ok(Vec::new());
         }
         let model = Model::new(self.scenario(), &self.source, night, None);
-        let raw_bytes = model.raw_bytes();
+        let spans = self.source.spans(rayon::current_num_threads().min(16) as u64);
         let all_here = self.scenario().present(night).count() == self.scenario().members().count();
         let expected_root = match &self.source {
             Source::Editions { new_root, .. } if all_here => Some(new_root.clone()),
             _ => None,
         };
-        let audit = |&member| {
+        let audit_span = |member, span| {
             let mut audit = Audit {
                 member,
                 keys: 0,
                 conflicts: 0,
                 notes: BTreeSet::new(),
-                raw_bytes: raw_bytes.clone(),
+                raw_bytes: model.raw_bytes(span),
                 expected_root: expected_root.clone(),
                 problems: Vec::new(),
             };
-            if let Err(error) = audit.compare(&self.larch(member), &self.source, &model) {
+            if let Err(error) = audit.compare(&self.larch(member), &self.source, &model, span) {
                 audit.problems.push(format!("{error:#}"));
             }
             audit
         };
-        Ok(members.par_iter().map(audit).collect())
+        let audit = |&member| spans.par_iter().map(|span| audit_span(member, span)).reduce_with(Audit::merge);
+        Ok(members.iter().filter_map(audit).collect())
     }
 }
 
 impl Audit {
-    fn compare(&mut self, larch: &Larch, source: &Source, model: &Model) -> Result<()> {
-        let mut reported = read_rows(larch, &["conflicts", "main", "--json"], |rows| {
+    /// The audit of two spans together.
+    fn merge(mut self, other: Audit) -> Audit {
+        self.keys += other.keys;
+        self.conflicts += other.conflicts;
+        self.notes.extend(other.notes);
+        self.problems.extend(other.problems);
+        self.problems.truncate(PROBLEMS_KEPT);
+        for (sum, part) in self.raw_bytes.iter_mut().zip(other.raw_bytes) {
+            sum.sent += part.sent;
+            sum.learned += part.learned;
+        }
+        self
+    }
+
+    fn compare(&mut self, larch: &Larch, source: &Source, model: &Model, span: &Span) -> Result<()> {
+        let mut reported = read_rows(larch, &["conflicts", "main", "--json"], span, |rows| {
             let conflict = |mut row: Row| {
                 Ok((row.take_key()?, row.sides.into_iter().map(Row::into_value).try_collect()?))
             };
             rows.map(|row| row.and_then(conflict)).collect::<Result<BTreeMap<Vec<u8>, Sides>>>()
         })?;
         self.conflicts = reported.len();
-        for history in model.histories() {
+        for history in model.histories(span) {
             let expected = Some(history.mainline()).filter(|sides| sides.len() > 1);
             let found = reported.remove(history.key);
             if found != expected {
@@ -87,16 +103,22 @@ impl Audit {
         }
         reported.keys().for_each(|key| self.complain(key, "has a conflict, but no crew wrote it".into()));
 
-        read_rows(larch, &["export", "main"], |rows| {
+        read_rows(larch, &["export", "main"], span, |rows| {
             let entries = rows.map(|row| row?.into_entry());
-            entries.process_results(|entries| self.compare_contents(entries, source, model))
+            entries.process_results(|entries| self.compare_contents(entries, source, model, span))
         })
     }
 
     /// A conflicted key may hold any of its sides.
-    fn compare_contents(&mut self, held: impl Iterator<Item = Entry>, source: &Source, model: &Model) {
+    fn compare_contents(
+        &mut self,
+        held: impl Iterator<Item = Entry>,
+        source: &Source,
+        model: &Model,
+        span: &Span,
+    ) {
         let expected =
-            source.base(0..source.base_len()).merge_join_by(model.histories(), |a, b| a.0[..].cmp(b.key));
+            source.base(span.base.clone()).merge_join_by(model.histories(span), |a, b| a.0[..].cmp(b.key));
         let expected = expected.map(|either| match either {
             EitherOrBoth::Left((key, value)) => (key, vec![Some(value)]),
             EitherOrBoth::Right(edited) | EitherOrBoth::Both(_, edited) => {
@@ -136,13 +158,18 @@ fn show<'a>(sides: impl IntoIterator<Item = &'a Option<Vec<u8>>>) -> String {
     format!("[{}]", sides.into_iter().map(side).join(" | "))
 }
 
-/// Streams the rows that a command prints through `read`.
+/// Streams the rows that a command prints for `span` through `read`.
 fn read_rows<T>(
     larch: &Larch,
     arguments: &[&str],
+    span: &Span,
     read: impl FnOnce(&mut dyn Iterator<Item = Result<Row>>) -> Result<T>,
 ) -> Result<T> {
-    let mut child = larch.command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let mut command = larch.command(arguments);
+    for (option, key) in [("--from", &span.from), ("--to", &span.to)] {
+        command.args(key.iter().map(|key| format!("{option}={}", BASE64_STANDARD.encode(key))));
+    }
+    let mut child = command.arg("--base64").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     let lines =
         BufReader::with_capacity(1 << 16, child.stdout.take().context("a child has no output")?).split(b'\n');
     let result = read(&mut lines.map(|line| Row::parse(&line?)));

@@ -40,6 +40,8 @@ struct Traffic {
 struct Account {
     /// From the links opening until it held the whole day.
     seconds: Option<f64>,
+    /// The mainline that stopped that clock.
+    timed_mainline_id: String,
     traffic_until_whole: Traffic,
     traffic: Traffic,
     /// By process id.
@@ -58,7 +60,7 @@ struct Account {
 }
 
 impl Host {
-    /// Sums up the log of `night`, reads every replica's root, and compares a depot and a van with the model.
+    /// Sums up the log of `night`, reads every replica's root, and on the founder's host compares contents with the model.
     pub async fn report(self: &Arc<Host>, night: usize) -> Result<Report> {
         let replicas = self.present(night).into_iter().map(|member| (member, Account::default())).collect();
         let mut report = Report {
@@ -87,10 +89,12 @@ impl Host {
         };
         for_each(&mut report.replicas, read_roots).await?;
 
-        // Equal roots carry these two verdicts to every other replica.
-        let last_van = self.scenario().present(night).filter(|member| member.is_van()).last();
-        let audited: Vec<_> =
-            last_van.into_iter().chain([Member::FOUNDER]).filter(|&member| self.holds(member)).collect();
+        // Equal roots carry these verdicts to every other replica, so one host's work is enough.
+        let mut audited = Vec::new();
+        if self.holds(Member::FOUNDER) {
+            audited.push(Member::FOUNDER);
+            audited.extend(self.present(night).pop().filter(|member| member.is_van()));
+        }
         let host = self.clone();
         report.audits = tokio::task::spawn_blocking(move || host.audit(&audited, night)).await??;
         Ok(report)
@@ -114,7 +118,8 @@ impl Report {
                 Event::Said(event) if event["event"] == "mainline" => {
                     account.mainline_id = event["id"].as_str().unwrap_or_default().to_owned();
                 }
-                Event::Whole(since) if account.seconds.is_none() => {
+                Event::Whole { since, mainline } if account.seconds.is_none() => {
+                    account.timed_mainline_id = mainline;
                     account.seconds = opened.map(|opened| (since - opened).max(0.0));
                     account.traffic_until_whole = account.traffic;
                 }
@@ -127,7 +132,11 @@ impl Report {
                 Event::Collected => account.collections += 1,
                 Event::Struck(_) => account.strikes += 1,
                 Event::Problem(problem) => account.problems.push(problem),
-                Event::Worked | Event::Opened(_) | Event::Said(_) | Event::Whole(_) | Event::Lagged(_) => {}
+                Event::Worked
+                | Event::Opened(_)
+                | Event::Said(_)
+                | Event::Whole { .. }
+                | Event::Lagged(_) => {}
             }
         }
     }

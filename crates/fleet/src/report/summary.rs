@@ -122,12 +122,12 @@ impl Summary {
             collections: total(|account| account.collections),
             processes_struck: total(|account| account.strikes),
             runner_lag_seconds: reports.iter().map(|report| report.lag_seconds).fold(0.0, f64::max),
-            problems: problems(&accounts, &audits),
+            problems: problems(scenario, &accounts, &audits),
         })
     }
 }
 
-fn problems(accounts: &Accounts, audits: &[&Audit]) -> Vec<String> {
+fn problems(scenario: &Scenario, accounts: &Accounts, audits: &[&Audit]) -> Vec<String> {
     let founder = accounts[&Member::FOUNDER];
     let mut problems = Vec::new();
     let mut require = |what: &str, holds: &dyn Fn(&Account) -> bool| {
@@ -138,6 +138,11 @@ fn problems(accounts: &Accounts, audits: &[&Audit]) -> Vec<String> {
         }
     };
     require("never held the whole day", &|account| account.seconds.is_some());
+    require("were timed at a mainline that was not the night's last", &|account| {
+        scenario.save_every.is_some()
+            || account.seconds.is_none()
+            || account.timed_mainline_id == account.mainline_id
+    });
     require("ended on another mainline than the founder's", &|account| {
         (&account.mainline_root, &account.mainline_id) == (&founder.mainline_root, &founder.mainline_id)
     });
