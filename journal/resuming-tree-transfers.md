@@ -14,8 +14,9 @@ became a special case of reconciliation and needed no code of its own. Cloning b
 The price is that a lying peer is caught at the end and not at the first bad node. What was built is kept, and an honest
 peer then corrects it at the cost of the differences. The root node proves the key count first, so the lie cannot be endless.
 
-Speed is 267 to 282 MB/s on an idle 32-core machine, with about 6 cores busy for both ends. The receiver writes one
-batch at a time, and syncs between batches, which is the likely limit.
+Speed is 267 to 282 MB/s on an idle 32-core machine, with about 6 cores busy for both ends. The first guess at the limit was the
+sync between batches. Timing on a shared machine put 95% of the run in the tree writer and 4% in saves: the receiver feeds the
+writer one batch at a time. Building distant ranges as separate trees and joining them would lift that, and was not tried.
 
 ## What a cut loses
 
@@ -39,6 +40,7 @@ how the next try knows to ask for less.
 - **How much in flight.** With 96 MiB, a clone of 12 million keys on four cores peaked at 700 MB, too near a van's 1 GiB.
   48 MiB cost 4% of the speed (medians of 277 and 288 MB/s, inside the runs' range).
 - **A wrong guess about repair.** A test that flipped random bytes never managed to damage a large value's inner nodes. They
-  belonged to the newest commit, and the store takes damage there for a write that a crash tore, and rolls it back.
+  belonged to the newest commit, and the store took damage there for a write that a crash tore, and rolled it back. The
+  store now marks each sync, and reports such damage.
 
 Removing the server's pin fails four tests, and removing the root check fails two.

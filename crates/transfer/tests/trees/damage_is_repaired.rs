@@ -1,4 +1,4 @@
-use larch_store::{Batch, Damage, Disk, Record};
+use larch_store::{Damage, Disk};
 use larch_transfer::{Error, repair};
 use larch_tree::{Kind::Value, Link, Nodes};
 use larch_workload::{Kind, Random};
@@ -11,10 +11,6 @@ fn sound() -> Replica {
     let entry = |index| put([format!("{index:03}").into(), noise(random, 1000)].concat(), noise(random, 40));
     let replica = Replica::with((0..300).map(entry));
     replica.edit([put("150 scan", noise(random, 5_000)), put("151 scan", noise(random, 1_700_000))]);
-    // Damage to the newest commit would pass for a write that a crash tore.
-    let mut later = Batch::default();
-    later.set("later", Record::default());
-    replica.store.session().unwrap().commit(later).unwrap();
     replica
 }
 

@@ -27,7 +27,10 @@ async fn altered_replies_give_the_right_tree_or_an_error_and_an_honest_peer_then
         let lie = move |_: &_, reply: bytes::Bytes| {
             if random.below(rarity) == 0 { mutate(&mut random, &reply) } else { reply }
         };
-        if van.fetch(&through(depot.connect(Shape::default()), lie), depot.head().hash()).await.is_err() {
+        let liar = through(depot.connect(Shape::default()), lie);
+        let result = van.fetch(&liar, depot.head().hash()).await;
+        liar.close();
+        if result.is_err() {
             refused += 1;
             let (result, _) = van.try_pull(&depot, Shape::default()).await;
             assert!(result.is_ok(), "seed {seed}: {result:?}");

@@ -158,6 +158,7 @@ pub fn through(peer: Caller, mut alter: impl FnMut(&Bytes, Bytes) -> Bytes + Sen
             let reply = peer.call(TREES, request.body.clone()).await.map_err(|error| error.to_string());
             request.reply.unwrap().send(reply.map(|reply| alter(&request.body, reply)));
         }
+        peer.close();
     });
     caller
 }
