@@ -26,10 +26,20 @@ const IDLE_BYTES: u64 = 100;
 const OPERATOR_AFTER: Duration = Duration::from_secs(10);
 
 pub async fn settle(world: &Shared) {
-    let healed = Instant::now();
-    world.borrow_mut().progressed = healed;
-    let mut owed = BTreeSet::new();
-    while let Some(unsettled) = { world.borrow_mut().look(&mut owed) } {
+    let (healed, mut owed) = (Instant::now(), BTreeSet::new());
+    // A save whose fsync failed may take effect with the next write, which can be well into the quiet.
+    while !trace::has_failed() {
+        converge(world, healed, &mut owed).await;
+        go_quiet(world).await;
+        if world.borrow_mut().look(&mut owed).is_none() {
+            return world.borrow_mut().check_end(&owed);
+        }
+    }
+}
+
+async fn converge(world: &Shared, healed: Instant, owed: &mut BTreeSet<CommitId>) {
+    world.borrow_mut().progressed = Instant::now();
+    while let Some(unsettled) = { world.borrow_mut().look(owed) } {
         if trace::has_failed() {
             return;
         }
@@ -40,8 +50,6 @@ pub async fn settle(world: &Shared) {
         sleep(LOOK_EVERY).await;
     }
     trace::note("phase: the fleet has settled", "");
-    go_quiet(world).await;
-    world.borrow_mut().check_end(&mut owed);
 }
 
 async fn go_quiet(world: &Shared) {
@@ -79,6 +87,7 @@ impl World {
         if let Some(machine) = self.machines.iter().find(|it| !it.has_left && !it.is_running()) {
             return Some(format!("{} is not running", machine.name));
         }
+        (0..self.machines.len()).for_each(|index| _ = self.audit(index));
         let (mut unsettled, mut needed) = (None, BTreeSet::new());
         let mainline = self.survivors().next()?.1.known.mainline;
         for (index, machine, replica) in self.survivors() {
@@ -166,10 +175,7 @@ impl World {
         Ok(())
     }
 
-    fn check_end(&mut self, owed: &mut BTreeSet<CommitId>) {
-        if let Some(detail) = self.look(owed) {
-            trace::violate(Violation { check: Check::GoesQuiet, detail });
-        }
+    fn check_end(&mut self, owed: &BTreeSet<CommitId>) {
         for index in self.all(|it| !it.has_left) {
             let merged = &self.machines[index].known.commits;
             let missing =

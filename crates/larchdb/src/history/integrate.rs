@@ -88,18 +88,29 @@ pub fn integrate(
         return Ok((Mainline { version: only.change.after, ledger }, None));
     }
 
-    let mut sight = Sight::new(session, commits);
-    let mut gaps = Gaps::new(mainline.ledger);
+    let mut sight = Sight::new(session, commits).within(ledger);
+    let (mut gaps, mut unseen) = (Gaps::new(mainline.ledger), BTreeSet::new());
+    let mut revisited = BTreeSet::new();
     for held in commits {
         gaps.of(session, held)?;
+        // A commit that was written off has turned up. Any commit may outrank it, and it shows that
+        // its descendants had seen its ancestors, so their keys are settled afresh.
+        if mainline.ledger.lists(session, held.id)? {
+            unseen.extend(Ledger::default().difference(session, mainline.ledger)?.gained);
+            revisited.extend(sight.ancestors(held)?.intersection(&unseen).copied());
+        }
     }
-    let unseen = gaps.known.values().flat_map(|gap| gap.gained.iter().copied()).collect();
+    unseen.extend(gaps.known.values().flat_map(|gap| &gap.gained));
+    let mut commits = commits.to_vec();
+    for id in revisited {
+        commits.push(HeldCommit::clone(&*sight.commit(id)?));
+    }
     let earlier_writers = Writers::indexed(&mut sight, unseen)?;
 
     // A lone commit's change serves as its own run.
     let mut run = (commits.len() > 1).then(|| Run::new(commits.iter().map(|held| held.id).collect()));
     let mut version = mainline.version;
-    for batch in writes_by_key(session, commits) {
+    for batch in writes_by_key(session, &commits) {
         let batch = batch?;
         if let Some(run) = &mut run {
             run.extend(session, &batch)?;

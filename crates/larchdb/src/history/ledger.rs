@@ -93,6 +93,13 @@ impl Ledger {
         Ok(other.len() <= self.len() && other.difference(nodes, self)?.lost.is_empty())
     }
 
+    /// Whether a van may move from `old` to this ledger. It gives up a commit that has been written off
+    /// only for a longer ledger, so it never returns to one that it has left.
+    pub fn succeeds(self, nodes: &dyn Nodes, old: Ledger) -> Result<bool> {
+        let LedgerDifference { lost, written_off, .. } = old.difference(nodes, self)?;
+        Ok(lost.is_empty() && (written_off.is_empty() || self.len() > old.len()))
+    }
+
     /// This ledger with `commits` merged, and whatever they write off.
     pub fn with(self, nodes: &dyn Nodes, commits: &[HeldCommit]) -> Result<Ledger> {
         let mut entries = std::collections::BTreeMap::new();

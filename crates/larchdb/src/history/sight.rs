@@ -7,7 +7,7 @@ use std::rc::Rc;
 use larch_store::Session;
 use larch_tree::Hash;
 
-use super::{CommitId, HeldCommit, tables};
+use super::{CommitId, HeldCommit, Ledger, tables};
 use crate::{Error, Result};
 
 /// Answers questions about ancestry, remembering what it has read. A commit saw the ledger of its
@@ -17,13 +17,20 @@ pub struct Sight<'a> {
     commits: BTreeMap<CommitId, Rc<HeldCommit>>,
     ancestors: BTreeMap<CommitId, Rc<BTreeSet<CommitId>>>,
     listed: BTreeMap<(Hash, CommitId), bool>,
+    within: Option<Ledger>,
 }
 
 impl<'a> Sight<'a> {
     /// `fresh` are commits that `session` may not hold yet.
     pub fn new(session: &'a Session, fresh: &[HeldCommit]) -> Sight<'a> {
         let commits = fresh.iter().map(|held| (held.id, Rc::new(held.clone()))).collect();
-        Sight { session, commits, ancestors: BTreeMap::new(), listed: BTreeMap::new() }
+        Sight { session, commits, ancestors: BTreeMap::new(), listed: BTreeMap::new(), within: None }
+    }
+
+    /// Does not look through commits that `ledger` has written off. Some depots hold those and some do
+    /// not, and all must reach the same mainline.
+    pub fn within(self, ledger: Ledger) -> Sight<'a> {
+        Sight { within: Some(ledger), ..self }
     }
 
     pub fn find(&mut self, id: CommitId) -> Result<Option<Rc<HeldCommit>>> {
@@ -55,7 +62,9 @@ impl<'a> Sight<'a> {
         while let Some(id) = frontier.pop() {
             if !found.contains(&id) && !self.in_ledger_of(writer, id)? {
                 found.insert(id);
-                frontier.extend(self.find(id)?.iter().flat_map(|held| &held.commit.parents));
+                if self.within.map_or(Ok(true), |ledger| ledger.has_merged(self.session, id))? {
+                    frontier.extend(self.find(id)?.iter().flat_map(|held| &held.commit.parents));
+                }
             }
         }
         Ok(self.ancestors.entry(writer.id).or_insert(Rc::new(found)).clone())

@@ -23,7 +23,7 @@ use super::step::{HEAD, KeptStep, STEPS, Step};
 use super::view::View;
 use super::{Event, Node};
 use crate::history::{Ledger, Mainline, MainlineId, tables};
-use crate::replica::{current, retained};
+use crate::replica::{IDENTITY, current, retained};
 use crate::{Error, Result};
 
 /// How many steps may be downloading or waiting to be applied.
@@ -168,7 +168,7 @@ impl Node {
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;
         let ledger = Ledger(self.fetch_tree(peer, ledger, ours.ledger.0, &mut sessions).await?);
-        if !ledger.covers(&sessions[1], ours.ledger)? {
+        if !ledger.succeeds(&sessions[1], ours.ledger)? {
             self.give_up_on(peer, head);
             return Ok(());
         }
@@ -201,14 +201,16 @@ impl Node {
     pub(crate) fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
         let _turn = self.replica.lock_mainline()?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
-        if tables::RETAINED.has(&session, &new.id())? {
+        // A job of a depot's clone may outlive it, and from then on the depot merges for itself.
+        let merges = self.replica.is_depot() && IDENTITY.has(&session, &())?;
+        if merges || tables::RETAINED.has(&session, &new.id())? {
             return Ok(());
         }
         let kept = self.replica.retain(&session, &mut batch, base, new)?;
         if has_parcel {
             STEPS.set(&mut batch, &step.claim.from, &KeptStep { step: *step, arrived: kept.arrived });
         }
-        if new.ledger.covers(&session, current(&session)?.mainline.ledger)? {
+        if new.ledger.succeeds(&session, current(&session)?.mainline.ledger)? {
             self.replica.install(&session, &mut batch, &kept)?;
             HEAD.set(&mut batch, &(), step);
         } else {
