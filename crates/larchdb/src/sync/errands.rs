@@ -1,13 +1,18 @@
 //! Short visits to a peer that are not a sync.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use larch_net::Link;
 use larch_store::Verified;
+use tokio::time::timeout;
 
 use super::Node;
 use super::message::{Request, ask};
 use super::peer::Peer;
 use crate::{KeyHistory, Result};
+
+const FLUSH: Duration = Duration::from_millis(20);
 
 impl Node {
     /// Mends this replica's damaged nodes from the peer on `link`, and reports what is still damaged.
@@ -37,7 +42,8 @@ impl Node {
             }
         };
         let done = visit.await;
-        caller.finished().await;
+        // Long enough to hand the last messages to the system. The peer's goodbye would cost a round trip.
+        timeout(FLUSH, caller.finished()).await.ok();
         done
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use larch_store::Batch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, timeout};
 
 use super::Node;
 use super::announce::DEPOT_GRACE;
@@ -18,7 +18,7 @@ use crate::{Error, Result};
 
 /// Commits cost bytes for the whole fleet, so a crew that keeps saving makes one a minute.
 const SEAL_EVERY: Duration = Duration::from_secs(60);
-const SEAL_BURST: u32 = 8;
+const SEAL_BURST: u32 = 4;
 /// Saves made while a link is open are sealed after a lull this long, or after `SEAL_EVERY`.
 const LULL: Duration = Duration::from_millis(500);
 
@@ -37,28 +37,33 @@ impl Node {
             (view.mainline, view.branch, own, self.mirrored_word())
         };
         loop {
-            let started =
-                self.until(None, |view| (tended != Some(fingerprint(view))).then(Instant::now)).await;
-            let has_saves = self.view().branch.is_some_and(|branch| branch.open_slot.is_some());
-            if has_saves {
-                let was_alone = !self.may_seal();
-                while tokio::time::timeout(LULL, self.until(None, |_| self.may_seal().then_some(())))
-                    .await
-                    .is_err()
-                {}
-                sleep_until(seals.ready_at()).await;
-                let mut seen = self.view().branch.filter(|_| was_alone || tended.is_none());
-                while seen != self.view().branch && started.elapsed() < SEAL_EVERY {
-                    seen = self.view().branch;
-                    sleep(LULL).await;
-                }
-                seals.spend();
-            }
+            self.until(None, |view| (tended != Some(fingerprint(view))).then_some(())).await;
+            let may_seal = self.wait_to_seal(&mut seals, tended.is_none()).await;
             let before = fingerprint(&self.view());
-            self.write(move |node| node.update_branch(has_saves)).await?;
+            self.write(move |node| node.update_branch(may_seal)).await?;
             // Anything that came meanwhile is left for the next round.
             tended = Some(before);
         }
+    }
+
+    /// Waits until the branch's saves should be sealed. False if there are none, or none are left.
+    async fn wait_to_seal(&self, seals: &mut Budget, is_first: bool) -> bool {
+        let started = Instant::now();
+        let with_saves = || self.view().branch.filter(|branch| branch.open_slot.is_some());
+        // Saves from before the link opened have had their lull.
+        let mut is_overdue = is_first;
+        let mut seen = None;
+        while let Some(branch) = with_saves() {
+            let may_seal = self.may_seal();
+            is_overdue |= !may_seal || started.elapsed() >= SEAL_EVERY;
+            if may_seal && seals.ready_at() <= Instant::now() && (is_overdue || seen == Some(branch)) {
+                seals.spend();
+                return true;
+            }
+            seen = Some(branch);
+            timeout(LULL, self.until(None, |_| (!may_seal && self.may_seal()).then_some(()))).await.ok();
+        }
+        false
     }
 
     /// A van first hears from a depot whether it has been restored, unless there is none to ask.
