@@ -23,6 +23,7 @@
 //! ```
 
 mod adopt;
+mod backup;
 mod catalog;
 mod collect;
 mod directory;

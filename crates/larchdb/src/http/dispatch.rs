@@ -49,6 +49,7 @@ pub async fn answer(shared: Arc<Shared>, request: Request<Incoming>) -> Reply {
     reply.headers_mut().extend(ON_EVERY_REPLY.map(|(name, value)| (name, HeaderValue::from_static(value))));
     // The operation's name stands for the URL, which may hold keys or a misplaced token.
     let (operation, status) = (route.map_or("unknown", |route| route.name), reply.status().as_u16());
+    shared.requests.note(operation, status, started.elapsed());
     tracing::debug!(operation, status, micros = started.elapsed().as_micros() as u64, "answered");
     reply
 }

@@ -3,11 +3,11 @@
 use super::api::{changes, history, names, read, value, watch, write};
 use super::call::Call;
 use super::lines::Lines;
-use super::openapi;
 use super::problem::Outcome;
 use super::query::Kind::{Bytes, Flag, Number, OneOf, RequiredText, Text};
 use super::query::{Kind, Parameter};
 use super::upload::Takes;
+use super::{metrics, openapi, page};
 
 pub struct Route {
     pub method: &'static str,
@@ -86,6 +86,11 @@ const RESOLVE: &[Parameter] = &[
     parameter("author", Text, "Keep what this replica wrote"),
     parameter("provisional", Flag, "Keep the value that reads return now"),
 ];
+const VANS: &[Parameter] = &[
+    parameter("name", Text, "Only vans whose names hold this"),
+    parameter("standing", Text, "Only vans that stand so"),
+    parameter("skip", Number, "Leave out this many"),
+];
 const AUTHOR: Parameter = parameter("author", Text, "Only the commits of this replica");
 const MESSAGE: Parameter = parameter("message", Text, "What the work was");
 const SOURCE: Parameter = parameter("revision", RequiredText, "The branch, tag, commit or mainline to merge");
@@ -154,6 +159,16 @@ pub const ROUTES: &[Route] = &[
         .is("delete_tag", "DeletedTag", "Delete a tag"),
     route("GET", "/v1/status", Whole(read::status), &[])
         .is("status", "Status", "Say how the replica stands"),
+    route("GET", "/v1/members", Stream(read::members), &[])
+        .is("members", "Member", "List the other replicas, furthest behind first"),
+    route("GET", "/", Whole(page::summary::serve), &[]).open_to(Audience::Browsers)
+        .is("status_page", "text/html", "The status page"),
+    route("GET", "/vans", Whole(page::members::serve), &[VANS]).open_to(Audience::Browsers)
+        .is("vans_page", "text/html", "The status page's list of vans"),
+    route("GET", "/conflicts", Whole(page::conflicts::serve), &[RANGE]).open_to(Audience::Browsers)
+        .is("conflicts_page", "text/html", "The status page's list of conflicts"),
+    route("GET", "/metrics", Whole(metrics::serve), &[])
+        .is("metrics", "text/plain", "Metrics for Prometheus"),
     route("GET", "/health", Whole(read::health), &[]).open_to(Audience::Anyone)
         .is("health", "Health", "Say whether the replica is doing its job"),
     route("GET", "/v1/openapi.json", Whole(openapi::serve), &[]).open_to(Audience::Browsers)

@@ -16,7 +16,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::{TlsFiles, Token, api, dispatch, upload};
+use super::{TlsFiles, Token, api, dispatch, metrics, upload};
 use crate::sync::{Event, Node};
 use crate::{Error, Result};
 
@@ -54,6 +54,7 @@ pub(super) struct Shared {
     pub watch_began: Notify,
     pub parallel_scans: Semaphore,
     pub uploads: upload::Limits,
+    pub requests: metrics::Requests,
 }
 
 impl HttpServer {
@@ -84,6 +85,7 @@ impl HttpServer {
             sequence: watch::Sender::new(0),
             watch_began: Notify::new(),
             parallel_scans: Semaphore::new(MOST_PARALLEL_SCANS),
+            requests: metrics::Requests::default(),
             uploads: upload::Limits::default(),
         });
         runtime.spawn(api::watch::follow_store(shared.clone()));

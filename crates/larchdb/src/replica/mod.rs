@@ -149,6 +149,19 @@ impl Replica {
         Ok(self.0.store.verify()?)
     }
 
+    /// Copies this replica as it stands into `dir`, which must be new or empty, while work goes on,
+    /// and verifies the copy. It has this replica's key: it is for taking this one's place, not for
+    /// running beside it.
+    pub fn back_up(&self, dir: impl AsRef<Path>) -> Result<Replica> {
+        let store = self.0.store.back_up(dir.as_ref())?;
+        if !store.verify()?.damaged.is_empty() {
+            return Err(Error::Malformed(
+                "data in the copy; `larch verify` tells whether this replica has the damage too".into(),
+            ));
+        }
+        Ok(Replica::assemble(self.0.environment.clone(), dir.as_ref(), store, self.0.identity.clone()))
+    }
+
     pub(crate) fn is_depot(&self) -> bool {
         self.role() == Role::Depot
     }

@@ -226,6 +226,7 @@ impl<'a> Presence<'a> {
 
 impl Drop for Presence<'_> {
     fn drop(&mut self) {
+        self.0.sight(self.1);
         self.0.peers.lock().retain(|other| !Arc::ptr_eq(other, self.1));
         self.0.update_peer(self.1, |_| ());
     }

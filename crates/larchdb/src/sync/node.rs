@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use super::health::Troubles;
 use super::peer::{Failure, Peer, PeerState, PeerStatus};
+use super::sightings::Sightings;
 use super::view::View;
 use super::{Event, Observer, answer, parcels};
 use crate::history::{CommitId, MainlineId};
@@ -50,6 +51,7 @@ pub struct Shared {
     /// Counts failures of the node's own tasks, with the last.
     pub(super) failure: Mutex<(u64, Option<Failure>)>,
     pub(super) troubles: Mutex<Troubles>,
+    pub(super) sightings: Mutex<Sightings>,
     /// Cloned by each peer that waits for its commits to merge.
     pub(super) hurry: Arc<()>,
     view: Mutex<Arc<View>>,
@@ -93,6 +95,7 @@ impl Node {
             direct: tokio::sync::Mutex::default(),
             failure: Mutex::default(),
             troubles: Mutex::default(),
+            sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),
             hurry: Arc::default(),
             view: Mutex::new(Arc::new(View::read(replica, None)?)),
             refreshing: tokio::sync::Mutex::default(),

@@ -23,6 +23,8 @@ pub struct Peer {
     pub is_brief: bool,
     pub since: Instant,
     pub told: Mutex<Told>,
+    /// How much of the link's traffic is in the sightings already.
+    pub counted: Mutex<Traffic>,
     pub changed: Notify,
     state: Mutex<PeerState>,
 }
@@ -110,7 +112,16 @@ pub struct PeerStatus {
 impl Peer {
     pub fn new(certificate: Certificate, caller: Caller, is_brief: bool, told: Told) -> Peer {
         let (changed, state) = (Notify::new(), Mutex::default());
-        Peer { certificate, caller, is_brief, since: Instant::now(), told: Mutex::new(told), changed, state }
+        Peer {
+            certificate,
+            caller,
+            is_brief,
+            since: Instant::now(),
+            told: Mutex::new(told),
+            counted: Mutex::default(),
+            changed,
+            state,
+        }
     }
 
     pub fn name(&self) -> &str {

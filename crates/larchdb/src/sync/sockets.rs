@@ -46,6 +46,7 @@ impl Node {
         }
         tokio::select! { biased;
             never = self.run() => Ok(never),
+            never = self.keep_sightings() => Ok(never),
             Some(Err(failed)) = tasks.join_next() => std::panic::resume_unwind(failed.into_panic()),
         }
     }

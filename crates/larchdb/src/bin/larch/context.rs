@@ -1,11 +1,13 @@
 //! What every command starts from.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use larchdb::{Branch, Replica, Snapshot};
+use larchdb::{Branch, ErrorKind, Replica, Snapshot};
 
 use crate::Global;
+use crate::exit::failure;
 use crate::options::{Expect, Revision};
 use crate::output::Output;
 
@@ -33,7 +35,10 @@ impl Context {
     pub fn replica(&mut self) -> Result<Replica> {
         match &self.replica {
             Some(replica) => Ok(replica.clone()),
-            None => Ok(self.replica.insert(Replica::open(self.dir())?).clone()),
+            None => {
+                check_owner(self.dir())?;
+                Ok(self.replica.insert(Replica::open(self.dir())?).clone())
+            }
         }
     }
 
@@ -60,5 +65,19 @@ impl Context {
     /// The version to read.
     pub fn snapshot(&mut self, revision: &Revision) -> Result<Snapshot> {
         Ok(self.replica()?.snapshot(&self.revision_name(revision)?)?)
+    }
+}
+
+/// Files are private to whoever makes them, so one command run as root could lock the service out of its replica.
+fn check_owner(dir: &Path) -> Result<()> {
+    match dir.join("head").metadata().map(|about| about.uid()) {
+        Ok(owner) if owner != rustix::process::geteuid().as_raw() => Err(failure(
+            ErrorKind::Refused,
+            format!(
+                "{} belongs to another user; run this as that user: sudo -u '#{owner}' larch ...",
+                dir.display()
+            ),
+        )),
+        _ => Ok(()),
     }
 }

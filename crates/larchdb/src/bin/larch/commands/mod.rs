@@ -99,6 +99,8 @@ pub enum Command {
     Settings(upkeep::Settings),
     /// Drop history that is past its time, and free its space
     Gc,
+    /// Copy the replica as it stands at one moment. It is safe while serving
+    Backup(upkeep::Backup),
     /// Read and rehash everything that is retained
     Verify(upkeep::Verify),
     /// Print a script that completes these commands in a shell
@@ -148,6 +150,7 @@ impl Command {
             Command::CheckProof(it) => proofs::check(context, it),
             Command::Settings(it) => upkeep::settings(context, it),
             Command::Gc => upkeep::gc(context),
+            Command::Backup(it) => upkeep::backup(context, it),
             Command::Verify(it) => upkeep::verify(context, it),
             Command::Completions { shell } => {
                 // The generator panics if a write fails, as it does on a closed pipe.

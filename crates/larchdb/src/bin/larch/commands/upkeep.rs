@@ -1,4 +1,6 @@
-//! Looking after a replica: `integrate`, `settings`, `gc` and `verify`.
+//! Looking after a replica: `integrate`, `settings`, `gc`, `backup` and `verify`.
+
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
@@ -61,6 +63,19 @@ pub fn gc(context: &mut Context) -> Result<()> {
     let replica = context.replica()?;
     let freed = progress::busy("Collecting", || replica.gc())?.freed_bytes;
     context.out.emit(|| Row::new().with("freed_bytes", freed), || format!("Freed {}", DecimalBytes(freed)))
+}
+
+#[derive(Args)]
+pub struct Backup {
+    /// A new or empty directory. The copy holds this replica's secret key
+    dir: PathBuf,
+}
+
+pub fn backup(context: &mut Context, Backup { dir }: Backup) -> Result<()> {
+    let replica = context.replica()?;
+    let copy = progress::busy("Copying", || replica.back_up(&dir))?;
+    let (branch, done) = (copy.default_branch(), format!("Backed up to {}", dir.display()));
+    print_save(context, &done, show::replica_row(&copy), branch, &copy.snapshot(branch)?)
 }
 
 #[derive(Args)]

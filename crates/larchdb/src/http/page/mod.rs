@@ -1,0 +1,76 @@
+//! The status page. It is plain HTML with no script, and its templates escape all text.
+
+pub mod conflicts;
+pub mod members;
+pub mod summary;
+mod words;
+
+use hyper::header::{CONTENT_SECURITY_POLICY, REFERRER_POLICY};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::call::Call;
+use super::problem::Outcome;
+use super::reply;
+use crate::sync::Health;
+
+const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; \
+                      base-uri 'none'; frame-ancestors 'none'";
+/// Links are relative, so that a proxy can serve the pages under any prefix.
+const TABS: [(&str, &str); 3] = [("Overview", "./"), ("Vans", "vans"), ("Conflicts", "conflicts")];
+const REFRESH_SECONDS: u32 = 10;
+
+fn frame(call: &Call, tab: &str, content: Markup) -> Outcome {
+    let (replica, health) = (call.replica(), call.shared.node.health()?);
+    let is_healthy = health.problems().is_empty();
+    // The other pages have forms, which a refresh would empty.
+    let refreshes = tab == TABS[0].0;
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                @if refreshes { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
+                link rel="icon" href="data:,";
+                title { (tab) " · " (replica.name()) " · Larch" }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body {
+                header {
+                    h1 { (replica.name()) }
+                    @if is_healthy { span.pill.current { "Healthy" } } @else { span.pill.bad { "Needs attention" } }
+                    nav { @for (name, link) in TABS { a href=(link) aria-current=[(name == tab).then_some("page")] { (name) } } }
+                }
+                main { @if !is_healthy { (troubles(&health)) } (content) }
+                footer {
+                    "Larch " (env!("CARGO_PKG_VERSION")) " · as of " (words::instant(replica.now()))
+                    @if refreshes { " · refreshes every " (REFRESH_SECONDS) " seconds" }
+                }
+            }
+        }
+    };
+    let mut reply = reply::whole("text/html; charset=utf-8", page.into_string());
+    reply::set(reply.headers_mut(), CONTENT_SECURITY_POLICY, POLICY);
+    reply::set(reply.headers_mut(), REFERRER_POLICY, "no-referrer");
+    Ok(reply)
+}
+
+fn troubles(health: &Health) -> Markup {
+    html! {
+        section.alarm role="alert" {
+            @if health.is_disk_full { p { b { "The disk is nearly full." } " Free some room, and run " code { "larch gc" } "." } }
+            @if health.damaged_nodes > 0 {
+                p { b { "Damage: " (words::count(health.damaged_nodes as u64, "node")) "." } " It is mended as soon as a peer that has the data is linked." }
+            }
+            @for failures in health.failures.iter().filter(|it| it.is_failing()) {
+                p { b { "Failing at " (failures.task) ":" } " " (failures.reason) }
+            }
+        }
+    }
+}
+
+fn link(path: &str, parameters: &[(&str, &[u8])]) -> String {
+    let encode = |bytes| percent_encoding::percent_encode(bytes, percent_encoding::NON_ALPHANUMERIC);
+    let pairs: Vec<_> = parameters.iter().map(|(name, value)| format!("{name}={}", encode(value))).collect();
+    format!("{path}?{}", pairs.join("&"))
+}

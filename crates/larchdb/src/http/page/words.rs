@@ -1,0 +1,52 @@
+//! Numbers, times and stored bytes, for people.
+
+use itertools::Itertools;
+
+pub fn number(value: u64) -> String {
+    value.to_string().as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).join(",")
+}
+
+pub fn count(value: u64, noun: &str) -> String {
+    format!("{} {noun}{}", number(value), if value == 1 { "" } else { "s" })
+}
+
+pub fn bytes(value: u64) -> String {
+    let power = (value.max(1).ilog10() / 3).min(4);
+    let scaled = value as f64 / 1000f64.powi(power as i32);
+    let decimals = usize::from(power > 0 && scaled < 100.0);
+    format!("{scaled:.decimals$} {}", ["B", "kB", "MB", "GB", "TB"][power as usize])
+}
+
+pub fn ago(now: u64, then: u64) -> String {
+    match now.saturating_sub(then) / 60 {
+        0 => "just now".into(),
+        minutes @ ..120 => format!("{minutes} min ago"),
+        minutes @ ..2880 => format!("{} h ago", minutes / 60),
+        minutes => format!("{} days ago", number(minutes / 1440)),
+    }
+}
+
+pub fn instant(seconds: u64) -> String {
+    jiff::Timestamp::from_second(seconds as i64).unwrap_or_default().strftime("%F %T UTC").to_string()
+}
+
+/// The start of stored bytes. Whatever is not text, is invisible or would reorder its line shows as an escape.
+pub fn excerpt(bytes: &[u8], most: usize) -> String {
+    let mut text = String::new();
+    for chunk in bytes[..bytes.len().min(most)].utf8_chunks() {
+        for letter in chunk.valid().chars() {
+            match letter {
+                '\0'..' '
+                | '\x7f'..='\u{9f}'
+                | '\u{200b}'
+                | '\u{202a}'..='\u{202e}'
+                | '\u{2066}'..='\u{2069}' => {
+                    text.extend(letter.escape_default());
+                }
+                _ => text.push(letter),
+            }
+        }
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    if bytes.len() > most { format!("{text}… ({})", self::bytes(bytes.len() as u64)) } else { text }
+}

@@ -1,0 +1,63 @@
+//! A backup taken under writes and collections holds one moment, and can take the replica's place.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use larchdb::{Edit, Replica};
+use support::*;
+
+#[test]
+fn each_backup_holds_one_whole_save_and_all_that_was_acknowledged() {
+    let fleet = Fleet::with_keys(20_000);
+    let (main, is_done) = (home(&fleet.depot), AtomicBool::new(false));
+    let round_of =
+        |replica: &Replica, number| text(&main_of(replica), &key(number)).unwrap().parse::<u32>().unwrap();
+    let save = |round: u32| {
+        main.save((0..20_000).step_by(100).map(|n| Edit::put(key(n), round.to_string()))).unwrap()
+    };
+    save(0);
+    let copies = std::thread::scope(|scope| {
+        scope.spawn(|| (1..).take_while(|_| !is_done.load(Relaxed)).for_each(|round| drop(save(round))));
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                fleet.depot.gc().unwrap();
+            }
+        });
+        let back_up = |number| {
+            (round_of(&fleet.depot, 0), fleet.depot.back_up(fleet.dir.path().join(format!("copy-{number}"))))
+        };
+        let copies = Vec::from_iter((0..8).map(back_up));
+        is_done.store(true, Relaxed);
+        copies
+    });
+    for (acknowledged, copy) in copies {
+        let copy = Replica::open(copy.unwrap().dir()).unwrap();
+        assert!(round_of(&copy, 0) >= acknowledged);
+        assert_eq!(round_of(&copy, 0), round_of(&copy, 19_900));
+        home(&copy).put("after", "the restore").unwrap();
+        copy.gc().unwrap();
+        assert!(copy.verify().unwrap().damaged.is_empty());
+    }
+    assert!(fleet.depot.back_up(fleet.dir.path().join("copy-0")).is_err());
+}
+
+#[test]
+fn a_restored_depot_serves_old_vans_and_takes_back_later_work() {
+    let fleet = Fleet::with_keys(20_000);
+    let [away, busy] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    home(&busy).save((0..5000).map(|n| Edit::put(key(n), format!("{:x}", n * 7919)))).unwrap();
+    fleet.sync(&busy);
+    let copy = fleet.depot.back_up(fleet.dir.path().join("copy")).unwrap();
+    home(&busy).put("later", "than the backup").unwrap();
+    fleet.sync(&busy);
+    let expected = states(&main_of(&busy));
+    drop(fleet.served);
+
+    let restored = serve(&copy, &[]);
+    for van in [&away, &busy, &away] {
+        van.sync(&restored.address).unwrap();
+    }
+    assert_eq!(states(&main_of(&away)), expected);
+}

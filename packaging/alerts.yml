@@ -1,0 +1,30 @@
+groups:
+  - name: larch
+    rules:
+      - alert: LarchDown
+        expr: up{job="larch"} == 0
+        for: 5m
+        annotations: { summary: "The replica does not answer, or its token was rotated" }
+      - alert: LarchUnhealthy
+        expr: larch_healthy == 0
+        for: 5m
+        annotations: { summary: "Work is failing, data is damaged or the disk is full; the status page says which" }
+      - alert: LarchDiskLow
+        expr: larch_disk_free_bytes < 0.2 * larch_disk_used_bytes
+        for: 30m
+        annotations: { summary: "Free space is under a fifth of the replica's size" }
+      - alert: LarchCommitsWaiting
+        expr: larch_waiting_commits > 0
+        for: 24h
+        annotations: { summary: "Commits have waited a day for others that may be lost" }
+      - alert: LarchNotMerging
+        expr: larch_inbox_commits > larch_waiting_commits and changes(larch_mainline_commits[15m]) == 0 and on (instance) larch_info{role="depot"}
+        for: 15m
+        annotations: { summary: "Commits are ready, and mainline has not moved" }
+      - alert: LarchDepotCutOff
+        expr: larch_member_connected{role="depot"} == 0 and on (instance) larch_info{role="depot"}
+        for: 30m
+        annotations: { summary: "There is no link to depot {{ $labels.member }}" }
+      - alert: LarchVanAway
+        expr: time() - max by (member) (larch_member_seen_timestamp_seconds{role="van"}) > 3 * 86400
+        annotations: { summary: "No depot has seen {{ $labels.member }} for three days" }
