@@ -68,7 +68,7 @@ impl Known {
         let log: Vec<_> = snapshot.log()?.try_collect()?;
         let commits = Rc::new(log.iter().map(|entry| entry.id).collect());
         if let Some(branch) = branch {
-            history.check_grows(&branch.sealed.commits, &commits)?;
+            history.check_covers(&branch.sealed.commits, &commits)?;
             let is_new = |id: &CommitId| !history.commits.contains_key(id);
             let own =
                 log.iter().filter(|it| it.summary.branch == name && it.summary.author == replica.name());
@@ -100,7 +100,8 @@ impl Known {
             history.add_mainline(id, Rc::new(commits), &contents_of(&snapshot)?)?;
         }
         let commits = history.mainlines[&id].clone();
-        history.check_grows(&self.commits, &commits)?;
+        let dropped = self.commits.difference(&commits).find(|id| !history.written_off.contains(id));
+        Check::CommitsStay.require(dropped.is_none(), || format!("its mainline lost {dropped:?}"))?;
         for &id in commits.difference(&self.commits).filter(|_| replica.role() == Role::Depot) {
             history.merged_at.entry(id).or_default().insert(machine);
         }

@@ -146,6 +146,9 @@ impl World {
     }
 
     pub fn save(&mut self, index: usize, name: &str, edits: Vec<Edit>) -> larchdb::Result<String> {
+        if !self.audit(index) {
+            return Ok(String::new());
+        }
         let machine = &mut self.machines[index];
         let (Some(replica), Some(model)) = (&machine.replica, machine.known.branches.get_mut(name)) else {
             return Ok(String::new());

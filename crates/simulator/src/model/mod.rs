@@ -60,8 +60,11 @@ impl History {
         Ok(())
     }
 
-    pub fn check_grows(&self, before: &Commits, after: &Commits) -> Checked {
-        let dropped = before.difference(after).filter(|id| !self.written_off.contains(id)).collect_vec();
+    /// Only a commit that is written off may go, and with it those that it alone names.
+    pub fn check_covers(&self, before: &Commits, after: &Commits) -> Checked {
+        let is_lost =
+            |id| self.written_off.iter().any(|it| it == id || self.commits[it].outranks.contains(id));
+        let dropped = before.difference(after).filter(|id| !is_lost(*id)).collect_vec();
         Check::CommitsStay.require(dropped.is_empty(), || format!("{dropped:?} went missing"))
     }
 
@@ -69,12 +72,7 @@ impl History {
     fn check_closed(&self, commits: &Commits) -> Checked {
         commits.iter().try_for_each(|id| {
             Check::SavesSurvive.require(self.commits.contains_key(id), || format!("nobody made {id:?}"))?;
-            let mut missing = self.commits[id].saw.difference(commits);
-            // Nothing can wait for a commit that only a lost one names.
-            let is_lost =
-                |id| self.written_off.iter().any(|lost| lost == id || self.commits[lost].saw.contains(id));
-            let missing = missing.find(|id| !is_lost(*id));
-            Check::CommitsStay.require(missing.is_none(), || format!("{id:?} is there without {missing:?}"))
+            self.check_covers(&self.commits[id].saw, commits)
         })
     }
 }
