@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 pub use branch::{Branch, Choice};
 pub(crate) use head_edit::HeadEdit;
-use larch_store::{Batch, Session, Store, Verified};
+use larch_store::{Batch, Options, Session, Store, Verified};
 use larch_trust::{FleetId, Identity, Role, SecretKey};
 pub use log::{CommitView, KeyHistory, KeyWrite, LogEntry};
 pub use mainline::Integrated;
@@ -85,7 +85,20 @@ impl Replica {
 
     /// [`open`](Replica::open), on another disk and clock.
     pub fn open_in(environment: Environment, dir: &Path) -> Result<Replica> {
-        let store = Store::open(environment.disk.clone(), dir)?;
+        Replica::open_sized(environment, dir, Options::default())
+    }
+
+    /// [`open`](Replica::open), with room for this many bytes of decoded nodes. The default is 256 MiB.
+    pub fn open_with_cache(dir: impl AsRef<Path>, cache_bytes: u64) -> Result<Replica> {
+        Replica::open_sized(
+            Environment::default(),
+            dir.as_ref(),
+            Options { cache_bytes, ..Options::default() },
+        )
+    }
+
+    fn open_sized(environment: Environment, dir: &Path, options: Options) -> Result<Replica> {
+        let store = Store::open_with(environment.disk.clone(), dir, options)?;
         let identity =
             IDENTITY.get(&store.session()?, &())?.ok_or_else(|| Error::UnfinishedClone(dir.into()))?;
         Ok(Replica::assemble(environment, dir, store, identity))

@@ -4,15 +4,18 @@ use std::borrow::Cow;
 use std::cell::RefCell;
 use std::io;
 
-use larch_tree::MAX_NODE;
+use larch_tree::{MAX_NODE, Node};
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::CParameter;
 
 use super::numbers::{self, Parts};
+use super::template;
 
 /// A batch smaller than this is a small save, which is better quick than small.
 const WORTH_A_TRIAL: usize = 4;
+/// By how many 256ths a template may be larger than zstd's result.
+const TEMPLATE_ALLOWANCE: usize = 32;
 
 thread_local! {
     static COMPRESSOR: RefCell<Option<Compressor<'static>>> = const { RefCell::new(None) };
@@ -40,6 +43,7 @@ pub(super) enum Packed<'a> {
         shapes: Field<'a>,
         digits: Field<'a>,
     },
+    Template(Field<'a>),
 }
 
 fn compress(bytes: &[u8]) -> io::Result<Field<'static>> {
@@ -77,7 +81,7 @@ impl Packed<'_> {
 
     pub fn size(&self) -> usize {
         match self {
-            Packed::Plain(field) | Packed::Zstd(field) => field.0.len(),
+            Packed::Plain(field) | Packed::Zstd(field) | Packed::Template(field) => field.0.len(),
             Packed::Numbers { skeleton, shapes, digits, .. } => {
                 skeleton.0.len() + shapes.0.len() + digits.0.len()
             }
@@ -89,6 +93,7 @@ impl Packed<'_> {
         match self {
             Packed::Plain(field) => Some(field.0.to_vec()),
             Packed::Zstd(frame) => decompress(frame),
+            Packed::Template(field) => template::unpack(&field.0),
             Packed::Numbers { len, skeleton, shapes, digits } => {
                 let (skeleton, shapes) = (decompress(skeleton)?, decompress(shapes)?);
                 numbers::join(
@@ -100,28 +105,53 @@ impl Packed<'_> {
     }
 }
 
-/// Taking numbers out gains where they are random, and loses where they repeat. So the first node of a batch
-/// is packed both ways, and the rest as the winner was.
+#[derive(Clone, Copy)]
+enum Method {
+    /// For as long as it stays within this many 256ths of a leaf's size.
+    Template {
+        limit: usize,
+    },
+    Numbers,
+    Zstd,
+}
+
+/// No method suits all data, so the first node of a batch is packed in several ways, and the rest as the
+/// winner was. A template is several times quicker both ways, so it wins even when it is a little larger.
 pub(super) struct Chooser {
-    takes_numbers_out: Option<bool>,
+    method: Option<Method>,
 }
 
 impl Chooser {
     pub fn for_batch(nodes: usize) -> Chooser {
-        Chooser { takes_numbers_out: (nodes < WORTH_A_TRIAL).then_some(false) }
+        Chooser { method: (nodes < WORTH_A_TRIAL).then_some(Method::Template { limit: 128 }) }
     }
 
-    pub fn pack<'a>(&mut self, bytes: &'a [u8]) -> io::Result<Packed<'a>> {
-        let packed = match self.takes_numbers_out {
-            Some(true) => Packed::numbers(bytes)?,
-            Some(false) => Packed::zstd(bytes)?,
+    pub fn pack<'a>(&mut self, node: &'a Node) -> io::Result<Packed<'a>> {
+        let bytes = node.canonical();
+        let template = |limit: usize| {
+            let packed = template::pack(node).filter(|packed| packed.len() * 256 <= bytes.len() * limit);
+            packed.map(|packed| Packed::Template(Field(packed.into())))
+        };
+        let packed = match self.method {
+            Some(Method::Template { limit }) => template(limit).map_or_else(|| Packed::zstd(bytes), Ok)?,
+            Some(Method::Numbers) => Packed::numbers(bytes)?,
+            Some(Method::Zstd) => Packed::zstd(bytes)?,
             None => {
-                let best = std::cmp::min_by_key(Packed::zstd(bytes)?, Packed::numbers(bytes)?, Packed::size);
-                self.takes_numbers_out = Some(matches!(best, Packed::Numbers { .. }));
+                let zstd = Packed::zstd(bytes)?;
+                let limit = zstd.size() * (256 + TEMPLATE_ALLOWANCE) / bytes.len();
+                let best = match template(limit) {
+                    Some(packed) => packed,
+                    None => std::cmp::min_by_key(zstd, Packed::numbers(bytes)?, Packed::size),
+                };
+                self.method = Some(match best {
+                    Packed::Template(_) => Method::Template { limit },
+                    Packed::Numbers { .. } => Method::Numbers,
+                    _ => Method::Zstd,
+                });
                 best
             }
         };
-        Ok(if packed.size() < bytes.len() { packed } else { Packed::Plain(bytes.into()) })
+        Ok(if packed.size() < bytes.len() { packed } else { Packed::Plain(bytes[..].into()) })
     }
 }
 

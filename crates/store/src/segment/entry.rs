@@ -36,7 +36,7 @@ impl Entry {
         let encode = |node: &Arc<Node>| {
             // Inner nodes are mostly hashes, and are the ones that every save rewrites.
             let packed = match node.level() {
-                0 => chooser.pack(node.canonical())?,
+                0 => chooser.pack(node)?,
                 _ => Packed::Plain(node.canonical()[..].into()),
             };
             let room = Vec::with_capacity(16 + node.places().len() * 6 + packed.size());

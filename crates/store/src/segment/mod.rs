@@ -7,6 +7,7 @@ mod footer;
 mod id;
 mod numbers;
 mod sealed;
+mod template;
 mod writer;
 
 pub(crate) use bulk::Bulk;

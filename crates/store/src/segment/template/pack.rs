@@ -1,0 +1,61 @@
+//! Writing a leaf as its template and gaps.
+
+use larch_tree::{Kind, Node};
+
+use super::shared::Template;
+use super::{FIRST_NUMERIC, IS_NUMERIC};
+
+/// `None` unless the node is a leaf of several entries, all of whose values are inside it.
+pub fn pack(leaf: &Node) -> Option<Vec<u8>> {
+    let (count, size) = (leaf.entry_count(), leaf.canonical().len());
+    if (leaf.level(), leaf.kind()) != (0, Kind::Keys) || count < 2 {
+        return None;
+    }
+    let keys = Template::of((0..count).map(|index| leaf.key(index)).collect());
+    let values = Template::of((0..count).map(|index| leaf.payload(index)).collect());
+
+    let [mut out, mut lengths, mut numeric, mut others] = [(); 4].map(|()| Vec::with_capacity(size));
+    out.extend([count, size].into_iter().flat_map(|number| (number as u16).to_le_bytes()));
+    out.extend([keys.texts.len() as u8, values.texts.len() as u8]);
+    for template in [keys, values] {
+        for (text, gaps) in template.texts.iter().zip(template.gaps.chunks(count)) {
+            let (planes, shortest) = append_lengths(&mut lengths, gaps);
+            let start = numeric.len();
+            gaps.iter().for_each(|gap| numeric.extend_from_slice(gap));
+            let is_numeric =
+                numeric[start..].iter().fold(0, |all, byte| all | byte.wrapping_sub(FIRST_NUMERIC)) < 16;
+            if !is_numeric {
+                others.extend_from_slice(&numeric[start..]);
+                numeric.truncate(start);
+            }
+            out.push(text.len() as u8);
+            out.extend_from_slice(text);
+            out.extend([planes | (IS_NUMERIC * u8::from(is_numeric)), shortest]);
+        }
+    }
+    append_pairs(&mut out, lengths, 0);
+    out.extend((numeric.len().div_ceil(2) as u16).to_le_bytes());
+    append_pairs(&mut out, numeric, FIRST_NUMERIC);
+    out.extend(others);
+    Some(out)
+}
+
+/// Returns how many planes of nibbles the lengths took, and the length that they add to.
+fn append_lengths(nibbles: &mut Vec<u8>, gaps: &[&[u8]]) -> (u8, u8) {
+    let lengths = || gaps.iter().map(|gap| gap.len());
+    let (shortest, longest) = (lengths().fold(u8::MAX.into(), usize::min), lengths().fold(0, usize::max));
+    let planes = (usize::BITS - (longest - shortest).leading_zeros()).div_ceil(4);
+    for plane in 0..planes {
+        nibbles.extend(lengths().map(|length| ((length - shortest) >> (4 * plane)) as u8 % 16));
+    }
+    (planes as u8, shortest as u8)
+}
+
+/// Gives each byte a nibble, counting from `first`. In this form it compiles to vector instructions.
+fn append_pairs(out: &mut Vec<u8>, mut bytes: Vec<u8>, first: u8) {
+    bytes.resize(bytes.len().next_multiple_of(2), first);
+    out.extend(bytes.as_chunks().0.iter().map(|&both| {
+        let both = u16::from_le_bytes(both) - 0x0101 * u16::from(first);
+        (both | both >> 4) as u8
+    }));
+}
