@@ -9,6 +9,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::prelude::*;
 
+use crate::directory::read_range;
 use crate::processes::Word;
 use crate::segment::{Entry, Row, split};
 use crate::store::Core;
@@ -16,11 +17,12 @@ use crate::{DiskFile, Result};
 
 /// Smaller batches are not worth handing to other threads.
 const MIN_TASKS: usize = 4;
-const READS_PER_TASK: usize = 24;
-/// Entries this close are prefetched as one range.
-const PREFETCH_GAP: u64 = 4096;
-/// Leaves that are read in bulk are cached only while this much stays free, so never by default.
+const READS_PER_TASK: usize = 32;
+/// Entries this close are read as one range.
+const READ_GAP: u32 = 4096;
+/// Leaves that are read in bulk are cached only while this much stays free, or while the cache is nearly empty.
 const KEPT_FROM_BULK: u64 = 288 << 20;
+const LEAST_FOR_BULK: u64 = 8 << 20;
 const TYPICAL_NODE: u64 = 4096;
 /// The node's own fields, the allocator's, and the cache's.
 const NODE_OVERHEAD: usize = 256;
@@ -40,17 +42,28 @@ pub(crate) fn node_cache(bytes: u64) -> NodeCache {
     Cache::with_weighter((bytes / TYPICAL_NODE).max(1) as usize, bytes, ByMemory)
 }
 
-/// Maps in order: in parallel if there are enough items, at `per_task` each, and the caller is not parallel already.
-pub(crate) fn map_batch<T: Sync, U: Send>(
-    items: &[T],
-    per_task: usize,
-    map: impl Fn(&T) -> U + Send + Sync,
-) -> Vec<U> {
-    if items.len() >= MIN_TASKS * per_task && rayon::current_thread_index().is_none() {
-        items.par_iter().with_min_len(per_task).map(map).collect()
+/// Maps in order: in parallel if there are enough tasks and the caller is not parallel already.
+pub(crate) fn map_batch<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Send + Sync) -> Vec<U> {
+    if items.len() >= MIN_TASKS && rayon::current_thread_index().is_none() {
+        items.par_iter().map(map).collect()
     } else {
         items.iter().map(map).collect()
     }
+}
+
+/// Shares a large batch among threads. A caller that is parallel already keeps its batch whole.
+fn in_tasks<U: Send>(
+    links: &[Link],
+    read: impl Fn(&[Link]) -> Vec<U> + Send + Sync,
+) -> impl Iterator<Item = U> {
+    let is_shared = links.len() >= MIN_TASKS * READS_PER_TASK && rayon::current_thread_index().is_none();
+    let tasks =
+        links.chunks(if is_shared { READS_PER_TASK } else { MIN_TASKS * READS_PER_TASK }).collect_vec();
+    map_batch(&tasks, |links| read(links)).into_iter().flatten()
+}
+
+fn extent(row: &Row) -> Range<u32> {
+    row.offset..row.offset.saturating_add(row.len.into())
 }
 
 /// Reads with no help from the thread pool, for one who holds a lock that the pool's threads may wait for.
@@ -90,51 +103,72 @@ impl Core {
     }
 
     pub fn read_many(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {
-        let hits: Vec<(&Link, Option<Arc<Node>>)> =
-            links.iter().map(|link| (link, self.cached(link))).collect();
-        let misses: Vec<Link> =
-            hits.iter().filter(|(_, hit)| hit.is_none()).map(|(link, _)| **link).collect();
-        let has_room = !misses.is_empty() && self.cache.weight() + KEPT_FROM_BULK < self.cache.capacity();
-        let mut loaded = self.load_many(&misses, Ok).into_iter();
-        let nodes = hits.into_iter().filter_map(|(link, hit)| {
-            hit.map(Ok).or_else(|| {
-                Some(loaded.next()?.map(Arc::new).inspect(|node| {
-                    if link.level > 0 || has_room {
-                        self.cache.insert(link.place, node.clone());
-                    }
-                }))
-            })
+        let has_room =
+            self.cache.weight() < self.cache.capacity().saturating_sub(KEPT_FROM_BULK).max(LEAST_FOR_BULK);
+        let nodes = in_tasks(links, |links| {
+            let hits: Vec<Option<Arc<Node>>> = links.iter().map(|link| self.cached(link)).collect();
+            let misses = links.iter().zip(&hits).filter(|(_, hit)| hit.is_none()).map(|(link, _)| *link);
+            let mut loaded = self.load_together(&misses.collect_vec()).into_iter();
+            let nodes = links.iter().zip(hits).filter_map(|(link, hit)| {
+                hit.map(Ok).or_else(|| {
+                    Some(loaded.next()?.map(Arc::new).inspect(|node| {
+                        if link.level > 0 || has_room {
+                            self.cache.insert(link.place, node.clone());
+                        }
+                    }))
+                })
+            });
+            nodes.collect()
         });
         nodes.collect()
     }
 
-    /// Reads from the disk, past the cache, with all the reads in flight at once.
+    /// Reads from the disk, past the cache.
     pub fn load_many(
         &self,
         links: &[Link],
         check: impl Fn(Node) -> Result<Node> + Sync,
     ) -> Vec<Result<Node>> {
-        if links.len() > 1 {
-            self.prefetch(links);
-        }
-        map_batch(links, READS_PER_TASK, |link| self.load(link).and_then(&check))
+        in_tasks(links, |links| self.load_together(links).into_iter().map(|node| check(node?)).collect())
+            .collect()
     }
 
-    fn prefetch(&self, links: &[Link]) {
-        // A failure here is met again, and reported, by the read itself.
-        let located = links.iter().filter_map(|link| self.locate(link.place).ok());
-        let ranges =
-            located.map(|(file, row)| (file, row.offset.into()..u64::from(row.offset) + u64::from(row.len)));
-        let joined = ranges.coalesce(|a: (Arc<dyn DiskFile>, Range<u64>), b| {
-            if Arc::ptr_eq(&a.0, &b.0) && (a.1.end..=a.1.end + PREFETCH_GAP).contains(&b.1.start) {
-                Ok((a.0, a.1.start..b.1.end))
-            } else {
-                Err((a, b))
+    /// Has all the reads in flight at once, and makes one read of nodes that lie together.
+    fn load_together(&self, links: &[Link]) -> Vec<Result<Node>> {
+        let located = links.iter().map(|link| self.locate(link.place).ok()).collect_vec();
+        let runs = located.chunk_by(|left, right| match (left, right) {
+            (Some((file, left)), Some((other, right))) => {
+                let end = extent(left).end;
+                Arc::ptr_eq(file, other) && (end..=end.saturating_add(READ_GAP)).contains(&right.offset)
             }
+            _ => false,
         });
-        joined
-            .filter(|(_, range)| !range.is_empty())
-            .for_each(|(file, range)| file.prefetch(range.start, range.end - range.start));
+        let runs = runs.map(|run| {
+            let ends = run[0].as_ref().zip(run[run.len() - 1].as_ref());
+            (run, ends.map(|((file, first), (_, last))| (file, first.offset..extent(last).end)))
+        });
+        let runs = runs.collect_vec();
+        for (file, span) in
+            runs.iter().skip(1).filter_map(|(_, span)| span.as_ref()).filter(|(_, span)| !span.is_empty())
+        {
+            file.prefetch(span.start.into(), span.len() as u64);
+        }
+
+        let mut nodes = Vec::with_capacity(links.len());
+        for (run, span) in runs {
+            let read = span.and_then(|(file, span)| {
+                Some((span.start, read_range(&**file, span.start, span.len() as u32).ok()?))
+            });
+            for (found, link) in run.iter().zip(&links[nodes.len()..]) {
+                let node = found.as_ref().zip(read.as_ref()).and_then(|((_, row), (start, bytes))| {
+                    Entry::decode(bytes.get((row.offset - start) as usize..)?.get(..row.len.into())?, link)
+                        .ok()
+                });
+                // Any failure is met again, and reported, by reading that node alone.
+                nodes.push(node.map_or_else(|| self.load(link), Ok));
+            }
+        }
+        nodes
     }
 
     pub fn load(&self, link: &Link) -> Result<Node> {

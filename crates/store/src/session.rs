@@ -127,7 +127,7 @@ impl Session {
     fn write_batch(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
         let State { core, snapshot, written, uncommitted, is_folding, .. } = &*self.0;
         let groups: Vec<_> = nodes.chunks(ENCODE_GROUP).collect();
-        let encoded = map_batch(&groups, 1, |group| Entry::encode_all(group));
+        let encoded = map_batch(&groups, |group| Entry::encode_all(group));
         let entries: Vec<Entry> = encoded.into_iter().flatten_ok().try_collect()?;
         let size = entries.iter().map(|entry| u64::from(entry.size())).sum();
         let is_large =

@@ -1,0 +1,37 @@
+//! Times one engine and prints a JSON line for each figure. `suite/` calls this and makes the tables.
+
+mod data;
+mod engines;
+mod files;
+mod generate;
+mod measure;
+mod replica;
+mod save_singly;
+mod scale;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(about)]
+enum Command {
+    /// Every operation of one replica, on one engine.
+    Replica(replica::Options),
+    /// Larch alone, on data that is streamed, warm and cold.
+    Scale(scale::Options),
+    /// Prints the base, or some days of edits, as JSON Lines.
+    Generate(generate::Options),
+    /// Saves a day to a replica, one edit at a time.
+    SaveSingly(save_singly::Options),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Replica(options) => replica::run(&options),
+        Command::Scale(options) => scale::run(&options),
+        Command::Generate(options) => generate::run(&options),
+        Command::SaveSingly(options) => save_singly::run(&options),
+    }
+}

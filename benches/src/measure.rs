@@ -1,0 +1,30 @@
+//! Timing, and printing figures.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+/// Rates are taken over about this long at most, so that a slow engine does not hold up the run.
+pub const TIME_PER_ROW: Duration = Duration::from_millis(1500);
+
+pub fn report(row: &str, value: f64) {
+    println!("{}", serde_json::json!({ "row": row, "value": value }));
+}
+
+pub fn seconds(work: impl FnOnce() -> Result<()>) -> Result<f64> {
+    let start = Instant::now();
+    work()?;
+    Ok(start.elapsed().as_secs_f64())
+}
+
+/// The sample that this share of the samples does not exceed.
+pub fn quantile(samples: &mut [f64], share: f64) -> f64 {
+    samples.sort_by(f64::total_cmp);
+    samples[((samples.len() as f64 * share).ceil() as usize).max(1) - 1]
+}
+
+/// Reports how long the slowest of some requests took.
+pub fn report_tail(row: &str, mut waits: Vec<f64>) {
+    report(&format!("{row}_p999_ms"), quantile(&mut waits, 0.999) * 1e3);
+    report(&format!("{row}_worst_ms"), quantile(&mut waits, 1.0) * 1e3);
+}

@@ -1,0 +1,1 @@
+"""The benchmark suites. `benches/run` builds what they need and starts them."""
