@@ -21,7 +21,7 @@ use crate::{
     plan::{HostPlan, Plan},
     rows::{self, Entry},
     scenario::Scenario,
-    server::Server,
+    server::{Server, Share},
     topology::Member,
 };
 
@@ -74,20 +74,21 @@ impl Host {
     }
 
     pub(crate) fn serve(&self, member: Member, listen: SocketAddr, peers: &[String]) -> Result<Server> {
-        Server::start(&self.larch(member), listen, peers, self.cores(member)?, &self.stderr_path(member))
+        Server::start(&self.larch(member), listen, peers, self.share(member)?, &self.stderr_path(member))
     }
 
-    /// A depot may use every core. Vans take theirs in turn, so they share cores evenly.
-    fn cores(&self, member: Member) -> Result<CpuSet> {
+    /// A depot may use every core. Vans take theirs in turn, and yield to the depots and the links,
+    /// which real vans could not slow down.
+    fn share(&self, member: Member) -> Result<Share> {
         let all = sched_getaffinity(None)?;
         if !member.is_van() {
-            return Ok(all);
+            return Ok(Share { cores: all, niceness: 0 });
         }
         let (each, earlier) = (self.scenario().van_cores, self.own.replicas.range(..member).count());
         let ring = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).cycle();
         let mut own = CpuSet::new();
         ring.skip(each * earlier % all.count() as usize).take(each).for_each(|core| own.set(core));
-        Ok(own)
+        Ok(Share { cores: own, niceness: 10 })
     }
 
     pub(crate) fn log_path(&self, night: usize) -> PathBuf {

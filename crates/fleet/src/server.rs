@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process, nice, set_parent_process_death_signal};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -51,6 +51,12 @@ pub struct Usage {
     pub peak_bytes: u64,
 }
 
+/// How much of the host's processor a server gets.
+pub struct Share {
+    pub cores: CpuSet,
+    pub niceness: i32,
+}
+
 /// Dropping it kills the process.
 pub struct Server {
     child: Child,
@@ -59,12 +65,12 @@ pub struct Server {
 }
 
 impl Server {
-    /// The process runs on `cores`, and its own log is appended to `stderr`.
+    /// The process runs on its `share` of the host, and its own log is appended to `stderr`.
     pub fn start(
         larch: &Larch,
         listen: SocketAddr,
         peers: &[String],
-        cores: CpuSet,
+        share: Share,
         stderr: &Path,
     ) -> Result<Server> {
         let mut command = Command::from(larch.command(["serve", "--json", "--listen", &listen.to_string()]));
@@ -73,9 +79,10 @@ impl Server {
         let confine = move || {
             // A runner that is killed outright must leave no server behind to hold its ports.
             set_parent_process_death_signal(Some(Signal::KILL))?;
-            Ok(sched_setaffinity(None, &cores)?)
+            nice(share.niceness)?;
+            Ok(sched_setaffinity(None, &share.cores)?)
         };
-        // SAFETY: the closure makes two system calls and does not allocate.
+        // SAFETY: the closure only makes system calls and does not allocate.
         unsafe { command.pre_exec(confine) };
         let mut child = command.kill_on_drop(true).spawn().context("cannot run `larch serve`")?;
         let pid = child.id().and_then(|id| Pid::from_raw(id as i32)).context("a child has no id")?;
