@@ -1,0 +1,1 @@
+"""Checks Larch's promises from outside: see docs/promises.md."""

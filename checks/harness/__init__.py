@@ -1,0 +1,1 @@
+"""Runs real replicas and clients, and records what they say."""

@@ -1,0 +1,190 @@
+"""The same three requests through the command line, HTTP and Python, each recorded in one form."""
+
+import http.client
+import json
+import sys
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode
+
+from checks.harness.replica import PATIENCE, Process, Replica
+from checks.harness.values import as_lines, digest, expand, parse_lines, stamp_of
+from checks.record import Event, Json
+
+Answer = tuple[str, Json]
+
+
+def _last(lines: list[Json]) -> Json:
+    return lines[-1] if lines else {}
+
+
+class Client(ABC):
+    face: str
+
+    def __init__(self, replica: Replica) -> None:
+        self.replica = replica
+
+    @abstractmethod
+    def _get(self, key: str, branch: str | None) -> Answer: ...
+
+    @abstractmethod
+    def _scan(self, prefix: str, branch: str | None) -> Answer: ...
+
+    @abstractmethod
+    def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer: ...
+
+    def get(self, key: str, branch: str | None = None) -> Event:
+        with self.replica.record.timing(self.replica.event("get", self.face, key=key, branch=branch)) as event:
+            event.outcome, event.got = self._get(key, branch)
+            if event.answered:
+                value = stamp_of(event.got) if event.ok else None
+                sides = [stamp_of(side) for side in event.got.get("sides", [])] or [value]
+                event.got |= {"value": value, "sides": sides}
+        return event
+
+    def scan(self, prefix: str, branch: str | None = None, listed: bool = True) -> Event:
+        """Reads a range. Unless `listed`, only its digest and length are recorded."""
+        with self.replica.record.timing(self.replica.event("scan", self.face, prefix=prefix, branch=branch)) as event:
+            event.outcome, event.got = self._scan(prefix, branch)
+            if event.ok:
+                rows = event.got.pop("lines")
+                keys = [row["key"] for row in rows]
+                event.got |= {"digest": digest(rows), "count": len(rows), "ordered": keys == sorted(set(keys))}
+                if listed:
+                    event.got["rows"] = {row["key"]: stamp_of(row) for row in rows}
+                    event.got["conflicted"] = [row["key"] for row in rows if row.get("conflict")]
+        return event
+
+    def save(
+        self, rows: Mapping[str, str | None], size: int = 40, branch: str | None = None, after: Event | None = None
+    ) -> Event:
+        """Saves rows at once; with `after`, only if the branch still has the root that this `get` saw."""
+        with self.replica.record.timing(self._saving(rows, branch, after, "root")) as event:
+            event.outcome, event.got = self._save(as_lines(rows, size), branch, after.got["root"] if after else None)
+        return event
+
+    def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
+        """Replaces what a `get` saw, by the face's own kind of compare-and-swap."""
+        return self.save({after.sent["key"]: stamp, **(beside or {})}, branch=after.sent["branch"], after=after)
+
+    def _saving(self, rows: Mapping[str, str | None], branch: str | None, after: Event | None, guard: str) -> Event:
+        condition: dict[str, Any] = {}
+        if after:
+            condition = {"guard": guard, "key": after.sent["key"], "saw": after.got["sides"]}
+        return self.replica.event("save", self.face, rows=dict(rows), branch=branch, **condition)
+
+
+class CommandLine(Client):
+    face = "cli"
+
+    def _run(self, branch: str | None, *arguments: str, data: bytes = b"") -> tuple[str, list[Json]]:
+        return self.replica.execute([*(["-b", branch] if branch else []), *arguments], data)
+
+    def _get(self, key: str, branch: str | None) -> Answer:
+        outcome, lines = self._run(branch, "get", key)
+        if outcome == "not_found" and "has no key" in lines[0]["message"]:
+            return "absent", json.loads(lines[0]["message"].splitlines()[-1])
+        return outcome, _last(lines)
+
+    def _scan(self, prefix: str, branch: str | None) -> Answer:
+        outcome, lines = self._run(branch, "scan", "--prefix", prefix)
+        return outcome, {"lines": lines} if outcome == "ok" else _last(lines)
+
+    def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
+        condition = ["--expect", root] if root else []
+        if lines.count(b"\n") == 1 and len(lines) < 4096:
+            row = json.loads(lines)
+            words = ["delete", row["key"]] if row.get("delete") else ["put", row["key"], row["value"]]
+            outcome, answer = self._run(branch, *words, *condition)
+        else:
+            outcome, answer = self._run(branch, "import", "-", *condition, data=lines)
+        return outcome, _last(answer)
+
+
+class Http(Client):
+    face = "http"
+
+    def request(self, method: str, path: str, query: Json, body: bytes | None = None, **headers: str) -> Answer:
+        port = self.replica.http_port
+        if port is None:
+            return "unsent", {}
+        target = f"/v1/{path}?" + urlencode({name: value for name, value in query.items() if value is not None})
+        headers = {name.replace("_", "-"): value for name, value in headers.items()}
+        connection = http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE)
+        try:
+            connection.request(method, target, body, {"Authorization": f"Bearer {self.replica.token}"} | headers)
+            response = connection.getresponse()
+            lines = parse_lines(response.read())
+        except TimeoutError:
+            return "hung", {}
+        except http.client.IncompleteRead as cut:
+            tail = cut.partial.rstrip().rpartition(b"\n")[2]
+            if tail.startswith(b'{"error"') and tail.endswith(b"}"):
+                return json.loads(tail)["error"], json.loads(tail)
+            return "unknown", {}
+        except (OSError, http.client.HTTPException):
+            return "unknown", {}
+        finally:
+            connection.close()
+        names = {"root": "Larch-Root", "origin": "Larch-Origin", "etag": "ETag"}
+        version = {name: response.getheader(header) for name, header in names.items()}
+        if response.status == 200:
+            return "ok", version | ({"lines": lines} if path == "scan" else _last(lines))
+        if response.status == 404 and version["root"]:
+            return "absent", version
+        return _last(lines).get("error", f"status {response.status}"), _last(lines)
+
+    def _get(self, key: str, branch: str | None) -> Answer:
+        return self.request("GET", "entry", {"key": key, "branch": branch})
+
+    def _scan(self, prefix: str, branch: str | None) -> Answer:
+        return self.request("GET", "scan", {"prefix": prefix, "branch": branch})
+
+    def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
+        return self.request("POST", "save", {"branch": branch}, lines, **({"If_Match": f'"{root}"'} if root else {}))
+
+    def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
+        condition = {"If_Match": after.got["etag"]} if after.ok else {"If_None_Match": "*"}
+        saving = self._saving({after.sent["key"]: stamp}, after.sent["branch"], after, "key")
+        with self.replica.record.timing(saving) as event:
+            event.outcome, event.got = self.request("PUT", "value", after.sent, expand(stamp, 40).encode(), **condition)
+        return event
+
+
+class Python(Client):
+    """A long-lived process that holds the replica open through the Python package."""
+
+    face = "python"
+    _process: Process | None = None
+
+    def _call(self, **request: Any) -> Answer:
+        if self._process is None or self._process.poll() is not None:
+            script = str(Path(__file__).with_name("python_client.py"))
+            with self.replica.log.open("ab") as log:
+                self._process = self.replica.spawn([sys.executable, script, str(self.replica.directory)], log)
+        process = self._process
+        assert process.stdin and process.stdout
+        try:
+            process.stdin.write(json.dumps(request).encode() + b"\n")
+            process.stdin.flush()
+        except BrokenPipeError:
+            return self.replica.death(process), {}
+        line = process.stdout.readline()
+        if not line.endswith(b"\n"):
+            return self.replica.death(process), {}
+        outcome, answer = json.loads(line)
+        return outcome, answer
+
+    def _get(self, key: str, branch: str | None) -> Answer:
+        return self._call(request="get", key=key, branch=branch)
+
+    def _scan(self, prefix: str, branch: str | None) -> Answer:
+        return self._call(request="scan", prefix=prefix, branch=branch)
+
+    def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
+        return self._call(request="save", rows=parse_lines(lines), branch=branch, root=root)
+
+
+FACES: dict[str, type[Client]] = {"cli": CommandLine, "http": Http, "python": Python}

@@ -1,0 +1,114 @@
+"""A TCP proxy that shapes, counts, cuts and silences the links between replicas."""
+
+import asyncio
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+CHUNK = 4096
+CHUNKS_IN_FLIGHT = 32
+
+
+class Link:
+    """A port that leads to whichever port `target` gives when a connection arrives. Down is towards the dialler."""
+
+    def __init__(self, ends: tuple[str, str], target: Callable[[], int | None], rate: float, delay: float) -> None:
+        self.ends = ends
+        self.rate = rate
+        self.delay = delay
+        self.cut = False
+        self.silent = False
+        self.cut_every: int | None = None
+        self.address = ""
+        self.bytes = 0
+        self.open = 0
+        self._target = target
+
+    async def connect(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        port = self._target()
+        writers = [writer]
+        tasks: list[asyncio.Task[None]] = []
+        self.open += 1
+        try:
+            if port is not None and not self.cut:
+                far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
+                writers.append(far_writer)
+                both = asyncio.gather(
+                    self._carry(reader, far_writer, None, tasks), self._carry(far_reader, writer, self.cut_every, tasks)
+                )
+                try:
+                    while not both.done() and not self.cut:
+                        await asyncio.wait([both], timeout=0.1)
+                finally:
+                    both.cancel()
+                    await both
+        except (OSError, asyncio.CancelledError):
+            pass
+        finally:
+            self.open -= 1
+            for task in tasks:
+                task.cancel()
+            for each in writers:
+                each.close()
+
+    async def _carry(
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        allowance: int | None,
+        tasks: list[asyncio.Task[None]],
+    ) -> None:
+        queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(CHUNKS_IN_FLIGHT)
+        tasks.extend([asyncio.create_task(self._take(reader, queue)), asyncio.current_task()])  # type: ignore[list-item]
+        free_at = 0.0
+        while True:
+            taken_at, chunk = await queue.get()
+            if not chunk:
+                writer.write_eof()
+                return
+            free_at = max(free_at, taken_at + self.delay) + len(chunk) / self.rate
+            await asyncio.sleep(free_at - time.monotonic())
+            while self.silent:
+                await asyncio.sleep(0.05)
+            chunk = chunk[:allowance]
+            self.bytes += len(chunk)
+            writer.write(chunk)
+            await writer.drain()
+            if allowance is not None and (allowance := allowance - len(chunk)) == 0:
+                raise ConnectionAbortedError
+
+    @staticmethod
+    async def _take(reader: asyncio.StreamReader, queue: asyncio.Queue[tuple[float, bytes]]) -> None:
+        with suppress(OSError):
+            while chunk := await reader.read(CHUNK):
+                await queue.put((time.monotonic(), chunk))
+        await queue.put((0.0, b""))
+
+
+class Network:
+    """All the links of one run, on one thread."""
+
+    def __init__(self) -> None:
+        self.links: list[Link] = []
+        self._servers: list[asyncio.Server] = []
+        self._loop = asyncio.new_event_loop()
+        threading.Thread(target=self._loop.run_forever, daemon=True).start()
+
+    def add(self, link: Link) -> Link:
+        starting = asyncio.start_server(link.connect, "127.0.0.1", 0)
+        server = asyncio.run_coroutine_threadsafe(starting, self._loop).result()
+        link.address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        self._servers.append(server)
+        self.links.append(link)
+        return link
+
+    def heal(self) -> None:
+        for link in self.links:
+            link.cut = link.silent = False
+
+    def close(self) -> None:
+        for link in self.links:
+            link.cut = True
+        for server in self._servers:
+            self._loop.call_soon_threadsafe(server.close)

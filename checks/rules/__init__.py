@@ -1,0 +1,28 @@
+"""The promises, as pure functions from a record to its breaches."""
+
+from collections.abc import Callable, Iterator
+
+from checks.rules import conflicts, durable, health, linearizable, versions
+from checks.rules.common import Record
+
+RULES: list[Callable[[Record], Iterator[str]]] = [
+    durable.no_read_lacks_an_earlier_save,
+    durable.saves_reach_the_final_mainline,
+    durable.reads_show_only_what_was_saved,
+    durable.no_read_mixes_saves,
+    linearizable.registers_are_linearizable,
+    versions.equal_contents_have_equal_roots,
+    versions.equal_commits_give_equal_mainlines,
+    versions.reads_name_their_origin,
+    versions.all_end_alike,
+    conflicts.shared_keys_hold_their_latest_writes,
+    conflicts.conflicts_are_reported,
+    health.nothing_fails_without_a_cause,
+    health.unfinished_clones_answer_no_reads,
+    health.claims_hold,
+]
+
+
+def judge(record: Record) -> dict[str, list[str]]:
+    """The breaches of each rule that has any."""
+    return {rule.__name__: breaches for rule in RULES if (breaches := list(rule(record)))}

@@ -1,0 +1,46 @@
+"""Promise 4, and all that must not happen to any request: damage, crashes, hangs and errors without a cause."""
+
+import re
+from collections.abc import Iterator
+
+from checks.rules.common import Record, of_kind
+
+ORDINARY = ("ok", "absent", "head_moved", "unknown", "unsent", "peer")
+SIGNS_OF_DAMAGE = re.compile("damaged|corrupt|checksum|panic", re.IGNORECASE)
+
+
+def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
+    """An `excuse` event lists the errors that a replica may give from then on, such as `disk` once it is full."""
+    excused: dict[str, list[str]] = {}
+    for event in record:
+        allowed = excused.get(event.replica, [])
+        if event.kind == "excuse":
+            excused[event.replica] = event.got["errors"]
+        elif event.outcome not in ORDINARY and event.outcome not in allowed:
+            yield f"{event}"
+        elif "damaged" not in allowed and event.kind == "verify" and event.got.get("damaged"):
+            yield f"a head lacks a node: {event}"
+        elif event.kind == "serve" and SIGNS_OF_DAMAGE.search(event.got.get("reason", "")):
+            if not any("damaged" in errors for errors in excused.values()):
+                yield f"a server met damage: {event}"
+
+
+def unfinished_clones_answer_no_reads(record: Record) -> Iterator[str]:
+    """A `probe` counts keys that the source has always had. It may fail, but may not give another number."""
+    for probe in of_kind(record, "count"):
+        if probe.ok and probe.got["count"] != probe.sent["whole"]:
+            yield f"a part was taken for the whole: {probe}"
+
+
+def claims_hold(record: Record) -> Iterator[str]:
+    for event in of_kind(record, "claim"):
+        claim = event.got
+        actual = claim["actual"]
+        if (
+            actual != claim.get("equals", actual)
+            or actual not in claim.get("among", [actual])
+            or ("at_most" in claim and actual > claim["at_most"])
+            or ("at_least" in claim and actual < claim["at_least"])
+        ):
+            bounds = {name: bound for name, bound in claim.items() if name not in ("what", "actual")}
+            yield f"[{event.start:.4f}] {claim['what']}: got {str(actual)[-1500:]}, wanted {str(bounds)[:500]}"

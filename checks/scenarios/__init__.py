@@ -1,0 +1,14 @@
+"""Each scenario drives real processes and leaves a record. It judges nothing itself."""
+
+from collections.abc import Callable
+
+from checks.harness.stage import Stage
+from checks.scenarios import cuts, fleet, full_disk, rot, transfers
+
+SCENARIOS: dict[str, Callable[[Stage], None]] = {
+    "fleet": fleet.run,
+    "transfers": transfers.run,
+    "cuts": cuts.run,
+    "full-disk": full_disk.run,
+    "rot": rot.run,
+}

@@ -1,0 +1,95 @@
+"""A van and a depot on small file systems that really fill up. Needs the right to mount a tmpfs."""
+
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from checks.harness.clients import Client, CommandLine
+from checks.harness.replica import Replica
+from checks.harness.stage import Stage, eventually
+
+SMALL = "size=24m"
+LARGE = "size=200m"
+
+
+@contextmanager
+def _small_disk(stage: Stage, name: str) -> Iterator[Path | None]:
+    path = stage.directory / name
+    path.mkdir()
+    mounting = subprocess.run(["mount", "-t", "tmpfs", "-o", SMALL, "tmpfs", path], capture_output=True, check=False)
+    if mounting.returncode:
+        stage.record.note("skipped", text=f"no full disk was tried: {mounting.stderr.decode().strip()}")
+        yield None
+        return
+    try:
+        yield path
+    finally:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def _fill(stage: Stage, client: Client, round_: int) -> None:
+    """Overwrites one large value, beside a new small key each time, until even small saves are refused."""
+    replica = client.replica
+    number = 0
+    for size in (300_000, 5000):
+        while True:
+            number += 1
+            stamp = f"{replica.writer}/{round_}-{number}"
+            save = client.save({f"group/{replica.writer}/0": stamp}, size)
+            if save.ok:
+                save = client.save({f"once/{stamp}": stamp})
+            if not save.ok:
+                break
+        stage.record.claim(f"the error on a full disk, by {client.face}", save.outcome, equals="disk")
+        stage.record.claim(f"it says so: {save.got}", "full" in save.got.get("message", ""), equals=True)
+
+
+def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
+    record = stage.record
+    record.note("excuse", replica.name, errors=["disk"])
+    for round_, client in enumerate(stage.clients(replica)):
+        replica.serve()
+        replica.must("settings", "--change-days", "45")
+        _fill(stage, client, round_)
+        record.claim("reads go on", client.scan("once/").outcome, equals="ok")
+        replica.kill(replica.processes())
+        record.claim("a full replica opens after a kill", CommandLine(replica).scan("once/").outcome, equals="ok")
+        record.claim("it verifies", replica.run("verify").outcome, equals="ok")
+        # The way out in docs/operations.md.
+        for command in (["gc"], ["settings", "--version-days", "0", "--change-days", "0"], ["gc"]):
+            step = replica.run(*command)
+            record.claim(f"`{' '.join(command)}` on {replica.name}'s full disk: {step.got}", step.outcome, equals="ok")
+        stamp = f"{replica.writer}/after-{round_}"
+        again = CommandLine(replica).save({f"once/{stamp}": stamp}, 1_000_000)
+        record.claim(f"{replica.name} saves again after `gc`: {again.got}", again.outcome, equals="ok")
+    replica.serve()
+    if replica is not depot:
+        stage.sync(replica, depot)
+
+
+def run(stage: Stage) -> None:
+    with _small_disk(stage, "depot-disk") as depot_disk, _small_disk(stage, "van-disk") as van_disk:
+        if not (depot_disk and van_disk):
+            return
+        depot = stage.found(parent=depot_disk)
+        stage.load(depot, "once/base/", 2000)
+        depot.serve()
+        van = stage.join(depot, "van-1", van_disk)
+        for replica in (van, depot):
+            _fill_and_free(stage, replica, depot)
+
+        subprocess.run(["mount", "-o", f"remount,{LARGE}", depot_disk], check=True)
+        stage.load(depot, "once/large/", 1500, 24_000)
+        depot.must("integrate")
+        van.stop()
+        sync = stage.sync(van, depot)
+        stage.record.claim(f"a download that does not fit: {sync.got}", sync.outcome, equals="disk")
+        stage.record.claim("the van still verifies", van.run("verify").outcome, equals="ok")
+        stage.record.claim("it still reads", CommandLine(van).scan("once/van-1").outcome, equals="ok")
+        van.peers = [stage.link(van, depot).address]
+        van.serve()
+        subprocess.run(["mount", "-o", f"remount,{LARGE}", van_disk], check=True)
+        caught_up = eventually(lambda: van.must("root")[0]["root"] == depot.must("root")[0]["root"])
+        stage.record.claim("`serve` carries on once there is room", caught_up, equals=True)
+        stage.conclude([depot, van])

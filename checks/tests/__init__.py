@@ -1,0 +1,1 @@
+"""Doctored records, which the rules must refuse."""
