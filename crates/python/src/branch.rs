@@ -1,0 +1,156 @@
+//! Saving to a branch.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::PathBuf;
+
+use larch_formats::{Format, Keep, ReadOptions, Sorter};
+use larchdb::{Choice, Edit};
+use pyo3::prelude::*;
+
+use crate::arguments::{Data, Keys, parse, to_edit};
+use crate::errors::{Result, invalid};
+use crate::fork::Unforked;
+use crate::snapshot::Snapshot;
+use crate::transaction::Transaction;
+use crate::waiting::{Abandoned, interruptibly, is_main_thread};
+
+const EDITS_BETWEEN_PAUSES: usize = 4096;
+
+#[pyclass(frozen, module = "larchdb._native")]
+pub struct Branch {
+    pub branch: Unforked<larchdb::Branch>,
+    /// Where a large sort spills.
+    pub dir: PathBuf,
+}
+
+#[derive(FromPyObject)]
+enum Chosen {
+    Side(usize),
+    Author(String),
+}
+
+struct Abandonable<'a>(File, &'a Abandoned);
+
+impl Read for Abandonable<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        self.1.check().and_then(|()| self.0.read(buffer))
+    }
+}
+
+impl Branch {
+    fn change(
+        &self,
+        py: Python,
+        work: impl FnOnce(larchdb::Branch) -> larchdb::Result<larchdb::Snapshot> + Send + 'static,
+    ) -> Result<Snapshot> {
+        let branch = self.branch.get()?.clone();
+        interruptibly(py, move |_| Ok(work(branch)?.into()))
+    }
+}
+
+#[pymethods]
+impl Branch {
+    fn expecting(&self, root: &str) -> Result<Branch> {
+        Ok(Branch {
+            branch: Unforked::new(self.branch.get()?.expecting(parse(root)?)),
+            dir: self.dir.clone(),
+        })
+    }
+
+    fn put(&self, py: Python, key: Data, value: Data) -> Result<Snapshot> {
+        let (branch, edit) = (self.branch.get()?.clone(), Edit { key: key.0, value: Some(value.0) });
+        // `save` shares a write to the disk with other threads, but only `import` can be called off.
+        if !is_main_thread(py)? {
+            return Ok(py.detach(|| branch.save([edit]))?.into());
+        }
+        interruptibly(py, move |abandoned| Ok(branch.import(abandoned.guard([Ok(edit)].into_iter()))?.into()))
+    }
+
+    fn save(&self, py: Python, edits: Bound<PyAny>, deletes: bool, replace: bool) -> Result<Snapshot> {
+        let (branch, mut edits) = (self.branch.get()?.clone(), edits.try_iter()?);
+        let mut sorter = Sorter::new(&self.dir);
+        loop {
+            let chunk = edits.by_ref().take(EDITS_BETWEEN_PAUSES).map(|pair| to_edit(&pair?, deletes));
+            let chunk: Vec<Edit> = chunk.collect::<PyResult<_>>()?;
+            let is_last = chunk.len() < EDITS_BETWEEN_PAUSES;
+            py.detach(|| chunk.into_iter().try_for_each(|edit| sorter.push(edit)))?;
+            if is_last {
+                break;
+            }
+            py.check_signals()?;
+        }
+        interruptibly(py, move |abandoned| {
+            let sorted = abandoned.guard(sorter.finish()?);
+            Ok(if replace { branch.replace(sorted) } else { branch.import(sorted) }?.into())
+        })
+    }
+
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
+    fn import_file(
+        &self,
+        py: Python,
+        path: PathBuf,
+        key: Option<String>,
+        replace: bool,
+        keep: Option<&str>,
+        skip_missing: bool,
+        format: Option<&str>,
+        encoding: Option<String>,
+    ) -> Result<(u64, u64, u64, Vec<String>)> {
+        let keep = match keep {
+            None => None,
+            Some("first") => Some(Keep::First),
+            Some("last") => Some(Keep::Last),
+            Some(other) => return Err(invalid(format!("keep is 'first' or 'last', not {other:?}"))),
+        };
+        let format = format.map(parse).transpose()?.or(Format::of_path(&path));
+        let options = ReadOptions { format, key, keep, skip_missing, encoding };
+        let (branch, dir) = (self.branch.get()?.clone(), self.dir.clone());
+        interruptibly(py, move |abandoned| {
+            let read = larch_formats::read(Abandonable(File::open(path)?, abandoned), &options, &dir)?;
+            if replace && read.rows == 0 {
+                return Err(invalid("the file has no rows, so replacing would delete every key"));
+            }
+            let mut keys = 0;
+            let sorted = abandoned.guard(read.edits).inspect(|_| keys += 1);
+            if replace { branch.replace(sorted) } else { branch.import(sorted) }?;
+            Ok((keys, read.rows - keys, read.skipped.count, read.notes))
+        })
+    }
+
+    fn begin(&self, py: Python) -> Result<(Transaction, Snapshot)> {
+        Transaction::begin(py, self.branch.get()?.clone())
+    }
+
+    fn resolve(&self, py: Python, keys: Keys, chosen: Option<Chosen>) -> Result<u64> {
+        let choice = match chosen {
+            None => Choice::Provisional,
+            Some(Chosen::Side(position)) => Choice::Side(position),
+            Some(Chosen::Author(name)) => Choice::Author(name),
+        };
+        let branch = self.branch.get()?.clone();
+        interruptibly(py, move |_| Ok(branch.resolve(keys.0, &choice)?.0))
+    }
+
+    fn commit(&self, py: Python, message: String) -> Result<Option<String>> {
+        let branch = self.branch.get()?.clone();
+        interruptibly(py, move |_| Ok(branch.commit(&message)?.map(|id| id.to_string())))
+    }
+
+    fn merge(&self, py: Python, revision: String) -> Result<Snapshot> {
+        self.change(py, move |branch| branch.merge(&revision))
+    }
+
+    fn cherry_pick(&self, py: Python, commit: String) -> Result<Snapshot> {
+        self.change(py, move |branch| branch.cherry_pick(&commit))
+    }
+
+    fn revert(&self, py: Python, commit: String) -> Result<Snapshot> {
+        self.change(py, move |branch| branch.revert(&commit))
+    }
+
+    fn undo(&self, py: Python) -> Result<Snapshot> {
+        self.change(py, |branch| branch.undo())
+    }
+}

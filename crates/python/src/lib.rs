@@ -1,0 +1,35 @@
+//! `larchdb._native`: [`larchdb::Replica`] for Python. The classes that users see are in
+//! python/larchdb, and `_native.pyi` there gives this module's types.
+
+mod arguments;
+mod branch;
+mod errors;
+mod fork;
+mod records;
+mod replica;
+mod server;
+mod snapshot;
+mod stream;
+mod transaction;
+mod waiting;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        arguments::to_bytes,
+        branch::Branch,
+        replica::{Replica, Watch},
+        server::Server,
+        snapshot::{Snapshot, check_proof},
+        stream::Stream,
+        transaction::Transaction,
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    #[pymodule_export]
+    const MAX_KEY: usize = larchdb::MAX_KEY;
+    #[pymodule_export]
+    const MAX_VALUE: usize = larchdb::MAX_VALUE;
+}

@@ -1,0 +1,141 @@
+//! Rust's results as the classes of `larchdb.records`.
+
+use larchdb::sync::Synced;
+use larchdb::{Bytes, Collected, Conflict, KeyHistory, KeyWrite, LogEntry, Member, Side, State, Status};
+use larchdb::{Update, Verified};
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBytes, PyTuple, PyType};
+
+pub type Made<'py> = PyResult<Bound<'py, PyAny>>;
+
+pub trait Record {
+    fn to_python(self, py: Python<'_>) -> Made<'_>;
+}
+
+/// Calls the class of that name, with fields in the order of its definition.
+macro_rules! record {
+    ($py:ident, $class:ident($($field:expr),* $(,)?)) => {{
+        static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        CLASS.import($py, "larchdb.records", stringify!($class))?.call1(($($field,)*))
+    }};
+}
+
+impl Record for Bytes {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        Ok(PyBytes::new(py, &self).into_any())
+    }
+}
+
+impl<T: Record> Record for Option<T> {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        self.map_or_else(|| Ok(py.None().into_bound(py)), |some| some.to_python(py))
+    }
+}
+
+impl<T: Record> Record for Vec<T> {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let items: PyResult<Vec<_>> = self.into_iter().map(|item| item.to_python(py)).collect();
+        Ok(PyTuple::new(py, items?)?.into_any())
+    }
+}
+
+impl Record for (Bytes, State) {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        Ok(PyTuple::new(py, [self.0.to_python(py)?, self.1.to_python(py)?])?.into_any())
+    }
+}
+
+impl Record for State {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let value = self.value().cloned().to_python(py);
+        match self {
+            State::Settled(_) => value,
+            State::Conflict(sides) => record!(py, Conflicted(value?, sides.to_python(py)?)),
+        }
+    }
+}
+
+impl Record for Side {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Side(self.value.to_python(py)?, PyTuple::new(py, self.authors)?))
+    }
+}
+
+impl Record for Conflict {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Conflict(self.key.to_python(py)?, self.sides.to_python(py)?))
+    }
+}
+
+impl Record for Update {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Change(self.key.to_python(py)?, self.old.to_python(py)?, self.new.to_python(py)?))
+    }
+}
+
+impl Record for LogEntry {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let LogEntry { id, summary: it, in_mainline } = self;
+        record!(py, Commit(id.to_string(), it.author, it.branch, it.time, it.message, it.edits, in_mainline))
+    }
+}
+
+impl Record for KeyWrite {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let Update { old, new, .. } = self.update;
+        record!(py, Write(self.entry.to_python(py)?, old.to_python(py)?, new.to_python(py)?))
+    }
+}
+
+impl Record for KeyHistory {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, History(self.writes.to_python(py)?, self.commits_not_here))
+    }
+}
+
+impl Record for Member {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Member(self.name, self.role.to_string(), self.key, self.expires, self.revoked))
+    }
+}
+
+impl Record for Synced {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let Synced { peer, commits_gained, commits_waiting, is_same_mainline, traffic, .. } = self;
+        let (sent, received) = (traffic.sent, traffic.received);
+        record!(py, Synced(peer, commits_gained, commits_waiting, is_same_mainline, sent, received))
+    }
+}
+
+impl Record for Verified {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Verified(self.nodes, self.bytes, self.damaged.len()))
+    }
+}
+
+impl Record for Collected {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Collected(self.freed_bytes, self.live_nodes))
+    }
+}
+
+impl Record for Status {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let waiting = self.waiting.iter().map(|it| it.id.to_string());
+        record!(
+            py,
+            Status(
+                self.mainline.root().to_string(),
+                self.mainline_commits,
+                self.mainline_arrived,
+                self.branch.conflict_count(),
+                self.unsealed_edits,
+                self.inbox.to_python(py)?,
+                PyTuple::new(py, waiting)?,
+                self.usage.disk_bytes,
+                self.usage.free_bytes,
+            )
+        )
+    }
+}

@@ -1,0 +1,203 @@
+//! A replica: its branches, its fleet and its upkeep.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use larchdb::Role;
+use larchdb::sync::{CloneOptions, ServeOptions};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+
+use crate::arguments::{Data, Keys, parse};
+use crate::branch::Branch;
+use crate::errors::{Result, invalid};
+use crate::fork::{Unforked, watch_for_forks};
+use crate::records::Record;
+use crate::server::Server;
+use crate::snapshot::Snapshot;
+use crate::stream::Stream;
+use crate::waiting::{CHECK_SIGNALS_EVERY, interruptibly};
+
+#[pyclass(frozen, module = "larchdb._native")]
+pub struct Replica(Unforked<larchdb::Replica>);
+
+impl Replica {
+    fn make(
+        py: Python,
+        make: impl FnOnce() -> larchdb::Result<larchdb::Replica> + Send + 'static,
+    ) -> Result<Replica> {
+        watch_for_forks()?;
+        interruptibly(py, |_| Ok(Replica(Unforked::new(make()?))))
+    }
+
+    /// For work that waits for no lock and no peer, and reads little.
+    fn read<T: Send>(
+        &self,
+        py: Python,
+        read: impl FnOnce(&larchdb::Replica) -> larchdb::Result<T> + Send,
+    ) -> Result<T> {
+        let replica = self.0.get()?;
+        Ok(py.detach(|| read(replica))?)
+    }
+
+    fn run<T: Send + 'static>(
+        &self,
+        py: Python,
+        work: impl FnOnce(larchdb::Replica) -> larchdb::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let replica = self.0.get()?.clone();
+        interruptibly(py, |_| Ok(work(replica)?))
+    }
+
+    fn report<'py, T: Record + Send + 'static>(
+        &self,
+        py: Python<'py>,
+        work: impl FnOnce(larchdb::Replica) -> larchdb::Result<T> + Send + 'static,
+    ) -> Result<Bound<'py, PyAny>> {
+        Ok(self.run(py, work)?.to_python(py)?)
+    }
+}
+
+#[pymethods]
+impl Replica {
+    #[staticmethod]
+    fn init(py: Python, dir: PathBuf, name: String) -> Result<Replica> {
+        Replica::make(py, move || larchdb::Replica::init(dir, &name))
+    }
+
+    #[staticmethod]
+    fn open(py: Python, dir: PathBuf) -> Result<Replica> {
+        Replica::make(py, || larchdb::Replica::open(dir))
+    }
+
+    #[staticmethod]
+    fn clone(
+        py: Python,
+        address: String,
+        dir: PathBuf,
+        invitation: &str,
+        seed: Option<PathBuf>,
+    ) -> Result<Replica> {
+        let (invitation, options) = (parse(invitation)?, CloneOptions { seed, ..CloneOptions::default() });
+        Replica::make(py, move || larchdb::Replica::clone_from(&address, dir, &invitation, options))
+    }
+
+    /// Its name, role, fleet and default branch.
+    fn identity(&self) -> Result<(&str, String, String, &str)> {
+        let replica = self.0.get()?;
+        Ok((
+            replica.name(),
+            replica.role().to_string(),
+            replica.fleet().to_string(),
+            replica.default_branch(),
+        ))
+    }
+
+    fn snapshot(&self, py: Python, revision: &str) -> Result<Snapshot> {
+        Ok(self.read(py, |replica| replica.snapshot(revision))?.into())
+    }
+
+    fn branch(&self, py: Python, name: &str) -> Result<Branch> {
+        self.read(py, |replica| {
+            Ok(Branch { branch: Unforked::new(replica.branch(name)?), dir: replica.dir().into() })
+        })
+    }
+
+    fn create_branch(&self, py: Python, name: String, revision: String) -> Result<()> {
+        self.run(py, move |replica| replica.create_branch(&name, &revision).map(drop))
+    }
+
+    fn delete_branch(&self, py: Python, name: String) -> Result<()> {
+        self.run(py, move |replica| replica.delete_branch(&name).map(drop))
+    }
+
+    fn branches(&self, py: Python) -> Result<Vec<String>> {
+        self.read(py, larchdb::Replica::branches)
+    }
+
+    fn tag(&self, py: Python, name: String, revision: String) -> Result<Snapshot> {
+        Ok(self.run(py, move |replica| replica.tag(&name, &revision))?.into())
+    }
+
+    fn delete_tag(&self, py: Python, name: String) -> Result<()> {
+        self.run(py, move |replica| replica.delete_tag(&name))
+    }
+
+    fn tags(&self, py: Python) -> Result<Vec<String>> {
+        self.read(py, larchdb::Replica::tags)
+    }
+
+    fn changes(&self, py: Python, commit: &str, keys: Keys) -> Result<Stream> {
+        Stream::new(self.read(py, |replica| replica.show(commit))?, |view| {
+            Ok(Box::new(view.updates(keys.0)?))
+        })
+    }
+
+    fn watch(&self, py: Python, branch: &str) -> Result<Watch> {
+        Ok(Watch(Unforked::new(Mutex::new(self.read(py, |replica| replica.watch(branch))?))))
+    }
+
+    fn invite(&self, py: Python, name: String, role: &str) -> Result<String> {
+        let role = [Role::Van, Role::Depot].into_iter().find(|it| it.to_string() == role);
+        let role = role.ok_or_else(|| invalid("a role is 'van' or 'depot'"))?;
+        self.run(py, move |replica| Ok(replica.invite(&name, role)?.to_string()))
+    }
+
+    fn revoke(&self, py: Python, name: String) -> Result<()> {
+        self.run(py, move |replica| replica.revoke(&name))
+    }
+
+    fn members<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        self.report(py, |replica| replica.members())
+    }
+
+    fn sync<'py>(&self, py: Python<'py>, address: String) -> Result<Bound<'py, PyAny>> {
+        self.report(py, move |replica| replica.sync(&address))
+    }
+
+    fn history_from<'py>(&self, py: Python<'py>, address: String, key: Data) -> Result<Bound<'py, PyAny>> {
+        self.report(py, move |replica| replica.history_from(&address, key.0))
+    }
+
+    fn serve(&self, py: Python, listen: Option<String>, peers: Vec<String>) -> Result<Server> {
+        Server::start(py, self.0.get()?.clone(), ServeOptions { listen, peers })
+    }
+
+    fn integrate(&self, py: Python) -> Result<usize> {
+        self.run(py, |replica| Ok(replica.integrate()?.commits))
+    }
+
+    fn set_merges_fields(&self, py: Python, merges_fields: bool) -> Result<()> {
+        self.run(py, move |replica| replica.set_merges_fields(merges_fields))
+    }
+
+    fn status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        self.report(py, |replica| replica.status())
+    }
+
+    fn gc<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        self.report(py, |replica| replica.gc())
+    }
+
+    fn verify<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        self.report(py, |replica| replica.verify())
+    }
+
+    fn repair<'py>(&self, py: Python<'py>, address: String) -> Result<Bound<'py, PyAny>> {
+        self.report(py, move |replica| replica.repair(&address))
+    }
+}
+
+#[pyclass(frozen, module = "larchdb._native")]
+pub struct Watch(Unforked<Mutex<larchdb::Watch>>);
+
+#[pymethods]
+impl Watch {
+    /// Waits only briefly, however long `seconds` is, so that Python can run its signal handlers.
+    fn wait_briefly(&self, py: Python, seconds: f64) -> Result<Option<(Snapshot, Snapshot)>> {
+        let timeout = Duration::try_from_secs_f64(seconds.clamp(0.0, CHECK_SIGNALS_EVERY.as_secs_f64()));
+        let (watch, timeout) = (self.0.get()?, timeout.map_err(invalid)?);
+        let changed = py.detach(|| watch.lock().wait(timeout))?;
+        Ok(changed.map(|changed| (changed.old.into(), changed.new.into())))
+    }
+}

@@ -1,0 +1,108 @@
+//! Reading one version.
+
+use larchdb::{Bytes, KeyRange, Proof, State};
+use pyo3::prelude::*;
+
+use crate::arguments::{Data, Keys, parse};
+use crate::errors::{Result, invalid};
+use crate::fork::Unforked;
+use crate::records::Record;
+use crate::stream::{Item, Stream};
+use crate::waiting::interruptibly;
+
+#[pyclass(frozen, module = "larchdb._native")]
+pub struct Snapshot(Unforked<larchdb::Snapshot>);
+
+impl From<larchdb::Snapshot> for Snapshot {
+    fn from(snapshot: larchdb::Snapshot) -> Snapshot {
+        Snapshot(Unforked::new(snapshot))
+    }
+}
+
+impl Snapshot {
+    fn scan<T: Item>(&self, keys: Keys, reverse: bool, keep: fn(Bytes, State) -> T) -> Result<Stream> {
+        Stream::new(self.0.get()?.clone(), |snapshot| {
+            Ok(Box::new(snapshot.marked_range(keys.0, reverse).map(move |entry| {
+                let (key, value, in_conflict) = entry?;
+                let state = if in_conflict { snapshot.state(&key)? } else { State::Settled(Some(value)) };
+                Ok(keep(key, state))
+            })))
+        })
+    }
+}
+
+#[pymethods]
+impl Snapshot {
+    fn root(&self) -> Result<String> {
+        Ok(self.0.get()?.root().to_string())
+    }
+
+    fn origin(&self) -> Result<String> {
+        Ok(self.0.get()?.origin().to_string())
+    }
+
+    fn len(&self) -> Result<u64> {
+        Ok(self.0.get()?.len())
+    }
+
+    fn conflict_count(&self) -> Result<u64> {
+        Ok(self.0.get()?.conflict_count())
+    }
+
+    fn get<'py>(&self, py: Python<'py>, key: Data) -> Result<Bound<'py, PyAny>> {
+        let snapshot = self.0.get()?;
+        Ok(py.detach(|| snapshot.state(key.0))?.to_python(py)?)
+    }
+
+    fn has(&self, py: Python, key: Data) -> Result<bool> {
+        let bound = std::ops::Bound::Included(key.0);
+        Ok(self.count(py, Keys(KeyRange { start: bound.clone(), end: bound }))? > 0)
+    }
+
+    fn count(&self, py: Python, keys: Keys) -> Result<u64> {
+        let snapshot = self.0.get()?;
+        Ok(py.detach(|| snapshot.count(keys.0))?)
+    }
+
+    fn keys(&self, keys: Keys, reverse: bool) -> Result<Stream> {
+        self.scan(keys, reverse, |key, _| key)
+    }
+
+    fn values(&self, keys: Keys, reverse: bool) -> Result<Stream> {
+        self.scan(keys, reverse, |_, state| state)
+    }
+
+    fn items(&self, keys: Keys, reverse: bool) -> Result<Stream> {
+        self.scan(keys, reverse, |key, state| (key, state))
+    }
+
+    fn conflicts(&self, keys: Keys) -> Result<Stream> {
+        Stream::new(self.0.get()?.clone(), |snapshot| Ok(Box::new(snapshot.conflicts(keys.0))))
+    }
+
+    fn diff(&self, new: &Snapshot, keys: Keys) -> Result<Stream> {
+        let versions = (self.0.get()?.clone(), new.0.get()?.clone());
+        Stream::new(versions, |(old, new)| Ok(Box::new(old.diff(new, keys.0))))
+    }
+
+    fn log(&self) -> Result<Stream> {
+        Stream::new(self.0.get()?.clone(), |snapshot| Ok(Box::new(snapshot.log()?)))
+    }
+
+    fn history<'py>(&self, py: Python<'py>, key: Data) -> Result<Bound<'py, PyAny>> {
+        let snapshot = self.0.get()?.clone();
+        Ok(interruptibly(py, move |_| Ok(snapshot.history(key.0)?))?.to_python(py)?)
+    }
+
+    fn prove(&self, py: Python, key: Data) -> Result<Vec<u8>> {
+        let snapshot = self.0.get()?;
+        py.detach(|| Ok(snapshot.prove(key.0)?.to_bytes()))
+    }
+}
+
+#[pyfunction]
+pub fn check_proof<'py>(py: Python<'py>, proof: &[u8], root: &str, key: Data) -> Result<Bound<'py, PyAny>> {
+    let root = parse(root)?;
+    let value = py.detach(|| Proof::from_bytes(proof)?.check(root, &key.0)).map_err(invalid)?;
+    Ok(value.to_python(py)?)
+}

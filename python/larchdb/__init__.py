@@ -1,0 +1,79 @@
+"""A versioned, ordered key-value store that feels like a dict with branches.
+
+Start with `init`, `open` or `clone`. A `Replica` is written through a `Branch` and read through a `Snapshot`.
+"""
+
+from ._native import MAX_KEY, MAX_VALUE
+from ._native import VERSION as __version__
+from .branch import Branch
+from .errors import (
+    DamagedError,
+    DiskError,
+    ForkError,
+    HeadMovedError,
+    InvalidError,
+    LarchError,
+    NotFoundError,
+    PeerError,
+    RefusedError,
+)
+from .records import (
+    Change,
+    Collected,
+    Commit,
+    Conflict,
+    Conflicted,
+    History,
+    Imported,
+    Member,
+    Side,
+    Status,
+    Synced,
+    Verified,
+    Write,
+)
+from .replica import Replica, clone, init
+from .replica import open as open  # Not in __all__, where `import *` would hide the built-in.
+from .server import Server
+from .snapshot import Snapshot, Version, check_proof
+from .transaction import Transaction
+from .watch import Moved, Watch
+
+__all__ = [
+    "MAX_KEY",
+    "MAX_VALUE",
+    "Branch",
+    "Change",
+    "Collected",
+    "Commit",
+    "Conflict",
+    "Conflicted",
+    "DamagedError",
+    "DiskError",
+    "ForkError",
+    "HeadMovedError",
+    "History",
+    "Imported",
+    "InvalidError",
+    "LarchError",
+    "Member",
+    "Moved",
+    "NotFoundError",
+    "PeerError",
+    "RefusedError",
+    "Replica",
+    "Server",
+    "Side",
+    "Snapshot",
+    "Status",
+    "Synced",
+    "Transaction",
+    "Verified",
+    "Version",
+    "Watch",
+    "Write",
+    "__version__",
+    "check_proof",
+    "clone",
+    "init",
+]

@@ -1,0 +1,171 @@
+"""Mappings of bytes that also take text, typed once for snapshots, branches and transactions."""
+
+from abc import abstractmethod
+from collections.abc import ItemsView, Iterable, Iterator, KeysView, Mapping, MutableMapping, ValuesView
+from contextlib import AbstractContextManager
+from itertools import chain
+from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, overload, runtime_checkable
+
+from .records import Data
+
+if TYPE_CHECKING:
+    from .transaction import Transaction
+
+T = TypeVar("T")
+V_co = TypeVar("V_co", covariant=True)
+
+
+@runtime_checkable
+class Keyed(Protocol[V_co]):
+    """What `dict.update` takes for a mapping."""
+
+    def keys(self) -> Iterable[Data]: ...
+    def __getitem__(self, key: Any, /) -> V_co: ...  # noqa: ANN401 (any kind of `Data`)
+
+
+Entries: TypeAlias = Keyed[T] | Iterable[tuple[Data, T]]
+
+
+def pairs(entries: Entries[T]) -> Iterable[tuple[Data, T]]:
+    if isinstance(entries, Mapping):
+        return entries.items()
+    if isinstance(entries, Keyed):
+        return ((key, entries[key]) for key in entries.keys())  # noqa: SIM118 (it need not be iterable)
+    return entries
+
+
+def updates(entries: Entries[Data], named: dict[str, Data]) -> Iterable[tuple[Data, Data]]:
+    return chain(pairs(entries), named.items())
+
+
+class Ordered(Mapping[bytes, bytes]):
+    """A mapping in the order of its keys' bytes."""
+
+    __slots__ = ()
+
+    @abstractmethod
+    def _get(self, key: Data) -> bytes | None: ...
+
+    @abstractmethod
+    def scan(
+        self,
+        prefix: Data | None = None,
+        *,
+        start: Data | None = None,
+        stop: Data | None = None,
+        reverse: bool = False,
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """The items whose keys begin with `prefix` and have `start <= key < stop`, where those are given."""
+
+    def _keys(self, reverse: bool) -> Iterator[bytes]:
+        return (key for key, _ in self.scan(reverse=reverse))
+
+    def _values(self, reverse: bool) -> Iterator[bytes]:
+        return (value for _, value in self.scan(reverse=reverse))
+
+    def __getitem__(self, key: Data) -> bytes:
+        value = self._get(key)
+        if value is None:
+            raise KeyError(key)
+        return value
+
+    @overload
+    def get(self, key: Data, /) -> bytes | None: ...
+    @overload
+    def get(self, key: Data, /, default: bytes | T) -> bytes | T: ...
+    def get(self, key: Data, /, default: bytes | T | None = None) -> bytes | T | None:
+        """The key's value, or `default` if it is absent."""
+        value = self._get(key)
+        return default if value is None else value
+
+    def __iter__(self) -> Iterator[bytes]:
+        return self._keys(False)
+
+    def __reversed__(self) -> Iterator[bytes]:
+        return self._keys(True)
+
+    def keys(self) -> "Keys":
+        """A view of the keys. Each pass over it reads one version."""
+        return Keys(self)
+
+    def values(self) -> "Values":
+        """A view of the values. Each pass over it reads one version."""
+        return Values(self)
+
+    def items(self) -> "Items":
+        """A view of the items. Each pass over it reads one version."""
+        return Items(self)
+
+
+class Keys(KeysView[bytes]):
+    _mapping: Ordered
+
+    def __iter__(self) -> Iterator[bytes]:
+        return self._mapping._keys(False)
+
+    def __reversed__(self) -> Iterator[bytes]:
+        return self._mapping._keys(True)
+
+
+class Values(ValuesView[bytes]):
+    _mapping: Ordered
+
+    def __contains__(self, value: object) -> bool:
+        return any(held == value for held in self)
+
+    def __iter__(self) -> Iterator[bytes]:
+        return self._mapping._values(False)
+
+    def __reversed__(self) -> Iterator[bytes]:
+        return self._mapping._values(True)
+
+
+class Items(ItemsView[bytes, bytes]):
+    _mapping: Ordered
+
+    def __iter__(self) -> Iterator[tuple[bytes, bytes]]:
+        return self._mapping.scan()
+
+    def __reversed__(self) -> Iterator[tuple[bytes, bytes]]:
+        return self._mapping.scan(reverse=True)
+
+
+class Writable(Ordered, MutableMapping[bytes, bytes]):
+    """An ordered mapping whose methods that read and then write are atomic."""
+
+    __slots__ = ()
+
+    @abstractmethod
+    def _atomically(self) -> AbstractContextManager["Transaction"]: ...
+
+    @abstractmethod
+    def __setitem__(self, key: Data, value: Data) -> None: ...
+
+    def __delitem__(self, key: Data) -> None:
+        self.pop(key)
+
+    @overload
+    def pop(self, key: Data, /) -> bytes: ...
+    @overload
+    def pop(self, key: Data, /, default: bytes | T) -> bytes | T: ...
+    def pop(self, key: Data, /, default: object = KeyError) -> object:
+        """Deletes the key and returns its value. If it is absent, returns `default` or raises `KeyError`."""
+        with self._atomically() as entries:
+            value = entries[key] if default is KeyError else entries.get(key, default)
+            entries.discard(key)
+        return value
+
+    def popitem(self) -> tuple[bytes, bytes]:
+        """Deletes and returns the item with the greatest key."""
+        with self._atomically() as entries:
+            for key, value in entries.scan(reverse=True):
+                entries.discard(key)
+                return key, value
+        raise KeyError("popitem(): there are no keys")
+
+    def setdefault(self, key: Data, default: Data, /) -> bytes:
+        """Sets the key if it is absent, and returns its value."""
+        with self._atomically() as entries:
+            if key not in entries:
+                entries[key] = default
+            return entries[key]

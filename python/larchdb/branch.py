@@ -1,0 +1,138 @@
+"""Saving to a branch."""
+
+import os
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import Literal
+
+from . import _native
+from ._mapping import Entries, Writable, pairs, updates
+from .errors import InvalidError
+from .records import Data, Imported
+from .snapshot import Snapshot, Version
+from .transaction import Transaction, refuse_in_transaction, transact
+from .watch import Watch
+
+
+class Branch(Version, Writable):
+    """A branch that this replica may write. Each call that changes it is one atomic, durable save."""
+
+    __slots__ = ("_branch", "_path", "name")
+
+    def __init__(self, replica: _native.Replica, path: Path, name: str, branch: _native.Branch) -> None:
+        self._replica, self._path, self.name, self._branch = replica, path, name, branch
+
+    def _now(self) -> _native.Snapshot:
+        return self._replica.snapshot(self.name)
+
+    def _writer(self) -> _native.Branch:
+        refuse_in_transaction(self._path)
+        return self._branch
+
+    def _atomically(self) -> AbstractContextManager[Transaction]:
+        return self.transaction()
+
+    def __repr__(self) -> str:
+        return f"<Branch {self.name} of {self._path}>"
+
+    def __setitem__(self, key: Data, value: Data) -> None:
+        self._writer().put(key, value)
+
+    def discard(self, key: Data) -> None:
+        """Deletes the key, if it is there."""
+        self.save([(key, None)])
+
+    def update(self, entries: Entries[Data] = (), /, **named: Data) -> None:
+        """Sets many keys as one save. They may come in any order, and need not fit in memory."""
+        self._writer().save(updates(entries, named), deletes=False, replace=False)
+
+    def save(self, edits: Entries[Data | None]) -> Snapshot:
+        """Like `update`, but a value of None deletes its key, and it returns the version that it made."""
+        return Snapshot(self._replica, self._writer().save(pairs(edits), deletes=True, replace=False))
+
+    def replace(self, entries: Entries[Data]) -> Snapshot:
+        """Makes the branch hold exactly `entries`, with no conflicts."""
+        return Snapshot(self._replica, self._writer().save(pairs(entries), deletes=False, replace=True))
+
+    def clear(self) -> None:
+        """Deletes every key, as one save."""
+        self.replace(())
+
+    def import_file(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        key: str | None = None,
+        replace: bool = False,
+        keep: Literal["first", "last"] | None = None,
+        skip_missing: bool = False,
+        format: Literal["jsonl", "csv", "geojson"] | None = None,
+        encoding: str | None = None,
+    ) -> Imported:
+        """Saves a JSON Lines, CSV or GeoJSON file, as `larch import` does.
+
+        `key` names the field that identifies each record. Repeated ids are refused unless `keep` chooses
+        among them, and missing ids unless `skip_missing`. `replace` deletes the keys that the file lacks.
+        """
+        return Imported(*self._writer().import_file(path, key, replace, keep, skip_missing, format, encoding))
+
+    def expecting(self, root: str) -> "Branch":
+        """The same branch, whose saves raise `HeadMovedError` unless its root is `root`."""
+        return Branch(self._replica, self._path, self.name, self._branch.expecting(root))
+
+    def transaction(self) -> AbstractContextManager[Transaction]:
+        """A `with` block during which no one else can write the branch. Readers do not wait.
+
+        Its writes are one save when the block ends, and none if it raises.
+        """
+        return transact(self._replica, self._branch, self._path)
+
+    def resolve(
+        self,
+        prefix: Data | None = None,
+        *,
+        start: Data | None = None,
+        stop: Data | None = None,
+        author: str | None = None,
+        side: int | None = None,
+    ) -> int:
+        """Resolves the conflicts in a range, and says how many. To resolve one key, assign or delete it.
+
+        It keeps the side that `author` wrote, or the one at index `side`, or else the provisional value.
+        A conflict that has no such side stays open.
+        """
+        if side is not None and (author is not None or side < 0):
+            raise InvalidError("give either an author, or a side counted from 0")
+        return self._writer().resolve((prefix, start, stop), side if author is None else author)
+
+    def commit(self, message: str = "") -> str | None:
+        """Folds the saves since the last commit into one, and returns its id. None if they change nothing."""
+        return self._writer().commit(message)
+
+    def merge(self, revision: "str | Branch") -> Snapshot:
+        """Merges a revision into this branch. Keys that the two changed differently become conflicts."""
+        return Snapshot(self._replica, self._writer().merge(revision_name(self._replica, revision)))
+
+    def cherry_pick(self, commit: str) -> Snapshot:
+        """Saves the change that a commit made, as a three-way merge."""
+        return Snapshot(self._replica, self._writer().cherry_pick(commit))
+
+    def revert(self, commit: str) -> Snapshot:
+        """Saves the opposite of a commit's change. Keys that have changed again become conflicts."""
+        return Snapshot(self._replica, self._writer().revert(commit))
+
+    def undo(self) -> Snapshot:
+        """Takes back the newest save or merge that has not been taken back."""
+        return Snapshot(self._replica, self._writer().undo())
+
+    def watch(self) -> Watch:
+        """Follows the branch from where it stands now."""
+        return Watch(self._replica, self.name)
+
+
+def revision_name(replica: _native.Replica, revision: str | Branch) -> str:
+    if not isinstance(revision, Branch):
+        return revision
+    if revision._replica is not replica:
+        raise InvalidError(f"{revision.name} is a branch of another replica; sync to bring its work here")
+    return revision.name

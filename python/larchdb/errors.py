@@ -1,0 +1,37 @@
+"""What can go wrong. Unless the disk itself failed, a call that raises one of these changed nothing."""
+
+
+class LarchError(Exception):
+    """The base of every error from Larch."""
+
+
+class InvalidError(LarchError, ValueError):
+    """The input or the request is wrong."""
+
+
+class NotFoundError(LarchError, LookupError):
+    """The replica, branch, tag or commit is not here. An absent key is a plain `KeyError`."""
+
+
+class HeadMovedError(LarchError):
+    """The branch is not at the root that the save expected."""
+
+
+class RefusedError(LarchError):
+    """This replica or its peer is not allowed to do that."""
+
+
+class PeerError(LarchError):
+    """A peer could not be reached, or could not supply something."""
+
+
+class DamagedError(LarchError):
+    """Stored data fails its checks."""
+
+
+class DiskError(LarchError):
+    """The disk is full or failing."""
+
+
+class ForkError(LarchError):
+    """This process was forked from one that had opened a replica."""

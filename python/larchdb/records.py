@@ -1,0 +1,136 @@
+"""What calls return. The native module fills these in by position. Times are in Unix seconds."""
+
+from typing import Literal, NamedTuple, Self, TypeAlias
+
+Data: TypeAlias = str | bytes | bytearray | memoryview
+"""A key or a value on its way in. Text is stored as UTF-8, and everything comes back as bytes."""
+
+Role: TypeAlias = Literal["van", "depot"]
+
+
+class Side(NamedTuple):
+    """One of the values in a conflict, or None for a deletion, and the replicas known to have written it."""
+
+    value: bytes | None
+    authors: tuple[str, ...]
+
+
+class Conflicted(bytes):
+    """The provisional value of a key in conflict, with all of its `sides`."""
+
+    sides: tuple[Side, ...]
+
+    def __new__(cls, value: bytes, sides: tuple[Side, ...] = ()) -> Self:
+        conflicted = super().__new__(cls, value)
+        conflicted.sides = sides
+        return conflicted
+
+    def __repr__(self) -> str:
+        return f"Conflicted({bytes(self)!r}, sides={self.sides!r})"
+
+    __str__ = __repr__
+
+
+class Conflict(NamedTuple):
+    """A key whose latest writes disagree. Sides ascend by value, a deletion first. Reads give the last."""
+
+    key: bytes
+    sides: tuple[Side, ...]
+
+
+class Change(NamedTuple):
+    """How a key differs between two versions. None is absence."""
+
+    key: bytes
+    old: bytes | None
+    new: bytes | None
+
+
+class Commit(NamedTuple):
+    """A commit in a log. `edits` counts the keys that it changed."""
+
+    id: str
+    author: str
+    branch: str
+    time: int
+    message: str
+    edits: int
+    in_mainline: bool
+
+
+class Write(NamedTuple):
+    """What one commit did to a key."""
+
+    commit: Commit
+    old: bytes | None
+    new: bytes | None
+
+
+class History(NamedTuple):
+    """A key's writes, newest first, and how many commits this replica could not search."""
+
+    writes: tuple[Write, ...]
+    commits_not_here: int
+
+
+class Imported(NamedTuple):
+    """The rows saved from a file, those passed over, and what was done to the file to read it."""
+
+    rows: int
+    repeats: int
+    skipped: int
+    notes: list[str]
+
+
+class Member(NamedTuple):
+    """A replica of the fleet, with its public key and when its certificate expires."""
+
+    name: str
+    role: Role
+    key: str
+    expires: int
+    revoked: bool
+
+
+class Synced(NamedTuple):
+    """What one sync did. `commits_waiting` are here but not yet in mainline."""
+
+    peer: str
+    commits_gained: int
+    commits_waiting: int
+    is_same_mainline: bool
+    bytes_sent: int
+    bytes_received: int
+
+
+class Status(NamedTuple):
+    """How a replica stands.
+
+    `conflicts` and `uncommitted_edits` are those of the default branch. `inbox` holds the commits bound for
+    mainline, and `waiting` the ids of those that a depot cannot merge yet.
+    """
+
+    mainline_root: str
+    mainline_commits: int
+    mainline_arrived: int
+    conflicts: int
+    uncommitted_edits: int
+    inbox: tuple[Commit, ...]
+    waiting: tuple[str, ...]
+    disk_bytes: int
+    free_bytes: int
+
+
+class Collected(NamedTuple):
+    """What a collection freed and kept."""
+
+    freed_bytes: int
+    live_nodes: int
+
+
+class Verified(NamedTuple):
+    """How many sound nodes were read, their size uncompressed, and how many nodes are damaged."""
+
+    nodes: int
+    bytes: int
+    damaged: int

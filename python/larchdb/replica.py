@@ -1,0 +1,158 @@
+"""A replica: its branches, its fleet and its upkeep."""
+
+import os
+from collections.abc import Iterator, Sequence
+from itertools import chain
+from pathlib import Path
+from typing import TypeAlias
+
+from . import _native
+from .branch import Branch, revision_name
+from .errors import InvalidError
+from .records import Change, Collected, Data, History, Member, Role, Status, Synced, Verified
+from .server import Server
+from .snapshot import Snapshot
+from .transaction import refuse_in_transaction
+from .watch import Watch
+
+StrPath: TypeAlias = str | os.PathLike[str]
+
+
+def init(path: StrPath, name: str = "depot-1") -> "Replica":
+    """Founds a fleet, with a new replica in the directory `path` as its first depot."""
+    path = Path(path).resolve()
+    return Replica(_native.Replica.init(path, name), path)
+
+
+def open(path: StrPath) -> "Replica":
+    """Opens the replica in `path`, whether or not it is being served."""
+    path = Path(path).resolve()
+    return Replica(_native.Replica.open(path), path)
+
+
+def clone(address: str, path: StrPath, invitation: str, *, seed: StrPath | None = None) -> "Replica":
+    """Joins the fleet through the depot that made `invitation`, and copies its mainline into `path`.
+
+    `seed` is a local replica or bundle to take most of the data from. A failed clone resumes if run again.
+    """
+    path = Path(path).resolve()
+    return Replica(_native.Replica.clone(address, path, invitation, seed), path)
+
+
+class Replica:
+    """One copy of a fleet's data. Threads may share it, and other processes may open it too.
+
+    A revision is a branch, a tag, a commit's id, or the id or root of a retained mainline.
+    Where one is optional, it defaults to `default_branch`: `main` on a depot, and `crew/NAME` on a van.
+    """
+
+    def __init__(self, replica: _native.Replica, path: Path) -> None:
+        self._replica, self.path = replica, path
+        self.name, self.role, self.fleet, self.default_branch = replica.identity()
+
+    def __repr__(self) -> str:
+        return f"<Replica {self.name} in {self.path}>"
+
+    def _writer(self) -> _native.Replica:
+        refuse_in_transaction(self.path)
+        return self._replica
+
+    def _name(self, revision: str | Branch | None) -> str:
+        return self.default_branch if revision is None else revision_name(self._replica, revision)
+
+    def branch(self, name: str | None = None) -> Branch:
+        """A branch, for reading and writing. A van reads `main` through `snapshot`."""
+        name = self._name(name)
+        return Branch(self._replica, self.path, name, self._replica.branch(name))
+
+    def snapshot(self, revision: str | Branch | None = None) -> Snapshot:
+        """The version at a revision."""
+        return Snapshot(self._replica, self._replica.snapshot(self._name(revision)))
+
+    def create_branch(self, name: str, revision: str | Branch | None = None) -> Branch:
+        """Makes a local branch. Its commits stay here until it is merged into the default branch."""
+        self._writer().create_branch(name, self._name(revision))
+        return self.branch(name)
+
+    def delete_branch(self, name: str) -> None:
+        """Deletes a local branch."""
+        self._writer().delete_branch(name)
+
+    def branches(self) -> list[str]:
+        """The names of the branches, ascending."""
+        return self._replica.branches()
+
+    def tag(self, name: str, revision: str | Branch | None = None) -> Snapshot:
+        """Names a version, and keeps it until the tag is deleted. Tags are local."""
+        return Snapshot(self._replica, self._writer().tag(name, self._name(revision)))
+
+    def delete_tag(self, name: str) -> None:
+        """Deletes a tag."""
+        self._writer().delete_tag(name)
+
+    def tags(self) -> list[str]:
+        """The names of the tags, ascending."""
+        return self._replica.tags()
+
+    def changes(
+        self, commit: str, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
+    ) -> Iterator[Change]:
+        """What a commit did, ascending."""
+        return chain.from_iterable(self._replica.changes(commit, (prefix, start, stop)))
+
+    def watch(self, branch: str | Branch | None = None) -> Watch:
+        """Follows a branch from where it stands now. A van may watch `main`."""
+        return Watch(self._replica, self._name(branch))
+
+    def invite(self, name: str, role: Role = "van") -> str:
+        """On a depot, a secret, single-use invitation for `clone`."""
+        return self._writer().invite(name, role)
+
+    def revoke(self, name: str) -> None:
+        """On a depot, shuts out every replica with this name or key. The word spreads with sync."""
+        self._writer().revoke(name)
+
+    def members(self) -> tuple[Member, ...]:
+        """The fleet's replicas. A depot knows them all; a van knows the depots and the revoked."""
+        return self._replica.members()
+
+    def sync(self, address: str) -> Synced:
+        """Syncs both ways with the server at `host:port`, and merges mainline into the default branch."""
+        return self._writer().sync(address)
+
+    def serve(self, listen: str | None = None, *, peers: Sequence[str] = ()) -> Server:
+        """Starts to take connections at `listen`, and to stay connected to `peers`. Port 0 picks a free one.
+
+        Use it in a `with` block. A peer may be several addresses with commas between, which are alternatives.
+        """
+        if listen is None and not peers:
+            raise InvalidError("give an address to listen on, or peers to dial")
+        return Server(self._writer().serve(listen, peers))
+
+    def history_from(self, address: str, key: Data) -> History:
+        """Who wrote `key` on the mainline of the replica serving at `address`. A depot knows it all."""
+        return self._writer().history_from(address, key)
+
+    def integrate(self) -> int:
+        """On a depot, merges every commit that it can into mainline, and says how many."""
+        return self._writer().integrate()
+
+    def set_merges_fields(self, merges_fields: bool) -> None:
+        """On a depot, opts the fleet in or out of merging JSON objects field by field."""
+        self._writer().set_merges_fields(merges_fields)
+
+    def status(self) -> Status:
+        """How this replica stands."""
+        return self._replica.status()
+
+    def gc(self) -> Collected:
+        """Drops history that is past its retention, and frees its space. Reads and saves go on meanwhile."""
+        return self._writer().gc()
+
+    def verify(self) -> Verified:
+        """Reads and rehashes everything that is retained."""
+        return self._replica.verify()
+
+    def repair(self, address: str) -> Verified:
+        """Mends damaged nodes from the replica serving at `address`, and reports what is still damaged."""
+        return self._writer().repair(address)

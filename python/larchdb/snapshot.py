@@ -1,0 +1,144 @@
+"""Reading a version."""
+
+from abc import abstractmethod
+from collections.abc import Iterator
+from itertools import chain
+
+from . import _native
+from ._mapping import Ordered
+from .errors import InvalidError
+from .records import Change, Commit, Conflict, Data, History
+
+_ALL = (None, None, None)
+
+
+class Version(Ordered):
+    """What snapshots and branches share. On a branch, each call reads the version that it then has.
+
+    The value of a key in conflict is a `Conflicted`.
+    """
+
+    __slots__ = ("_replica",)
+    _replica: _native.Replica
+
+    @abstractmethod
+    def _now(self) -> _native.Snapshot: ...
+
+    def snapshot(self) -> "Snapshot":
+        """This version, which later saves will not change."""
+        return Snapshot(self._replica, self._now())
+
+    @property
+    def root(self) -> str:
+        """The hash of the contents. Equal contents have equal roots on every replica."""
+        return self._now().root()
+
+    @property
+    def origin(self) -> str:
+        """Where in history this version stands: its mainline, and any commits and saves beyond that."""
+        return self._now().origin()
+
+    @property
+    def conflict_count(self) -> int:
+        """The number of open conflicts."""
+        return self._now().conflict_count()
+
+    def _get(self, key: Data) -> bytes | None:
+        return self._now().get(key)
+
+    def _keys(self, reverse: bool) -> Iterator[bytes]:
+        return self.scan_keys(reverse=reverse)
+
+    def _values(self, reverse: bool) -> Iterator[bytes]:
+        return chain.from_iterable(self._now().values(_ALL, reverse))
+
+    def __len__(self) -> int:
+        return self._now().len()
+
+    def __contains__(self, key: object) -> bool:
+        return self._now().has(key)
+
+    def __eq__(self, other: object) -> bool:
+        return self.root == other.root if isinstance(other, Version) else super().__eq__(other)
+
+    def scan(
+        self,
+        prefix: Data | None = None,
+        *,
+        start: Data | None = None,
+        stop: Data | None = None,
+        reverse: bool = False,
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """The items whose keys begin with `prefix` and have `start <= key < stop`, where those are given."""
+        return chain.from_iterable(self._now().items((prefix, start, stop), reverse))
+
+    def scan_keys(
+        self,
+        prefix: Data | None = None,
+        *,
+        start: Data | None = None,
+        stop: Data | None = None,
+        reverse: bool = False,
+    ) -> Iterator[bytes]:
+        """The keys that `scan` would give."""
+        return chain.from_iterable(self._now().keys((prefix, start, stop), reverse))
+
+    def count(
+        self, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
+    ) -> int:
+        """How many keys `scan` would give, without reading them."""
+        return self._now().count((prefix, start, stop))
+
+    def conflicts(
+        self, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
+    ) -> Iterator[Conflict]:
+        """The open conflicts, ascending."""
+        return chain.from_iterable(self._now().conflicts((prefix, start, stop)))
+
+    def diff(
+        self,
+        new: "Version",
+        prefix: Data | None = None,
+        *,
+        start: Data | None = None,
+        stop: Data | None = None,
+    ) -> Iterator[Change]:
+        """The keys that differ in `new`, a version of the same replica, ascending."""
+        if new._replica is not self._replica:
+            raise InvalidError("both versions must come from one replica; sync, then compare them there")
+        return chain.from_iterable(self._now().diff(new._now(), (prefix, start, stop)))
+
+    def log(self) -> Iterator[Commit]:
+        """The commits in this version. Each comes before every commit that it had seen."""
+        return chain.from_iterable(self._now().log())
+
+    def history(self, key: Data) -> History:
+        """The commits in this version that wrote `key`. A van keeps few changes; a depot keeps them all."""
+        return self._now().history(key)
+
+    def prove(self, key: Data) -> bytes:
+        """Evidence of the key's value or absence under `root`, for `check_proof`."""
+        return self._now().prove(key)
+
+
+class Snapshot(Version):
+    """A version that never changes. It keeps its data on disk for as long as it is referenced."""
+
+    __slots__ = ("_snapshot",)
+
+    def __init__(self, replica: _native.Replica, snapshot: _native.Snapshot) -> None:
+        self._replica, self._snapshot = replica, snapshot
+
+    def _now(self) -> _native.Snapshot:
+        return self._snapshot
+
+    def __repr__(self) -> str:
+        return f"<Snapshot {self.root[:12]}, {len(self)} keys>"
+
+
+def check_proof(proof: bytes, root: str, key: Data) -> bytes | None:
+    """The value that `proof` shows for `key` under `root`, or None if it shows that the key is absent.
+
+    It needs no replica. A proof that shows neither raises `InvalidError`.
+    """
+    return _native.check_proof(proof, root, key)
