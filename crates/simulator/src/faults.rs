@@ -195,7 +195,7 @@ impl World {
         machine.backup = Some((copy, machine.known.clone()));
     }
 
-    fn restore(&mut self, index: usize) {
+    pub fn restore(&mut self, index: usize) {
         let Some((copy, known)) = self.machines[index].backup.clone() else { return self.back_up(index) };
         let role = self.machines[index].role;
         trace::note(&format!("fault: a {role} is restored from a copy"), "");

@@ -7,6 +7,8 @@ mod audit;
 mod crew;
 mod faults;
 mod jobs;
+#[cfg(test)]
+mod lessons;
 mod links;
 mod machine;
 mod membership;
@@ -18,7 +20,7 @@ mod violation;
 mod wire;
 mod world;
 
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use tokio::runtime::Builder;
 use tokio::task::LocalSet;
@@ -27,12 +29,16 @@ pub use violation::{Check, Violation};
 
 /// Runs one seed on this thread.
 pub fn run(seed: u64, verbosity: Verbosity) -> Outcome {
+    simulate(verbosity, || scenario::play(seed))
+}
+
+fn simulate<F: Future<Output = ()>>(verbosity: Verbosity, play: impl FnOnce() -> F) -> Outcome {
     trace::begin(verbosity);
     // The trace's panic hook records a panic, whether it is here or in a task.
-    let _ = catch_unwind(|| {
+    let _ = catch_unwind(AssertUnwindSafe(|| {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let runtime = runtime.expect("a runtime without I/O needs nothing from the system");
-        LocalSet::new().block_on(&runtime, scenario::play(seed));
-    });
+        LocalSet::new().block_on(&runtime, play());
+    }));
     trace::end()
 }

@@ -37,6 +37,8 @@ struct Arguments {
 struct Totals {
     seeds: u64,
     failed: u64,
+    /// Of all the traces, whatever order they ended in.
+    fingerprint: u64,
     simulated: Duration,
     /// How often each kind of thing happened, and in how many seeds.
     counts: BTreeMap<String, (u64, u64)>,
@@ -45,6 +47,7 @@ struct Totals {
 impl Totals {
     fn add(&mut self, seed: u64, outcome: Outcome) {
         self.seeds += 1;
+        self.fingerprint ^= outcome.fingerprint;
         self.simulated += outcome.simulated;
         for (kind, count) in outcome.counts {
             let total = self.counts.entry(kind).or_default();
@@ -72,6 +75,7 @@ fn main() -> ExitCode {
         "{} of {} seeds failed; {hours:.1} simulated hours in {seconds:.1} s",
         totals.failed, totals.seeds
     );
+    println!("fingerprint {:016x}", totals.fingerprint);
     if totals.failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 

@@ -38,7 +38,8 @@ impl World {
     fn add_machine(&mut self, role: Role) -> usize {
         let serves = role == Role::Depot || self.random.below(4) < self.plan.serving_vans_in_four;
         let name = format!("{role}-{}", self.all(|it| it.role == role).len() + 1);
-        let machine = Machine::new(name, role, serves, role == Role::Van && self.one_in(3));
+        let is_remote = role == Role::Van && self.random.below(3) < self.plan.remote_vans_in_three;
+        let machine = Machine::new(name, role, serves, is_remote);
         self.machines.push(machine);
         self.machines.len() - 1
     }
@@ -107,9 +108,8 @@ impl World {
         let depot = self.any_working_depot()?;
         let index =
             self.any(|it| it.role == role && it.is_member && !it.has_left).filter(|&it| it != depot)?;
-        let replica = self.machines[depot].replica.clone()?;
         // Retiring a depot also shuts out those that it admitted in secret, so the operator waits for word of all.
-        let members = replica.members().ok()?;
+        let members = self.machines[depot].replica.as_ref()?.members().ok()?;
         let is_known =
             |it: &Machine| it.is_member && members.iter().any(|member| member.key == it.key.to_string());
         let is_ready = match role {
@@ -117,6 +117,11 @@ impl World {
             Role::Van => is_known(&self.machines[index]),
         };
         is_ready.then_some(())?;
+        self.revoke_at(depot, index)
+    }
+
+    pub fn revoke_at(&mut self, depot: usize, index: usize) -> Option<()> {
+        let (replica, role) = (self.machines[depot].replica.clone()?, self.machines[index].role);
         trace::speak_as(&self.machines[depot].name);
         trace::note(&format!("fault: a {role} is revoked"), &self.machines[index].name);
         self.machines[index].has_left = true;

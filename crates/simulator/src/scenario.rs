@@ -10,7 +10,7 @@ use crate::crew::Task;
 use crate::faults::Fault;
 use crate::machine::Machine;
 use crate::violation::Problem;
-use crate::world::World;
+use crate::world::{Shared, World};
 use crate::{jobs, settle, trace};
 
 const MOST_DEPOTS: usize = 4;
@@ -50,20 +50,21 @@ const FAULTS: [(Fault, usize); 15] = [
 ];
 
 /// Each seed leaves out some tasks and faults, because one that is always there hides the bugs of others.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Plan {
     pub depots: u64,
-    vans: u64,
+    pub vans: u64,
     pub serving_vans_in_four: u64,
+    pub remote_vans_in_three: u64,
     pub most_extra_links: u64,
-    imported_keys: u64,
+    pub imported_keys: u64,
     pub hot_keys: u64,
     pub has_large_values: bool,
     pub merges_fields: bool,
-    slow_jobs_in_sixteen: u64,
-    actions: u64,
-    longest_gap_ms: u64,
-    tasks: Vec<Task>,
+    pub slow_jobs_in_sixteen: u64,
+    pub actions: u64,
+    pub longest_gap_ms: u64,
+    pub tasks: Vec<Task>,
     pub faults: Vec<Fault>,
 }
 
@@ -78,6 +79,7 @@ impl Plan {
             depots: random.pick(&[1, 2, 2, 3]),
             vans: random.pick(&[2, 2, 2, 3, 3, 4, 5, 6]),
             serving_vans_in_four: random.pick(&[1, 3, 3, 4]),
+            remote_vans_in_three: 1,
             most_extra_links: random.below(3),
             imported_keys: random.pick(&[0, 0, 3, 3, 3, 3, 3, 120]),
             hot_keys: 1 + random.below(5),
@@ -95,9 +97,20 @@ impl Plan {
 pub async fn play(seed: u64) {
     let mut random = Random::new(seed);
     let plan = Plan::new(&mut random);
+    let actions = plan.actions;
+    let act = async |world: &Shared| {
+        for _ in (0..actions).take_while(|_| !trace::has_failed()) {
+            let gap = world.borrow_mut().act();
+            sleep(gap).await;
+        }
+    };
+    stage(plan, random, act).await;
+}
+
+/// Forms the fleet, lets `act` work on it and harm it, and then heals it and has it settle.
+pub async fn stage(plan: Plan, random: Random, act: impl AsyncFnOnce(&Shared)) {
     trace::note("phase: the fleet forms", format_args!("{plan:?}"));
     jobs::set_pace(random.clone().fork(0), plan.slow_jobs_in_sixteen);
-    let actions = plan.actions;
     let world = World::new(plan, random);
     world.borrow_mut().form();
     for _ in 0..100 {
@@ -106,12 +119,8 @@ pub async fn play(seed: u64) {
         }
         sleep(Duration::from_millis(300)).await;
     }
-
     world.borrow_mut().has_faults = true;
-    for _ in (0..actions).take_while(|_| !trace::has_failed()) {
-        let gap = world.borrow_mut().act();
-        sleep(gap).await;
-    }
+    act(&world).await;
     world.borrow_mut().heal();
     settle::settle(&world).await;
     trace::note("phase: the run ends", "");

@@ -124,7 +124,7 @@ impl Node {
     }
 
     async fn replay(&self, step: PlanStep) -> Result<usize> {
-        let (from, to) = (step.from, step.to);
+        let (from, to, planned) = (step.from, step.to, step.commits.len());
         tracing::debug!(?from, ?to, "another depot's step is replayed");
         let (merged, reached) = self
             .write(move |node| {
@@ -142,7 +142,8 @@ impl Node {
             self.peers()
                 .iter()
                 .for_each(|peer| self.update_peer(peer, |state| state.plan.retain(|step| step.to != to)));
-            if merged > 0 {
+            // Fewer merge if some wait for a write-off in the same step.
+            if merged > 0 && merged == planned {
                 return Err(Error::Peer(format!(
                     "merging the commits of mainline {to} gave another mainline here"
                 )));

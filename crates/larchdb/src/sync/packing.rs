@@ -25,12 +25,13 @@ const LARGEST_INLINE: u64 = 32 << 10;
 impl Node {
     pub(super) async fn package(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<Option<Package>> {
         let _turn = self.coders.acquire().await;
-        // Depots keep many mainlines. A van is likely to have only the one that it reported.
-        let (their_mainline, is_depot) = (peer.state().mainline(), peer.is_depot());
+        // Depots keep the mainlines that they have passed. A van is likely to have only the one that it reported.
+        let their_mainline = peer.state().mainline();
+        let passed = if peer.is_depot() { peer.state().commits() } else { 0 };
         self.work(move |node| {
             let session = node.replica.session()?;
             let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
-            let may_patch = !whole && (is_depot || their_mainline == held.commit.mainline);
+            let may_patch = !whole && (passed > held.ledger.len() || their_mainline == held.commit.mainline);
             let cargo = if held.commit.bulk {
                 Cargo::Trees(held.change.roots())
             } else {

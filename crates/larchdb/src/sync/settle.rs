@@ -132,7 +132,7 @@ impl Node {
     pub(super) async fn settle(&self, peer: &Peer) -> Result<Settled> {
         let _hurry = self.hurry.clone();
         self.refresh().await?;
-        if self.view().branch.is_some_and(|branch| branch.open_slot.is_some()) {
+        if self.view().has_saves() {
             self.write(|node| node.update_branch(true)).await?;
         }
         self.caught_up_with(peer, !self.replica.is_depot()).await?;

@@ -97,6 +97,10 @@ impl View {
         })
     }
 
+    pub fn has_saves(&self) -> bool {
+        self.branch.is_some_and(|branch| branch.open_slot.is_some())
+    }
+
     /// Whether the head vouches for the current mainline. The empty one needs no word.
     pub fn is_published(&self) -> bool {
         self.head.map_or(self.commits == 0, |head| head.claim.to == self.mainline)

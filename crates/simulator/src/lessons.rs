@@ -1,0 +1,181 @@
+//! The rarer bugs that seeds have found, each as a script, because a seed's meaning changes with the code.
+//! A script is held to all the same checks as a seed.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use larch_workload::Random;
+use larchdb::{Edit, Role, Settings};
+use tokio::time::sleep;
+
+use crate::crew::Task;
+use crate::scenario::{Plan, stage};
+use crate::wire::Break;
+use crate::world::{Shared, World};
+use crate::{Verbosity, simulate};
+
+/// Machines are numbered from the founder, depots first.
+fn fleet(depots: u64, vans: u64, serving_vans_in_four: u64) -> Plan {
+    Plan { depots, vans, serving_vans_in_four, imported_keys: 3, ..Plan::default() }
+}
+
+/// Runs `script` once for each variation, and requires that `event` happened in at least one.
+fn rehearse(
+    plan: impl Fn() -> Plan,
+    variations: Range<u64>,
+    event: &str,
+    script: impl AsyncFn(&Shared, u64),
+) {
+    let mut has_happened = false;
+    for variation in variations {
+        let act = async |world: &Shared| script(world, variation).await;
+        let outcome = simulate(Verbosity::Trace, || stage(plan(), Random::new(variation), act));
+        assert_eq!(outcome.violation, None, "in variation {variation}");
+        has_happened |= outcome.counts.keys().any(|kind| kind.contains(event));
+    }
+    assert!(has_happened, "the script no longer leads to {event:?}");
+}
+
+async fn then<T>(world: &Shared, seconds: f64, action: impl FnOnce(&mut World) -> T) {
+    action(&mut world.borrow_mut());
+    sleep(Duration::from_secs_f64(seconds)).await;
+}
+
+impl World {
+    fn commit(&mut self, index: usize, key: &str, value: impl ToString) {
+        let replica = self.machines[index].replica.clone().unwrap();
+        let edit = Edit::put(key.to_owned(), value.to_string());
+        self.save(index, replica.default_branch(), vec![edit]).unwrap();
+        self.work(index, Task::Commit);
+    }
+
+    fn fail_disk_after(&mut self, index: usize, operations: u64) {
+        self.machines[index].is_ailing = true;
+        self.machines[index].disk.fail_after(operations);
+    }
+}
+
+#[test]
+fn a_commit_that_a_peer_once_failed_to_send_is_asked_for_again() {
+    rehearse(
+        || fleet(1, 1, 4),
+        0..4,
+        "fails at fetching a commit",
+        async |world, operations| {
+            then(world, 5.0, |_| ()).await;
+            then(world, 0.0, |it| it.commit(1, "key", "value")).await;
+            then(world, 5.0, |it| it.fail_disk_after(1, operations)).await;
+        },
+    );
+}
+
+#[test]
+fn a_mainline_outlives_the_depot_that_signed_it() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..2,
+        "is revoked",
+        async |world, _| {
+            then(world, 5.0, |it| it.commit(0, "key", "value")).await;
+            then(world, 20.0, |it| it.enlist(Role::Depot)).await;
+            then(world, 5.0, |it| it.revoke_at(2, 0)).await;
+        },
+    );
+}
+
+#[test]
+fn a_van_renewed_by_a_depot_that_is_then_retired_stays_a_member() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..2,
+        "is revoked",
+        async |world, _| {
+            then(world, 20.0, |it| it.enlist(Role::Depot)).await;
+            then(world, 0.0, |it| it.stop(0, Break::Reset)).await;
+            then(world, 0.0, |it| it.machines[2].clock_error.store(2 * 365 * 24 * 3600, Relaxed)).await;
+            then(world, 5.0, |it| it.sync(1, 2)).await;
+            then(world, 0.0, |it| it.boot(0)).await;
+            then(world, 0.0, |it| it.revoke_at(0, 2)).await;
+            then(world, 0.0, |it| it.commit(1, "key", "value")).await;
+        },
+    );
+}
+
+#[test]
+fn a_van_that_collects_between_steps_keeps_following_its_relay() {
+    rehearse(
+        || Plan { remote_vans_in_three: 3, ..fleet(1, 2, 4) },
+        0..2,
+        "reaches",
+        async |world, _| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 0.0, |it| it.stop(2, Break::Reset)).await;
+            for value in 0..2 {
+                then(world, 5.0, |it| it.commit(0, "key", value)).await;
+            }
+            then(world, 10.0, |it| it.boot(2)).await;
+            let van = world.borrow().machines[2].replica.clone().unwrap();
+            van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+            then(world, 1.0, |_| van.gc().unwrap()).await;
+            then(world, 5.0, |it| it.commit(0, "key", "last")).await;
+        },
+    );
+}
+
+#[test]
+fn a_depot_cloned_while_mainline_moves_has_every_change() {
+    let plan = || Plan { slow_jobs_in_sixteen: 2, ..fleet(1, 0, 0) };
+    rehearse(plan, 0..30, "clone: succeeds", async |world, _| {
+        then(world, 0.0, |it| it.enlist(Role::Depot)).await;
+        for value in 0..12 {
+            then(world, 0.0, |it| it.commit(0, "key", value)).await;
+            then(world, 0.3, |it| it.work(0, Task::Integrate)).await;
+        }
+    });
+}
+
+#[test]
+fn a_depots_clone_finishes_though_its_source_is_restored_meanwhile() {
+    rehearse(
+        || fleet(1, 0, 0),
+        0..12,
+        "the copy is ahead of its source",
+        async |world, _| {
+            then(world, 5.0, |_| ()).await;
+            then(world, 0.0, |it| it.enlist(Role::Depot)).await;
+            while world.borrow().machines[1].invitation.is_none() {
+                then(world, 0.0001, |_| ()).await;
+            }
+            then(world, 0.0, |it| (it.back_up(0), it.commit(0, "key", "lost"), it.work(0, Task::Integrate)))
+                .await;
+            let reached = crate::trace::count("node: reaches");
+            while crate::trace::count("node: reaches") < reached + 2 && !world.borrow().machines[1].is_member
+            {
+                then(world, 0.001, |_| ()).await;
+            }
+            then(world, 0.0, |it| it.restore(0)).await;
+        },
+    );
+}
+
+#[test]
+fn depots_agree_when_a_commit_in_the_middle_of_a_chain_is_written_off_and_turns_up() {
+    rehearse(
+        || fleet(2, 1, 0),
+        0..40,
+        "written off",
+        async |world, operations| {
+            then(world, 10.0, |_| ()).await;
+            for (key, value) in [("key", "first"), ("other", "middle"), ("key", "last")] {
+                then(world, 0.0, |it| it.commit(2, key, value)).await;
+            }
+            then(world, 0.0, |it| (it.stop(1, Break::Reset), it.sync(2, 0))).await;
+            then(world, 5.0, |it| it.fail_disk_after(2, operations)).await;
+            then(world, 1.0, |it| it.write_off(0, "commits are written off", |_| true).is_ok()).await;
+            then(world, 0.0, |it| (it.stop(0, Break::Reset), it.boot(1))).await;
+            then(world, 10.0, |it| it.sync(2, 1)).await;
+            then(world, 0.0, |it| it.boot(0)).await;
+        },
+    );
+}

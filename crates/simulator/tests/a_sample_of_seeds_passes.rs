@@ -1,0 +1,44 @@
+//! A quick sample of what `larch-sim` runs at length.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use larch_simulator::{Verbosity, run};
+
+/// A sample that missed any of these would say little.
+const MUST_HAPPEN: [&str; 12] = [
+    "fault: power is lost while recovering",
+    "fault: power is lost while collecting",
+    "fault: a write or fsync fails while syncing",
+    "fault: a link is cut at a chosen byte",
+    "fault: a van is restored from a copy",
+    "fault: a depot is restored from a copy",
+    "fault: a depot is revoked",
+    "fault: a van alters a message",
+    "crew: MergeCrew",
+    "path: another depot's step is replayed",
+    "path: no steps lead to the mainline, so trees are compared",
+    "work: a mainline is made with conflicts",
+];
+
+fn sample(seeds: Range<u64>) {
+    let mut happened = BTreeSet::new();
+    for seed in seeds {
+        let outcome = run(seed, Verbosity::Silent);
+        assert_eq!(outcome.violation, None, "see `larch-sim --replay {seed}`");
+        happened.extend(outcome.counts.into_keys());
+    }
+    for kind in MUST_HAPPEN {
+        assert!(happened.contains(kind), "no seed led to {kind:?}");
+    }
+}
+
+#[test]
+fn the_first_half_passes() {
+    sample(0..120);
+}
+
+#[test]
+fn the_second_half_passes() {
+    sample(120..240);
+}
