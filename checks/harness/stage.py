@@ -78,15 +78,15 @@ class Stage:
     def link(self, dialler: Replica, listener: Replica, rate: float = 1e9, delay: float = 0.0) -> Link:
         return self.network.add(Link((dialler.name, listener.name), lambda: listener.port, rate, delay))
 
-    def _secret(self, replica: Replica, *arguments: str) -> bytes:
+    def secret(self, replica: Replica, *arguments: str) -> bytes:
         plain = [word for word in replica.command(*arguments) if word != "--json"]
         return subprocess.run(plain, capture_output=True, check=True, timeout=PATIENCE).stdout.strip()
 
     def read_token(self, replica: Replica) -> None:
-        replica.token = self._secret(replica, "token").decode()
+        replica.token = self.secret(replica, "token").decode()
 
     def invite(self, depot: Replica, joiner: Replica) -> bytes:
-        return self._secret(depot, "invite", joiner.name, "--role", "depot" if joiner.is_depot else "van")
+        return self.secret(depot, "invite", joiner.name, "--role", "depot" if joiner.is_depot else "van")
 
     def join(self, depot: Replica, name: str, parent: Path | None = None) -> Replica:
         joiner = self.replica(name, parent)

@@ -81,4 +81,5 @@ def start_load(stage: Stage, name: str) -> None:
         stage.repeat(replica, Worker(stage, client).step, 0.05)
     stage.repeat(replica, lambda: replica.run("gc"), 0.2)
     stage.repeat(replica, lambda: replica.run("commit"), 0.7)
-    stage.repeat(replica, lambda: (replica.run("verify"), stage.observe_mainline(replica)), 1.5)
+    stage.repeat(replica, lambda: replica.run("verify"), 1.5)
+    stage.repeat(replica, lambda: stage.observe_mainline(replica), 1.5)

@@ -20,9 +20,8 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
             yield f"{event}"
         elif "damaged" not in allowed and event.kind == "verify" and event.got.get("damaged"):
             yield f"a head lacks a node: {event}"
-        elif event.kind == "serve" and SIGNS_OF_DAMAGE.search(event.got.get("reason", "")):
-            if not any("damaged" in errors for errors in excused.values()):
-                yield f"a server met damage: {event}"
+        elif SIGNS_OF_DAMAGE.search(event.got.get("reason", "")) and not any("damaged" in e for e in excused.values()):
+            yield f"a server met damage: {event}"
 
 
 def unfinished_clones_answer_no_reads(record: Record) -> Iterator[str]:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from checks.harness.stage import Stage
-from checks.scenarios import cuts, fleet, full_disk, rot, transfers
+from checks.scenarios import cuts, fleet, full_disk, manual, merges, restores, rot, transfers
 
 SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "fleet": fleet.run,
@@ -11,4 +11,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "cuts": cuts.run,
     "full-disk": full_disk.run,
     "rot": rot.run,
+    "merges": merges.run,
+    "restores": restores.run,
+    "manual": manual.run,
 }

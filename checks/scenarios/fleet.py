@@ -55,8 +55,8 @@ class Fleet:
             self.copy(replica)
         while time.monotonic() < deadline:
             hand = [(fault, self.random.choice(self.replicas)) for fault in deck]
-            for fault in (self.restore, self.replace):
-                hand += [(fault, self.random.choice(self.depots)), (fault, self.random.choice(self.replicas[3:]))]
+            for group in (self.depots, self.replicas[len(self.depots) :]):
+                hand += [(self.restore, self.random.choice(group)), (self.replace, self.random.choice(group))]
             self.random.shuffle(hand)
             for fault, replica in hand:
                 time.sleep(self.random.uniform(0.05, 0.5))

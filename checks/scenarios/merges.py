@@ -1,0 +1,84 @@
+"""Depots that are cut off take the same crews' work in different orders, against a model of latest writes.
+
+Values recur and keys are deleted, so keys change and change back.
+"""
+
+from dataclasses import dataclass, field
+
+from checks.harness.clients import CommandLine
+from checks.harness.replica import Replica
+from checks.harness.stage import Stage, for_each
+from checks.harness.values import stamp_of
+
+KEYS = [f"model/{number:02}" for number in range(30)]
+VALUES = ["a", "b", "c", None]
+DAYS = 4
+
+
+@dataclass(frozen=True, eq=False)
+class Commit:
+    author: str
+    rows: dict[str, str | None]
+    seen: frozenset["Commit"] = field(repr=False)
+
+
+def latest_writes(commits: set[Commit], key: str) -> set[str | None]:
+    writes = [commit for commit in commits if key in commit.rows]
+    return {write.rows[key] for write in writes if not any(write in other.seen for other in writes)} or {None}
+
+
+def _sides(replica: Replica, revision: str) -> dict[str, set[str | None]]:
+    sides: dict[str, set[str | None]] = {key: {None} for key in KEYS}
+    sides |= {row["key"]: {stamp_of(row)} for row in replica.must("scan", revision)}
+    return sides | {row["key"]: set(map(stamp_of, row["sides"])) for row in replica.must("conflicts", revision)}
+
+
+def _compare(stage: Stage, replica: Replica, commits: set[Commit]) -> None:
+    actual = _sides(replica, "main")
+    model = {key: latest_writes(commits, key) for key in KEYS}
+    wrong = [f"{key}: {actual[key]}, not {model[key]}" for key in KEYS if actual[key] != model[key]]
+    stage.record.claim(f"{replica.name}'s mainline holds the latest writes", wrong, equals=[])
+    stage.observe_mainline(replica)
+
+
+def run(stage: Stage) -> None:
+    chance = stage.random("merges")
+    founder = stage.found()
+    founder.serve()
+    depots = [founder, *(stage.join(founder, f"depot-{number}") for number in (2, 3))]
+    vans = [stage.join(founder, f"van-{number}") for number in range(1, 6)]
+    for_each(Replica.serve, depots)
+    held: dict[Replica, set[Commit]] = {replica: set() for replica in depots + vans}
+
+    def work(van: Replica) -> None:
+        before = _sides(van, f"crew/{van.name}")
+        rows = {key: chance.choice(VALUES) for key in chance.sample(KEYS, 8)}
+        CommandLine(van).save(rows)
+        van.must("commit")
+        changed = {key: value for key, value in rows.items() if before[key] != {value}}
+        held[van].add(Commit(van.name, changed, frozenset(held[van])))
+
+    def exchange(replica: Replica, depot: Replica) -> None:
+        stage.record.claim("a sync succeeds", stage.sync(replica, depot).outcome, equals="ok")
+        held[depot] |= held[replica]
+        held[replica] |= held[depot]
+        for each in (replica, depot):
+            if each.is_depot:
+                each.must("integrate")
+            _compare(stage, each, held[each])
+
+    for _ in range(DAYS):
+        # A van stays with one depot for the day, so that this depot has all that the van has seen.
+        homes = {van: chance.choice(depots) for van in vans}
+        for van in chance.choices(vans, k=10):
+            work(van)
+            if chance.random() < 0.6:
+                exchange(van, homes[van])
+        for van in vans:
+            exchange(van, homes[van])
+        first, second, third = chance.sample(depots, 3)
+        for pair in ((first, second), (third, second), (first, third)):
+            exchange(*pair)
+    for van in vans:
+        exchange(van, chance.choice(depots))
+    stage.conclude(depots + vans)
