@@ -38,7 +38,7 @@ pub enum Error {
         problem: &'static str,
     },
     /// The temporary file of a large sort failed.
-    #[error("cannot use the temporary file for sorting, which needs as much room as the input: {0}")]
+    #[error("cannot use the temporary file for sorting, which may need as much room as the input: {0}")]
     Spill(io::Error),
     /// The input or the output failed.
     #[error(transparent)]

@@ -80,3 +80,17 @@ fn small_input_needs_no_directory() {
     assert!(sorter.push(Edit::put(vec![0; MAX_KEY + 1], "")).is_err());
     assert_eq!(sorter.finish().unwrap().count(), 1);
 }
+
+/// Runs and values are long enough here for space to be given back beside data that is still needed.
+#[test]
+fn values_that_do_not_compress() {
+    let mut random = ChaCha8Rng::seed_from_u64(11);
+    check(
+        9 << 20,
+        (0..5_000).map(|i| {
+            let mut value = vec![0; if i % 1500 == 7 { 1_200_000 } else { random.random_range(0..8300) }];
+            random.fill(&mut value[..]);
+            Edit::put(random.random::<u16>().to_be_bytes().to_vec(), value)
+        }),
+    );
+}

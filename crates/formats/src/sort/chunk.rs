@@ -3,14 +3,17 @@
 use bytes::Bytes;
 use larch_tree::{MAX_KEY, MAX_VALUE};
 
+use super::frame;
+
 /// Key length (2), kind (1), body length (4) and row number (8).
 pub(super) const HEADER: usize = 15;
 /// Larger values are kept apart, so that a merge holds none of them until it is due.
-pub(super) const MAX_INLINE: usize = 8 << 10;
+const MAX_INLINE: usize = 8 << 10;
+const _: () = assert!(HEADER + MAX_KEY + MAX_INLINE <= frame::MAX_PLAIN);
 
 pub(super) const DELETE: u8 = 0;
 pub(super) const INLINE: u8 = 1;
-/// The body is the value's offset (8) and length (4) in the spill file.
+/// The body is the offset (8) and length (4) of the value's frame in the spill file.
 pub(super) const APART: u8 = 2;
 
 /// One packed edit.
@@ -52,7 +55,7 @@ impl<'a> Record<'a> {
 #[derive(Default)]
 pub(crate) struct Chunk {
     pub(super) packed: Vec<u8>,
-    /// Row, key and value of the edits whose values are too large to pack.
+    /// Row, key and framed value of the edits whose values are too large to pack.
     pub(super) large: Vec<(u64, Bytes, Bytes)>,
     pub(crate) rows: u64,
 }
@@ -70,7 +73,7 @@ impl Chunk {
             None => self.pack(row, key, DELETE, &[]),
             Some(value) if value.len() <= MAX_INLINE => self.pack(row, key, INLINE, value),
             Some(value) if value.len() <= MAX_VALUE => {
-                self.large.push((row, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+                self.large.push((row, Bytes::copy_from_slice(key), frame::of_value(value)));
             }
             Some(value) => return Err(larch_tree::Error::ValueTooLong { length: value.len() }),
         }

@@ -8,15 +8,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use larch_tree::MAX_KEY;
 use rayon::prelude::*;
 
-use super::chunk::{HEADER, MAX_INLINE, Record};
+use super::chunk::Record;
+use super::frame::{self, Frame};
 use super::pile;
 use super::spill::Spill;
 
-/// A window is refilled when half is used, and must then still hold a whole record.
-const MIN_WINDOW: usize = 3 * (HEADER + MAX_KEY + MAX_INLINE);
+/// A window is refilled when half is used, by a frame at the least.
+const MIN_WINDOW: usize = frame::MAX_PLAIN;
 const MAX_WINDOW: usize = 2 << 20;
 
 pub(super) struct Merge {
@@ -26,8 +26,10 @@ pub(super) struct Merge {
 }
 
 struct Cursor {
-    /// The part of the run that is not yet taken. It starts with `window`.
-    rest: Range<u64>,
+    /// The run's space before this has been given back.
+    released: u64,
+    /// The frames that follow `window`.
+    unread: Range<u64>,
     window: Bytes,
     /// Where the last record of `window` starts, counted back from its end.
     last_length: usize,
@@ -36,7 +38,12 @@ struct Cursor {
 impl Merge {
     pub fn new(spill: Arc<Spill>, runs: Vec<Range<u64>>, memory: usize) -> Merge {
         let window = (memory / runs.len().max(1)).clamp(MIN_WINDOW, MAX_WINDOW);
-        let cursors = runs.into_iter().map(|rest| Cursor { rest, window: Bytes::new(), last_length: 0 });
+        let cursors = runs.into_iter().map(|unread| Cursor {
+            released: unread.start,
+            unread,
+            window: Bytes::new(),
+            last_length: 0,
+        });
         Merge { spill, cursors: cursors.collect(), window }
     }
 
@@ -47,7 +54,7 @@ impl Merge {
             unfinished.map(|cursor| cursor.last().order()).min().map(|(key, row)| (key.to_vec(), row));
         let bound = bound.as_ref().map(|(key, row)| (&key[..], *row));
         let taken = self.cursors.par_iter_mut().map(|cursor| cursor.take_through(bound)).collect();
-        self.cursors.retain(|cursor| !cursor.rest.is_empty());
+        self.cursors.retain(|cursor| cursor.has_unread() || !cursor.window.is_empty());
         Ok(pile::sort(taken))
     }
 }
@@ -62,7 +69,7 @@ impl Iterator for Merge {
 
 impl Cursor {
     fn has_unread(&self) -> bool {
-        self.rest.start + (self.window.len() as u64) < self.rest.end
+        !self.unread.is_empty()
     }
 
     fn last(&self) -> Record<'_> {
@@ -70,16 +77,30 @@ impl Cursor {
     }
 
     fn refill(&mut self, spill: &Spill, window: usize) -> io::Result<()> {
-        if self.has_unread() && self.window.len() < window / 2 {
-            let length = (self.rest.end - self.rest.start).min(window as u64);
-            self.window = spill.read(self.rest.start, length as usize)?;
-            let lengths = Record::all(&self.window).map(|record| record.0.len());
-            let (whole, last) = lengths.fold((0, 0), |(whole, _), length| (whole + length, length));
-            if whole == 0 {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, "its contents have changed"));
-            }
-            self.window.truncate(whole);
-            self.last_length = last;
+        if !self.has_unread() || self.window.len() >= window / 2 {
+            return Ok(());
+        }
+        let mut room = (window - self.window.len()).max(frame::MAX_PLAIN);
+        let length = (self.unread.end - self.unread.start).min((room / 2).max(frame::MAX_STORED) as u64);
+        let stored = spill.read(self.unread.start, length as usize)?;
+        let fits = |frame: &Frame| room.checked_sub(frame.plain_length).map(|left| room = left).is_some();
+        let frames: Vec<_> = Frame::all(&stored).take_while(fits).collect();
+
+        let added: usize = frames.iter().map(|frame| frame.plain_length).sum();
+        let mut plain = vec![0; self.window.len() + added];
+        let (kept, mut free) = plain.split_at_mut(self.window.len());
+        kept.copy_from_slice(&self.window);
+        let places: Vec<_> =
+            frames.iter().flat_map(|frame| free.split_off_mut(..frame.plain_length)).collect();
+        frames.par_iter().zip(places).with_min_len(8).try_for_each(|(frame, place)| frame.unpack(place))?;
+
+        let last_frame = frames.last().map(|frame| &plain[plain.len() - frame.plain_length..]);
+        let last = last_frame.and_then(|records| Record::all(records).last());
+        self.last_length = last.ok_or_else(frame::changed)?.0.len();
+        self.window = plain.into();
+        self.unread.start += frames.iter().map(|frame| frame.stored_length() as u64).sum::<u64>();
+        if spill.release(self.released..self.unread.start) {
+            self.released = self.unread.start;
         }
         Ok(())
     }
@@ -92,7 +113,6 @@ impl Cursor {
             }
             _ => self.window.len(),
         };
-        self.rest.start += length as u64;
         self.window.copy_to_bytes(length)
     }
 }

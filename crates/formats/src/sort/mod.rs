@@ -1,6 +1,7 @@
 //! An external sort: piles that fit in memory become sorted runs in one file, which one pass merges.
 
 mod chunk;
+mod frame;
 mod merge;
 mod pile;
 mod sorted;
@@ -28,8 +29,8 @@ const DEFAULT_MEMORY: usize = 320 << 20;
 
 /// Takes any number of edits in any order, and gives them back ascending, with the last for each key.
 ///
-/// Input of up to about 100 MB stays in memory. More goes through a nameless temporary file as large as
-/// the input, as does every value over 8 KiB. Under 1 MB, no thread is started. A large sort waits
+/// Input of up to about 100 MB stays in memory. More goes through a nameless temporary file, compressed,
+/// as does every value over 8 KiB. Under 1 MB, no thread is started. A large sort waits
 /// for work on rayon's pool, so do not feed or drain it from inside that pool.
 pub struct Sorter {
     spill_dir: PathBuf,
@@ -129,7 +130,7 @@ impl Sorter {
     fn write_pile(&mut self) -> io::Result<()> {
         let (spill, mut runs, pile) = (self.spill()?, self.written_runs()?, take(&mut self.pile));
         self.pile_bytes = 0;
-        let write = move || runs.add(&spill, &pile::sort(pile)).map(|()| runs);
+        let write = move || runs.add(&spill, pile::sort(pile)).map(|()| runs);
         self.writer = Some(thread::Builder::new().spawn(write)?);
         Ok(())
     }

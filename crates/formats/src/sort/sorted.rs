@@ -103,7 +103,7 @@ impl Sorted {
             (INLINE, _) => Some(record),
             (_, Some(spill)) => {
                 let (at, length) = (record.get_u64_le(), record.get_u32_le());
-                Some(spill.read(at, length as usize).map_err(Error::Spill)?)
+                Some(spill.take_value(at, length as usize).map_err(Error::Spill)?)
             }
             (_, None) => unreachable!("a value is kept apart only in the spill file"),
         };

@@ -8,8 +8,13 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use rayon::prelude::*;
 
 use super::chunk::Record;
+use super::frame::{self, Frame};
+
+/// Space is given back in stretches of at least this, which keeps the calls and the file's extents few.
+const MIN_RELEASE: u64 = 1 << 20;
 
 pub(super) struct Spill {
     file: File,
@@ -38,6 +43,30 @@ impl Spill {
         self.file.read_exact_at(&mut bytes, at)?;
         Ok(bytes.into())
     }
+
+    /// Reads a large value, which cannot be read again.
+    pub fn take_value(&self, at: u64, length: usize) -> io::Result<Bytes> {
+        let stored = self.read(at, length)?;
+        let frame = Frame::all(&stored).next().filter(|frame| frame.plain_length <= larch_tree::MAX_VALUE);
+        let frame = frame.ok_or_else(frame::changed)?;
+        let mut value = vec![0; frame.plain_length];
+        frame.unpack(&mut value)?;
+        self.release(at..at + length as u64);
+        Ok(value.into())
+    }
+
+    /// Gives the disk back a stretch that will not be read again, unless it is too short to bother.
+    /// Says whether it was long enough.
+    pub fn release(&self, used: Range<u64>) -> bool {
+        let length = used.end - used.start;
+        #[cfg(target_os = "linux")]
+        if length >= MIN_RELEASE {
+            use rustix::fs::{FallocateFlags as Flags, fallocate};
+            // A file system without holes frees the space when the sort ends.
+            _ = fallocate(&self.file, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, used.start, length);
+        }
+        length >= MIN_RELEASE
+    }
 }
 
 /// The sorted runs in a spill file.
@@ -50,18 +79,18 @@ pub(super) struct Runs {
 
 impl Runs {
     /// Writes sorted chunks. If they continue the last run they join it, so sorted input needs no merge.
-    pub fn add(&mut self, spill: &Spill, sorted: &[Bytes]) -> io::Result<()> {
+    pub fn add(&mut self, spill: &Spill, sorted: Vec<Bytes>) -> io::Result<()> {
         let first = sorted.first().and_then(|chunk| Record::first(chunk));
         let last = sorted.last().and_then(|chunk| Record::all(chunk).last());
         let (Some(first), Some(last)) = (first, last) else { return Ok(()) };
-        let extent = spill.append(sorted)?;
+        let continues = !self.last.is_empty() && Record(&self.last).order() <= first.order();
+        self.last = last.0.to_vec();
+        let frames: Vec<_> = sorted.into_par_iter().map(|chunk| frame::of_records(&chunk)).collect();
+        let extent = spill.append(&frames)?;
         match self.extents.last_mut() {
-            Some(run) if run.end == extent.start && Record(&self.last).order() <= first.order() => {
-                run.end = extent.end;
-            }
+            Some(run) if continues && run.end == extent.start => run.end = extent.end,
             _ => self.extents.push(extent),
         }
-        self.last = last.0.to_vec();
         Ok(())
     }
 }
