@@ -53,16 +53,22 @@ def play(name: str, directory: Path, options: Options) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser("python -m checks", description=__doc__)
     parser.add_argument("scenarios", nargs="*", help=f"any of {', '.join(SCENARIOS)}; by default all")
-    parser.add_argument("--seed", type=int, default=1, help="fixes the workloads and the faults, but not their timing")
+    parser.add_argument(
+        "--seed", type=int, default=1, help="fixes the workloads and the faults, but not their timing"
+    )
     parser.add_argument("--seconds", type=float, default=10, help="the least time for which faults go on")
     parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
     parser.add_argument("--faces", default=",".join(FACES), help="the clients to use (default: %(default)s)")
     parser.add_argument("--keep", type=Path, help="a new directory for the records, logs and replicas")
-    parser.add_argument("--judge", type=Path, metavar="RECORD", help="only judge an earlier run's record.jsonl")
+    parser.add_argument(
+        "--judge", type=Path, metavar="RECORD", help="only judge an earlier run's record.jsonl"
+    )
     arguments = parser.parse_args()
     if arguments.judge:
         return 0 if report(str(arguments.judge), arguments.judge) else 1
-    options = Options(arguments.larch.resolve(), arguments.seed, arguments.seconds, arguments.faces.split(","))
+    options = Options(
+        arguments.larch.resolve(), arguments.seed, arguments.seconds, arguments.faces.split(",")
+    )
     if unknown := (set(arguments.scenarios) - set(SCENARIOS)) | (set(options.faces) - set(FACES)):
         parser.error(f"no such scenario or face: {', '.join(unknown)}")
     if not options.program.exists():

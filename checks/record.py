@@ -65,13 +65,13 @@ class Recorder:
         with self._lock:
             self._file.write(json.dumps(vars(event)) + "\n")
 
-    def note(self, kind: str, replica: str = "", life: int = 0, **got: Any) -> Event:
+    def note(self, kind: str, replica: str = "", life: int = 0, **got: object) -> Event:
         with self.timing(Event(kind, replica, life, got=got)) as event:
             return event
 
-    def claim(self, what: str, actual: Any, **bound: Any) -> None:
-        """Records a result beside what the manual says of it: `equals`, `among`, `at_most` or `at_least`."""
-        self.note("claim", what=what, actual=actual, **bound)
+    def claim(self, what: str, actual: object, **bound: object) -> None:
+        """Records a result beside its bound: `equals`, `among`, `at_most` or `at_least`."""
+        self.note("claim", "", 0, what=what, actual=actual, **bound)
 
     def close(self) -> None:
         self._file.close()

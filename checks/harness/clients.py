@@ -36,7 +36,9 @@ class Client(ABC):
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer: ...
 
     def get(self, key: str, branch: str | None = None) -> Event:
-        with self.replica.record.timing(self.replica.event("get", self.face, key=key, branch=branch)) as event:
+        with self.replica.record.timing(
+            self.replica.event("get", self.face, key=key, branch=branch)
+        ) as event:
             event.outcome, event.got = self._get(key, branch)
             if event.answered:
                 value = stamp_of(event.got) if event.ok else None
@@ -46,30 +48,46 @@ class Client(ABC):
 
     def scan(self, prefix: str, branch: str | None = None, listed: bool = True) -> Event:
         """Reads a range. Unless `listed`, only its digest and length are recorded."""
-        with self.replica.record.timing(self.replica.event("scan", self.face, prefix=prefix, branch=branch)) as event:
+        with self.replica.record.timing(
+            self.replica.event("scan", self.face, prefix=prefix, branch=branch)
+        ) as event:
             event.outcome, event.got = self._scan(prefix, branch)
             if event.ok:
                 rows = event.got.pop("lines")
                 keys = [row["key"] for row in rows]
-                event.got |= {"digest": digest(rows), "count": len(rows), "ordered": keys == sorted(set(keys))}
+                event.got |= {
+                    "digest": digest(rows),
+                    "count": len(rows),
+                    "ordered": keys == sorted(set(keys)),
+                }
                 if listed:
                     event.got["rows"] = {row["key"]: stamp_of(row) for row in rows}
                     event.got["conflicted"] = [row["key"] for row in rows if row.get("conflict")]
         return event
 
     def save(
-        self, rows: Mapping[str, str | None], size: int = 40, branch: str | None = None, after: Event | None = None
+        self,
+        rows: Mapping[str, str | None],
+        size: int = 40,
+        branch: str | None = None,
+        after: Event | None = None,
     ) -> Event:
         """Saves rows at once; with `after`, only if the branch still has the root that this `get` saw."""
         with self.replica.record.timing(self._saving(rows, branch, after, "root")) as event:
-            event.outcome, event.got = self._save(as_lines(rows, size), branch, after.got["root"] if after else None)
+            event.outcome, event.got = self._save(
+                as_lines(rows, size), branch, after.got["root"] if after else None
+            )
         return event
 
     def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
         """Replaces what a `get` saw, by the face's own kind of compare-and-swap."""
-        return self.save({after.sent["key"]: stamp, **(beside or {})}, branch=after.sent["branch"], after=after)
+        return self.save(
+            {after.sent["key"]: stamp, **(beside or {})}, branch=after.sent["branch"], after=after
+        )
 
-    def _saving(self, rows: Mapping[str, str | None], branch: str | None, after: Event | None, guard: str) -> Event:
+    def _saving(
+        self, rows: Mapping[str, str | None], branch: str | None, after: Event | None, guard: str
+    ) -> Event:
         condition: dict[str, Any] = {}
         if after:
             condition = {"guard": guard, "key": after.sent["key"], "saw": after.got["sides"]}
@@ -106,15 +124,21 @@ class CommandLine(Client):
 class Http(Client):
     face = "http"
 
-    def request(self, method: str, path: str, query: Json, body: bytes | None = None, **headers: str) -> Answer:
+    def request(
+        self, method: str, path: str, query: Json, body: bytes | None = None, **headers: str
+    ) -> Answer:
         port = self.replica.http_port
         if port is None:
             return "unsent", {}
-        target = f"/v1/{path}?" + urlencode({name: value for name, value in query.items() if value is not None})
+        target = f"/v1/{path}?" + urlencode(
+            {name: value for name, value in query.items() if value is not None}
+        )
         headers = {name.replace("_", "-"): value for name, value in headers.items()}
         connection = http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE)
         try:
-            connection.request(method, target, body, {"Authorization": f"Bearer {self.replica.token}"} | headers)
+            connection.request(
+                method, target, body, {"Authorization": f"Bearer {self.replica.token}"} | headers
+            )
             response = connection.getresponse()
             lines = parse_lines(response.read())
         except TimeoutError:
@@ -143,13 +167,17 @@ class Http(Client):
         return self.request("GET", "scan", {"prefix": prefix, "branch": branch})
 
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
-        return self.request("POST", "save", {"branch": branch}, lines, **({"If_Match": f'"{root}"'} if root else {}))
+        return self.request(
+            "POST", "save", {"branch": branch}, lines, **({"If_Match": f'"{root}"'} if root else {})
+        )
 
     def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
         condition = {"If_Match": after.got["etag"]} if after.ok else {"If_None_Match": "*"}
         saving = self._saving({after.sent["key"]: stamp}, after.sent["branch"], after, "key")
         with self.replica.record.timing(saving) as event:
-            event.outcome, event.got = self.request("PUT", "value", after.sent, expand(stamp, 40).encode(), **condition)
+            event.outcome, event.got = self.request(
+                "PUT", "value", after.sent, expand(stamp, 40).encode(), **condition
+            )
         return event
 
 
@@ -159,7 +187,7 @@ class Python(Client):
     face = "python"
     _process: Process | None = None
 
-    def _call(self, **request: Any) -> Answer:
+    def _call(self, **request: object) -> Answer:
         if self._process is None or self._process.poll() is not None:
             script = str(Path(__file__).with_name("python_client.py"))
             with self.replica.log.open("ab") as log:

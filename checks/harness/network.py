@@ -11,9 +11,11 @@ CHUNKS_IN_FLIGHT = 32
 
 
 class Link:
-    """A port that leads to whichever port `target` gives when a connection arrives. Down is towards the dialler."""
+    """A port that leads to `target`. `cut_every` counts a connection's bytes towards the dialler."""
 
-    def __init__(self, ends: tuple[str, str], target: Callable[[], int | None], rate: float, delay: float) -> None:
+    def __init__(
+        self, ends: tuple[str, str], target: Callable[[], int | None], rate: float, delay: float
+    ) -> None:
         self.ends = ends
         self.rate = rate
         self.delay = delay
@@ -35,7 +37,8 @@ class Link:
                 far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
                 writers.append(far_writer)
                 both = asyncio.gather(
-                    self._carry(reader, far_writer, None, tasks), self._carry(far_reader, writer, self.cut_every, tasks)
+                    self._carry(reader, far_writer, None, tasks),
+                    self._carry(far_reader, writer, self.cut_every, tasks),
                 )
                 try:
                     while not both.done() and not self.cut:

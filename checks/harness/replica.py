@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import IO, Any
+from typing import IO
 
 from checks.harness.values import parse_lines
 from checks.record import Event, Json, Recorder
@@ -18,7 +18,16 @@ from checks.record import Event, Json, Recorder
 PATIENCE = 180
 """Seconds after which anything counts as hung. Nothing else in the checks depends on speed."""
 
-ERRORS = {1: "file", 3: "not_found", 4: "invalid", 5: "head_moved", 6: "refused", 7: "peer", 8: "damaged", 9: "disk"}
+ERRORS = {
+    1: "file",
+    3: "not_found",
+    4: "invalid",
+    5: "head_moved",
+    6: "refused",
+    7: "peer",
+    8: "damaged",
+    9: "disk",
+}
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("LARCH_")}
 ENVIRONMENT |= {"RAYON_NUM_THREADS": "4", "TOKIO_WORKER_THREADS": "4"}
 
@@ -92,12 +101,12 @@ class Replica:
         outcome = ERRORS.get(process.returncode) or self.death(process)
         return outcome, [{"message": errors.decode(errors="replace")[-600:]}]
 
-    def event(self, kind: str, face: str = "cli", **sent: Any) -> Event:
+    def event(self, kind: str, face: str = "cli", **sent: object) -> Event:
         return Event(kind, self.name, self.life, face, sent=sent)
 
-    def run(self, *arguments: str, data: bytes = b"", **context: Any) -> Event:
+    def run(self, *arguments: str, data: bytes = b"", **context: object) -> Event:
         """Runs and records a command that prints at most one line."""
-        with self.record.timing(self.event(arguments[0], arguments=arguments[1:], **context)) as event:
+        with self.record.timing(self.event(arguments[0], "cli", arguments=arguments[1:], **context)) as event:
             event.outcome, lines = self.execute(arguments, data)
             event.got = lines[0] if lines else {}
         return event
@@ -182,7 +191,7 @@ class Replica:
         return path, copied_at
 
     def restore(self, copy: tuple[Path, float] | None) -> None:
-        """Kills the server and puts back an old copy of the disk, or an empty one. No client may be running."""
+        """Kills the server and puts back an old disk, or an empty one. No client may be running."""
         self.stop()
         shutil.rmtree(self.directory)
         if copy:

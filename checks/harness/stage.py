@@ -128,7 +128,9 @@ class Stage:
         deadline = time.monotonic() + PATIENCE
         for thread in self._threads:
             thread.join(max(0.0, deadline - time.monotonic()))
-        self.record.claim("every client gets an answer", sum(each.is_alive() for each in self._threads), equals=0)
+        self.record.claim(
+            "every client gets an answer", sum(each.is_alive() for each in self._threads), equals=0
+        )
         self._threads = []
         self._ending = threading.Event()
 
@@ -167,7 +169,9 @@ class Stage:
         rows = replicas[0].must("export")
         self.random("fresh").shuffle(rows)
         fresh = self.found("depot-fresh")
-        root = fresh.must("import", "-", data="".join(json.dumps(row) + "\n" for row in rows).encode())[0]["root"]
+        root = fresh.must("import", "-", data="".join(json.dumps(row) + "\n" for row in rows).encode())[0][
+            "root"
+        ]
         self.record.note("fresh", root=root, digest=CommandLine(fresh).scan("", listed=False).got["digest"])
 
     def close(self) -> None:

@@ -28,7 +28,10 @@ def stamp_of(row: Json) -> str | None:
 def as_lines(rows: Mapping[str, str | None], size: int) -> bytes:
     """JSON Lines that give each key its stamp's value, or delete it."""
     return "".join(
-        json.dumps({"key": key, "delete": True} if stamp is None else {"key": key, "value": expand(stamp, size)}) + "\n"
+        json.dumps(
+            {"key": key, "delete": True} if stamp is None else {"key": key, "value": expand(stamp, size)}
+        )
+        + "\n"
         for key, stamp in rows.items()
     ).encode()
 
@@ -38,4 +41,6 @@ def parse_lines(text: bytes) -> list[Json]:
 
 
 def digest(rows: Iterable[Json]) -> str:
-    return hashlib.sha256(json.dumps([(row.get("key"), row.get("value")) for row in rows]).encode()).hexdigest()
+    return hashlib.sha256(
+        json.dumps([(row.get("key"), row.get("value")) for row in rows]).encode()
+    ).hexdigest()

@@ -60,7 +60,7 @@ class Worker:
         read = self.client.get(f"shared/{self.random.randrange(SHARED_KEYS)}")
         if read.answered and read.got.get("root"):
             stamp = self.stamp()
-            # A root covers no conflicts, so a second key makes sure that this write moves it on every replica.
+            # A root covers no conflicts, so a second key makes sure that this write moves it everywhere.
             self.client.swap(read, stamp, {f"once/{stamp}": stamp})
 
     def look(self) -> None:

@@ -49,8 +49,12 @@ class Disks:
 
     def was_copied_after(self, event: Event) -> bool:
         """Whether the event began before a copy from which its replica was restored."""
-        return any(event.start <= restore.got["copied_at"] for restore in self._restores.get(event.replica, []))
+        return any(
+            event.start <= restore.got["copied_at"] for restore in self._restores.get(event.replica, [])
+        )
 
 
 def final_rows(record: Record) -> dict[str, str | None] | None:
-    return next((event.got["rows"] for event in of_kind(record, "final") if event.got["rows"] is not None), None)
+    return next(
+        (event.got["rows"] for event in of_kind(record, "final") if event.got["rows"] is not None), None
+    )

@@ -25,7 +25,9 @@ def shared_keys_hold_their_latest_writes(record: Record) -> Iterator[str]:
     if final is None:
         return
     conflicts = of_kind(record, "final")[0].got["conflicts"]
-    requests = (event for event in of_kind(record, "get", "save") if event.sent.get("key", "").startswith("shared/"))
+    requests = (
+        event for event in of_kind(record, "get", "save") if event.sent.get("key", "").startswith("shared/")
+    )
     for key, events in grouped(requests, lambda event: str(event.sent["key"])).items():
         writes = {save.sent["rows"][key]: save for save in of_kind(events, "save")}
         sides = conflicts.get(key, [final.get(key)])
@@ -50,6 +52,10 @@ def conflicts_are_reported(record: Record) -> Iterator[str]:
             yield f"the value is none of the sides in {read}"
     for final in of_kind(record, "final"):
         if final.got["rows"] is not None:
-            scans = [scan for scan in of_kind(record, "scan") if scan.replica == final.replica and scan.end < final.end]
+            scans = [
+                scan
+                for scan in of_kind(record, "scan")
+                if scan.replica == final.replica and scan.end < final.end
+            ]
             if scans and set(scans[-1].got["conflicted"]) != set(final.got["conflicts"]):
                 yield f"`scan` and `conflicts` name different keys on {final.replica}"

@@ -9,7 +9,9 @@ from checks.rules.common import WITHOUT_EFFECT, Disks, Record, final_rows, group
 
 def _witnesses(record: Record) -> list[Event]:
     """Saves and reads that show keys to be on a replica's default branch."""
-    return [event for event in of_kind(record, "save", "get", "scan") if event.ok and not event.sent["branch"]]
+    return [
+        event for event in of_kind(record, "save", "get", "scan") if event.ok and not event.sent["branch"]
+    ]
 
 
 def _once(event: Event) -> list[str]:
@@ -46,9 +48,13 @@ def no_read_lacks_an_earlier_save(record: Record) -> Iterator[str]:
         if not read.answered or read.sent["branch"] or (read.kind == "scan" and "rows" not in read.got):
             continue
         shown, due = rows_of(read), known[read.replica, read.life]
-        asked = [read.sent["key"]] if read.kind == "get" else [k for k in due if k.startswith(read.sent["prefix"])]
+        asked = (
+            [read.sent["key"]]
+            if read.kind == "get"
+            else [k for k in due if k.startswith(read.sent["prefix"])]
+        )
         if missing := [key for key in asked if due.get(key, read.start) < read.start and key not in shown]:
-            yield f"{len(missing)} keys are missing, such as {missing[0]} (due from {due[missing[0]]:.4f}), in {read}"
+            yield f"{len(missing)} keys, such as {missing[0]} of {due[missing[0]]:.4f}, are not in {read}"
 
 
 def saves_reach_the_final_mainline(record: Record) -> Iterator[str]:

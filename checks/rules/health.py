@@ -1,4 +1,4 @@
-"""Promise 4, and all that must not happen to any request: damage, crashes, hangs and errors without a cause."""
+"""Promise 4, and what no request may meet: damage, crashes, hangs and errors without a cause."""
 
 import re
 from collections.abc import Iterator
@@ -10,7 +10,7 @@ SIGNS_OF_DAMAGE = re.compile("damaged|corrupt|checksum|panic", re.IGNORECASE)
 
 
 def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
-    """An `excuse` event lists the errors that a replica may give from then on, such as `disk` once it is full."""
+    """An `excuse` lists the errors that a replica may give from then on, such as `disk` when it is full."""
     excused: dict[str, list[str]] = {}
     for event in record:
         allowed = excused.get(event.replica, [])
@@ -20,7 +20,9 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
             yield f"{event}"
         elif "damaged" not in allowed and event.kind == "verify" and event.got.get("damaged"):
             yield f"a head lacks a node: {event}"
-        elif SIGNS_OF_DAMAGE.search(event.got.get("reason", "")) and not any("damaged" in e for e in excused.values()):
+        elif SIGNS_OF_DAMAGE.search(event.got.get("reason", "")) and not any(
+            "damaged" in e for e in excused.values()
+        ):
             yield f"a server met damage: {event}"
 
 
@@ -42,4 +44,4 @@ def claims_hold(record: Record) -> Iterator[str]:
             or ("at_least" in claim and actual < claim["at_least"])
         ):
             bounds = {name: bound for name, bound in claim.items() if name not in ("what", "actual")}
-            yield f"[{event.start:.4f}] {claim['what']}: got {str(actual)[-1500:]}, wanted {str(bounds)[:500]}"
+            yield f"[{event.start:.1f}] {claim['what']}: got {str(actual)[-1500:]}, wanted {bounds}"

@@ -76,7 +76,9 @@ def _apply(state: State, request: Request, ghosts: list[Event], now: float) -> S
 
 def _first_impossible(events: list[Event]) -> Request | None:
     requests, ghosts = _requests(events)
-    moments = [(each.event.start, False, each) for each in requests] + [(each.end, True, each) for each in requests]
+    moments = [(each.event.start, False, each) for each in requests] + [
+        (each.end, True, each) for each in requests
+    ]
     states = {State(None, frozenset(), 0)}
     running: set[Request] = set()
     for now, ends, request in sorted(moments, key=lambda moment: moment[:2]):
@@ -91,7 +93,9 @@ def _first_impossible(events: list[Event]) -> Request | None:
                     states.add(after)
                     frontier.append(after)
         running.remove(request)
-        states = {each._replace(applied=each.applied - {request}) for each in states if request in each.applied}
+        states = {
+            each._replace(applied=each.applied - {request}) for each in states if request in each.applied
+        }
         if not states:
             return request
     return None
@@ -99,10 +103,14 @@ def _first_impossible(events: list[Event]) -> Request | None:
 
 def registers_are_linearizable(record: Record) -> Iterator[str]:
     requests = (event for event in of_kind(record, "get", "save") if _key(event).startswith("register/"))
-    for events in grouped(requests, lambda event: (event.replica, _key(event), event.sent["branch"])).values():
+    for events in grouped(
+        requests, lambda event: (event.replica, _key(event), event.sent["branch"])
+    ).values():
         if culprit := _first_impossible(events):
             nearby = [event for event in events if event.start <= culprit.end][-8:]
-            yield f"no order explains {culprit.event}, after" + "".join(f"\n      {event}" for event in nearby)
+            yield f"no order explains {culprit.event}, after" + "".join(
+                f"\n      {event}" for event in nearby
+            )
         for read in of_kind(events, "get"):
             if read.ok and len(read.got["sides"]) > 1:
                 yield f"a key with one writer is in conflict: {read}"

@@ -43,5 +43,7 @@ def run(stage: Stage) -> None:
     for what, uncut, cut in zip(("sync", "clone"), costs[::2], costs[1::2], strict=True):
         stage.record.claim(f"the uncut {what}'s bytes", uncut, at_least=6_000_000)
         stage.record.claim(f"a cut {what}'s bytes over an uncut one's", cut / uncut, at_most=1.4)
-        stage.record.note("figure", text=f"{what}: {uncut:,} bytes uncut, {cut:,} cut, {cut / uncut:.3f} times")
+        stage.record.note(
+            "figure", text=f"{what}: {uncut:,} bytes uncut, {cut:,} cut, {cut / uncut:.3f} times"
+        )
     stage.conclude([depot, *vans])

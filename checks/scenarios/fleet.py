@@ -38,13 +38,17 @@ class Fleet:
         self.replicas = [founder, *for_each(lambda name: stage.join(founder, name), list(DIALS)[1:])]
         self.depots = [replica for replica in self.replicas if replica.is_depot]
         for replica in self.replicas:
-            replica.peers = [",".join(self._link(replica, name) for name in names) for names in DIALS[replica.name]]
+            replica.peers = [
+                ",".join(self._link(replica, name) for name in names) for names in DIALS[replica.name]
+            ]
             replica.serve()
             start_load(stage, replica.name)
 
     def _link(self, replica: Replica, peer: str) -> str:
         rate = 12_500_000 if replica.is_depot else 1_000_000
-        return self.stage.link(replica, self.stage.replicas[peer], rate, self.random.uniform(0.005, 0.06)).address
+        return self.stage.link(
+            replica, self.stage.replicas[peer], rate, self.random.uniform(0.005, 0.06)
+        ).address
 
     def disturb(self, seconds: float) -> None:
         """Deals faults from a shuffled deck, at least once through."""
@@ -107,7 +111,7 @@ class Fleet:
     def _doom(self, replica: Replica) -> None:
         """Leaves a depot as the only one with the vans' latest commits, but not with its own.
 
-        Those have no other keeper, and losing them takes an operator's write-off: see the scenario `restores`.
+        Those have no other keeper. Losing them takes a write-off: see the scenario `restores`.
         """
         if replica.is_depot:
             replica.stop()
@@ -136,7 +140,9 @@ class Fleet:
                 if other not in (replica, depot):
                     self.stage.sync(depot, other)
             depot.must("revoke", replica.name)
-            replica.must("clone", f"127.0.0.1:{depot.port}", "--invite", "-", data=self.stage.invite(depot, replica))
+            replica.must(
+                "clone", f"127.0.0.1:{depot.port}", "--invite", "-", data=self.stage.invite(depot, replica)
+            )
             self.stage.read_token(replica)
             self.stage.keep_least(replica)
             replica.must("branch", SIDE_BRANCH)

@@ -17,7 +17,9 @@ LARGE = "size=200m"
 def _small_disk(stage: Stage, name: str) -> Iterator[Path | None]:
     path = stage.directory / name
     path.mkdir()
-    mounting = subprocess.run(["mount", "-t", "tmpfs", "-o", SMALL, "tmpfs", path], capture_output=True, check=False)
+    mounting = subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", SMALL, "tmpfs", path], capture_output=True, check=False
+    )
     if mounting.returncode:
         stage.record.note("skipped", text=f"no full disk was tried: {mounting.stderr.decode().strip()}")
         yield None
@@ -54,12 +56,16 @@ def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
         _fill(stage, client, round_)
         record.claim("reads go on", client.scan("once/").outcome, equals="ok")
         replica.kill(replica.processes())
-        record.claim("a full replica opens after a kill", CommandLine(replica).scan("once/").outcome, equals="ok")
+        record.claim(
+            "a full replica opens after a kill", CommandLine(replica).scan("once/").outcome, equals="ok"
+        )
         record.claim("it verifies", replica.run("verify").outcome, equals="ok")
         # The way out in docs/operations.md.
         for command in (["gc"], ["settings", "--version-days", "0", "--change-days", "0"], ["gc"]):
             step = replica.run(*command)
-            record.claim(f"`{' '.join(command)}` on {replica.name}'s full disk: {step.got}", step.outcome, equals="ok")
+            record.claim(
+                f"`{' '.join(command)}` on {replica.name}'s full disk: {step.got}", step.outcome, equals="ok"
+            )
         stamp = f"{replica.writer}/after-{round_}"
         again = CommandLine(replica).save({f"once/{stamp}": stamp}, 1_000_000)
         record.claim(f"{replica.name} saves again after `gc`: {again.got}", again.outcome, equals="ok")

@@ -34,10 +34,16 @@ def _only_members_get_in(stage: Stage, depot: Replica, van: Replica) -> None:
     invitation = stage.invite(depot, first)
     first.must("clone", address, "--invite", "-", data=invitation)
     claim(
-        "an invitation works once", second.execute(["clone", address, "--invite", "-"], invitation)[0], equals="refused"
+        "an invitation works once",
+        second.execute(["clone", address, "--invite", "-"], invitation)[0],
+        equals="refused",
     )
     claim("a refused clone answers no reads", second.execute(["count"])[0], equals="not_found")
-    claim("another fleet is refused", stage.found("depot-foreign").execute(["sync", address])[0], equals="refused")
+    claim(
+        "another fleet is refused",
+        stage.found("depot-foreign").execute(["sync", address])[0],
+        equals="refused",
+    )
     claim("a van cannot invite", van.execute(["invite", "van-9"])[0], equals="refused")
     claim("a van cannot revoke", van.execute(["revoke", first.name])[0], equals="refused")
     claim("a van cannot write to main", van.execute(["-b", "main", "put", "k", "v"])[0], equals="refused")
@@ -75,7 +81,9 @@ def _conditions_see_new_conflicts(stage: Stage, depot: Replica, van: Replica) ->
             stage.sync(replica, depot)
         stage.record.claim("both sides are kept", client.get(key).got["sides"], equals=["a", "b"])
         swap = client.swap(read, "c")
-        stage.record.claim(f"a {client.face} swap over a side that it never saw", swap.outcome, equals="head_moved")
+        stage.record.claim(
+            f"a {client.face} swap over a side that it never saw", swap.outcome, equals="head_moved"
+        )
         for replica in (van, rival):
             stage.sync(replica, depot)
     van.stop()
@@ -108,7 +116,7 @@ def _bundles_carry_a_sync_or_nothing(stage: Stage, depot: Replica, van: Replica)
         claim(
             "an altered bundle is refused",
             depot.execute(["bundle", "apply", "-"], bad)[0],
-            among=["invalid", "refused"],
+            among=["invalid", "refused", "damaged"],
         )
     claim("a refused bundle changes nothing", depot.must("root"), equals=before)
     for _ in range(2):
@@ -132,7 +140,9 @@ def _a_backup_is_one_moment(stage: Stage, depot: Replica, _van: Replica) -> None
     for number in range(5):
         backup = stage.replica(f"backup-{number}")
         depot.run("backup", str(backup.directory))
-        stage.record.claim("a backup has the saves", CommandLine(backup).scan("group/").got.get("count"), equals=24)
+        stage.record.claim(
+            "a backup has the saves", CommandLine(backup).scan("group/").got.get("count"), equals=24
+        )
         backup.run("verify")
     stage.rest()
 

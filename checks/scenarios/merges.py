@@ -30,7 +30,9 @@ def latest_writes(commits: set[Commit], key: str) -> set[str | None]:
 def _sides(replica: Replica, revision: str) -> dict[str, set[str | None]]:
     sides: dict[str, set[str | None]] = {key: {None} for key in KEYS}
     sides |= {row["key"]: {stamp_of(row)} for row in replica.must("scan", revision)}
-    return sides | {row["key"]: set(map(stamp_of, row["sides"])) for row in replica.must("conflicts", revision)}
+    return sides | {
+        row["key"]: set(map(stamp_of, row["sides"])) for row in replica.must("conflicts", revision)
+    }
 
 
 def _compare(stage: Stage, replica: Replica, commits: set[Commit]) -> None:

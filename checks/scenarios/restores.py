@@ -33,7 +33,9 @@ def _a_van_keeps_both_timelines(stage: Stage, depot: Replica, van: Replica) -> N
     _sync(stage, van, depot)
     timelines = ["first timeline", "second timeline"]
     stage.record.claim("both timelines are kept", client.get("both").got["sides"], equals=timelines)
-    stage.record.claim("an old value hides no newer one", client.get("later").got["sides"], equals=timelines[:1])
+    stage.record.claim(
+        "an old value hides no newer one", client.get("later").got["sides"], equals=timelines[:1]
+    )
 
 
 def _the_only_depot_takes_its_vans_work_back(stage: Stage, depot: Replica, vans: list[Replica]) -> None:
@@ -46,7 +48,9 @@ def _the_only_depot_takes_its_vans_work_back(stage: Stage, depot: Replica, vans:
     depot.serve()
     for van in vans * 2:
         stage.sync(van, depot)
-    stage.record.claim("the depot has the vans' work again", depot.must("root"), equals=vans[-1].must("root", "main"))
+    stage.record.claim(
+        "the depot has the vans' work again", depot.must("root"), equals=vans[-1].must("root", "main")
+    )
 
 
 def _a_lost_commit_is_written_off(stage: Stage, depot: Replica, van: Replica) -> None:
@@ -60,13 +64,19 @@ def _a_lost_commit_is_written_off(stage: Stage, depot: Replica, van: Replica) ->
     stage.sync(van, depot)
     kept = CommandLine(van).get("only-the-depot-wrote-this")
     stage.record.claim("an old depot takes nothing from a van", kept.got["value"], equals="newer work")
-    waiting = depot.must("status")[0]["waiting"]
-    stage.record.note("figure", text=f"waiting: {waiting}")
+    lost = [commit for waiting in depot.must("status")[0]["waiting"] for commit in waiting["needs"]]
+    stage.record.claim("`status` shows the lost commit", len(lost), equals=1)
+    depot.must("integrate", "--write-off", lost[0])
+    _sync(stage, van, depot)
 
 
 def _an_old_depot_admits_no_stranger(stage: Stage, depot: Replica, other: Replica) -> None:
     """A used invitation stays used, and a revoked van stays out, once the depot has met another."""
-    joiner, stranger, thief = stage.replica("van-joiner"), stage.replica("stranger"), stage.join(depot, "van-stolen")
+    joiner, stranger, thief = (
+        stage.replica("van-joiner"),
+        stage.replica("stranger"),
+        stage.join(depot, "van-stolen"),
+    )
     invitation = stage.invite(depot, joiner)
     copy = depot.copy()
     depot.serve()

@@ -21,7 +21,9 @@ def _flip(replica: Replica, path: Path, chance: random.Random, count: int, share
         data[offset] ^= 1 << chance.randrange(8)
     with path.open("r+b") as file:
         file.write(data)
-    replica.record.note("fault", replica.name, fault="flip", file=str(path.relative_to(replica.directory)), at=offsets)
+    replica.record.note(
+        "fault", replica.name, fault="flip", file=str(path.relative_to(replica.directory)), at=offsets
+    )
 
 
 def _files(replica: Replica, pattern: str) -> list[Path]:
@@ -79,7 +81,9 @@ def _mend(stage: Stage, depot: Replica, van: Replica) -> None:
         van.stop()
     else:
         repair = van.run("verify", "--repair-from", f"127.0.0.1:{depot.port}")
-        stage.record.claim(f"`verify --repair-from` mends {van.name}: {repair.got}", repair.outcome, equals="ok")
+        stage.record.claim(
+            f"`verify --repair-from` mends {van.name}: {repair.got}", repair.outcome, equals="ok"
+        )
     stage.record.note("excuse", van.name, errors=[])
 
 
@@ -96,7 +100,9 @@ def _clone_from_damage(stage: Stage, depot: Replica) -> Replica:
     CommandLine(van).scan("once/base/")
     van.run("count", "--prefix", "once/base/", whole=KEYS)
     source.run("verify", "--repair-from", f"127.0.0.1:{depot.port}")
-    stage.record.claim("the clone finishes after the repair", done or van.run(*clone, data=invitation).ok, equals=True)
+    stage.record.claim(
+        "the clone finishes after the repair", done or van.run(*clone, data=invitation).ok, equals=True
+    )
     stage.record.note("excuse", van.name, errors=[])
     return van
 
@@ -116,7 +122,10 @@ def run(stage: Stage) -> None:
                 stage.sync(van, depot)
             if batch == 8:
                 van.run("gc")
-    for_each(lambda van: _rot_anywhere(stage, van) if van in rotting else _mend(stage, depot, van), rotting + mended)
+    for_each(
+        lambda van: _rot_anywhere(stage, van) if van in rotting else _mend(stage, depot, van),
+        rotting + mended,
+    )
     vans = [*rotting, *mended, _clone_from_damage(stage, depot)]
     for van in rotting + vans:
         stage.sync(van, depot)

@@ -41,7 +41,9 @@ class Transfer:
         while not self.finished and time.monotonic() < deadline:
             self.attempts += 1
             if self.invitation:
-                self.finished = self.van.run("clone", self.link.address, "--invite", "-", data=self.invitation).ok
+                self.finished = self.van.run(
+                    "clone", self.link.address, "--invite", "-", data=self.invitation
+                ).ok
             else:
                 self.finished = self.stage.sync(self.van, self.depot, self.link).ok
             time.sleep(0.2)
@@ -89,8 +91,12 @@ def run(stage: Stage) -> None:
     for thread in threads:
         thread.join()
     stage.rest()
-    stage.record.claim("every transfer finishes", [each.van.name for each in transfers if not each.finished], equals=[])
-    stage.record.note("figure", text=f"{TRANSFERS} transfers took {sum(each.attempts for each in transfers)} attempts")
+    stage.record.claim(
+        "every transfer finishes", [each.van.name for each in transfers if not each.finished], equals=[]
+    )
+    stage.record.note(
+        "figure", text=f"{TRANSFERS} transfers took {sum(each.attempts for each in transfers)} attempts"
+    )
     vans = [transfer.van for transfer in transfers]
     for _ in ("upload", "download"):
         depot.run("integrate")

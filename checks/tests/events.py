@@ -1,0 +1,56 @@
+"""Short ways to write a record by hand."""
+
+from dataclasses import replace
+
+from checks.record import Event
+
+
+def save(
+    start: float, rows: dict[str, str], outcome: str = "ok", replica: str = "van", life: int = 0
+) -> Event:
+    got = {"root": f"root after {rows}", "origin": "m+saves"}
+    return Event(
+        "save", replica, life, "http", start, start + 1, outcome, {"rows": rows, "branch": None}, got
+    )
+
+
+def swap(start: float, key: str, saw: list[str | None], stamp: str, outcome: str = "ok") -> Event:
+    event = save(start, {key: stamp}, outcome)
+    event.sent |= {"key": key, "saw": saw, "guard": "key"}
+    return event
+
+
+def get(start: float, key: str, value: str | None, length: float = 1) -> Event:
+    got = {"value": value, "sides": [value], "root": f"root at {start}", "origin": "m+saves"}
+    outcome = "absent" if value is None else "ok"
+    return Event("get", "van", 0, "http", start, start + length, outcome, {"key": key, "branch": None}, got)
+
+
+def scan(start: float, rows: dict[str, str], replica: str = "van", life: int = 0) -> Event:
+    got = {
+        "rows": rows,
+        "conflicted": [],
+        "digest": str(rows),
+        "root": f"root of {rows}",
+        "origin": "m+saves",
+    }
+    return Event("scan", replica, life, "http", start, start + 1, "ok", {"prefix": "", "branch": None}, got)
+
+
+def note(kind: str, start: float, replica: str = "van", life: int = 0, **got: object) -> Event:
+    return Event(kind, replica, life, "", start, start, got=got)
+
+
+def final(rows: dict[str, str], conflicts: dict[str, list[str]] | None = None, replica: str = "end") -> Event:
+    names = {"mainline": "m", "root": f"root of {rows}", "digest": str(rows)}
+    return note("final", 99, replica, 0, rows=rows, conflicts=conflicts or {}, **names)
+
+
+def mainline(start: float, name: str, ledger: list[str], replica: str = "van") -> Event:
+    event = note("mainline", start, replica, id=name, root=f"root of {name}", ledger=ledger)
+    event.sent = {"asked": [start - 1, start]}
+    return event
+
+
+def doctored(event: Event, outcome: str | None = None, **got: object) -> Event:
+    return replace(event, outcome=outcome or event.outcome, got=event.got | got)

@@ -1,0 +1,194 @@
+"""Each rule passes a sound record, and refuses it once one event is doctored."""
+
+import pytest
+
+from checks.harness.values import expand, stamp_of
+from checks.record import Event
+from checks.rules import RULES, judge
+from checks.tests.events import doctored, final, get, mainline, note, save, scan, swap
+
+A, B = {"once/van.0/a": "a"}, {"once/van.0/b": "b"}
+OLD, NEW = {"group/g/0": "1", "group/g/1": "1"}, {"group/g/0": "2", "group/g/1": "2"}
+R, S = "register/van.0", "shared/0"
+RESTORE = note("restore", 6, copied_at=2)
+SYNC = Event("sync", "van", 1, "cli", 8, 9, "ok", {"peer": "depot", "peer_life": 0}, {"same_mainline": True})
+COUNT = Event("count", "van", sent={"whole": 9}, got={"count": 9})
+RIVALS = [swap(0, S, [None], "a"), swap(0, S, [None], "b")]
+CONFLICT = doctored(get(2, S, "b"), sides=["a", "b"], conflict=True)
+
+# The rule, the events before, a sound last event, and a doctored one.
+CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
+    "a save is lost in a crash": ("no_read_lacks_an_earlier_save", [save(0, A)], scan(2, A), scan(2, {})),
+    "a key that was read goes away": (
+        "no_read_lacks_an_earlier_save",
+        [save(0, A, "unknown"), scan(2, A)],
+        scan(4, A),
+        scan(4, {}),
+    ),
+    "a copy lacks a save from before it": (
+        "no_read_lacks_an_earlier_save",
+        [save(0, A), save(3, B), RESTORE],
+        scan(7, A, life=1),
+        scan(7, {}, life=1),
+    ),
+    "a restored van does not take its work back": (
+        "no_read_lacks_an_earlier_save",
+        [save(3, B), scan(4, B, "depot"), RESTORE, SYNC],
+        scan(10, B, life=1),
+        scan(10, {}, life=1),
+    ),
+    "a save never reaches mainline": (
+        "saves_reach_the_final_mainline",
+        [save(0, A), save(3, B), RESTORE],
+        final(A),
+        final(B),
+    ),
+    "a restore hides work that a depot had": (
+        "saves_reach_the_final_mainline",
+        [save(3, B), scan(4, B, "depot"), RESTORE],
+        final(B),
+        final({}),
+    ),
+    "an old value wins": (
+        "saves_reach_the_final_mainline",
+        [save(0, OLD), save(2, NEW)],
+        final(NEW),
+        final(OLD),
+    ),
+    "a refused save shows": (
+        "reads_show_only_what_was_saved",
+        [save(0, A, "head_moved")],
+        scan(2, {}),
+        scan(2, A),
+    ),
+    "keys are out of order": (
+        "reads_show_only_what_was_saved",
+        [],
+        scan(2, {}),
+        doctored(scan(2, {}), ordered=False),
+    ),
+    "two saves are mixed": (
+        "no_read_mixes_saves",
+        [save(0, OLD), save(2, NEW)],
+        scan(2, NEW),
+        scan(2, OLD | {"group/g/1": "2"}),
+    ),
+    "half a save shows": ("no_read_mixes_saves", [save(0, OLD)], scan(0, {}), scan(0, {"group/g/0": "1"})),
+    "a read is stale": (
+        "registers_are_linearizable",
+        [save(0, {R: "a"}), save(2, {R: "b"})],
+        get(2.5, R, "a"),
+        get(4, R, "a"),
+    ),
+    "two swaps win": (
+        "registers_are_linearizable",
+        [save(0, {R: "a"}), swap(2, R, ["a"], "b")],
+        swap(2, R, ["a"], "c", "head_moved"),
+        swap(2, R, ["a"], "c"),
+    ),
+    "a swap is refused for nothing": (
+        "registers_are_linearizable",
+        [save(0, {R: "a"}), swap(4, R, ["a"], "c", "head_moved")],
+        swap(2, R, ["a"], "b", "unknown"),
+        swap(6, R, ["a"], "b", "unknown"),
+    ),
+    "an unanswered write comes and goes": (
+        "registers_are_linearizable",
+        [save(0, {R: "a"}), save(2, {R: "b"}, "unknown"), get(4, R, "a"), get(6, R, "b")],
+        get(8, R, "b"),
+        get(8, R, "a"),
+    ),
+    "equal contents have two roots": (
+        "equal_contents_have_equal_roots",
+        [scan(0, {})],
+        scan(2, {}),
+        doctored(scan(2, {}), root="another"),
+    ),
+    "one root has two contents": (
+        "equal_contents_have_equal_roots",
+        [save(0, A, "unknown"), scan(0, {})],
+        scan(2, A),
+        doctored(scan(2, A), root="root of {}"),
+    ),
+    "the order of merges matters": (
+        "equal_commits_give_equal_mainlines",
+        [mainline(1, "m", ["1", "2"])],
+        mainline(3, "m", ["1", "2"], "depot"),
+        mainline(3, "n", ["1", "2"], "depot"),
+    ),
+    "a mainline loses a commit": (
+        "equal_commits_give_equal_mainlines",
+        [mainline(1, "m", ["1", "2"])],
+        mainline(3, "n", ["1", "2", "3"]),
+        mainline(3, "n", ["1", "3"]),
+    ),
+    "a read has no origin": ("reads_name_their_origin", [], scan(0, {}), doctored(scan(0, {}), origin=None)),
+    "a read names the wrong origin": (
+        "reads_name_their_origin",
+        [mainline(1, "m", ["1"])],
+        scan(2, {}),
+        doctored(scan(2, {}), origin="m"),
+    ),
+    "replicas end apart": ("all_end_alike", [final({})], final({}), doctored(final({}), mainline="n")),
+    "a side is dropped": (
+        "shared_keys_hold_their_latest_writes",
+        RIVALS,
+        final({S: "b"}, {S: ["a", "b"]}),
+        final({S: "b"}),
+    ),
+    "a resolved side comes back": (
+        "shared_keys_hold_their_latest_writes",
+        [*RIVALS, swap(2, S, ["a", "b"], "c")],
+        final({S: "c"}),
+        final({S: "c"}, {S: ["a", "c"]}),
+    ),
+    "a conflict is not flagged": (
+        "conflicts_are_reported",
+        RIVALS,
+        CONFLICT,
+        doctored(CONFLICT, conflict=False),
+    ),
+    "a head lacks a node": (
+        "nothing_fails_without_a_cause",
+        [note("excuse", 0, "depot", errors=["damaged"])],
+        doctored(note("verify", 1, "depot"), "damaged"),
+        doctored(note("verify", 1), "damaged"),
+    ),
+    "a client crashes": ("nothing_fails_without_a_cause", [], save(0, A, "unknown"), save(0, A, "crashed")),
+    "half a clone answers": (
+        "unfinished_clones_answer_no_reads",
+        [note("excuse", 0, errors=["not_found"])],
+        doctored(COUNT, "not_found", count=None),
+        doctored(COUNT, count=4),
+    ),
+    "a bound is passed": (
+        "claims_hold",
+        [],
+        note("claim", 0, what="cost", actual=1.4, at_most=1.4),
+        note("claim", 0, what="cost", actual=1.41, at_most=1.4),
+    ),
+    "the fleet never goes quiet": (
+        "claims_hold",
+        [],
+        note("claim", 0, what="quiet", actual=True, equals=True),
+        note("claim", 0, what="quiet", actual=False, equals=True),
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_doctored_record_is_refused(case: str) -> None:
+    rule, before, sound, unsound = CASES[case]
+    assert judge([*before, sound]) == {}
+    assert rule in judge([*before, unsound])
+
+
+def test_every_rule_is_shown_to_fail() -> None:
+    assert {rule for rule, *_ in CASES.values()} == {rule.__name__ for rule in RULES}
+
+
+def test_one_wrong_byte_spoils_a_stamp() -> None:
+    value = expand("stamp", 50)
+    assert stamp_of({"value": value}) == "stamp"
+    for index in range(len(value)):
+        assert stamp_of({"value": value[:index] + "~" + value[index + 1 :]}) != "stamp"
