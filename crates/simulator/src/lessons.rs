@@ -50,6 +50,13 @@ impl World {
         self.work(index, Task::Commit);
     }
 
+    fn collect_a_day_later(&mut self, index: usize) {
+        self.machines[index].clock_error.store(24 * 3600, Relaxed);
+        let replica = self.machines[index].replica.clone().unwrap();
+        replica.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+        replica.gc().unwrap();
+    }
+
     fn fail_disk_after(&mut self, index: usize, operations: u64) {
         self.machines[index].is_ailing = true;
         self.machines[index].disk.fail_after(operations);
@@ -126,11 +133,11 @@ fn a_van_that_collects_between_steps_keeps_following_its_relay() {
 #[test]
 fn a_depot_cloned_while_mainline_moves_has_every_change() {
     let plan = || Plan { slow_jobs_in_sixteen: 2, ..fleet(1, 0, 0) };
-    rehearse(plan, 0..30, "clone: succeeds", async |world, _| {
+    rehearse(plan, 0..30, "clone: succeeds", async |world, variation| {
         then(world, 0.0, |it| it.enlist(Role::Depot)).await;
-        for value in 0..12 {
+        for value in 0..25 {
             then(world, 0.0, |it| it.commit(0, "key", value)).await;
-            then(world, 0.3, |it| it.work(0, Task::Integrate)).await;
+            then(world, 0.02 * (1 + variation % 5) as f64, |it| it.work(0, Task::Integrate)).await;
         }
     });
 }

@@ -151,7 +151,8 @@ impl World {
         for index in self.all(|it| it.role == Role::Van && !it.has_left) {
             let machine = &self.machines[index];
             let name = format!("crew/{}", machine.name);
-            let mark = Edit::put(format!("visit-{}", machine.name), format!("{:?}", machine.known.mainline));
+            let base = machine.known.branches[&name].sealed.origin.mainline;
+            let mark = Edit::put(format!("visit-{}", machine.name), format!("{base:?}"));
             let saved = self.save(index, &name, vec![mark]);
             self.judge(index, saved.map_err(Problem::from));
             self.sync(index, depot);

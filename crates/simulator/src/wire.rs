@@ -18,7 +18,7 @@ use crate::trace;
 /// A writer waits while this much is queued before it, as with a socket's buffer.
 const BUFFERED: Duration = Duration::from_millis(100);
 /// Shorter writes hold no change, so they are not worth altering.
-const SHORTEST_ALTERED: usize = 200;
+const SHORTEST_ALTERED: usize = 80;
 
 /// How a connection breaks.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -130,7 +130,7 @@ impl State {
     fn send(&mut self, side: usize, mut bytes: Vec<u8>) {
         let way = &mut self.ways[side];
         if let Some(random) = way.altering.as_mut().filter(|_| bytes.len() >= SHORTEST_ALTERED)
-            && random.below(3) == 0
+            && random.below(4) == 0
         {
             // A change comes last in its message.
             let reach = random.pick(&[40, bytes.len()]);
