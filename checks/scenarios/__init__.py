@@ -3,13 +3,14 @@
 from collections.abc import Callable
 
 from checks.harness.stage import Stage
-from checks.scenarios import cuts, fleet, full_disk, manual, merges, restores, rot, transfers
+from checks.scenarios import cuts, fleet, full_disk, manual, merges, power, restores, rot, transfers
 
 SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "fleet": fleet.run,
     "transfers": transfers.run,
     "cuts": cuts.run,
     "full-disk": full_disk.run,
+    "power": power.run,
     "rot": rot.run,
     "merges": merges.run,
     "restores": restores.run,

@@ -140,9 +140,9 @@ class Fleet:
                 if other not in (replica, depot):
                     self.stage.sync(depot, other)
             depot.must("revoke", replica.name)
-            replica.must(
-                "clone", f"127.0.0.1:{depot.port}", "--invite", "-", data=self.stage.invite(depot, replica)
-            )
+            invitation = self.stage.invite(depot, replica)
+            clone = replica.run("clone", f"127.0.0.1:{depot.port}", "--invite", "-", data=invitation)
+            self.stage.record.claim(f"{replica.name} joins again: {clone.got}", clone.outcome, equals="ok")
             self.stage.read_token(replica)
             self.stage.keep_least(replica)
             replica.must("branch", SIDE_BRANCH)

@@ -1,33 +1,12 @@
 """A van and a depot on small file systems that really fill up. Needs the right to mount a tmpfs."""
 
-import subprocess
-from collections.abc import Iterator
-from contextlib import contextmanager
-from pathlib import Path
-
 from checks.harness.clients import Client, CommandLine
+from checks.harness.disks import enlarge, small_disk
 from checks.harness.replica import Replica
 from checks.harness.stage import Stage, eventually
 
-SMALL = "size=24m"
-LARGE = "size=200m"
-
-
-@contextmanager
-def _small_disk(stage: Stage, name: str) -> Iterator[Path | None]:
-    path = stage.directory / name
-    path.mkdir()
-    mounting = subprocess.run(
-        ["mount", "-t", "tmpfs", "-o", SMALL, "tmpfs", path], capture_output=True, check=False
-    )
-    if mounting.returncode:
-        stage.record.note("skipped", text=f"no full disk was tried: {mounting.stderr.decode().strip()}")
-        yield None
-        return
-    try:
-        yield path
-    finally:
-        subprocess.run(["umount", "--lazy", path], check=True)
+SMALL_MB = 24
+LARGE_MB = 200
 
 
 def _fill(stage: Stage, client: Client, round_: int) -> None:
@@ -75,7 +54,10 @@ def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
 
 
 def run(stage: Stage) -> None:
-    with _small_disk(stage, "depot-disk") as depot_disk, _small_disk(stage, "van-disk") as van_disk:
+    with (
+        small_disk(stage, "depot-disk", SMALL_MB) as depot_disk,
+        small_disk(stage, "van-disk", SMALL_MB) as van_disk,
+    ):
         if not (depot_disk and van_disk):
             return
         depot = stage.found(parent=depot_disk)
@@ -85,7 +67,7 @@ def run(stage: Stage) -> None:
         for replica in (van, depot):
             _fill_and_free(stage, replica, depot)
 
-        subprocess.run(["mount", "-o", f"remount,{LARGE}", depot_disk], check=True)
+        enlarge(depot_disk, LARGE_MB)
         stage.load(depot, "once/large/", 1500, 24_000)
         depot.must("integrate")
         van.stop()
@@ -95,7 +77,7 @@ def run(stage: Stage) -> None:
         stage.record.claim("it still reads", CommandLine(van).scan("once/van-1").outcome, equals="ok")
         van.peers = [stage.link(van, depot).address]
         van.serve()
-        subprocess.run(["mount", "-o", f"remount,{LARGE}", van_disk], check=True)
+        enlarge(van_disk, LARGE_MB)
         caught_up = eventually(lambda: van.must("root")[0]["root"] == depot.must("root")[0]["root"])
         stage.record.claim("`serve` carries on once there is room", caught_up, equals=True)
         stage.conclude([depot, van])

@@ -12,6 +12,7 @@ from checks.harness.workload import Worker
 TRANSFERS = 50
 BASE_KEYS = 1500
 NEW_KEYS = 1500
+MOST_REFUSALS = 3
 RATE = 125_000
 TRICKLE = 3000
 """The links' rate until all the transfers have begun, so that none ends before the last starts."""
@@ -29,6 +30,7 @@ class Transfer:
         self.link = stage.link(self.van, depot, TRICKLE, stage.random(name).uniform(0.025, 0.15))
         self.finished = False
         self.attempts = 0
+        self.refusals = 0
         self.worker = Worker(stage, CommandLine(self.van))
         if clones:
             stage.record.note("excuse", name, errors=["not_found"])
@@ -41,11 +43,11 @@ class Transfer:
         while not self.finished and time.monotonic() < deadline:
             self.attempts += 1
             if self.invitation:
-                self.finished = self.van.run(
-                    "clone", self.link.address, "--invite", "-", data=self.invitation
-                ).ok
+                attempt = self.van.run("clone", self.link.address, "--invite", "-", data=self.invitation)
             else:
-                self.finished = self.stage.sync(self.van, self.depot, self.link).ok
+                attempt = self.stage.sync(self.van, self.depot, self.link)
+            self.finished = attempt.ok
+            self.refusals += "the peer refused" in attempt.got.get("message", "")
             time.sleep(0.2)
         self.stage.record.note("excuse", self.van.name, errors=[])
 
@@ -97,6 +99,8 @@ def run(stage: Stage) -> None:
     stage.record.note(
         "figure", text=f"{TRANSFERS} transfers took {sum(each.attempts for each in transfers)} attempts"
     )
+    refusals = max(transfer.refusals for transfer in transfers)
+    stage.record.claim("times that one transfer lost its data to collection", refusals, at_most=MOST_REFUSALS)
     vans = [transfer.van for transfer in transfers]
     for _ in ("upload", "download"):
         depot.run("integrate")

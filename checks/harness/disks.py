@@ -1,0 +1,62 @@
+"""Small file systems of the run's own, which fill up or lose power. Mounting them takes root."""
+
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from checks.harness.stage import Stage
+
+
+def _run(*command: str | Path) -> None:
+    subprocess.run(command, check=True, capture_output=True)
+
+
+@contextmanager
+def _mounted(stage: Stage, path: Path, *source: str | Path) -> Iterator[bool]:
+    path.mkdir()
+    try:
+        _run("mount", *source, path)
+    except subprocess.CalledProcessError as refusal:
+        stage.record.note("skipped", text=f"cannot mount a file system: {refusal.stderr.decode().strip()}")
+        yield False
+        return
+    try:
+        yield True
+    finally:
+        _run("umount", "--lazy", path)
+
+
+@contextmanager
+def small_disk(stage: Stage, name: str, megabytes: int) -> Iterator[Path | None]:
+    path = stage.directory / name
+    with _mounted(stage, path, "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs") as mounted:
+        yield path if mounted else None
+
+
+def enlarge(disk: Path, megabytes: int) -> None:
+    _run("mount", "-o", f"remount,size={megabytes}m", disk)
+
+
+def _image(disk: Path) -> Path:
+    return disk.with_suffix(".image")
+
+
+@contextmanager
+def cached_disk(stage: Stage, name: str) -> Iterator[Path | None]:
+    """An ext4 file system in an image, which gets only what the kernel has written out of its cache."""
+    path = stage.directory / name
+    _run("/sbin/mkfs.ext4", "-q", "-E", "lazy_itable_init=0", _image(path), "1G")
+    with _mounted(stage, path, "-o", "loop,commit=600", _image(path)) as mounted:
+        yield path if mounted else None
+
+
+def cut_power(disk: Path) -> None:
+    """Mounts the image as it is now, without what is still in the cache. Nothing may be using the disk."""
+    image, copy = _image(disk), disk.with_suffix(".copy")
+    written = None
+    while written != (written := image.stat().st_mtime_ns):
+        _run("cp", "--sparse=always", image, copy)
+    _run("umount", disk)
+    copy.replace(image)
+    _run("mount", "-o", "loop,commit=600", image, disk)
