@@ -38,7 +38,8 @@ def updates(entries: Entries[Data], named: dict[str, Data]) -> Iterable[tuple[Da
     return chain(pairs(entries), named.items())
 
 
-class Ordered(Mapping[bytes, bytes]):
+# Keys come out as bytes, but saying so here would make type checkers reject `"key" in branch`.
+class Ordered(Mapping[Any, bytes]):
     """A mapping in the order of its keys' bytes."""
 
     __slots__ = ()
@@ -130,7 +131,7 @@ class Items(ItemsView[bytes, bytes]):
         return self._mapping.scan(reverse=True)
 
 
-class Writable(Ordered, MutableMapping[bytes, bytes]):
+class Writable(Ordered, MutableMapping[Any, bytes]):
     """An ordered mapping whose methods that read and then write are atomic."""
 
     __slots__ = ()

@@ -114,6 +114,7 @@ fn unbox(inner: Boxed) -> Error {
     }
     attempt::<Error>(inner)
         .or_else(attempt::<larch_store::Error>)
+        .or_else(attempt::<larch_formats::Error>)
         .or_else(attempt::<larch_transfer::Error>)
         .unwrap_or_else(|inner| Error::Tree(larch_tree::Error::Other(inner)))
 }
@@ -123,6 +124,17 @@ impl From<larch_tree::Error> for Error {
         match error {
             larch_tree::Error::Other(inner) => unbox(inner),
             error => Error::Tree(error),
+        }
+    }
+}
+
+impl From<larch_formats::Error> for Error {
+    fn from(error: larch_formats::Error) -> Error {
+        match error {
+            larch_formats::Error::Io(error) => error.into(),
+            larch_formats::Error::Spill(_) => std::io::Error::other(error).into(),
+            larch_formats::Error::Tree(error) => error.into(),
+            error => Error::Invalid(error.to_string()),
         }
     }
 }

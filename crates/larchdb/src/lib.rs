@@ -25,6 +25,7 @@ pub mod bundle;
 mod encoding;
 mod environment;
 mod error;
+pub mod files;
 mod history;
 #[cfg(feature = "http")]
 pub mod http;

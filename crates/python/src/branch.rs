@@ -1,7 +1,7 @@
 //! Saving to a branch.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::PathBuf;
 
 use larch_formats::{Format, Keep, ReadOptions, Sorter};
@@ -33,7 +33,7 @@ enum Chosen {
 struct Abandonable<'a>(File, &'a Abandoned);
 
 impl Read for Abandonable<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.1.check().and_then(|()| self.0.read(buffer))
     }
 }
@@ -108,14 +108,15 @@ impl Branch {
         let options = ReadOptions { format, key, keep, skip_missing, encoding };
         let (branch, dir) = (self.branch.get()?.clone(), self.dir.clone());
         interruptibly(py, move |abandoned| {
-            let read = larch_formats::read(Abandonable(File::open(path)?, abandoned), &options, &dir)?;
-            if replace && read.rows == 0 {
-                return Err(invalid("the file has no rows, so replacing would delete every key"));
-            }
-            let mut keys = 0;
-            let sorted = abandoned.guard(read.edits).inspect(|_| keys += 1);
-            if replace { branch.replace(sorted) } else { branch.import(sorted) }?;
-            Ok((keys, read.rows - keys, read.skipped.count, read.notes))
+            let named =
+                |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+            let read = larch_formats::read(
+                Abandonable(File::open(&path).map_err(named)?, abandoned),
+                &options,
+                &dir,
+            )?;
+            let done = branch.import_file(read, replace, || abandoned.check())?;
+            Ok((done.rows, done.repeats, done.skipped, done.notes))
         })
     }
 

@@ -43,7 +43,7 @@ impl From<larch_formats::Error> for Failure {
     fn from(error: larch_formats::Error) -> Failure {
         match error {
             larch_formats::Error::Io(error) => error.into(),
-            error => larchdb::Error::from(larch_tree::Error::from(error)).into(),
+            error => larchdb::Error::from(error).into(),
         }
     }
 }

@@ -10,7 +10,8 @@ use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::ProgressBar;
 use larch_formats::{Format, Keep, ReadOptions};
-use larchdb::{Branch, KeyRange, Snapshot};
+use larchdb::files::Imported;
+use larchdb::{KeyRange, Snapshot};
 
 use super::changes::Tally;
 use super::write::print_save;
@@ -67,19 +68,20 @@ pub fn import(context: &mut Context, import: Import) -> Result<()> {
     let input = progress::bar("Reading", template, length.unwrap_or(0)).wrap_read(input);
     let read =
         larch_formats::read(input, &options, replica.dir()).map_err(from_formats).with_context(failed)?;
-    let (rows, skipped, notes) = (read.rows, read.skipped.count, read.notes.clone());
     let before = branch.snapshot()?;
-    let (keys, saved) = save(&branch, read, replace).with_context(failed)?;
+    let count = progress::counter(progress::bar("Saving", progress::KEYS, read.rows));
+    let Imported { rows: keys, repeats, skipped, notes, saved } =
+        branch.import_file(read, replace, count).with_context(failed)?;
 
     notes.iter().for_each(|note| context.out.note(note));
     let mut done = format!("Imported {}", show::count(keys, "row"));
-    if rows > keys {
-        done += &format!(", passing over {}", show::count(rows - keys, "repeat"));
+    if repeats > 0 {
+        done += &format!(", passing over {}", show::count(repeats, "repeat"));
     }
     if skipped > 0 {
         done += &format!(", and left out {} with no id", show::count(skipped, "record"));
     }
-    let row = Row::new().with("imported", keys).with("repeats", rows - keys).with("skipped", skipped);
+    let row = Row::new().with("imported", keys).with("repeats", repeats).with("skipped", skipped);
     print_save(context, &done, row, branch.name(), &saved)?;
     if context.out.is_terminal && !context.out.json && !before.is_empty() {
         note_effect(context, &before, &saved)?;
@@ -97,21 +99,6 @@ fn note_effect(context: &mut Context, before: &Snapshot, after: &Snapshot) -> Re
         _ => context.out.note(format_args!("{bound}{tally}. `larch undo` takes the import back")),
     }
     Ok(())
-}
-
-fn save(branch: &Branch, read: larch_formats::Import, replace: bool) -> Result<(u64, Snapshot)> {
-    // An empty input is far more often a failed pipe than a wish to delete everything.
-    if replace && read.rows == 0 {
-        return Err(invalid(format!(
-            "it has no rows, so --replace would delete every key on {}",
-            branch.name()
-        )));
-    }
-    let mut keys = 0;
-    let edits = progress::counted(progress::bar("Saving", progress::KEYS, read.rows), read.edits);
-    let edits = edits.inspect(|_| keys += 1);
-    let saved = if replace { branch.replace(edits)? } else { branch.import(edits)? };
-    Ok((keys, saved))
 }
 
 #[derive(Args)]

@@ -30,13 +30,15 @@ pub fn busy<T>(message: &'static str, work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// Moves `bar` as items pass, in steps, because a bar reads the clock at every move.
-pub fn counted<I: Iterator>(bar: ProgressBar, items: I) -> impl Iterator<Item = I::Item> {
-    const STEP: usize = 1024;
-    items.enumerate().map(move |(index, item)| {
-        if index % STEP == 0 {
-            bar.set_position(index as u64);
+/// Counts calls on `bar`, in steps, because a bar reads the clock at every move.
+pub fn counter(bar: ProgressBar) -> impl FnMut() -> std::io::Result<()> {
+    const STEP: u64 = 1024;
+    let mut count = 0;
+    move || {
+        count += 1;
+        if count % STEP == 0 {
+            bar.set_position(count);
         }
-        item
-    })
+        Ok(())
+    }
 }

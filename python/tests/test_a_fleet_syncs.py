@@ -1,0 +1,38 @@
+from pathlib import Path
+
+import larchdb
+import pytest
+from larchdb import InvalidError, NotFoundError, PeerError, RefusedError, Replica
+
+
+def test_a_serving_van_follows_mainline(depot: Replica, tmp_path: Path) -> None:
+    with depot.serve("127.0.0.1:0") as server:
+        van = larchdb.clone(server.address, tmp_path / "van", depot.invite("van-1"))
+        van.branch()["a"] = "1"
+        watch = van.watch("main")
+        assert watch.wait(0) is None
+        with van.serve(peers=[server.address]):
+            moved = watch.wait(60)
+        assert moved is not None and list(moved.changes()) == [(b"a", None, b"1")]
+        assert van.history_from(server.address, "a").writes[0].commit.author == "van-1"
+    assert depot.status().mainline_root == van.snapshot("main").root
+    assert van.gc().live_nodes > 0
+    assert van.verify().damaged == 0
+
+
+def test_each_failure_has_its_own_class(depot: Replica, tmp_path: Path) -> None:
+    with pytest.raises(NotFoundError):
+        larchdb.open(tmp_path / "nowhere")
+    with depot.serve("127.0.0.1:0") as server:
+        van = larchdb.clone(server.address, tmp_path / "van", depot.invite("van-1"))
+        with pytest.raises(InvalidError, match="served already"):
+            depot.serve("127.0.0.1:0")
+        with pytest.raises(PeerError):
+            van.serve(server.address)
+        with pytest.raises(RefusedError):
+            van.branch("main")
+        depot.revoke("van-1")
+        with pytest.raises(RefusedError):
+            van.sync(server.address)
+    assert [(it.name, it.revoked) for it in depot.members()] == [("depot-1", False), ("van-1", True)]
+    depot.serve("127.0.0.1:0").stop()

@@ -1,0 +1,80 @@
+"""Ctrl-C and fork, each in a process of its own."""
+
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from larchdb import Branch, Replica
+
+START = "import larchdb, os, socket, sys; db = larchdb.open(sys.argv[1]); main = db.branch()\n"
+
+INTERRUPTED = """
+import signal
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+silent = socket.create_server(("127.0.0.1", 0))
+try:
+    signal.setitimer(signal.ITIMER_REAL, 0.2)
+    {wait}
+except KeyboardInterrupt:
+    print("interrupted", flush=True)
+input()
+main["after"] = "1"
+"""
+
+FORKED = """
+main.update((str(number), "value" * 40) for number in range(20_000))
+snapshot, items = main.snapshot(), main.scan()
+with db.serve("127.0.0.1:0") as server, main.transaction() as entries:
+    entries["parent"] = "1"
+    if os.fork() == 0:
+        for use in (main.log, snapshot.log, items.__next__, server.stop, lambda: larchdb.open(db.path)):
+            try:
+                use()
+            except larchdb.ForkError:
+                print("refused", flush=True)
+        snapshot = items = main = db = None
+        os._exit(0)
+    os.wait()
+main.clear()
+db.gc()
+print(len(list(items)), db.verify().damaged)
+"""
+
+
+@contextmanager
+def running(depot: Replica, script: str) -> Iterator[subprocess.Popen[str]]:
+    command = [sys.executable, "-c", START + script, str(depot.path)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize(
+    "wait",
+    [
+        "next(main.watch())",
+        "main['late'] = '1'",
+        "main.update(late='1')",
+        "main.clear()",
+        "main.pop('before')",
+        "db.sync('127.0.0.1:%d' % silent.getsockname()[1])",
+    ],
+)
+def test_ctrl_c_ends_a_wait_and_its_save_never_lands(depot: Replica, main: Branch, wait: str) -> None:
+    main["before"] = "1"
+    with ExitStack() as stack:
+        with main.transaction():
+            process = stack.enter_context(running(depot, INTERRUPTED.format(wait=wait)))
+            assert process.stdout and process.stdout.readline() == "interrupted\n"
+        process.communicate("\n", timeout=60)
+        assert process.returncode == 0
+    assert list(main) == [b"after", b"before"]
+
+
+def test_a_forked_child_is_refused_and_leaves_its_parent_alone(depot: Replica) -> None:
+    with running(depot, FORKED) as process:
+        assert process.communicate(timeout=60)[0].split() == ["refused"] * 5 + ["20000", "0"]
