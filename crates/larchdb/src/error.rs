@@ -19,6 +19,8 @@ pub enum Error {
     UnfinishedClone(PathBuf),
     #[error("the branch is at {found}, not at {expected}; read it again and retry")]
     HeadMoved { expected: Hash, found: Hash },
+    #[error("the data is not as the condition expects; read it again and retry")]
+    Unmet,
     #[error("no {kind} is called {name:?}")]
     NotFound { kind: &'static str, name: String },
     #[error("a {kind} called {name:?} already exists")]
@@ -80,7 +82,7 @@ impl Error {
         match self {
             Error::Transfer(larch_transfer::Error::Shelf(_)) => ErrorKind::Disk,
             Error::Shared(error) => error.kind(),
-            Error::HeadMoved { .. } => ErrorKind::HeadMoved,
+            Error::HeadMoved { .. } | Error::Unmet => ErrorKind::HeadMoved,
             Error::UnfinishedClone(_)
             | Error::NotFound { .. }
             | Error::NotRetained(_)

@@ -67,7 +67,14 @@ fn a_conflict_shows_in_every_read_and_changes_the_tag() {
     ] {
         client.call(&format!("POST /v1/resolve?{vague}")).is(400);
     }
-    assert_eq!(client.ok("POST /v1/resolve?key=k&side=2").json()["resolved"], 1);
+    // The root is the same with the conflict as without it, so it must not admit a write that would drop a side.
+    let root = format!("\"{}\"", read.header("larch-root"));
+    client.send("PUT /v1/value?key=k", &[("If-Match", &root)], "three").is(412);
+    client.send("POST /v1/save", &[("If-Match", &root)], r#"{"key":"k","value":"three"}"#).is(412);
+    let listed = client.ok("GET /v1/conflicts");
+    let resolved =
+        client.send("POST /v1/resolve?key=k&side=2", &[("If-Match", listed.header("etag"))], "").is(200);
+    assert_eq!(resolved.header("etag"), root);
     assert_eq!(client.ok("GET /v1/value?key=k").header("larch-conflict"), "");
     client.send("PUT /v1/value?key=k", &[("If-Match", read.header("etag"))], "three").is(412);
 }

@@ -23,6 +23,7 @@ fn serve(scratch: &Scratch) -> (Running, String, Client) {
 #[test]
 fn a_van_that_is_away_is_still_known_to_be_behind_after_a_restart() {
     let scratch = Scratch::with_depot();
+    scratch.ok("put before cloning");
     let (server, address, client) = serve(&scratch);
     for van in ["away", "busy"] {
         scratch.add_van(van, &address);
@@ -38,7 +39,8 @@ fn a_van_that_is_away_is_still_known_to_be_behind_after_a_restart() {
         })))
     };
     let expected = json!([["away", "behind", 2, 0, false], ["busy", "current", 0, 2, false]]);
-    support::eventually("both links have closed", || standings(&client) == expected);
+    support::eventually("both links have closed", || !client.ok("GET /v1/members").text().contains("true"));
+    assert_eq!(standings(&client), expected);
     assert!(server.terminate().success());
 
     let (_server, _, client) = serve(&scratch);

@@ -9,7 +9,7 @@ use super::problem::{Outcome, Problem};
 use super::query::Query;
 use super::server::Shared;
 use super::upload::Upload;
-use crate::{Branch, Replica, Snapshot};
+use crate::{Branch, Error, Replica, Snapshot};
 
 pub struct Call {
     pub shared: Arc<Shared>,
@@ -37,7 +37,7 @@ impl Call {
         Ok(self.replica().snapshot(self.revision())?)
     }
 
-    /// The branch to write, which must have the root that `If-Match` gives.
+    /// The branch to write, which must be at a version that `If-Match` lists.
     pub fn branch(&self) -> Outcome<Branch> {
         let branch = self.replica().branch(self.branch_name())?;
         if self.conditions.if_none_match.is_some() {
@@ -47,9 +47,10 @@ impl Call {
             return Ok(branch);
         };
         // This spares a doomed upload. The save checks again, under the branch's lock.
-        match branch.snapshot()?.root() {
-            root if tags.listed.contains(&root) => Ok(branch.expecting(root)),
-            root => Err(Problem::moved(format!("the branch is at {root}; read it again and retry"))),
+        if !tags.listed.contains(&branch.snapshot()?.stamp()) {
+            return Err(Error::Unmet.into());
         }
+        let listed = tags.listed.clone();
+        Ok(branch.provided(move |version| Ok(listed.contains(&version.stamp()))))
     }
 }

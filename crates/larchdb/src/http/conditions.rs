@@ -5,15 +5,16 @@ use hyper::header::{HeaderName, IF_MATCH, IF_NONE_MATCH};
 
 use super::problem::{Outcome, Problem};
 use crate::encoding::digest;
-use crate::{Hash, State};
+use crate::{Hash, Snapshot, State};
 
+#[derive(Clone)]
 pub struct Conditions {
     pub if_match: Option<Tags>,
     pub if_none_match: Option<Tags>,
 }
 
 /// What one of the headers lists. Tags that this server cannot have made match nothing, and are left out.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tags {
     pub has_star: bool,
     pub listed: Vec<Hash>,
@@ -31,14 +32,9 @@ impl Conditions {
         self.if_match.is_none() && self.if_none_match.is_none()
     }
 
-    /// `If-Match` on one key takes the key's own tag, or the root of the whole version.
-    pub fn require_match(&self, tag: Option<Hash>, root: Hash) -> Outcome<()> {
-        match &self.if_match {
-            Some(tags) if !tags.matches(tag) && !tags.listed.contains(&root) => {
-                Err(Problem::moved("the key is not as If-Match expects; read it again and retry"))
-            }
-            _ => Ok(()),
-        }
+    /// `If-Match` on one key takes the key's own tag, or that of the whole version.
+    pub fn is_matched(&self, tag: Option<Hash>, version: &Snapshot) -> bool {
+        self.if_match.as_ref().is_none_or(|tags| tags.matches(tag) || tags.listed.contains(&version.stamp()))
     }
 
     pub fn is_known(&self, tag: Option<Hash>) -> bool {
@@ -59,7 +55,9 @@ impl Tags {
                 [b'W', b'/', b'"', .., b'"'] if name == IF_MATCH => continue,
                 [b'W', b'/', b'"', quoted @ .., b'"'] | [b'"', quoted @ .., b'"'] => quoted,
                 _ => {
-                    return Err(Problem::invalid(format!("{name} takes * or an ETag with its double quotes")));
+                    return Err(Problem::invalid(format!(
+                        "{name} takes * or an ETag with its double quotes"
+                    )));
                 }
             };
             tags.listed.extend(hex::FromHex::from_hex(quoted).map(Hash));

@@ -10,7 +10,6 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, Request, StatusCode};
 use itertools::Itertools;
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
 
 use super::Token;
 use super::call::Call;
@@ -22,7 +21,7 @@ use super::reply::{self, Reply};
 use super::routes::{Audience, Handler, ROUTES, Route};
 use super::server::Shared;
 use super::token::Access;
-use super::upload::Upload;
+use super::upload::{Takes, Upload};
 use crate::Replica;
 
 const ON_EVERY_REPLY: [(HeaderName, &str); 2] =
@@ -99,9 +98,10 @@ async fn run(shared: Arc<Shared>, route: &'static Route, head: Parts, mut upload
         return Err(Problem::invalid("this operation takes neither If-Match nor If-None-Match"));
     }
     upload.receive(route.takes, &shared.uploads).await?;
+    let pool = shared.pool.clone();
     let mut call = Call { shared, query, headers: head.headers, conditions, upload };
     let (done, answered) = oneshot::channel();
-    spawn_blocking(move || {
+    let work = move || {
         let problem = match route.handler {
             Handler::Whole(handle) => match handle(&mut call) {
                 Ok(reply) => return drop(done.send(reply)),
@@ -121,7 +121,13 @@ async fn run(shared: Arc<Shared>, route: &'static Route, head: Parts, mut upload
         if let Some(fault) = problem.fault {
             call.shared.node.note_failure("answering HTTP", *fault);
         }
-    });
+    };
+    // These need the connection to keep moving while they run.
+    if matches!(route.handler, Handler::Lines(_)) || route.takes == Takes::File {
+        pool.spawn_blocking(work);
+    } else {
+        work();
+    }
     answered.await.map_err(|_| {
         Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "bug", "the request failed; see the log")
     })

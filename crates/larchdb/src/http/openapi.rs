@@ -22,7 +22,7 @@ pub fn serve(_: &mut Call) -> Outcome {
             "title": "Larch",
             "version": env!("CARGO_PKG_VERSION"),
             "description": "A versioned, ordered key-value store. In an answer of type application/x-ndjson, \
-                            the schema is that of each line. A stream that fails is cut, never ended cleanly.",
+                            each item is a line. A stream that fails is cut, never ended cleanly.",
         },
         "paths": paths,
         "components": serde_json::from_str::<Value>(COMPONENTS).expect("components.json is JSON"),
@@ -67,12 +67,12 @@ fn spellings(parameter: &Parameter) -> Vec<Value> {
     let schema = match kind {
         Kind::Bytes | Kind::Text | Kind::RequiredText => json!({ "type": "string" }),
         Kind::OneOf(words) => json!({ "type": "string", "enum": words }),
-        Kind::Number => json!({ "type": "integer", "format": "int64", "minimum": 0 }),
+        Kind::Number => json!({ "type": "integer", "minimum": 0, "maximum": usize::MAX }),
         Kind::Flag => json!({ "type": "boolean" }),
     };
     let mut spellings = vec![spelling(name, about, schema)];
     if kind == Kind::Bytes {
-        let about = format!("In place of {name}, for bytes that are not text");
+        let about = format!("For bytes that are not text. Give this or {name}, not both");
         spellings.push(spelling(&format!("{name}_base64"), &about, component("schemas", "Base64")));
     }
     spellings
@@ -82,7 +82,9 @@ fn responses(route: &Route) -> Value {
     let content = match route.handler {
         _ if route.gives.contains('/') => json!({ route.gives: {} }),
         Handler::Whole(_) => json!({ JSON: { "schema": component("schemas", route.gives) } }),
-        Handler::Lines(_) => json!({ JSON_LINES: { "schema": component("schemas", route.gives) } }),
+        Handler::Lines(_) => {
+            json!({ JSON_LINES: { "schema": { "type": "array", "items": component("schemas", route.gives) } } })
+        }
     };
     let mut responses = json!({ "200": { "description": "Done", "content": content } });
     let mut failures = vec!["400"];

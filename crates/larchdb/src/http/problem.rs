@@ -29,10 +29,6 @@ impl Problem {
         Problem::new(StatusCode::NOT_FOUND, "not_found", message)
     }
 
-    pub fn moved(message: impl Into<String>) -> Problem {
-        Problem::new(StatusCode::PRECONDITION_FAILED, "head_moved", message)
-    }
-
     pub fn row(&self) -> Row {
         Row::new().with("error", self.name).with("message", &self.message)
     }
@@ -55,7 +51,7 @@ impl From<Error> for Problem {
             }
             ErrorKind::Invalid => Problem::invalid(message),
             ErrorKind::NotFound => Problem::not_found(message),
-            ErrorKind::HeadMoved => Problem::moved(message),
+            ErrorKind::HeadMoved => Problem::new(StatusCode::PRECONDITION_FAILED, "head_moved", message),
             ErrorKind::Refused => Problem::new(StatusCode::FORBIDDEN, "refused", message),
             ErrorKind::Peer => Problem::new(StatusCode::BAD_GATEWAY, "peer", message),
             ErrorKind::Damaged => own(StatusCode::INTERNAL_SERVER_ERROR, "damaged", error),

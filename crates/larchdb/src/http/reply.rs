@@ -47,7 +47,7 @@ pub fn with_status(status: StatusCode, mut reply: Reply) -> Reply {
 pub fn name_version(headers: &mut HeaderMap, version: &Snapshot) {
     set(headers, HeaderName::from_static("larch-root"), version.root());
     set(headers, HeaderName::from_static("larch-origin"), version.origin());
-    set_tag(headers, version.root());
+    set_tag(headers, version.stamp());
 }
 
 pub fn set_tag(headers: &mut HeaderMap, tag: Hash) {

@@ -46,7 +46,8 @@ const VERSION: &[Parameter] = &[
     BRANCH,
     parameter("at", Text, "A branch, tag, commit or retained mainline to read in place of the branch"),
 ];
-const KEY: Parameter = parameter("key", Bytes, "The key, of up to 1,024 bytes");
+const KEY: Parameter =
+    parameter("key", Bytes, "The key, of up to 1,024 bytes. Either this or key_base64 is required");
 const LIMIT: Parameter = parameter("limit", Number, "Stop after this many lines");
 const NAME: Parameter = parameter("name", RequiredText, "The name");
 const COMMIT: Parameter = parameter("commit", RequiredText, "A commit, such as 17-9f3a");

@@ -10,7 +10,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -48,6 +48,7 @@ pub struct HttpServer {
 /// What all requests share.
 pub(super) struct Shared {
     pub node: Node,
+    pub pool: Handle,
     pub stopping: watch::Sender<bool>,
     /// The store's sequence, kept fresh while anything watches it.
     pub sequence: watch::Sender<u64>,
@@ -72,8 +73,9 @@ impl HttpServer {
         }
         Token::load(node.replica())?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4)))
-            .max_blocking_threads(MOST_CONNECTIONS)
+            .worker_threads(1)
+            // Each connection has a thread, and borrows a second for a stream or a file.
+            .max_blocking_threads(2 * MOST_CONNECTIONS)
             .thread_name("http")
             .enable_all()
             .build()?;
@@ -81,6 +83,7 @@ impl HttpServer {
         let url = format!("http{}://{}", if tls.is_some() { "s" } else { "" }, listener.local_addr()?);
         let shared = Arc::new(Shared {
             node: node.clone(),
+            pool: runtime.handle().clone(),
             stopping: watch::Sender::new(false),
             sequence: watch::Sender::new(0),
             watch_began: Notify::new(),
@@ -100,7 +103,7 @@ impl HttpServer {
     }
 
     /// Takes no more requests, ends the watches, and gives other requests three seconds to finish.
-    /// It blocks, so call it outside async code. Dropping the server cuts everything at once.
+    /// It blocks, so call it outside async code. Dropping the server does the same without waiting.
     pub fn stop(mut self) {
         self.shared.stopping.send_replace(true);
         if let Some((runtime, accepting)) = &mut self.running {
@@ -139,7 +142,12 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, shared: Arc<Sha
             () = shared.stopped() => break,
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
-                Ok((stream, _)) => _ = connections.spawn(open(stream, tls.clone(), shared.clone())),
+                Ok((stream, _)) => {
+                    let (tls, shared) = (tls.clone(), shared.clone());
+                    connections.spawn_blocking(move || {
+                        attend(stream, tls, shared).inspect_err(|error| tracing::debug!(%error, "an HTTP connection failed"))
+                    });
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
                     sleep(Duration::from_millis(200)).await;
@@ -149,18 +157,21 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, shared: Arc<Sha
     }
     drop(listener);
     _ = timeout(GRACE_AT_STOP, async { while connections.join_next().await.is_some() {} }).await;
-    connections.shutdown().await;
 }
 
-async fn open(stream: TcpStream, tls: Option<TlsAcceptor>, shared: Arc<Shared>) {
-    _ = stream.set_nodelay(true);
-    match tls {
-        None => converse(stream, shared).await,
-        Some(tls) => match timeout(PATIENCE, tls.accept(stream)).await {
-            Ok(Ok(stream)) => converse(stream, shared).await,
-            _ => tracing::debug!("an HTTPS handshake failed"),
-        },
-    }
+/// Runs one connection on this thread. A handler can then block here and hold up no one else, and a
+/// small request is spared two switches of thread, which would take longer than its work.
+fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, shared: Arc<Shared>) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    let stream = stream.into_std()?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let stream = TcpStream::from_std(stream)?;
+        match tls {
+            None => converse(stream, shared).await,
+            Some(tls) => converse(timeout(PATIENCE, tls.accept(stream)).await??, shared).await,
+        }
+        Ok(())
+    })
 }
 
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, shared: Arc<Shared>) {
@@ -175,5 +186,5 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, shared: Arc<Share
         _ = &mut connection => return,
         () = shared.stopped() => connection.as_mut().graceful_shutdown(),
     }
-    _ = connection.await;
+    _ = timeout(GRACE_AT_STOP, connection).await;
 }

@@ -1,5 +1,8 @@
 //! Saving to a branch.
 
+use std::fmt;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use itertools::EitherOrBoth;
 use larch_tree::{Edit, Hash, KeyRange};
@@ -11,11 +14,20 @@ use crate::{Error, Result, names};
 
 /// A branch that this replica may write. Every method that changes it is one atomic save, is durable
 /// when it returns, and gives back the branch as that save left it.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Branch {
     pub(super) replica: Replica,
     pub(super) name: String,
     expected: Option<Hash>,
+    condition: Option<Arc<Condition>>,
+}
+
+type Condition = dyn Fn(&Snapshot) -> Result<bool> + Send + Sync;
+
+impl fmt::Debug for Branch {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "Branch({} of {})", self.name, self.replica.name())
+    }
 }
 
 /// Which side of a conflict to keep.
@@ -49,7 +61,7 @@ impl Replica {
         if !tables::BRANCHES.has(&self.session()?, &name.into())? {
             return Err(Error::NotFound { kind: "branch", name: name.into() });
         }
-        Ok(Branch { replica: self.clone(), name: name.into(), expected: None })
+        Ok(Branch { replica: self.clone(), name: name.into(), expected: None, condition: None })
     }
 }
 
@@ -67,6 +79,12 @@ impl Branch {
     /// The same branch, whose saves fail with [`Error::HeadMoved`] unless its root is `root`.
     pub fn expecting(&self, root: Hash) -> Branch {
         Branch { expected: Some(root), ..self.clone() }
+    }
+
+    /// The same branch, whose saves fail with [`Error::Unmet`] unless `condition` holds for the version
+    /// that they would replace. Unlike transactions, such saves share their writes to the disk.
+    pub fn provided(&self, condition: impl Fn(&Snapshot) -> Result<bool> + Send + Sync + 'static) -> Branch {
+        Branch { condition: Some(Arc::new(condition)), ..self.clone() }
     }
 
     /// Sets one key. That also resolves any conflict on it.
@@ -143,6 +161,11 @@ impl Branch {
     }
 
     pub(super) fn check_expected(&self, edit: &HeadEdit) -> Result<()> {
+        if let Some(condition) = &self.condition
+            && !condition(&Snapshot::new(edit.session.clone(), edit.head.clone()))?
+        {
+            return Err(Error::Unmet);
+        }
         let found = edit.head.working.contents.hash();
         match self.expected {
             Some(expected) if expected != found => Err(Error::HeadMoved { expected, found }),

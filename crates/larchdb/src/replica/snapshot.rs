@@ -60,6 +60,14 @@ impl Snapshot {
         self.contents().hash()
     }
 
+    /// A hash of the contents and the open conflicts. It is the root, if there are none.
+    pub fn stamp(&self) -> Hash {
+        match self.conflict_count() {
+            0 => self.root(),
+            _ => crate::encoding::digest("larch stamp", &self.head.working.roots()),
+        }
+    }
+
     /// Where in history this version stands.
     pub fn origin(&self) -> Origin {
         let head = &self.head;

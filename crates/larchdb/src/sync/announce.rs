@@ -46,7 +46,8 @@ impl Node {
             ..News::default()
         };
         // An unfinished clone may not have the changes behind its mainline, so it does not offer it.
-        news.head = view.head.filter(|&head| view.branch.is_some() && told.head.replace(head) != Some(head));
+        let may_name_head = view.branch.is_some() || told.is_parting;
+        news.head = view.head.filter(|&head| may_name_head && told.head.replace(head) != Some(head));
         news.has_parcel = news.head.and_then(|head| head.claim.parcel).is_some_and(|it| self.shelf.has(it));
 
         news.policy =

@@ -58,6 +58,8 @@ pub struct PeerState {
 #[derive(Default)]
 pub struct Told {
     pub news_sent: u64,
+    /// Whether an exchange has done its work, and is about to hang up.
+    pub is_parting: bool,
     pub roster: Option<Arc<Roster>>,
     pub head: Option<Step>,
     pub offers: BTreeSet<CommitId>,

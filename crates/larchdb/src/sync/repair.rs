@@ -31,9 +31,14 @@ impl Node {
                     matches!(last, Some(Failure::Other(error)) if error.kind() == ErrorKind::Damaged);
                 (count > failures && is_damage).then_some(())
             });
-            let (mut damaged, has_finished) = match timeout(rest, met_damage).await {
-                Ok(()) => (self.find_damage().await?, false),
-                Err(_) => self.work(Node::scrub_more).await?,
+            // The scrub may be far from damage that was met elsewhere, and must not declare it gone.
+            let has_damage =
+                timeout(rest, met_damage).await.is_ok() || self.troubles.lock().damaged_nodes > 0;
+            let began = Instant::now();
+            let (mut damaged, has_finished) = if has_damage {
+                (self.find_damage().await?, false)
+            } else {
+                self.work(Node::scrub_more).await?
             };
             rest = if has_finished && damaged.is_empty() { REST_AFTER_PASS } else { SCRUB_EVERY };
             let started = Instant::now();
@@ -46,7 +51,7 @@ impl Node {
                     damaged = self.repair_from(&peer, damaged).await?;
                 }
                 self.troubles.lock().damaged_nodes = damaged.len();
-                rest = if damaged.is_empty() { rest } else { ASK_AGAIN_AFTER };
+                rest = if damaged.is_empty() { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };
             }
             // Work that keeps failing must not keep the disk busy with checks.
             tokio::time::sleep_until(started + Duration::from_secs(1)).await;

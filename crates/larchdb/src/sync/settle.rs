@@ -69,6 +69,9 @@ impl Node {
             self.write(|node| node.update_branch(true)).await?;
         }
         let view = self.view();
+        // The peer notes how this replica stood at parting.
+        peer.told.lock().is_parting = true;
+        self.announce(peer, &view);
         Ok(Synced {
             peer: peer.name().into(),
             mainline: view.mainline,

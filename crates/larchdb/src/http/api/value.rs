@@ -11,7 +11,7 @@ use crate::http::conditions::tag_of;
 use crate::http::problem::{Outcome, Problem};
 use crate::http::reply::{self, OCTETS, Reply};
 use crate::rows::{Row, state_row};
-use crate::{Edit, Hash, Snapshot, State};
+use crate::{Edit, Error, Hash, Snapshot, State};
 
 pub fn get(call: &mut Call) -> Outcome {
     read(call, |_, _, state| reply::whole(OCTETS, state.value().cloned().unwrap_or_default()))
@@ -26,13 +26,14 @@ fn read(call: &Call, show: fn(&Snapshot, &[u8], &State) -> Reply) -> Outcome {
     let (key, version) = (call.query.key()?, call.snapshot()?);
     let state = version.state(&key)?;
     let tag = tag_of(&state);
-    let mut reply = match call.conditions.require_match(tag, version.root()) {
-        _ if tag.is_none() => Problem::not_found(format!("{} has no such key", call.revision())).reply(),
-        Err(problem) => problem.reply(),
-        Ok(()) if call.conditions.is_known(tag) => {
-            reply::with_status(StatusCode::NOT_MODIFIED, Reply::default())
-        }
-        Ok(()) => show(&version, &key, &state),
+    let mut reply = if tag.is_none() {
+        Problem::not_found(format!("{} has no such key", call.revision())).reply()
+    } else if !call.conditions.is_matched(tag, &version) {
+        Problem::from(Error::Unmet).reply()
+    } else if call.conditions.is_known(tag) {
+        reply::with_status(StatusCode::NOT_MODIFIED, Reply::default())
+    } else {
+        show(&version, &key, &state)
     };
     reply::name_version(reply.headers_mut(), &version);
     if state.is_conflict() {
@@ -50,24 +51,15 @@ pub fn delete(call: &mut Call) -> Outcome {
 }
 
 fn write(call: &Call, value: Option<Bytes>) -> Outcome {
-    let (key, conditions) = (call.query.key()?, &call.conditions);
-    let branch = call.replica().branch(call.branch_name())?;
-    let version = if conditions.is_empty() {
-        branch.save([Edit { key, value: value.clone() }])?
-    } else {
-        branch.transaction(|moving| {
-            let tag = tag_of(&moving.start().state(&key)?);
-            conditions.require_match(tag, moving.start().root())?;
-            match &value {
-                _ if conditions.is_known(tag) => {
-                    return Err(Problem::moved("the key has a value that If-None-Match rules out"));
-                }
-                Some(value) => moving.put(&key, value),
-                None => moving.delete(&key),
-            }
-            Ok(())
-        })?
-    };
+    let (key, mut branch) = (call.query.key()?, call.replica().branch(call.branch_name())?);
+    if !call.conditions.is_empty() {
+        let (key, conditions) = (key.clone(), call.conditions.clone());
+        branch = branch.provided(move |version| {
+            let tag = tag_of(&version.state(&key)?);
+            Ok(conditions.is_matched(tag, version) && !conditions.is_known(tag))
+        });
+    }
+    let version = branch.save([Edit { key, value: value.clone() }])?;
     Ok(tagged(saved(Row::new(), &branch, &version), tag_of(&State::Settled(value))))
 }
 

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use larch_formats::json::{FieldChange, changed_fields};
 use maud::{Markup, html};
 
-use super::words::{count, excerpt};
+use super::words::{bytes, count, excerpt};
 use super::{frame, link};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
@@ -76,6 +76,10 @@ fn one(Conflict { key, sides }: &Conflict) -> Markup {
                             @match (&side.value, &fields) {
                                 (None, _) => i { "deleted" },
                                 (Some(value), _) if value.is_empty() => i { "empty" },
+                                (Some(value), None) if str::from_utf8(value).is_err() => {
+                                    i { (bytes(value.len() as u64)) " of binary, from " }
+                                    code { (hex::encode(&value[..value.len().min(8)])) }
+                                }
                                 (Some(value), None) => code { (excerpt(value, LONGEST_SHOWN)) },
                                 (Some(value), Some(fields)) => (fields_of(value, values[0], fields)),
                             }

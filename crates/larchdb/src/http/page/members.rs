@@ -81,7 +81,7 @@ pub fn table(members: &[&MemberStatus], heading: &str, now: u64) -> Markup {
                         th scope="row" { (member.name) }
                         td {
                             span.pill.(member.standing.name()) {
-                                @if member.standing == Standing::Behind { (count(member.commits_behind, "commit")) span.wide { " behind" } } @else { (label(member.standing)) }
+                                @if member.standing == Standing::Behind { (number(member.commits_behind)) span.wide { " commit" @if member.commits_behind > 1 { "s" } } " behind" } @else { (label(member.standing)) }
                             }
                         }
                         td.number { (member.bytes_behind.map_or("unknown".into(), |left| unless_zero(left, bytes))) }

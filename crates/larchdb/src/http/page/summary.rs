@@ -71,7 +71,7 @@ fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
             }
             h2 { "Tonight" small { "the last " (RECENT_HOURS) " hours" } }
             dl {
-                div { dt { "Vans with work merged" } dd { (number(how_many(&|van| van.recent_edits > 0))) } }
+                div { dt { "Vans merged" } dd { (number(how_many(&|van| van.recent_edits > 0))) } }
                 div { dt { "Commits" } dd { (number(overview.recent_commits)) } }
                 div { dt { "Edits" } dd { (number(overview.recent_edits)) } }
                 div { dt { "Received" } dd { (bytes(sum(|it| it.recent_traffic.received))) } }
