@@ -5,12 +5,11 @@
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
-use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use larch_workload::{Kind, Workload};
 use larchdb::files::ReadOptions;
-use larchdb::sync::{Event, Node, ServeOptions};
+use larchdb::sync::ServeOptions;
 use larchdb::{Bytes, Edit, KeyRange, Proof, Replica, Role};
 
 #[global_allocator]
@@ -117,17 +116,9 @@ fn writes(depot: &Replica, sample: &[(Bytes, Bytes)]) -> Result {
 }
 
 fn night(depot: &Replica, sample: &[(Bytes, Bytes)], dir: &Path) -> Result {
-    let (listening, address) = mpsc::channel();
-    let observer = move |event| {
-        if let Event::Listening { address } = event {
-            _ = listening.send(address.to_string());
-        }
-    };
-    let node = Node::new(depot, Arc::new(observer))?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let options = ServeOptions { listen: Some("127.0.0.1:0".into()), ..ServeOptions::default() };
-    runtime.spawn(async move { node.serve(&options).await });
-    let (address, invitation) = (address.recv()?, depot.invite("van", Role::Van)?);
+    let server = depot.serve(ServeOptions { listen: Some("127.0.0.1:0".into()), peers: vec![] })?;
+    let (address, invitation) =
+        (server.address().ok_or("not listening")?.to_string(), depot.invite("van", Role::Van)?);
     let van = time("clone", || {
         Ok(Replica::clone_from(&address, dir.join("van"), &invitation, Default::default())?)
     })?;

@@ -160,7 +160,7 @@ impl Replica {
     }
 
     fn serve(&self, py: Python, listen: Option<String>, peers: Vec<String>) -> Result<Server> {
-        Server::start(py, self.0.get()?.clone(), ServeOptions { listen, peers })
+        self.run(py, |replica| Server::start(&replica, ServeOptions { listen, peers }))
     }
 
     fn integrate(&self, py: Python) -> Result<usize> {

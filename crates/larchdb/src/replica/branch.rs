@@ -77,6 +77,17 @@ impl Branch {
     }
 
     /// The same branch, whose saves fail with [`Error::HeadMoved`] unless its root is `root`.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let seen = main.snapshot()?;
+    /// main.put("parcel/1", "orchard")?;
+    /// let stale = main.expecting(seen.root()).put("parcel/1", "meadow");
+    /// assert_eq!(stale.unwrap_err().kind(), larchdb::ErrorKind::HeadMoved);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn expecting(&self, root: Hash) -> Branch {
         Branch { expected: Some(root), ..self.clone() }
     }
@@ -99,6 +110,17 @@ impl Branch {
     }
 
     /// Applies edits in any order. The last edit of a key wins.
+    ///
+    /// ```
+    /// use larchdb::Edit;
+    ///
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let saved = main.save([Edit::put("b", "1"), Edit::put("a", "2"), Edit::delete("b")])?;
+    /// assert_eq!(saved.len(), 1);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn save(&self, edits: impl IntoIterator<Item = Edit>) -> Result<Snapshot> {
         let mut edits = Vec::from_iter(edits);
         edits.reverse();

@@ -94,6 +94,17 @@ impl Snapshot {
     }
 
     /// The commits in this version that wrote `key`, with their authors.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// main.put("parcel/1", "orchard")?;
+    /// main.commit("First survey")?;
+    /// let history = main.snapshot()?.history("parcel/1")?;
+    /// assert_eq!(history.writes[0].entry.summary.author, "depot-1");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn history(&self, key: impl AsRef<[u8]>) -> Result<KeyHistory> {
         let key = [Bytes::copy_from_slice(key.as_ref())];
         let (mut searchable, mut commits_not_here) = (BTreeMap::new(), 0);

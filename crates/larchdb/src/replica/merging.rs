@@ -8,6 +8,21 @@ use crate::{Error, Result, names};
 impl Branch {
     /// Merges `revision` into this branch. It always finishes: keys that the two changed differently
     /// become [conflicts](Snapshot::conflicts). On a depot, a merge into `main` also integrates.
+    ///
+    /// ```
+    /// use larchdb::{Choice, KeyRange};
+    ///
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// replica.create_branch("survey", "main")?.put("parcel/1", "meadow")?;
+    /// main.put("parcel/1", "orchard")?;
+    /// assert!(main.merge("survey")?.state("parcel/1")?.is_conflict());
+    ///
+    /// let (_, resolved) = main.resolve(KeyRange::ALL, &Choice::Side(0))?;
+    /// assert_eq!(resolved.get("parcel/1")?.unwrap(), "meadow");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn merge(&self, revision: &str) -> Result<Snapshot> {
         let commits = self.replica.lock_commits()?;
         let sealed = self.replica.sealed(revision)?;

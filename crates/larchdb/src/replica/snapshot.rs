@@ -95,6 +95,20 @@ impl Snapshot {
     }
 
     /// The entries in `range`, ascending. Reverse the iterator to descend.
+    ///
+    /// ```
+    /// use larchdb::{Edit, KeyRange};
+    ///
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let version = main.save(["a/1", "a/2", "b/1"].map(|key| Edit::put(key, "value")))?;
+    /// let (last, _) = version.range(KeyRange::prefix(b"a/")).next_back().unwrap()?;
+    /// assert_eq!(last, "a/2");
+    /// let entries = version.range(("a/2"..).into()).collect::<Result<Vec<_>, _>>()?;
+    /// assert_eq!(entries.len(), 2);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn range(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<(Bytes, Bytes)>> + Send {
         self.contents().range(&self.session, range).map(|entry| Ok(entry?))
     }
@@ -128,6 +142,18 @@ impl Snapshot {
     }
 
     /// The number of keys in `range`, without reading them.
+    ///
+    /// ```
+    /// use larchdb::{Edit, KeyRange};
+    ///
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let version = main.save(["a/1", "a/2", "b/1"].map(|key| Edit::put(key, "value")))?;
+    /// assert_eq!(version.count(KeyRange::prefix(b"a/"))?, 2);
+    /// assert_eq!(version.count(("a/2".."b/1").into())?, 1);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn count(&self, range: KeyRange) -> Result<u64> {
         Ok(self.contents().count(&self.session, range)?)
     }
@@ -164,6 +190,19 @@ impl Snapshot {
     }
 
     /// The keys in `range` that differ in `new`, a snapshot of the same replica, ascending.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let old = main.put("parcel/1", "orchard")?;
+    /// let new = main.put("parcel/2", "meadow")?;
+    /// let updates = old.diff(&new, larchdb::KeyRange::ALL).collect::<Result<Vec<_>, _>>()?;
+    /// let [added] = &updates[..] else { panic!("one key differs") };
+    /// assert_eq!(added.key, "parcel/2");
+    /// assert_eq!((added.old.value(), added.new.value()), (None, Some(&"meadow".into())));
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn diff<'a>(
         &'a self,
         new: &'a Snapshot,
@@ -174,6 +213,19 @@ impl Snapshot {
     }
 
     /// Evidence of the key's value or absence, which anyone can check against [`root`](Snapshot::root).
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let version = main.put("parcel/1", "orchard")?;
+    /// let (root, bytes) = (version.root(), version.prove("parcel/1")?.to_bytes());
+    ///
+    /// // Elsewhere, with no replica:
+    /// let value = larchdb::Proof::from_bytes(&bytes)?.check(root, b"parcel/1")?;
+    /// assert_eq!(value.unwrap(), "orchard");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
     pub fn prove(&self, key: impl AsRef<[u8]>) -> Result<Proof> {
         Ok(self.contents().prove(&self.session, key.as_ref())?)
     }
