@@ -35,3 +35,8 @@ so shared keys would have no single right answer to check. They test that nothin
 
 **Peak memory** is `VmHWM` from `/proc`, read once a second and before each kill. The `ru_maxrss` of `wait4` would be simpler,
 but on Linux it carries over from before `exec`, so a server would report the runner's size.
+
+**A van is held to four cores, and yields.** At first each stand-in van saw all 32 cores and sized its pools for them: 0.98 s of CPU and 264 MB
+for 4,000 edits, against 0.36 s and 120 MB with four threads. We set its processor affinity, which needs no knowledge of Larch's thread pools. Then 300 vans
+applying a night at once starved the runner, whose links ran dry for 11 s in all. Real vans cannot slow a link or a depot, so they now run at
+niceness 10, and the runner reports its own lag: under 0.1 s with 800 vans.
