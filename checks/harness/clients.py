@@ -5,6 +5,7 @@ import json
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
@@ -172,6 +173,13 @@ class Http(Client):
         )
 
     def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
+        if not beside and stamp[-1] in "13579":
+            # Half of the lone swaps name the whole version, if it is still the one that was read.
+            version = self.request("GET", "root", {"branch": after.sent["branch"]})[1]
+            if version.get("root") == after.got["root"]:
+                return super().swap(
+                    replace(after, got=after.got | {"root": version["etag"].strip('"')}), stamp
+                )
         condition = {"If_Match": after.got["etag"]} if after.ok else {"If_None_Match": "*"}
         saving = self._saving({after.sent["key"]: stamp}, after.sent["branch"], after, "key")
         with self.replica.record.timing(saving) as event:

@@ -162,6 +162,18 @@ def _one_sync_carries_the_day(stage: Stage, depot: Replica, van: Replica) -> Non
     van.stop()
 
 
+def _a_busy_depot_shows_the_vans_work(stage: Stage, depot: Replica, van: Replica) -> None:
+    """Its own unsealed saves must not hold `main` back."""
+    http = Http(depot)
+    stage.repeat(depot, lambda: http.save({"busy": str(time.monotonic_ns())}), 0.02)
+    for number in range(12):
+        stage.load(van, f"once/{van.writer}/busy-{number}/", 1)
+        stage.sync(van, depot)
+        http.scan(f"once/{van.writer}/busy")
+        time.sleep(0.2)
+    stage.rest()
+
+
 CASES: list[Callable[[Stage, Replica, Replica], None]] = [
     _http_needs_the_token,
     _only_members_get_in,
@@ -171,6 +183,7 @@ CASES: list[Callable[[Stage, Replica, Replica], None]] = [
     _bundles_carry_a_sync_or_nothing,
     _a_backup_is_one_moment,
     _one_sync_carries_the_day,
+    _a_busy_depot_shows_the_vans_work,
 ]
 
 
@@ -181,5 +194,6 @@ def run(stage: Stage) -> None:
     van = stage.join(depot, "van-1")
     for case in CASES:
         case(stage, depot, van)
+    depot.must("integrate")
     stage.sync(van, depot)
     stage.conclude([depot, van])
