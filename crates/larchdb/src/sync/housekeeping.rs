@@ -15,25 +15,31 @@ const LEAST_GARBAGE: u64 = 64 << 20;
 impl Node {
     pub(super) async fn keep_house(&self) -> Result<()> {
         let mut collected = Instant::now();
+        let mut was_busy = false;
         loop {
+            let before = self.view().mainline;
             sleep(LOOK_EVERY).await;
+            let (held, wanted) = self.swarm.progress();
+            let is_busy = self.view().mainline != before || held < wanted;
+            if std::mem::replace(&mut was_busy, is_busy) && !is_busy {
+                self.work(|node| node.replica.store().release_memory()).await;
+            }
             let is_overdue = collected.elapsed() > COLLECT_AT_LEAST_EVERY;
-            if self.write(move |node| node.collect_if_due(is_overdue)).await? {
+            if self.write(move |node| node.collect_if_due(is_overdue, is_busy)).await? {
                 collected = Instant::now();
             }
         }
     }
 
-    fn collect_if_due(&self, is_overdue: bool) -> Result<bool> {
+    fn collect_if_due(&self, is_overdue: bool, is_busy: bool) -> Result<bool> {
         let replica = &self.replica;
         if let Some(renewed) = replica.renew(&replica.identity(&replica.session()?)?.certificate)? {
             replica.adopt_certificate(renewed)?;
         }
-        if self.peers().is_empty() {
-            replica.store().release_memory();
-        }
         let usage = replica.store().usage()?;
-        let worthwhile = (usage.disk_bytes / 8).max(LEAST_GARBAGE).min(usage.free_bytes / 2);
+        // In the night a collection takes cores from applying, and much of what it copies dies soon after.
+        let share = if is_busy { usage.disk_bytes / 3 } else { usage.disk_bytes / 8 };
+        let worthwhile = share.max(LEAST_GARBAGE).min(usage.free_bytes / 2);
         let is_due = is_overdue || usage.written_since_collection > worthwhile;
         if is_due {
             let collected = replica.gc()?;

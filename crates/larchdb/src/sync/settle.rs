@@ -154,7 +154,7 @@ impl Node {
                 view.is_published() || view.head.is_some_and(|head| head.claim.commits > commits)
             })
             .await?;
-            self.write(|node| node.update_branch(false)).await?;
+            self.write(|node| node.update_branch(true)).await?;
         }
         Ok(Settled { news_sent: self.announce(peer, &self.view()) })
     }

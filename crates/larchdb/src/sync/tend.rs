@@ -56,12 +56,18 @@ impl Node {
         while let Some(branch) = with_saves() {
             let may_seal = self.may_seal();
             is_overdue |= !may_seal || started.elapsed() >= SEAL_EVERY;
+            // People read `main` on a depot as mainline, so there it follows at once.
+            if self.replica.is_depot() && branch.mainline != self.view().mainline {
+                return true;
+            }
             if may_seal && seals.ready_at() <= Instant::now() && (is_overdue || seen == Some(branch)) {
                 seals.spend();
                 return true;
             }
             seen = Some(branch);
-            timeout(LULL, self.until(None, |_| (!may_seal && self.may_seal()).then_some(()))).await.ok();
+            let mainline = self.view().mainline;
+            let has_news = |view: &View| view.mainline != mainline || (!may_seal && self.may_seal());
+            timeout(LULL, self.until(None, |view| has_news(view).then_some(()))).await.ok();
         }
         false
     }

@@ -132,6 +132,7 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
         };
         context.out.emit(row, || format!("Exported {} to {}", show::count(keys, "key"), path.display()))?;
     } else {
+        context.out.name_source(&snapshot);
         write(source, format, context.out.raw())?;
     }
     if snapshot.conflicts(range).next().transpose()?.is_some() {

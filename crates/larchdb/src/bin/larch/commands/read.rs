@@ -26,7 +26,10 @@ pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
     let (key, snapshot) = (key.bytes()?, context.snapshot(&revision)?);
     let state = snapshot.state(&key)?;
     let Some(value) = state.value() else {
-        let message = format!("{} has no key \"{}\"", context.revision_name(&revision)?, OneLine(&key));
+        let mut message = format!("{} has no key \"{}\"", context.revision_name(&revision)?, OneLine(&key));
+        if context.out.json {
+            message += &format!(" at {}", snapshot.origin());
+        }
         return Err(failure(ErrorKind::NotFound, message));
     };
     let out = &mut context.out;
@@ -66,6 +69,7 @@ pub struct Scan {
 
 pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let (snapshot, range) = (context.snapshot(&scan.revision)?, scan.range.keys()?);
+    context.out.name_source(&snapshot);
     let (json, out) = (context.out.json, context.out.raw());
     // With no place to stop and no conflicts to keep step with, every core can take a part.
     if !scan.reverse && scan.limit.is_none() && snapshot.conflicts(range.clone()).next().is_none() {
@@ -112,8 +116,11 @@ pub struct Count {
 }
 
 pub fn count(context: &mut Context, Count { revision, range }: Count) -> Result<()> {
-    let count = context.snapshot(&revision)?.count(range.keys()?)?;
-    context.out.emit(|| Row::new().with("count", count), || count)
+    let snapshot = context.snapshot(&revision)?;
+    let count = snapshot.count(range.keys()?)?;
+    let row =
+        || Row::new().with("count", count).text("root", snapshot.root()).text("origin", snapshot.origin());
+    context.out.emit(row, || count)
 }
 
 pub fn root(context: &mut Context, revision: Revision) -> Result<()> {

@@ -44,6 +44,13 @@ impl Output {
         }
     }
 
+    /// Tells a program which version a stream of rows comes from, without putting a row of another shape in it.
+    pub fn name_source(&self, snapshot: &larchdb::Snapshot) {
+        if self.json {
+            to_stderr(&Row::new().text("root", snapshot.root()).text("origin", snapshot.origin()).finish());
+        }
+    }
+
     /// For bytes that must reach a file or a pipe as they are.
     pub fn raw(&mut self) -> &mut (impl Write + Send) {
         &mut self.stdout
