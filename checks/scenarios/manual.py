@@ -89,6 +89,21 @@ def _conditions_see_new_conflicts(stage: Stage, depot: Replica, van: Replica) ->
     van.stop()
 
 
+def _an_unedited_export_changes_nothing(stage: Stage, depot: Replica, van: Replica) -> None:
+    """The round trip of docs/crews.md, in which only records that differ count as edits."""
+    for replica, stamp in ((depot, "a"), (van, "b")):
+        CommandLine(replica).save({"disputed": stamp})
+    stage.sync(van, depot)
+    path = str(stage.directory / "work.jsonl")
+    for options in ([], ["--replace"]):
+        van.execute(["export", "-o", path])
+        van.must("import", path, *options)
+        sides = CommandLine(van).get("disputed").got["sides"]
+        stage.record.claim(
+            f"the sides after importing an unedited export {options}", sides, equals=["a", "b"]
+        )
+
+
 def _collection_keeps_what_is_retained(stage: Stage, depot: Replica, van: Replica) -> None:
     client = CommandLine(van)
     stage.load(van, "tagged/", 2000)
@@ -179,6 +194,7 @@ CASES: list[Callable[[Stage, Replica, Replica], None]] = [
     _only_members_get_in,
     _bad_input_changes_nothing,
     _conditions_see_new_conflicts,
+    _an_unedited_export_changes_nothing,
     _collection_keeps_what_is_retained,
     _bundles_carry_a_sync_or_nothing,
     _a_backup_is_one_moment,
