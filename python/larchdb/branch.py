@@ -25,6 +25,9 @@ class Branch(Version, Writable):
     def _now(self) -> _native.Snapshot:
         return self._replica.snapshot(self.name)
 
+    def _get(self, key: Data) -> bytes | None:
+        return self._branch.get(key)
+
     def _writer(self) -> _native.Branch:
         refuse_in_transaction(self._path)
         return self._branch

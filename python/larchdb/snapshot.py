@@ -43,9 +43,6 @@ class Version(Ordered):
         """The number of open conflicts."""
         return self._now().conflict_count()
 
-    def _get(self, key: Data) -> bytes | None:
-        return self._now().get(key)
-
     def _keys(self, reverse: bool) -> Iterator[bytes]:
         return self.scan_keys(reverse=reverse)
 
@@ -131,6 +128,16 @@ class Snapshot(Version):
 
     def _now(self) -> _native.Snapshot:
         return self._snapshot
+
+    def _get(self, key: Data) -> bytes | None:
+        return self._snapshot.get(key)
+
+    def __getitem__(self, key: Data) -> bytes:
+        # The inherited method takes two more Python calls, which cost as much as the lookup.
+        value = self._snapshot.get(key)
+        if value is None:
+            raise KeyError(key)
+        return value
 
     def __repr__(self) -> str:
         return f"<Snapshot {self.root[:12]}, {len(self)} keys>"

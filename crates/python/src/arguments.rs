@@ -43,8 +43,8 @@ impl FromPyObject<'_, '_> for Keys {
     type Error = PyErr;
 
     fn extract(object: Borrowed<PyAny>) -> PyResult<Keys> {
-        let bounds: [Option<Data>; 3] = object.extract()?;
-        let [prefix, start, stop] = bounds.map(|bound| bound.map(|data| data.0));
+        let (prefix, start, stop) = object.extract()?;
+        let [prefix, start, stop] = [prefix, start, stop].map(|bound: Option<Data>| bound.map(|data| data.0));
         Ok(Keys(KeyRange::within(prefix, start, stop)))
     }
 }

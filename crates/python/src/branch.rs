@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use crate::arguments::{Data, Keys, parse, to_edit};
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
+use crate::records::Record;
 use crate::snapshot::Snapshot;
 use crate::transaction::Transaction;
 use crate::waiting::{Abandoned, interruptibly, is_main_thread};
@@ -56,6 +57,11 @@ impl Branch {
             branch: Unforked::new(self.branch.get()?.expecting(parse(root)?)),
             dir: self.dir.clone(),
         })
+    }
+
+    fn get<'py>(&self, py: Python<'py>, key: Data) -> Result<Bound<'py, PyAny>> {
+        let branch = self.branch.get()?;
+        Ok(py.detach(|| branch.snapshot()?.state(key.0))?.to_python(py)?)
     }
 
     fn put(&self, py: Python, key: Data, value: Data) -> Result<Snapshot> {

@@ -3,6 +3,7 @@
 use larchdb::sync::Synced;
 use larchdb::{Bytes, Collected, Conflict, KeyHistory, KeyWrite, LogEntry, Member, Side, State, Status};
 use larchdb::{Update, Verified};
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyTuple, PyType};
@@ -42,7 +43,7 @@ impl<T: Record> Record for Vec<T> {
 
 impl Record for (Bytes, State) {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        Ok(PyTuple::new(py, [self.0.to_python(py)?, self.1.to_python(py)?])?.into_any())
+        (self.0.to_python(py)?, self.1.to_python(py)?).into_bound_py_any(py)
     }
 }
 

@@ -10,8 +10,9 @@ use crate::errors::Result;
 use crate::fork::Unforked;
 use crate::records::{Made, Record};
 
-/// Chunks double from the first size, so that taking a few items reads few.
-const FIRST_ITEMS: usize = 8;
+/// Chunks double from the first size, so that taking a few items reads few. The largest stays under the
+/// 700 new objects that start a pass of Python's cycle collector.
+const FIRST_ITEMS: usize = 12;
 const MOST_ITEMS: usize = 512;
 const MOST_BYTES: usize = 4 << 20;
 
