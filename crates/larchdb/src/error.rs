@@ -76,6 +76,15 @@ pub enum ErrorKind {
 }
 
 impl Error {
+    /// Whether this replica's own nodes are damaged. What a peer sent may be malformed, but is never that.
+    pub(crate) fn is_on_this_disk(&self) -> bool {
+        match self {
+            Error::Shared(error) => error.is_on_this_disk(),
+            Error::Store(error) => error.is_damage(),
+            error => matches!(error, Error::Tree(larch_tree::Error::Damaged { .. })),
+        }
+    }
+
     /// The broad cause.
     pub fn kind(&self) -> ErrorKind {
         use larch_store::Error::{Changed, Exists, NewerFormat, NotAStore, NotEmpty, TooLarge};

@@ -46,3 +46,9 @@ pub use replica::{
     Branch, Changed, Choice, CommitView, Conflict, Integrated, KeyHistory, KeyWrite, LogEntry, Member,
     Origin, Replica, Settings, Snapshot, Status, Transaction, Waiting, Watch,
 };
+
+// Tests that need private parts, to forge what a peer sends. They share the other tests' fleet.
+#[cfg(test)]
+extern crate self as larchdb;
+#[cfg(test)]
+mod tests;

@@ -9,8 +9,17 @@ pub const CREW: &str = "crew/";
 const LONGEST: usize = 200;
 
 pub fn check(name: &str) -> Result<()> {
-    let allowed = |c: char| c.is_alphanumeric() || "-_./".contains(c);
-    if name.len() <= LONGEST && name.starts_with(char::is_alphanumeric) && name.chars().all(allowed) {
+    check_letters(name, char::is_alphanumeric)
+}
+
+/// For a name in a signed commit. Unicode gains letters every year, and every build must accept the same commits.
+pub fn check_received(name: &str) -> Result<()> {
+    check_letters(name, |c| c.is_ascii_alphanumeric() || c > '\u{a0}')
+}
+
+fn check_letters(name: &str, is_letter: fn(char) -> bool) -> Result<()> {
+    let allowed = |c: char| is_letter(c) || "-_./".contains(c);
+    if name.len() <= LONGEST && name.starts_with(is_letter) && name.chars().all(allowed) {
         return Ok(());
     }
     Err(Error::Invalid(format!(

@@ -154,3 +154,20 @@ fn concurrent_compare_and_swap_saves_lose_no_update() {
     });
     assert_eq!(text(&main_of(&replica), "count").unwrap(), "400");
 }
+
+#[test]
+fn an_expected_root_does_not_let_a_save_overwrite_a_conflict_that_it_hides() {
+    let fleet = Fleet::with_keys(1);
+    let (van, rival) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&rival).put("k", "a").unwrap();
+    let seen = home(&van).put("k", "b").unwrap().root();
+    for replica in [&van, &rival, &van] {
+        fleet.sync(replica);
+    }
+    let expecting = home(&van).expecting(seen);
+    assert_eq!(expecting.snapshot().unwrap().root(), seen);
+
+    assert_eq!(expecting.put("k", "c").unwrap_err().kind(), larchdb::ErrorKind::Invalid);
+    assert!(expecting.replace([]).is_err());
+    assert_eq!(expecting.put("other", "c").unwrap().conflict_count(), 1);
+}

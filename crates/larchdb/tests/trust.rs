@@ -92,3 +92,31 @@ fn the_fleet_admits_vans_after_its_founder_is_lost_and_retired() {
     fleet.sync(&new_van);
     assert_eq!(text(&main_of(&new_van), &key(1)).unwrap(), "still a member");
 }
+
+#[test]
+fn a_restored_depot_does_not_honour_an_invitation_again() {
+    let fleet = Fleet::with_keys(1);
+    let second = fleet.join("depot-2", Role::Depot);
+    let invitation = fleet.depot.invite("van-1", Role::Van).unwrap();
+    let path = |name| fleet.dir.path().join(name);
+    let clone =
+        |address, name| Replica::clone_from(address, path(name), &invitation, CloneOptions::default());
+    copy_dir(fleet.depot.dir(), &path("copy"));
+    clone(&fleet.served.address, "van-1").unwrap();
+    fleet.sync(&second);
+
+    let restored = serve(&Replica::open(path("copy")).unwrap(), &[]);
+    second.sync(&restored.address).unwrap();
+    assert_eq!(refusal(clone(&restored.address, "stranger")), Refusal::InvitationLapsed);
+}
+
+#[test]
+fn an_invitation_lapses_after_a_month() {
+    let fleet = Fleet::with_keys(1);
+    let long_ago = larchdb::Environment { clock: std::sync::Arc::new(|| 1 << 30), ..Default::default() };
+    let invitation =
+        Replica::open_in(long_ago, fleet.depot.dir()).unwrap().invite("van-1", Role::Van).unwrap();
+    let dir = fleet.dir.path().join("van-1");
+    let cloned = Replica::clone_from(&fleet.served.address, dir, &invitation, CloneOptions::default());
+    assert_eq!(refusal(cloned), Refusal::InvitationLapsed);
+}

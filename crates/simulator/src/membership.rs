@@ -76,7 +76,8 @@ impl World {
     fn clone_failed(&mut self, index: usize, depot: usize, error: &Error) {
         trace::note("clone: fails", error);
         let is_refused = matches!(error, Error::Refused(_)) && self.has_lost_a_depot;
-        if is_refused || !self.machines[depot].is_member {
+        let has_lapsed = matches!(error, Error::Refused(larchdb::Refusal::InvitationLapsed));
+        if is_refused || has_lapsed || !self.machines[depot].is_member {
             self.empty_disk(index);
         } else if self.machines[index].is_ailing {
             // The clone may have finished after all, which starting the machine finds out.

@@ -1,5 +1,6 @@
 //! Certificates: a chain of grants from the founder's key to a member's.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -141,7 +142,9 @@ impl Certificate {
         if self.fleet() != fleet {
             return Err(Refusal::OtherFleet);
         }
-        if self.issuers.len() > MAX_ISSUERS {
+        // With loops, anybody could make endless valid certificates from a few renewals, and each would be kept.
+        let signers: BTreeSet<_> = self.chain().map(|(signer, _)| signer).collect();
+        if self.issuers.len() > MAX_ISSUERS || signers.len() <= self.issuers.len() {
             return Err(Refusal::ChainTooLong);
         }
         for (signer, grant) in self.chain() {

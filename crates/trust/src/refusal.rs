@@ -37,4 +37,9 @@ pub enum Refusal {
     ChainTooLong,
     #[error("the name {name} belongs to another replica; choose another")]
     NameTaken { name: String },
+    #[error(
+        "the invitation has lapsed: it is over 30 days old, or a replica has joined under its name since; \
+         ask a depot for a new one"
+    )]
+    InvitationLapsed,
 }

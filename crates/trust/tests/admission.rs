@@ -76,3 +76,14 @@ fn names_that_could_mislead_are_refused() {
         assert!(matches!(Identity::found(name, key("k"), NOW), Err(Refusal::BadName { .. })), "{name:?}");
     }
 }
+
+#[test]
+fn a_chain_padded_with_a_loop_of_genuine_grants_is_refused() {
+    let founder = found("depot-1");
+    let van = join(&founder, "van-1", Role::Van);
+    let [founders, vans] = [&founder, &van].map(|it| postcard::to_stdvec(&it.certificate).unwrap());
+    // The founder's key, the number of issuers, their grants and the member's.
+    let padded = [&vans[..32], &[1], &founders[33..], &vans[33..]].concat();
+    let padded: Certificate = postcard::from_bytes(&padded).unwrap();
+    assert_eq!(padded.check(founder.certificate.fleet()), Err(Refusal::ChainTooLong));
+}

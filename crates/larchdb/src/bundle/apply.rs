@@ -102,7 +102,7 @@ impl Replica {
         let admission = listed.is_none().then(|| Fact::Admitted(maker.clone()));
         self.learn(header.facts.iter().cloned().chain(admission).collect())?;
         self.renew(listed.unwrap_or(maker))?;
-        if maker.role() == Role::Depot || !self.is_depot() {
+        if maker.role() == Role::Depot {
             self.update_policy(|old| old.max(header.policy))?;
         }
         let renewed = header.renewed.clone().filter(|renewed| renewed.key() == self.key());
@@ -146,13 +146,13 @@ impl Replica {
         &self,
         reader: &mut Reader<impl Read>,
         session: &Session,
-        ledger: Ledger,
+        ledger_base: Ledger,
         bulk_base: Version,
     ) -> Result<HeldCommit> {
         let (commit, signature): (Commit, _) = decode(&reader.item()?)?;
         commit.check(self.fleet(), &signature)?;
-        let ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, ledger.0)?);
-        commit.check_ledger(session, ledger)?;
+        let ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, ledger_base.0)?);
+        commit.check_ledger(session, ledger, ledger_base)?;
         let mut sections = sections::Reader::new(reader.blocks());
         let change = if commit.bulk {
             let mut apply = |mut version: Version| {
@@ -162,7 +162,7 @@ impl Replica {
                 Ok::<_, Error>(version)
             };
             let before = apply(bulk_base)?;
-            commit.check_change(Change { before, after: apply(before)? })?
+            commit.check_bulk_change(session, Change { before, after: apply(before)? })?
         } else {
             unpack(sections, session, Default::default(), &commit)?
         };

@@ -13,7 +13,8 @@ use crate::{Error, Result, names};
 
 /// The longest commit message, in bytes.
 pub const MAX_MESSAGE: usize = 4096;
-const MOST_PARENTS: usize = 4096;
+/// Counts the commits that it writes off too.
+pub const MOST_PARENTS: usize = 4096;
 const SIGNED_AS: &str = "larch commit";
 
 /// The name of a commit, shown as `17-9f3a…`. A commit is higher than every commit that it saw,
@@ -120,7 +121,7 @@ impl Commit {
         if author != self.certificate.name() {
             return Err(Refusal::BadSignature.into());
         }
-        names::check(branch)?;
+        names::check_received(branch)?;
         names::check_owner(&self.certificate, branch)?;
         if !self.writes_off.is_empty() && self.certificate.role() != Role::Depot {
             return Err(Refusal::NotADepot { name: author.clone() }.into());
@@ -131,16 +132,27 @@ impl Commit {
         Ok(())
     }
 
-    /// Checks a received ledger, and the height that follows from it.
-    pub fn check_ledger(&self, nodes: &dyn Nodes, ledger: Ledger) -> Result<()> {
+    /// Checks a received ledger, and the height that follows from it. `sound` has been checked before.
+    pub fn check_ledger(&self, nodes: &dyn Nodes, ledger: Ledger, sound: Ledger) -> Result<()> {
+        // Every merge compares ledgers, so one that cannot be compared would stop them all.
+        sound.difference(nodes, ledger)?;
         let is_ours =
             ledger.hash() == self.ledger && ledger.next_height(nodes, &self.parents)? == self.height;
         if is_ours { Ok(()) } else { Err(self.mismatch("ledger or its height")) }
     }
 
-    /// Passes a received change, if it is this commit's.
-    pub fn check_change(&self, change: Change) -> Result<Change> {
-        if Change::digest(&change.roots()) == self.change { Ok(change) } else { Err(self.mismatch("change")) }
+    /// Passes a received change of that many `edits`, if it is this commit's.
+    pub fn check_change(&self, change: Change, edits: u64) -> Result<Change> {
+        let is_ours = Change::digest(&change.roots()) == self.change && edits == self.summary.edits;
+        if is_ours { Ok(change) } else { Err(self.mismatch("change")) }
+    }
+
+    /// The same for a change that came as whole trees, which may become mainline's as they are.
+    pub fn check_bulk_change(&self, nodes: &dyn Nodes, change: Change) -> Result<Change> {
+        if !change.before.is_canonical(nodes)? || !change.after.is_canonical(nodes)? {
+            return Err(self.mismatch("list of conflicts"));
+        }
+        self.check_change(change, change.count(nodes)?)
     }
 
     pub fn mismatch(&self, part: &str) -> Error {

@@ -1,6 +1,6 @@
 //! A depot's index of which commits wrote which keys.
 //!
-//! Each mainline that merges several commits adds one immutable run. Nothing is ever updated, and
+//! Each step of mainline adds one immutable run. Nothing is ever updated, and
 //! a new commit is checked only against the runs that hold commits it had not seen.
 
 use std::collections::BTreeSet;
@@ -16,7 +16,8 @@ use super::{Change, CommitId, Stored, tables};
 use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
-/// Maps each key that `commits` wrote to the positions of its writers in that list.
+/// Maps each key that `commits` wrote to the positions of its writers in that list. A lone commit's change
+/// says that already, so its run is empty, and only ends the search for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     commits: Vec<CommitId>,
@@ -36,6 +37,9 @@ impl Run {
     }
 
     pub(super) fn extend(&mut self, nodes: &dyn Nodes, batch: &[KeyWrites]) -> Result<()> {
+        if self.commits.len() == 1 {
+            return Ok(());
+        }
         let edit = |writes: &KeyWrites| {
             let positions: Vec<usize> = writes.iter().map(|write| write.position).collect();
             Ok(Edit { key: writes[0].update.key.clone(), value: Some(encode(&positions)) })
@@ -54,15 +58,18 @@ pub struct Writers {
 impl Writers {
     /// The result may also report commits that share a run with one of `commits`.
     pub fn indexed(sight: &mut Sight, mut commits: BTreeSet<CommitId>) -> Result<Writers> {
-        let mut runs = Vec::new();
+        let (mut runs, mut lone) = (Vec::new(), Vec::new());
         let mut newest_first = tables::RUNS.all(sight.session);
         while !commits.is_empty()
             && let Some((_, run)) = newest_first.next().transpose()?
         {
-            if run.commits.iter().filter(|id| commits.remove(id)).count() > 0 {
-                runs.push(run);
+            match run.commits.iter().filter(|id| commits.remove(id)).count() {
+                0 => {}
+                _ if run.commits.len() == 1 => lone.extend(run.commits),
+                _ => runs.push(run),
             }
         }
+        commits.extend(lone);
         Ok(Writers { runs, ..Writers::direct(sight, commits)? })
     }
 

@@ -74,18 +74,14 @@ impl Gaps {
 }
 
 /// Merges `commits`, a prefix of [`Inbox::ready`], in one sorted pass. Also returns the index's new run.
-pub fn integrate(
-    session: &Session,
-    mainline: Mainline,
-    commits: &[HeldCommit],
-) -> Result<(Mainline, Option<Run>)> {
+pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) -> Result<(Mainline, Run)> {
     let ledger = mainline.ledger.with(session, commits)?;
     if let [only] = commits
         && (only.commit.bulk || mainline.version.is_empty())
         && only.ledger == mainline.ledger
         && only.change.before == mainline.version
     {
-        return Ok((Mainline { version: only.change.after, ledger }, None));
+        return Ok((Mainline { version: only.change.after, ledger }, Run::new(vec![only.id])));
     }
 
     let mut sight = Sight::new(session, commits).within(ledger);
@@ -107,14 +103,11 @@ pub fn integrate(
     }
     let earlier_writers = Writers::indexed(&mut sight, unseen)?;
 
-    // A lone commit's change serves as its own run.
-    let mut run = (commits.len() > 1).then(|| Run::new(commits.iter().map(|held| held.id).collect()));
+    let mut run = Run::new(commits.iter().map(|held| held.id).collect());
     let mut version = mainline.version;
     for batch in writes_by_key(session, &commits) {
         let batch = batch?;
-        if let Some(run) = &mut run {
-            run.extend(session, &batch)?;
-        }
+        run.extend(session, &batch)?;
         let earlier = earlier_writers.of(session, &keys_of(&batch))?;
         let contests = batch.into_iter().zip(earlier).map(|(writes, earlier)| Contest { writes, earlier });
         version = version.apply(

@@ -18,7 +18,7 @@ mod version;
 
 pub use branch::BranchHead;
 pub use change::Change;
-pub use commit::{Commit, CommitId, HeldCommit, MAX_MESSAGE, Summary};
+pub use commit::{Commit, CommitId, HeldCommit, MAX_MESSAGE, MOST_PARENTS, Summary};
 pub use index::{Run, Writers};
 pub use integrate::{Inbox, integrate};
 pub use ledger::{KeptLedger, Ledger};

@@ -79,6 +79,15 @@ impl Version {
         entry.map_or(Ok(State::Settled(value)), |entry| self.conflict(nodes, &entry))
     }
 
+    /// Whether the three trees are just what writing their conflicts would make them.
+    pub fn is_canonical(&self, nodes: &dyn Nodes) -> Result<bool> {
+        let states = self.conflicts.range(nodes, KeyRange::ALL).map(|entry| {
+            let (key, entry) = entry?;
+            Ok((key, self.conflict(nodes, &entry)?))
+        });
+        Ok(Version { contents: self.contents, ..Version::default() }.apply(nodes, states)? == *self)
+    }
+
     /// Every key in `range` whose state differs in `new`, ascending.
     pub fn diff(
         self,
@@ -149,7 +158,8 @@ impl ConflictWriter {
     fn set(&mut self, nodes: &dyn Nodes, key: &Bytes, state: &State) -> Result<()> {
         let old = self.version.conflicts.get(nodes, key)?;
         if let Some(old) = &old {
-            self.long_sides.extend(conflict_entry::long_names(old)?.map(|name| (name, None)));
+            let names = conflict_entry::long_names(nodes, self.version.long_sides, old)?;
+            self.long_sides.extend(names.into_iter().map(|name| (name, None)));
         }
         let new = match state {
             State::Settled(_) => None,

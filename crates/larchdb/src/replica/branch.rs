@@ -76,7 +76,8 @@ impl Branch {
         self.replica.snapshot(&self.name)
     }
 
-    /// The same branch, whose saves fail with [`Error::HeadMoved`] unless its root is `root`.
+    /// The same branch, whose saves fail with [`Error::HeadMoved`] unless its root is `root`. A root
+    /// does not cover conflicts, so such a save may not overwrite one: the caller may never have seen it.
     ///
     /// ```
     /// # let dir = tempfile::tempdir()?;
@@ -148,8 +149,7 @@ impl Branch {
                 Err(error) => Some(Err(error)),
             });
             let contents = old.apply(&edit.session, edits)?;
-            edit.save(Version { contents, ..Version::default() });
-            Ok(())
+            edit.overwrite(Version { contents, ..Version::default() })
         })
     }
 
@@ -177,17 +177,18 @@ impl Branch {
     }
 
     pub(super) fn begin(&self) -> Result<HeadEdit<'_>> {
-        let edit = HeadEdit::begin(&self.replica, &self.name)?;
-        self.check_expected(&edit)?;
+        let mut edit = HeadEdit::begin(&self.replica, &self.name)?;
+        self.check_expected(&mut edit)?;
         Ok(edit)
     }
 
-    pub(super) fn check_expected(&self, edit: &HeadEdit) -> Result<()> {
+    pub(super) fn check_expected(&self, edit: &mut HeadEdit) -> Result<()> {
         if let Some(condition) = &self.condition
             && !condition(&Snapshot::new(edit.session.clone(), edit.head.clone()))?
         {
             return Err(Error::Unmet);
         }
+        edit.spares_conflicts = self.expected.is_some();
         let found = edit.head.working.contents.hash();
         match self.expected {
             Some(expected) if expected != found => Err(Error::HeadMoved { expected, found }),

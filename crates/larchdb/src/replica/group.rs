@@ -77,7 +77,7 @@ fn save_together(branch: &Branch, saves: Vec<Queued>) {
         saves.into_iter().map(|save| (save.done, (save.branch, save.sorted))).unzip();
     let outcomes = HeadEdit::begin(&branch.replica, &branch.name).and_then(|mut edit| {
         let apply = |(branch, sorted): (Branch, Vec<Edit>)| {
-            branch.check_expected(&edit)?;
+            branch.check_expected(&mut edit)?;
             edit.write(sorted.into_iter().map(Ok))?;
             Ok(Snapshot::new(edit.session.clone(), edit.head.clone()))
         };

@@ -1,6 +1,7 @@
 //! The one way that a branch's head moves: under its lock, by compare-and-swap, in one durable batch.
 
 use larch_store::{Batch, Guard, Session};
+use larch_tree::KeyRange;
 
 use super::{POLICY, Replica, Snapshot, undo};
 use crate::history::{
@@ -15,6 +16,8 @@ pub struct HeadEdit<'a> {
     pub session: Session,
     pub head: BranchHead,
     pub batch: Batch,
+    /// Whether a write to a key in conflict is refused.
+    pub spares_conflicts: bool,
     /// Commits sealed by this edit, which the session does not hold.
     fresh: Vec<HeldCommit>,
     original: BranchHead,
@@ -28,8 +31,18 @@ impl<'a> HeadEdit<'a> {
         let (session, name) = (replica.session()?, name.to_owned());
         let head = tables::BRANCHES.get(&session, &name)?;
         let head = head.ok_or_else(|| Error::NotFound { kind: "branch", name: name.clone() })?;
-        let (batch, original) = (Batch::default(), head.clone());
-        Ok(HeadEdit { replica, name, session, head, batch, fresh: Vec::new(), original, _turn: turn })
+        let (batch, fresh, original) = (Batch::default(), Vec::new(), head.clone());
+        Ok(HeadEdit {
+            replica,
+            name,
+            session,
+            head,
+            batch,
+            spares_conflicts: false,
+            fresh,
+            original,
+            _turn: turn,
+        })
     }
 
     fn is_home(&self) -> bool {
@@ -47,7 +60,21 @@ impl<'a> HeadEdit<'a> {
         &mut self,
         sorted: impl Iterator<Item = larch_tree::Result<larch_tree::Edit>>,
     ) -> Result<()> {
-        self.save(self.head.working.write(&self.session, sorted)?);
+        self.overwrite(self.head.working.write(&self.session, sorted)?)
+    }
+
+    /// Saves a version that plain writes made, and so has settled any conflicts on their keys.
+    pub fn overwrite(&mut self, version: Version) -> Result<()> {
+        if self.spares_conflicts
+            && let Some(settled) =
+                self.head.working.conflicts.diff(&self.session, version.conflicts, KeyRange::ALL).next()
+        {
+            return Err(Error::Invalid(format!(
+                "the key \"{}\" is in conflict, which the expected root does not show; resolve it first",
+                settled?.key.escape_ascii()
+            )));
+        }
+        self.save(version);
         Ok(())
     }
 

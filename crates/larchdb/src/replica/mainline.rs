@@ -5,7 +5,8 @@ use larch_trust::Refusal;
 
 use super::{HeadEdit, Replica, Snapshot};
 use crate::history::{
-    CommitId, HeldCommit, Inbox, KeptLedger, Mainline, MainlineId, Retained, Table, integrate, tables,
+    CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, MainlineId, Retained, Table, integrate,
+    tables,
 };
 use crate::{Error, Result};
 
@@ -19,6 +20,8 @@ pub const SMALLEST_STEP: u64 = 3_000;
 const LARGEST_STEP: u64 = 250_000;
 /// A depot makes steps several times faster than a thin link carries them.
 const GROWTH: u64 = 3;
+/// Every later commit is higher than one that was written off, so a false height could use them all up.
+const LONGEST_LOST_CHAIN: u32 = 1 << 20;
 
 /// What [`Replica::integrate`] did.
 #[derive(Clone, Debug)]
@@ -66,8 +69,16 @@ impl Replica {
     pub fn write_off(&self, lost: &[CommitId]) -> Result<Integrated> {
         self.require_depot()?;
         let mut edit = HeadEdit::begin(self, self.default_branch())?;
-        let waiting = Inbox::read(&edit.session, current(&edit.session)?.mainline.ledger)?.waiting;
+        let ledger = current(&edit.session)?.mainline.ledger;
+        let waiting = Inbox::read(&edit.session, ledger)?.waiting;
+        if lost.len() >= MOST_PARENTS {
+            return Err(Error::Invalid(format!("write off fewer than {MOST_PARENTS} commits at a time")));
+        }
         for id in lost {
+            if id.height.saturating_sub(ledger.next_height(&edit.session, &[])?) > LONGEST_LOST_CHAIN {
+                let reason = "is too high for any crew to have made; revoke the van whose commit names it";
+                return Err(Error::Invalid(format!("commit {} {reason}", id.short())));
+            }
             if tables::COMMITS.has(&edit.session, id)? || !waiting.iter().any(|(_, needs)| needs.contains(id))
             {
                 return Err(Error::Invalid(format!(
@@ -115,9 +126,7 @@ impl Replica {
         let retained = self.retain(&session, &mut batch, old.mainline, new)?;
         self.install(&session, &mut batch, &retained)?;
         NEXT.set(&mut batch, &old.mainline.id(), &new.id());
-        if let Some(run) = run {
-            tables::RUNS.set(&mut batch, &!retained.number, &run);
-        }
+        tables::RUNS.set(&mut batch, &!retained.number, &run);
         session.commit(batch)?;
         Ok(commits.len())
     }

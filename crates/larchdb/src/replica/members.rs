@@ -8,7 +8,7 @@ use larch_trust::{Certificate, Fact, FleetId, Identity, Invitation, PublicKey, R
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{IDENTITY, Replica};
+use super::{IDENTITY, Replica, days};
 use crate::encoding::digest;
 use crate::history::{Table, plain_record};
 use crate::{Error, Result};
@@ -18,12 +18,29 @@ const FACTS: Table<u64, Fact> = Table::new("fact/");
 /// By the hash of their secret.
 const INVITATIONS: Table<Hash, Invited> = Table::new("invitation/");
 plain_record!(Fact, Invited);
+/// An invitation that was mislaid must not let a stranger in for ever.
+const INVITATION_DAYS: u32 = 30;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Invited {
     name: String,
     role: Role,
+    made: u64,
+    /// The keys that had the name already.
+    replaces: Vec<PublicKey>,
     redeemed: Option<Certificate>,
+}
+
+impl Invited {
+    /// A depot that is restored from a copy forgets which invitations were used, but hears who has joined.
+    fn has_lapsed(&self, roster: &Roster, joiner: PublicKey, now: u64) -> bool {
+        now.abs_diff(self.made) > days(INVITATION_DAYS)
+            || keys_named(roster, &self.name).any(|key| key != joiner && !self.replaces.contains(&key))
+    }
+}
+
+fn keys_named(roster: &Roster, name: &str) -> impl Iterator<Item = PublicKey> {
+    roster.members().filter(move |it| it.certificate.name() == name).map(|it| it.certificate.key())
 }
 
 /// A replica of the fleet.
@@ -64,7 +81,8 @@ pub fn store_first_fact(batch: &mut Batch, founder: &Certificate) {
 }
 
 impl Replica {
-    /// A single-use invitation to clone from this depot. Inviting a name again replaces a lost replica.
+    /// An invitation to clone from this depot, once, within 30 days. Inviting a name again replaces a lost replica,
+    /// whose key stays good until it is [revoked](Replica::revoke).
     pub fn invite(&self, name: &str, role: Role) -> Result<Invitation> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let invitation = self.identity(&session)?.invite(name, role, (self.environment().random)())?;
@@ -72,7 +90,8 @@ impl Replica {
         {
             return Err(Refusal::NameTaken { name: name.into() }.into());
         }
-        let invited = Invited { name: name.into(), role, redeemed: None };
+        let replaces = keys_named(&*self.roster(&session)?, name).collect();
+        let invited = Invited { name: name.into(), role, made: self.now(), replaces, redeemed: None };
         INVITATIONS.set(&mut batch, &invitation_name(&invitation.secret), &invited);
         session.commit(batch)?;
         Ok(invitation)
@@ -133,11 +152,14 @@ impl Replica {
     /// clone that was cut can resume.
     pub(crate) fn redeem(&self, secret: &[u8; 32], key: PublicKey) -> Result<Certificate> {
         let (id, mut issued) = (invitation_name(secret), None);
-        self.add_facts(|session, _, batch| {
+        self.add_facts(|session, roster, batch| {
             let mut invited = INVITATIONS.get(session, &id)?.ok_or(Refusal::InvitationUnknown)?;
             let certificate = match invited.redeemed {
                 Some(certificate) if certificate.key() == key => certificate,
                 Some(_) => return Err(Refusal::InvitationUsed.into()),
+                None if invited.has_lapsed(roster, key, self.now()) => {
+                    return Err(Refusal::InvitationLapsed.into());
+                }
                 None => self.identity(session)?.issue(&invited.name, invited.role, key, self.now())?,
             };
             invited.redeemed = Some(certificate.clone());

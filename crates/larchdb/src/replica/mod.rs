@@ -17,7 +17,7 @@ mod transaction;
 mod undo;
 mod watch;
 
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 
 pub use branch::{Branch, Choice};
@@ -49,6 +49,7 @@ plain_record!(Identity);
 pub struct Replica(Arc<Shared>);
 
 struct Shared {
+    /// Absolute, since files are opened in it for as long as the process runs, wherever that moves to.
     dir: PathBuf,
     environment: Environment,
     store: Store,
@@ -62,7 +63,7 @@ struct Shared {
 impl Replica {
     /// Founds a fleet, with a new replica in `dir` as its first depot.
     pub fn init(dir: impl AsRef<Path>, name: &str) -> Result<Replica> {
-        Replica::init_in(Environment::default(), dir.as_ref(), name)
+        Replica::init_in(Environment::default(), &absolute(dir)?, name)
     }
 
     /// [`init`](Replica::init), on another disk and clock.
@@ -80,7 +81,7 @@ impl Replica {
 
     /// Opens the replica in `dir`, whether or not it is being served.
     pub fn open(dir: impl AsRef<Path>) -> Result<Replica> {
-        Replica::open_in(Environment::default(), dir.as_ref())
+        Replica::open_in(Environment::default(), &absolute(dir)?)
     }
 
     /// [`open`](Replica::open), on another disk and clock.
@@ -92,7 +93,7 @@ impl Replica {
     pub fn open_with_cache(dir: impl AsRef<Path>, cache_bytes: u64) -> Result<Replica> {
         Replica::open_sized(
             Environment::default(),
-            dir.as_ref(),
+            &absolute(dir)?,
             Options { cache_bytes, ..Options::default() },
         )
     }

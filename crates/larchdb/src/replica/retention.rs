@@ -7,8 +7,9 @@ use itertools::Itertools;
 use larch_store::{Batch, Collected, Usage};
 
 use super::{NEXT, Replica, Settings, commit_if_any, current, held, undo};
-use crate::Result;
 use crate::history::{HeldCommit, KeptLedger, Retained, Table, tables};
+use crate::sync::step::HEAD;
+use crate::{Error, Result};
 
 /// On a van: the newest ledger known to be on two depots, or on the only one.
 pub const MIRRORED: Table<(), KeptLedger> = Table::new("mirrored");
@@ -20,6 +21,8 @@ const SMALL_VAN: u64 = 64 << 20;
 const SMALL_DEPOT: u64 = 1 << 30;
 /// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
 const MOST_VAN_MAINLINES: usize = 64;
+/// A depot that has not published a step after this many seconds is not serving.
+const PUBLISHED_WITHIN: u64 = 3600;
 
 pub fn days(count: u32) -> u64 {
     u64::from(count) * 24 * 3600
@@ -30,21 +33,29 @@ impl Replica {
     /// saves and transfers go on meanwhile.
     pub fn gc(&self) -> Result<Collected> {
         // A full disk may refuse the records that drop history, and collecting is how it gets room.
-        let dropped = self.drop_old_history();
+        let dropped = self.drop_old_history(false);
         let collected = self.store().collect()?;
         if dropped.is_ok() {
             return Ok(collected);
         }
-        self.drop_old_history()?;
+        match self.drop_old_history(false) {
+            Err(Error::Store(larch_store::Error::Full)) => self.drop_old_history(true)?,
+            dropped => dropped?,
+        }
         Ok(self.store().collect()?)
     }
 
-    fn drop_old_history(&self) -> Result<()> {
+    fn drop_old_history(&self, is_full: bool) -> Result<()> {
         let (settings, usage, now) = (self.settings()?, self.store().usage()?, self.now());
         let since = |count: u32| if count == 0 { u64::MAX } else { now.saturating_sub(days(count)) };
         let Settings { version_days, change_days } = settings;
         self.drop_mainlines(since(version_days), self.version_allowance(&usage))?;
-        undo::trim(self, since(change_days), since(version_days.min(change_days)))?;
+        let is_tight = is_full || usage.free_bytes < usage.disk_bytes / 16;
+        undo::trim(
+            self,
+            since(if is_tight { 0 } else { change_days }),
+            since(version_days.min(change_days)),
+        )?;
         self.drop_commits(since(change_days))?;
         crate::sync::drop_old_parcels(self, since(change_days), &usage)
     }
@@ -66,6 +77,8 @@ impl Replica {
         let _turn = self.lock_mainline()?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let newest = current(&session)?;
+        let head = HEAD.get(&session, &())?.map(|head| tables::RETAINED.get(&session, &head.claim.to));
+        let published = head.transpose()?.flatten().filter(|_| self.is_depot());
         let mut all: Vec<Retained> = tables::RETAINED.all(&session).map_ok(|(_, it)| it).try_collect()?;
         all.sort_by_key(|retained| Reverse(retained.number));
         let most = if self.is_depot() { usize::MAX } else { MOST_VAN_MAINLINES };
@@ -75,7 +88,10 @@ impl Replica {
             let keys = retained.mainline.version.contents.len();
             cost = cost.saturating_add(later.edits.min(keys).saturating_mul(BYTES_PER_EDIT));
             let is_wanted = later.arrived >= oldest && cost <= allowance && position < most;
-            if !is_wanted && retained.number != newest.number {
+            // A step that lost its base before it was encoded would break the chain for every van.
+            let is_unpublished = published.as_ref().is_some_and(|head| retained.number >= head.number)
+                && later.arrived.abs_diff(self.now()) < PUBLISHED_WITHIN;
+            if !is_wanted && !is_unpublished && retained.number != newest.number {
                 tables::RETAINED.remove(&mut batch, &retained.mainline.id());
                 NEXT.remove(&mut batch, &retained.mainline.id());
             }
@@ -108,9 +124,16 @@ impl Replica {
         }
         let mut ledgers: BTreeSet<_> =
             tables::RETAINED.all(&session).map_ok(|(_, it)| it.mainline.ledger.hash()).try_collect()?;
+        let mut droppable = Vec::new();
+        for item in tables::COMMITS.all(&session) {
+            let (id, held) = item?;
+            // A depot keeps all that it has merged, which is more than fits in memory.
+            if !self.is_depot() || !ledger.lists(&session, id)? {
+                droppable.push((id, held));
+            }
+        }
         // Highest first, so that a commit of a deleted branch keeps its ancestors for as long as it stays.
-        let all: Vec<_> = tables::COMMITS.all(&session).try_collect()?;
-        for (id, held) in all.into_iter().rev() {
+        for (id, held) in droppable.into_iter().rev() {
             let is_own = held.author() == self.name();
             let is_merged = ledger.lists(&session, id)?;
             let is_safe_elsewhere = !self.is_depot() && mirrored.has_merged(&session, id)?;

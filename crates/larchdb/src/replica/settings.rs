@@ -11,7 +11,7 @@ const SETTINGS: Table<(), Settings> = Table::new("settings");
 pub const POLICY: Table<(), Policy> = Table::new("policy");
 plain_record!(Settings, Policy);
 
-/// What the fleet as a whole has chosen. It spreads with sync, and the highest edition wins.
+/// What the fleet as a whole has chosen. The highest edition wins. It is not signed, so only a depot passes it on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Policy {
     edition: u32,

@@ -50,8 +50,9 @@ impl Node {
         news.head = view.head.filter(|&head| may_name_head && told.head.replace(head) != Some(head));
         news.has_parcel = news.head.and_then(|head| head.claim.parcel).is_some_and(|it| self.shelf.has(it));
 
-        news.policy =
-            Some(view.policy).filter(|&policy| std::mem::replace(&mut told.policy, policy) != policy);
+        news.policy = Some(view.policy).filter(|&policy| {
+            self.replica.is_depot() && std::mem::replace(&mut told.policy, policy) != policy
+        });
 
         let distance = (!self.replica.is_depot() && !peer.is_depot()).then(|| self.distance());
         news.distance = distance.filter(|&links| told.distance.replace(links) != Some(links));

@@ -5,11 +5,12 @@ use larch_store::Session;
 use larch_tree::{Hash, Tree};
 
 use super::Node;
+use super::lend::LENT;
 use super::message::Request;
 use super::peer::Peer;
 use crate::encoding::encode;
 use crate::history::tables;
-use crate::replica::{held, retained};
+use crate::replica::held;
 use crate::{Error, Result};
 
 const MOST_ROUTE_STARTS: usize = 256;
@@ -22,12 +23,14 @@ impl Node {
                 from.truncate(MOST_ROUTE_STARTS);
                 encode(&self.route(from).await?)
             }
-            Request::Plan { from } => encode(&self.work(move |node| node.plan_from(from)).await?),
-            Request::Roots { of } => {
-                let mainline = self.work(move |node| retained(&node.replica.session()?, of)).await?;
-                encode(&mainline.ok_or_else(|| Error::NotRetained(format!("mainline {of}")))?.roots())
+            Request::Plan { from } => {
+                peer.certificate.require_depot()?;
+                encode(&self.work(move |node| node.plan_from(from)).await?)
             }
+            Request::Roots => encode(&self.work(Node::lend_head).await?),
             Request::History { key } => {
+                // It reads every commit's summary.
+                let _turn = self.coders.acquire().await;
                 encode(&self.work(|node| node.replica.snapshot(crate::names::MAIN)?.history(key)).await?)
             }
             Request::Settle => encode(&match self.settle(peer).await {
@@ -46,7 +49,7 @@ pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
             return Ok(Some(kept.ledger.0));
         }
         let mut trees = Vec::new();
-        for item in tables::RETAINED.all(session) {
+        for item in LENT.all(session).chain(tables::RETAINED.all(session)) {
             trees.extend(item?.1.mainline.trees());
         }
         for id in tables::BULK.keys(session)? {

@@ -83,11 +83,12 @@ impl Node {
     }
 
     async fn hear_hello(&self, link: &mut Link) -> Result<Hello> {
-        loop {
+        // A stranger gets one try at an invitation on a link, since each takes a lock and a line in the log.
+        for may_join in [true, false] {
             let Some(Incoming { body, reply, .. }) = link.incoming.recv().await else {
                 return Err(closed(&link.caller));
             };
-            let Some(reply) = reply else { return read_hello(&body) };
+            let Some(reply) = reply.filter(|_| may_join) else { return read_hello(&body) };
             let Request::Join { secret } = decode(&body)? else { return Err(no_hello()) };
             let welcome = self.welcome(secret, link.peer).await?;
             if let Err(refusal) = &welcome {
@@ -95,6 +96,7 @@ impl Node {
             }
             reply.send(Ok(encode(&welcome)));
         }
+        Err(no_hello())
     }
 
     async fn welcome(&self, secret: [u8; 32], key: PublicKey) -> Result<Result<Welcome, Refusal>> {
@@ -180,8 +182,7 @@ impl Node {
         }
         let roster = self.view().roster.clone();
         roster.standing(&peer.certificate)?;
-        let may_set_policy = peer.is_depot() || !self.replica.is_depot();
-        if let Some(policy) = policy.filter(|&policy| may_set_policy && policy > self.view().policy) {
+        if let Some(policy) = policy.filter(|&policy| peer.is_depot() && policy > self.view().policy) {
             self.write(move |node| node.replica.update_policy(|old| old.max(policy))).await?;
         }
         // A van may still carry the word of a depot that has since been retired. That is ignored.

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::announce::DEPOT_GRACE;
 use super::message::{Request, ask};
-use super::peer::Peer;
+use super::peer::{Peer, VAN_PATIENCE};
 use super::sections::Reader;
 use super::step::{HEAD, KeptStep, STEPS, Step};
 use super::view::View;
@@ -75,7 +75,11 @@ impl Node {
             {
                 continue;
             }
-            let steps = match self.route_from(&peer, head, last).await {
+            let Some(steps) = self.unless_outdone(&peer, head, self.route_from(&peer, head, last)).await
+            else {
+                continue;
+            };
+            let steps = match steps {
                 Err(Error::Net(larch_net::Error::Closed(_))) if !self.is_brief => continue,
                 steps => steps.inspect_err(|_| self.give_up_on(&peer, head))?,
             };
@@ -83,7 +87,10 @@ impl Node {
                 (None, _) if !peer.is_depot() && !self.is_last_resort(&peer).await => {
                     self.give_up_on(&peer, head)
                 }
-                (None, None) => return self.fetch_mainline(&peer, head).await,
+                (None, None) => {
+                    let fetched = self.unless_outdone(&peer, head, self.fetch_mainline(&peer, head)).await;
+                    return fetched.unwrap_or(Ok(()));
+                }
                 // The steps in hand cost a fifth of what comparing trees would for the same edits.
                 (None, Some(_)) => self.until(None, |_| unapplied.lock().is_empty().then_some(())).await,
                 (Some(first), Some(last)) if first.claim.from != last && peer.is_depot() => return Ok(()),
@@ -158,15 +165,28 @@ impl Node {
         self.depots().is_empty()
     }
 
+    /// Gives up `asking` of a van that is taking long, once a depot is in reach.
+    async fn unless_outdone<T>(&self, peer: &Peer, head: Step, asking: impl Future<Output = T>) -> Option<T> {
+        let outdone = async {
+            sleep(VAN_PATIENCE).await;
+            self.until(None, |_| (!self.depots().is_empty()).then_some(())).await;
+            self.give_up_on(peer, head);
+        };
+        tokio::select! { biased; answer = asking => Some(answer), () = outdone, if !peer.is_depot() => None }
+    }
+
     fn give_up_on(&self, peer: &Peer, head: Step) {
         self.update_peer(peer, |state| {
             (state.out_of_reach, state.gave_up_at) = (Some(head.claim.to), Some(Instant::now()))
         });
     }
 
-    async fn fetch_mainline(&self, peer: &Peer, head: Step) -> Result<()> {
+    async fn fetch_mainline(&self, peer: &Peer, announced: Step) -> Result<()> {
         tracing::debug!(peer = peer.name(), "no steps lead to the mainline, so trees are compared");
-        let [ledger, version @ ..] = self.roots_of(peer, head.claim.to).await?;
+        let (head, [ledger, version @ ..]) = self.borrow_head(peer).await?;
+        if head.claim.to != announced.claim.to {
+            self.give_up_on(peer, announced);
+        }
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;
         let ledger = Ledger(self.fetch_tree(peer, ledger, ours.ledger.0, &mut sessions).await?);

@@ -9,15 +9,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::step::Step;
-use crate::Result;
 use crate::encoding::{decode, encode};
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::Policy;
+use crate::{Error, Result};
 
 pub const PROTOCOL: u32 = 1;
 pub const CONTROL: u8 = 0;
 /// Answers here can be large, so they stay out of the way of [`CONTROL`].
 pub const COMMITS: u8 = 3;
+/// Hundreds are open at once, and a list of empty blocks takes 32 times its bytes in memory.
+const LARGEST_PACKAGE: usize = 256 << 10;
 
 /// One-way messages. `Hello` comes first, and its first field is the same in every protocol.
 #[derive(Serialize, Deserialize)]
@@ -68,8 +70,8 @@ pub enum Request {
     Route { from: Vec<MainlineId> },
     /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
     Plan { from: MainlineId },
-    /// Answer: `[Hash; 4]`, the roots of that mainline.
-    Roots { of: MainlineId },
+    /// Answer: `(Step, [Hash; 4])`, the answerer's head and the roots of its mainline, which it keeps for a while.
+    Roots,
     /// Answered once all offers so far are pulled and, by a depot, merged. Answer: `Result<Settled, Refusal>`.
     Settle,
     /// Answer: `KeyHistory`, on the answerer's `main`.
@@ -116,5 +118,9 @@ pub fn tell(caller: &Caller, notice: &Notice) {
 
 pub async fn ask<T: DeserializeOwned>(caller: &Caller, request: &Request) -> Result<T> {
     let channel = if matches!(request, Request::Commit { .. }) { COMMITS } else { CONTROL };
-    decode(&caller.call(channel, encode(request)).await?)
+    let answer = caller.call(channel, encode(request)).await?;
+    if channel == COMMITS && answer.len() > LARGEST_PACKAGE {
+        return Err(Error::Malformed("answer: it is too large for a commit".into()));
+    }
+    decode(&answer)
 }

@@ -1,6 +1,6 @@
 //! The state that a replica's sync tasks share, and how they wait for it to change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::{join_all, pending};
 use futures::{FutureExt, future::BoxFuture};
 use larch_transfer::{Shelf, Swarm, TreeServer};
+use larch_trust::Role;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
@@ -42,8 +43,8 @@ pub struct Shared {
     pub(super) swarm: Swarm,
     pub(super) trees: TreeServer,
     pub(super) peers: Mutex<Vec<Arc<Peer>>>,
-    /// Commits that are being fetched, so that no second peer is asked for them.
-    pub(super) claims: Mutex<BTreeSet<CommitId>>,
+    /// Commits that are being fetched, and from what kind of peer, so that no second one is asked.
+    pub(super) claims: Mutex<BTreeMap<CommitId, Role>>,
     /// Limits how many changes are encoded or decoded at once. Waiters go in turn.
     pub(super) coders: Semaphore,
     /// Held while a direct step is weighed or built. It remembers the pairs that were not worth one.

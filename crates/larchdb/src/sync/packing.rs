@@ -118,5 +118,5 @@ pub fn unpack(mut reader: Reader, session: &Session, base: Tree, commit: &Commit
         *tree = reader.apply(session, Tree::EMPTY)?;
     }
     add(&mut conflicted.updates(session))?;
-    commit.check_change(change)
+    commit.check_change(change, edits)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use larch_net::{Caller, Traffic};
 use larch_trust::{Certificate, Refusal, Role, Roster};
@@ -16,6 +17,9 @@ use crate::{Error, Result};
 
 /// The distance of a van that knows no way to a depot.
 pub const UNREACHED: u8 = 8;
+/// How long a van's answer may hold up work with other peers. A link lives for as long as its peer sends
+/// heartbeats, so a van that is stuck or lying would otherwise do that for ever.
+pub const VAN_PATIENCE: Duration = Duration::from_secs(20);
 
 pub struct Peer {
     pub certificate: Certificate,

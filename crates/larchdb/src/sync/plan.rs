@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use larch_tree::Hash;
 use tokio::time::sleep;
 
 use super::Node;
@@ -61,7 +60,7 @@ impl Node {
             let commits = plan.iter().flat_map(|step| step.commits.iter().copied()).collect();
             (plan, commits)
         } else {
-            self.plan_by_ledger(depot, theirs).await?
+            self.plan_by_ledger(depot).await?
         };
         self.update_peer(depot, |state| {
             state.wanted.extend(commits);
@@ -81,27 +80,20 @@ impl Node {
     }
 
     /// With no mainline in common, the two ledgers tell which commits are missing.
-    async fn plan_by_ledger(
-        &self,
-        depot: &Peer,
-        to: MainlineId,
-    ) -> Result<(Vec<PlanStep>, Vec<crate::CommitId>)> {
+    async fn plan_by_ledger(&self, depot: &Peer) -> Result<(Vec<PlanStep>, Vec<crate::CommitId>)> {
         tracing::debug!(peer = depot.name(), "depots share no mainline, so ledgers are compared");
-        let roots = self.roots_of(depot, to).await?;
+        let (head, roots) = self.borrow_head(depot).await?;
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;
         let theirs = Ledger(self.fetch_tree(depot, roots[0], ours.ledger.0, &mut sessions).await?);
         let difference = self.work(move |_| ours.ledger.difference(&sessions[1], theirs)).await?;
         let is_ahead = difference.lost.is_empty() && !difference.gained.is_empty();
-        let step = is_ahead.then(|| PlanStep { from: ours.id(), to, commits: difference.gained.clone() });
+        let step = is_ahead.then(|| PlanStep {
+            from: ours.id(),
+            to: head.claim.to,
+            commits: difference.gained.clone(),
+        });
         Ok((Vec::from_iter(step), difference.gained))
-    }
-
-    pub(super) async fn roots_of(&self, peer: &Peer, mainline: MainlineId) -> Result<[Hash; 4]> {
-        let roots = ask(&peer.caller, &Request::Roots { of: mainline }).await?;
-        (MainlineId::of(&roots) == mainline)
-            .then_some(roots)
-            .ok_or(Error::Malformed("answer: roots of another mainline".into()))
     }
 
     /// The steps that this depot took after `from`, if it was ever there and still knows.

@@ -1,5 +1,6 @@
 //! Fetching the commits that a peer has and this replica lacks.
 
+use std::collections::btree_map::Entry;
 use std::convert::Infallible;
 
 use futures::StreamExt;
@@ -7,13 +8,14 @@ use futures::stream::FuturesUnordered;
 use larch_store::{Batch, Session};
 use larch_transfer::fetch_tree;
 use larch_tree::{Hash, Tree};
-use tokio::time::sleep;
+use larch_trust::Role;
+use tokio::time::{sleep, timeout};
 
 use super::message::{Cargo, Package, Request, ask};
 use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::packing::unpack;
 use super::parcels::{PACKED, Packed};
-use super::peer::Peer;
+use super::peer::{Peer, VAN_PATIENCE};
 use super::sections::Reader;
 use super::{Event, Node};
 use crate::history::{Change, Commit, CommitId, HeldCommit, Inbox, Ledger, Version, tables};
@@ -83,7 +85,7 @@ impl Node {
         if self.view().inbox.contains_key(&id) {
             return Ok(());
         }
-        let _claim = self.until(None, |_| self.claims.lock().insert(id).then(|| Claim(self, id))).await;
+        let _claim = self.claim(peer, id).await;
         let is_twin = peer.state().twin == Some(id);
         if !self.write(move |node| node.lacks(id, is_twin)).await? {
             return Ok(());
@@ -99,6 +101,23 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Waits while another peer is supplying the commit, but not for ever if that is a van.
+    async fn claim(&self, peer: &Peer, id: CommitId) -> Option<Claim<'_>> {
+        let try_claim = |_: &_| match self.claims.lock().entry(id) {
+            Entry::Occupied(_) => None,
+            Entry::Vacant(free) => {
+                free.insert(peer.certificate.role());
+                Some(Claim(self, id))
+            }
+        };
+        loop {
+            match timeout(VAN_PATIENCE, self.until(None, try_claim)).await {
+                Err(_) if self.claims.lock().get(&id) != Some(&Role::Van) => {}
+                claimed => return claimed.ok(),
+            }
+        }
     }
 
     fn lacks(&self, id: CommitId, is_twin: bool) -> Result<bool> {
@@ -131,10 +150,16 @@ impl Node {
         let mut sessions = Vec::new();
         let mine = current(&session)?.mainline;
         let ledger = match tables::LEDGERS.get(&session, &commit.ledger)? {
-            Some(kept) => kept.ledger,
-            None => Ledger(self.fetch_tree(peer, commit.ledger, mine.ledger.0, &mut sessions).await?),
+            Some(kept) => commit.check_ledger(&session, kept.ledger, kept.ledger).map(|()| kept.ledger)?,
+            None => {
+                let ledger =
+                    Ledger(self.fetch_tree(peer, commit.ledger, mine.ledger.0, &mut sessions).await?);
+                let (commit, session) = (commit.clone(), session.clone());
+                self.work(move |_| commit.check_ledger(&session, ledger, mine.ledger))
+                    .await
+                    .map(|()| ledger)?
+            }
         };
-        commit.check_ledger(sessions.last().unwrap_or(&session), ledger)?;
         let mut held = HeldCommit {
             id,
             commit,
@@ -148,12 +173,14 @@ impl Node {
             Cargo::Trees(roots) if held.commit.bulk && Change::digest(&roots) == held.commit.change => {
                 let before = self.fetch_version(peer, roots[0], mine.version, &mut sessions).await?;
                 let nearest = if before.is_empty() { mine.version } else { before };
-                held.change = Change {
-                    before,
-                    after: self.fetch_version(peer, roots[1], nearest, &mut sessions).await?,
-                };
-                let keeper = sessions.last().unwrap_or(&session).clone();
-                return self.write(move |_| keep(&keeper, &held, None)).await.map(|()| true);
+                let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
+                // The job owns every session, since it carries on if the link closes.
+                let keeping = self.write(move |_| {
+                    let keeper = sessions.last().unwrap_or(&session);
+                    held.change = held.commit.check_bulk_change(keeper, Change { before, after })?;
+                    keep(keeper, &held, None)
+                });
+                return keeping.await.map(|()| true);
             }
             Cargo::Trees(_) => {
                 return Err(Error::Malformed(format!("commit {}: its trees do not match it", id.short())));
@@ -218,7 +245,8 @@ impl Node {
         sessions: &mut Vec<Session>,
     ) -> Result<Version> {
         let mut version = have;
-        for (tree, wanted) in version.trees_mut().into_iter().zip(roots) {
+        // The contents may take hours, and the peer keeps the other trees for less than that.
+        for (tree, wanted) in version.trees_mut().into_iter().zip(roots).rev() {
             *tree = self.fetch_tree(peer, wanted, *tree, sessions).await?;
         }
         Ok(version)

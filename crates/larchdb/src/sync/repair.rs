@@ -8,7 +8,7 @@ use tokio::time::{Instant, timeout};
 use super::Node;
 use super::peer::{Failure, Peer};
 use crate::history::{Table, plain_record};
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, Result};
 
 const SCRUB: Table<(), Scrub> = Table::new("scrub");
 plain_record!(Scrub);
@@ -27,8 +27,7 @@ impl Node {
             let failures = self.failure.lock().0;
             let met_damage = self.until(None, |_| {
                 let (count, last) = self.failure.lock().clone();
-                let is_damage =
-                    matches!(last, Some(Failure::Other(error)) if error.kind() == ErrorKind::Damaged);
+                let is_damage = matches!(last, Some(Failure::Other(error)) if error.is_on_this_disk());
                 (count > failures && is_damage).then_some(())
             });
             // The scrub may be far from damage that was met elsewhere, and must not declare it gone.

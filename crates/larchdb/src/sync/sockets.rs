@@ -1,7 +1,7 @@
 //! Nodes on real sockets.
 
 use std::convert::Infallible;
-use std::path::Path;
+use std::path::{Path, absolute};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,7 +135,7 @@ impl Replica {
         options: CloneOptions,
     ) -> Result<Replica> {
         let connect = async |key: SecretKey| Ok(dial(address, &key).await?);
-        block_on(clone_over(Environment::default(), dir.as_ref(), invitation, options, connect))
+        block_on(clone_over(Environment::default(), &absolute(dir)?, invitation, options, connect))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Looking after the default branch: sealing saves so that they can travel, merging mainline in,
 //! and taking back a restored van's own later commits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -10,6 +11,7 @@ use tokio::time::{Instant, timeout};
 use super::Node;
 use super::announce::DEPOT_GRACE;
 use super::budget::Budget;
+use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
 use crate::history::{Change, Commit, CommitId, KeptLedger, MainlineId, Update, tables};
 use crate::replica::{HeadEdit, MIRRORED, base_for, current, held, retained};
@@ -75,12 +77,14 @@ impl Node {
     /// A van first hears from a depot whether it has been restored, unless there is none to ask.
     pub(super) fn may_seal(&self) -> bool {
         let peers = self.peers();
-        let has_spoken = |peer: &std::sync::Arc<super::peer::Peer>| {
+        let has_spoken = |peer: &Arc<Peer>| {
             peer.state().news_heard > 0
                 && (peer.is_depot() || peer.is_brief || self.is_brief || peer.since.elapsed() >= DEPOT_GRACE)
         };
-        self.replica.is_depot()
-            || (peers.iter().any(has_spoken) && peers.iter().all(|peer| peer.state().twin.is_none()))
+        let is_sending_twin = |peer: &Arc<Peer>| {
+            peer.state().twin.is_some() && (peer.is_depot() || peer.since.elapsed() < VAN_PATIENCE)
+        };
+        self.replica.is_depot() || (peers.iter().any(has_spoken) && !peers.iter().any(is_sending_twin))
     }
 
     fn mirrored_word(&self) -> Option<MainlineId> {

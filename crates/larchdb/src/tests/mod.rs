@@ -1,0 +1,8 @@
+//! Tests that reach below the public API, to send what no honest replica would.
+#![allow(clippy::unwrap_used)]
+
+mod false_commits_never_block_mainline;
+mod rogue;
+mod rogue_vans_hold_nobody_up;
+#[path = "../../tests/support/mod.rs"]
+mod support;

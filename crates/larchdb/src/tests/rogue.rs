@@ -1,0 +1,67 @@
+//! A member van that signs and says whatever a test wants.
+
+use larch_net::{Incoming, Link, dial};
+use larch_store::{Batch, Session};
+
+use super::support::home;
+use crate::encoding::encode;
+use crate::history::{Change, CommitId, HeldCommit, tables};
+use crate::replica::{HeadEdit, held};
+use crate::sync::message::{Hello, News, Notice, PROTOCOL, tell};
+use crate::{Replica, Result};
+
+/// Seals the van's saves, and puts in that commit's place one that `alter` has changed.
+pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Result<()>) -> CommitId {
+    let honest = home(van).commit("").unwrap().unwrap();
+    let (session, mut batch) = (van.session().unwrap(), Batch::default());
+    let mut held = held(&session, honest).unwrap();
+    let slot = held.commit.slot();
+    alter(&session, &mut held).unwrap();
+    held.commit.change = Change::digest(&held.change.roots());
+    held.commit.ledger = held.ledger.hash();
+    held.id = held.commit.id();
+    held.signature = held.commit.sign(&van.identity(&session).unwrap());
+
+    let name = van.default_branch().to_owned();
+    let mainline = tables::BRANCHES.get(&session, &name).unwrap().unwrap().mainline;
+    tables::BRANCHES.set(&mut batch, &name, &crate::history::BranchHead::at(mainline));
+    tables::INBOX.remove(&mut batch, &honest);
+    tables::COMMITS.remove(&mut batch, &honest);
+    HeadEdit::store_commit(&mut batch, &held, true);
+    [slot, held.commit.slot()].iter().for_each(|slot| tables::SLOTS.remove(&mut batch, slot));
+    session.commit(batch).unwrap();
+    held.id
+}
+
+/// A link on which a member has said hello, and then does only what it is told.
+pub struct Rogue {
+    pub link: Link,
+    pub runtime: tokio::runtime::Runtime,
+}
+
+impl Rogue {
+    pub fn connect(van: &Replica, address: &str) -> Rogue {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let (runtime, identity) = (runtime.unwrap(), van.identity(&van.session().unwrap()).unwrap());
+        let link = runtime.block_on(dial(address, &identity.key)).unwrap();
+        let hello = Hello {
+            certificate: identity.certificate,
+            facts: [[0; 16]; 2],
+            open_slot: None,
+            is_brief: false,
+        };
+        tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
+        Rogue { link, runtime }
+    }
+
+    pub fn say(&self, news: News) {
+        tell(&self.link.caller, &Notice::News(Box::new(news)));
+    }
+
+    /// The next thing that it is asked. That stays unanswered for as long as it is kept.
+    pub fn next_request(&mut self) -> Incoming {
+        std::iter::from_fn(|| self.runtime.block_on(self.link.incoming.recv()))
+            .find(|incoming| incoming.reply.is_some())
+            .unwrap()
+    }
+}

@@ -1,0 +1,68 @@
+//! A member van that lies or falls silent costs the others some time, and no more.
+
+use super::rogue::Rogue;
+use super::support::*;
+use crate::encoding::decode;
+use crate::sync::Event;
+use crate::sync::message::News;
+use crate::sync::step::HEAD;
+use crate::{CommitId, Hash};
+
+#[test]
+fn a_van_cannot_set_the_fleets_policy() {
+    let fleet = Fleet::with_keys(1);
+    let (rogue, victim) = (fleet.van("van-1"), fleet.van("van-2"));
+    let served = serve(&victim, &[]);
+    let mut rogue = Rogue::connect(&rogue, &served.address);
+    let last_edition_opting_in = decode(&[0xff, 0xff, 0xff, 0xff, 0x0f, 1]).unwrap();
+    let offers = vec![CommitId { height: 1, hash: Hash::of(b"shows that the news was heard") }];
+    rogue.say(News { policy: Some(last_edition_opting_in), offers, ..News::default() });
+    rogue.next_request();
+    assert!(!victim.merges_fields().unwrap());
+}
+
+#[test]
+fn a_van_that_offers_a_commit_and_never_sends_it_does_not_keep_it_from_mainline() {
+    let fleet = Fleet::with_keys(1);
+    let (rogue, honest) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&honest).put(key(1), "honest").unwrap();
+    let mut rogue = Rogue::connect(&rogue, &fleet.served.address);
+    rogue.say(News { offers: Vec::from_iter(home(&honest).commit("").unwrap()), ..News::default() });
+    let _unanswered = rogue.next_request();
+
+    let _served = serve(&honest, &[&fleet.served.address]);
+    eventually("the commit merged", || text(&main_of(&fleet.depot), &key(1)).is_some());
+}
+
+#[test]
+fn a_van_that_claims_a_twin_and_never_sends_it_does_not_stop_a_crew_from_sharing() {
+    let fleet = Fleet::with_keys(1);
+    let (rogue, victim) = (fleet.van("van-1"), fleet.van("van-2"));
+    let served = serve(&victim, &[&fleet.served.address]);
+    let mut rogue = Rogue::connect(&rogue, &served.address);
+    rogue.say(News { twin: Some(CommitId { height: 2, hash: Hash::of(b"never made") }), ..News::default() });
+    let _unanswered = rogue.next_request();
+
+    home(&victim).put(key(1), "honest").unwrap();
+    eventually("the save merged", || text(&main_of(&fleet.depot), &key(1)).is_some());
+}
+
+#[test]
+fn a_van_that_names_a_mainline_and_never_sends_it_does_not_keep_it_from_a_van() {
+    let fleet = Fleet::with_keys(1);
+    let (rogue, victim) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&rogue).put(key(1), "new").unwrap();
+    fleet.sync(&rogue);
+    let head = HEAD.get(&rogue.session().unwrap(), &()).unwrap();
+    let served = serve(&victim, &[]);
+    let mut rogue = Rogue::connect(&rogue, &served.address);
+    rogue.say(News { head, ..News::default() });
+    let _unanswered = rogue.next_request();
+
+    drop(fleet.served);
+    let _depot = serve(&fleet.depot, &[&served.address]);
+    eventually("mainline arrived", || text(&main_of(&victim), &key(1)).is_some());
+    assert!(
+        served.events.try_iter().any(|event| matches!(event, Event::Connected { peer } if peer == "depot-1"))
+    );
+}
