@@ -48,6 +48,7 @@ class Replica:
         self.log = logs / f"{name}.log"
         self._program = program
         self._processes: list[Process] = []
+        self._latest: dict[threading.Thread, Process] = {}
         self._killed: set[int] = set()
         self._state = threading.Condition()
         self._users = 0
@@ -67,10 +68,15 @@ class Replica:
         process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=errors, env=ENVIRONMENT)
         with self._state:
             self._processes = [*self.processes(), process]
+            self._latest[threading.current_thread()] = process
         return process
 
     def processes(self) -> list[Process]:
         return [process for process in self._processes if process.returncode is None]
+
+    def started_by(self, threads: Sequence[threading.Thread]) -> list[Process]:
+        latest = [self._latest.get(thread) for thread in threads]
+        return [process for process in self.processes() if process in latest]
 
     def kill(self, processes: Sequence[Process]) -> None:
         for process in processes:
@@ -173,8 +179,10 @@ class Replica:
         with self._state:
             self._shut = True
         try:
-            while (clients := [each for each in self.processes() if each is not self.server]) or self._users:
-                self.kill(clients)
+            done = False
+            while not done:
+                done = not self._users
+                self.kill([process for process in self.processes() if process is not self.server])
                 time.sleep(0.01)
             yield
         finally:

@@ -112,7 +112,7 @@ class Stage:
         thread.start()
         return thread
 
-    def repeat(self, replica: Replica, step: Callable[[], object], pause: float) -> None:
+    def repeat(self, replica: Replica, step: Callable[[], object], pause: float) -> threading.Thread:
         """Takes a step on the replica again and again, until `rest`."""
 
         def loop() -> None:
@@ -121,6 +121,7 @@ class Stage:
                     step()
 
         self._threads.append(self.start(loop))
+        return self._threads[-1]
 
     def rest(self) -> None:
         """Ends the loops."""

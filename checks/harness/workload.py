@@ -73,13 +73,20 @@ class Worker:
 
 
 def start_load(stage: Stage, name: str) -> None:
-    """Starts a worker on each face, a collector, and an inspector that also seals the saves."""
+    """Starts a worker on each face, and loops that collect, commit, kill those clients, and inspect."""
     replica = stage.replicas[name]
     stage.keep_least(replica)
     replica.must("branch", SIDE_BRANCH)
-    for client in stage.clients(replica):
-        stage.repeat(replica, Worker(stage, client).step, 0.05)
-    stage.repeat(replica, lambda: replica.run("gc"), 0.2)
-    stage.repeat(replica, lambda: replica.run("commit"), 0.7)
+    writers = [stage.repeat(replica, Worker(stage, client).step, 0.05) for client in stage.clients(replica)]
+    writers.append(stage.repeat(replica, lambda: replica.run("gc"), 0.2))
+    writers.append(stage.repeat(replica, lambda: replica.run("commit"), 0.7))
+    chance = stage.random(f"{name}/kills")
+
+    def kill_a_writer() -> None:
+        if running := replica.started_by(writers):
+            replica.kill([chance.choice(running)])
+            stage.record.note("fault", name, fault="kill of a client")
+
+    stage.repeat(replica, kill_a_writer, 0.9)
     stage.repeat(replica, lambda: replica.run("verify"), 1.5)
     stage.repeat(replica, lambda: stage.observe_mainline(replica), 1.5)
