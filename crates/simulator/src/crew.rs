@@ -91,7 +91,8 @@ impl World {
             (Task::Undo, _) => self.unpredicted(index, name, || branch.undo())?,
             (Task::Revert, _) => {
                 let commits = self.machines[index].known.branches[name].sealed.commits.clone();
-                let Some(id) = self.choose(commits.iter().skip(1)) else { return Ok(None) };
+                let commits = commits.difference(&self.history.written_off).skip(1).copied().collect_vec();
+                let Some(id) = self.choose(commits) else { return Ok(None) };
                 self.unpredicted(index, name, || branch.revert(&id.to_string()))?
             }
             (Task::Branch, Some(local)) => replica.create_branch(local, name).map(|_| local.into())?,

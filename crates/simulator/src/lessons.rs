@@ -122,9 +122,9 @@ fn a_van_that_collects_between_steps_keeps_following_its_relay() {
                 then(world, 5.0, |it| it.commit(0, "key", value)).await;
             }
             then(world, 10.0, |it| it.boot(2)).await;
-            let van = world.borrow().machines[2].replica.clone().unwrap();
-            van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
-            then(world, 1.0, |_| van.gc().unwrap()).await;
+            for van in [1, 2] {
+                then(world, 1.0, |it| it.collect_a_day_later(van)).await;
+            }
             then(world, 5.0, |it| it.commit(0, "key", "last")).await;
         },
     );
@@ -132,14 +132,16 @@ fn a_van_that_collects_between_steps_keeps_following_its_relay() {
 
 #[test]
 fn a_depot_cloned_while_mainline_moves_has_every_change() {
-    let plan = || Plan { slow_jobs_in_sixteen: 2, ..fleet(1, 0, 0) };
-    rehearse(plan, 0..30, "clone: succeeds", async |world, variation| {
-        then(world, 0.0, |it| it.enlist(Role::Depot)).await;
-        for value in 0..25 {
-            then(world, 0.0, |it| it.commit(0, "key", value)).await;
-            then(world, 0.02 * (1 + variation % 5) as f64, |it| it.work(0, Task::Integrate)).await;
-        }
-    });
+    rehearse(
+        || fleet(1, 0, 0),
+        0..120,
+        "clone: succeeds",
+        async |world, variation| {
+            then(world, 5.0, |it| it.commit(0, "key", "early")).await;
+            then(world, 0.005 * variation as f64, |it| it.enlist(Role::Depot)).await;
+            then(world, 5.0, |it| (it.commit(0, "key", "late"), it.work(0, Task::Integrate))).await;
+        },
+    );
 }
 
 #[test]
