@@ -71,13 +71,18 @@ class Branch(Version, Writable):
         skip_missing: bool = False,
         format: Literal["jsonl", "csv", "geojson"] | None = None,
         encoding: str | None = None,
+        totals: Literal["skip", "keep"] | None = None,
+        as_text: bool = False,
     ) -> Imported:
         """Saves a JSON Lines, CSV or GeoJSON file, as `larch import` does.
 
         `key` names the field that identifies each record. Repeated ids are refused unless `keep` chooses
         among them, and missing ids unless `skip_missing`. `replace` deletes the keys that the file lacks.
+        A CSV's row of totals is refused unless `totals` chooses. Its cells take the types of the stored
+        records unless `as_text`.
         """
-        return Imported(*self._writer().import_file(path, key, replace, keep, skip_missing, format, encoding))
+        options = (key, replace, keep, skip_missing, format, encoding, totals, as_text)
+        return Imported(*self._writer().import_file(path, *options))
 
     def expecting(self, root: str) -> "Branch":
         """The same branch, whose saves raise `HeadMovedError` unless its root is `root`."""

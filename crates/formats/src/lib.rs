@@ -14,6 +14,7 @@
 //! ```
 
 mod error;
+mod fit;
 mod format;
 pub mod json;
 mod pipeline;
@@ -22,7 +23,8 @@ mod sort;
 mod write;
 
 pub use error::{BadIds, Error, Lines, Result};
+pub use fit::Table;
 pub use format::Format;
-pub use read::{Import, Keep, ReadOptions, read};
+pub use read::{Import, Keep, ReadOptions, Totals, read};
 pub use sort::{Sorted, Sorter};
 pub use write::{Entry, Source, fold_parts, write, write_json_bytes};

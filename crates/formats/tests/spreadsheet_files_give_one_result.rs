@@ -2,7 +2,7 @@
 
 mod support;
 
-use larch_formats::{Format, Keep, ReadOptions};
+use larch_formats::{Format, Keep, ReadOptions, Totals};
 use support::*;
 
 const PLAIN: &str = "id,owner,area\n007,\"Müller, \"\"Jo\"\"\",1.50\n12,\"two\nlines\",\n";
@@ -43,12 +43,16 @@ fn spaces_after_delimiters_are_layout_only_if_the_header_has_them() {
 }
 
 #[test]
-fn titles_and_totals_are_pointed_out() {
-    let import =
-        larch_formats::read(&b"Parcels\nid,a\n1,2\nTotal,2\n"[..], &keyed("id"), ".".as_ref()).unwrap();
+fn titles_are_pointed_out_and_totals_need_a_choice() {
+    let file = "Parcels\nid,a\n1,2\nTotal:,2\n";
+    assert_refused(file, &keyed("id"), &["line 4:", "--totals skip"]);
+    let choosing = |totals| ReadOptions { totals: Some(totals), ..keyed("id") };
+    assert_eq!(edits(file, &choosing(Totals::Keep)).len(), 2);
+    let import = larch_formats::read(file.as_bytes(), &choosing(Totals::Skip), ".".as_ref()).unwrap();
     assert!(
         matches!(&import.notes[..], [title, total] if title.contains("line 2") && total.contains("line 4"))
     );
+    assert_eq!(import.edits.count(), 1);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Importing JSON Lines, CSV and GeoJSON: [`read`] a file, then give it to [`Branch::import_file`].
 
-pub use larch_formats::{Error as FileError, Format, Import, Keep, ReadOptions, read};
+pub use larch_formats::{Error as FileError, Format, Import, Keep, ReadOptions, Totals, read};
 
 use crate::{Branch, Error, Result, Snapshot};
 
@@ -21,6 +21,8 @@ pub struct Imported {
 
 impl Branch {
     /// Saves a file that has been [`read`]. With `replace`, keys that the file lacks are deleted.
+    /// The rows of a CSV take the types of the records that the branch holds, and a row that only
+    /// repeats a provisional value leaves its conflict open.
     /// `each_row` can report progress, or fail to call the save off.
     ///
     /// ```
@@ -52,7 +54,7 @@ impl Branch {
             each_row().map_err(Error::from)?;
             edit
         });
-        let saved = if replace { self.replace(edits) } else { self.import(edits) }?;
+        let saved = self.save_rows(edits, file.table, replace)?;
         Ok(Imported {
             rows,
             repeats: file.rows - rows,

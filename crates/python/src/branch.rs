@@ -103,6 +103,8 @@ impl Branch {
         skip_missing: bool,
         format: Option<&str>,
         encoding: Option<String>,
+        totals: Option<&str>,
+        as_text: bool,
     ) -> Result<(u64, u64, u64, Vec<String>)> {
         let keep = match keep {
             None => None,
@@ -111,7 +113,8 @@ impl Branch {
             Some(other) => return Err(invalid(format!("keep is 'first' or 'last', not {other:?}"))),
         };
         let format = format.map(parse).transpose()?.or(Format::of_path(&path));
-        let options = ReadOptions { format, key, keep, skip_missing, encoding };
+        let totals = totals.map(str::parse).transpose()?;
+        let options = ReadOptions { format, key, keep, skip_missing, encoding, totals, as_text };
         let (branch, dir) = (self.branch.get()?.clone(), self.dir.clone());
         interruptibly(py, move |abandoned| {
             let named =

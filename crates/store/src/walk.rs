@@ -49,6 +49,9 @@ pub(crate) struct Walk<'a> {
     core: &'a Core,
     /// Which nodes to read and rehash. Others are read only to find their children.
     inspects: &'a dyn Fn(&Link) -> bool,
+    /// Hears how many nodes have been reached so far.
+    pub gauge: &'a dyn Fn(u64),
+    reached: u64,
     pub marks: Marks,
     pub nodes_read: u64,
     pub bytes_read: u64,
@@ -60,7 +63,7 @@ impl<'a> Walk<'a> {
     }
 
     pub fn inspecting(core: &'a Core, inspects: &'a dyn Fn(&Link) -> bool) -> Walk<'a> {
-        Walk { core, inspects, marks: Marks::default(), nodes_read: 0, bytes_read: 0 }
+        Walk { core, inspects, gauge: &|_| (), reached: 0, marks: Marks::default(), nodes_read: 0, bytes_read: 0 }
     }
 
     /// Marks what the trees reach. Damage is an error, since it hides what lies below.
@@ -81,10 +84,11 @@ impl<'a> Walk<'a> {
     ) -> Result<()> {
         let (indexes, links): (Vec<u32>, Vec<Link>) = (0..)
             .zip(siblings)
-            .filter(|(_, link)| {
-                self.marks.insert(link.place) && (link.has_children() || (self.inspects)(link))
-            })
+            .filter(|(_, link)| self.marks.insert(link.place))
+            .inspect(|_| self.reached += 1)
+            .filter(|(_, link)| link.has_children() || (self.inspects)(link))
             .unzip();
+        (self.gauge)(self.reached);
         let rehashes = links.iter().any(self.inspects);
         let loaded = self.core.load_many(&links, |node| match node {
             _ if path.len() > MAX_DEPTH => Err(damaged(&node, "it lies too deep")),

@@ -1,5 +1,6 @@
 //! JSON that keeps the text of its numbers, and the one spelling in which Larch stores it.
 
+mod cells;
 mod changes;
 
 use std::borrow::Cow;
@@ -9,6 +10,7 @@ use serde::Deserialize;
 use serde::de::{Deserializer, Error as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+pub(crate) use cells::{Cell, Cells};
 pub use changes::{FieldChange, changed_fields};
 
 const MAX_DEPTH: usize = 64;
@@ -51,7 +53,7 @@ impl<'a> Object<'a> {
     }
 }
 
-fn write_value(out: &mut Vec<u8>, text: &str, depth: usize) -> serde_json::Result<()> {
+pub(crate) fn write_value(out: &mut Vec<u8>, text: &str, depth: usize) -> serde_json::Result<()> {
     if depth > MAX_DEPTH {
         return Err(serde_json::Error::custom(format!("it is nested more than {MAX_DEPTH} levels deep")));
     }

@@ -5,7 +5,7 @@ use std::io::{BufReader, Read};
 
 use super::table::{Rows, Table};
 use super::text::NOT_UTF8;
-use super::{Intake, Parsed, no_such_field};
+use super::{Intake, Parsed, Totals, no_such_field};
 use crate::error::excerpt;
 use crate::json::write_string;
 use crate::pipeline::{PIECE_BYTES, convert};
@@ -19,6 +19,7 @@ pub(super) fn read(
     head: &[u8],
     input: impl Read,
     key_field: Option<&str>,
+    totals: Option<Totals>,
     intake: &mut Intake,
 ) -> Result<()> {
     if head.trim_ascii().is_empty() {
@@ -28,7 +29,7 @@ pub(super) fn read(
     if header.line > 1 + u64::from(declared_delimiter(head).is_some()) {
         intake.notes.push(format!("the header is on line {}; the lines above it were left out", header.line));
     }
-    let columns = Columns::of(header, key_field.is_none())?;
+    let columns = Columns::of(header, key_field.is_none(), totals)?;
     let mut table = Table::new(BufReader::with_capacity(PIECE_BYTES, input), columns.header.delimiter);
     let piece = || {
         let mut rows = Rows::default();
@@ -89,6 +90,14 @@ fn name(cell: &[u8]) -> String {
     String::from_utf8_lossy(cell).trim_start_matches('\u{feff}').trim().replace("\r\n", "\n")
 }
 
+/// What spreadsheets, and the people who use them, call a row of sums.
+fn names_totals(id: &str) -> bool {
+    const WORDS: [&str; 8] =
+        ["total", "totals", "grand total", "subtotal", "sum", "summe", "gesamt", "totaal"];
+    let word = id.trim_end_matches([':', ' ']);
+    WORDS.iter().any(|known| word.eq_ignore_ascii_case(known))
+}
+
 struct Columns {
     header: Header,
     key: usize,
@@ -98,10 +107,11 @@ struct Columns {
     overhead: usize,
     /// The columns are just `key` and `value`, and are taken as they are.
     is_plain: bool,
+    totals: Option<Totals>,
 }
 
 impl Columns {
-    fn of(header: Header, is_plain: bool) -> Result<Columns> {
+    fn of(header: Header, is_plain: bool, totals: Option<Totals>) -> Result<Columns> {
         let mut named: Vec<_> = header.names.iter().zip(0..).filter(|(name, _)| !name.is_empty()).collect();
         named.sort();
         if let Some([(name, a), (_, b)]) = named.windows(2).find(|pair| pair[0].0 == pair[1].0) {
@@ -116,7 +126,7 @@ impl Columns {
         };
         let members: Vec<_> = named.into_iter().enumerate().map(member).collect();
         let overhead = members.iter().map(|(_, text)| text.len()).sum();
-        Ok(Columns { key: header.key.unwrap_or_default(), header, members, overhead, is_plain })
+        Ok(Columns { key: header.key.unwrap_or_default(), header, members, overhead, is_plain, totals })
     }
 
     fn stored_bytes(&self, rows: &Rows) -> usize {
@@ -170,9 +180,15 @@ impl Columns {
         if id.ends_with(&names[self.key]) && cells.iter().zip(names).all(|(a, b)| name(a.as_bytes()) == *b) {
             return Ok(());
         }
-        if ["total", "totals", "grand total", "sum"].iter().any(|word| id.eq_ignore_ascii_case(word)) {
-            parsed.note =
-                Some(format!("line {line} looks like a row of totals, but is taken as the record {id:?}"));
+        if self.totals != Some(Totals::Keep) && names_totals(id) {
+            if self.totals.is_none() {
+                return Err(format!(
+                    "{id:?} looks like a row of totals. Leave it out with --totals skip, or import it as a \
+                     record with --totals keep"
+                ));
+            }
+            parsed.note = Some(format!("line {line}, a row of totals, was left out"));
+            return Ok(());
         }
         value.clear();
         for (column, before) in &self.members {

@@ -13,7 +13,7 @@ use std::path::Path;
 
 use crate::error::{EXAMPLES, excerpt};
 use crate::sort::{Chunk, Repeats};
-use crate::{BadIds, Error, Format, Lines, Result, Sorted, Sorter};
+use crate::{BadIds, Error, Format, Lines, Result, Sorted, Sorter, Table};
 
 /// How to read a file. The default suits Larch's own rows.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +28,31 @@ pub struct ReadOptions {
     pub skip_missing: bool,
     /// A label such as `windows-1252`. A byte order mark overrides it, and the default is UTF-8.
     pub encoding: Option<String>,
+    /// What to do with a row of a table whose id is a word such as "Total". If absent, it is refused.
+    pub totals: Option<Totals>,
+    /// Store every cell of a table as text, whatever types the stored records have.
+    pub as_text: bool,
+}
+
+/// What to do with a row that looks like a spreadsheet's totals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Totals {
+    /// Leave it out.
+    Skip,
+    /// It is a record like any other.
+    Keep,
+}
+
+impl std::str::FromStr for Totals {
+    type Err = Error;
+
+    fn from_str(word: &str) -> Result<Totals> {
+        match word {
+            "skip" => Ok(Totals::Skip),
+            "keep" => Ok(Totals::Keep),
+            _ => Err(Error::File(format!("totals is \"skip\" or \"keep\", not {word:?}"))),
+        }
+    }
 }
 
 /// Which of several records with one id to keep, in the order of the file.
@@ -43,6 +68,8 @@ pub enum Keep {
 pub struct Import {
     /// Its edits. A repeated id is found only here, as an error that holds [`Error::Ids`].
     pub edits: Sorted,
+    /// Present if the edits are rows of text that should be [fitted](Table::fit) to what is stored.
+    pub table: Option<Table>,
     /// How many rows had a key, repeats included.
     pub rows: u64,
     /// The records left out for having no id.
@@ -66,7 +93,7 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
     };
     match format {
         Format::JsonLines => jsonl::read(input, key, &mut intake)?,
-        Format::Csv => csv::read(&head, input, key, &mut intake)?,
+        Format::Csv => csv::read(&head, input, key, options.totals, &mut intake)?,
         Format::GeoJson => geojson::read(input, key, &mut intake)?,
     }
     intake.finish(format, options)
@@ -131,7 +158,9 @@ impl Intake {
             }
             return Err(Error::Ids(report));
         }
-        Ok(Import { edits, rows, skipped: missing, notes })
+        let is_table = format == Format::Csv && options.key.is_some() && !options.as_text;
+        let table = is_table.then(|| Table { key_field: field.trim().into() });
+        Ok(Import { edits, table, rows, skipped: missing, notes })
     }
 }
 

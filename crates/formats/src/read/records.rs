@@ -27,6 +27,10 @@ pub(super) fn add(
     }
     let id = json::text_of(id).map_err(invalid)?;
     if id.trim().is_empty() {
+        let is_property = |field| record.object("properties").is_some_and(|all| all.get(field).is_some());
+        if !record.is_feature() && key_field.is_some_and(is_property) {
+            return Err(r#"its id is among "properties", but it lacks "type": "Feature", spelt just so"#.into());
+        }
         if parsed.fields.is_empty() {
             let names = fields.0.iter().map(|(name, _)| name.to_string());
             parsed.fields =
@@ -45,6 +49,9 @@ pub(super) fn add(
 
 /// Quotes the text at the fault, since a whole collection may be on one line.
 fn locate(text: &[u8], error: &serde_json::Error) -> String {
+    if text.trim_ascii_start().starts_with(b"[") {
+        return "this is an array, not a record. Read one array of records with --format geojson".into();
+    }
     let line = text.split(|&byte| byte == b'\n').nth(error.line().saturating_sub(1)).unwrap_or_default();
     let near = &line[error.column().saturating_sub(20).min(line.len())..];
     format!("{}, near `{}`", json::problem(error), excerpt(near))

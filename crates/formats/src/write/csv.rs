@@ -6,7 +6,7 @@ use std::io::Write;
 
 use super::{Source, fold_parts, unfit};
 use crate::Result;
-use crate::json::{Object, text_of};
+use crate::json::{Cells, text_of};
 
 /// As many as a spreadsheet can hold.
 const MAX_COLUMNS: usize = 16_384;
@@ -63,18 +63,13 @@ fn write_row<'a>(out: &mut Vec<u8>, cells: impl Iterator<Item = &'a str>) {
     out.extend_from_slice(b"\r\n");
 }
 
-/// The cells of a JSON object, in order of name. Those of a feature are its properties and its other members.
+/// The names and the texts of a JSON object's cells, in order of name.
 fn fields(value: &[u8]) -> Option<Vec<(Cow<'_, str>, Cow<'_, str>)>> {
-    let mut record = Object::parse(value).ok()?;
-    if let Some(mut properties) = record.object("properties").filter(|_| record.is_feature()) {
-        let others = record.0.iter().filter(|(name, _)| name != "type" && name != "properties");
-        if others.clone().all(|(name, _)| properties.get(name).is_none()) {
-            properties.0.extend(others.cloned());
-            properties.0.sort_by(|a, b| a.0.cmp(&b.0));
-            record = properties;
-        }
-    }
-    record.0.into_iter().map(|(name, value)| Some((name, text_of(value.get()).ok()?))).collect()
+    Cells::of(value)?
+        .cells
+        .into_iter()
+        .map(|cell| Some((cell.name, text_of(cell.json.get()).ok()?)))
+        .collect()
 }
 
 /// What a first pass learns of the values.
@@ -123,7 +118,8 @@ impl Survey {
         if self.is_no_table || self.names.len() >= MAX_COLUMNS {
             return None;
         }
-        let mut own = String::from("key");
+        // Just `key,value` would be read back as keys and values.
+        let mut own = String::from(if self.names.iter().eq(["value"]) { "_key" } else { "key" });
         while self.names.contains(&own) {
             own.insert(0, '_');
         }

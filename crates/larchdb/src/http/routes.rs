@@ -69,6 +69,12 @@ const IMPORT: &[Parameter] = &[
     parameter("replace", Flag, "Delete the keys that the file lacks"),
     parameter("keep", OneOf(&["first", "last"]), "Which of the records that share an id to keep"),
     parameter("skip_missing", Flag, "Leave out records that have no id"),
+    parameter(
+        "totals",
+        OneOf(&["skip", "keep"]),
+        "What to do with a CSV row whose id is a word such as Total",
+    ),
+    parameter("as_text", Flag, "Store every CSV cell as text, whatever types the stored records have"),
     parameter("encoding", Text, "Such as windows-1252"),
 ];
 const DIFF: &[Parameter] = &[

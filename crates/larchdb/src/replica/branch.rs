@@ -4,8 +4,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use itertools::EitherOrBoth;
-use larch_tree::{Edit, Hash, KeyRange};
+use itertools::{Either, EitherOrBoth};
+use larch_formats::Table;
+use larch_store::Session;
+use larch_tree::{Edit, Hash, KeyRange, Tree};
 
 use super::{Conflict, HeadEdit, Replica, Snapshot};
 use crate::history::{CommitId, Side, State, Version, tables};
@@ -139,17 +141,34 @@ impl Branch {
     pub fn replace(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
         self.update(|edit| {
             let old = edit.head.working.contents;
-            let rows = join(old.range(&edit.session, KeyRange::ALL), sorted.into_iter(), |old, new| {
-                old.0.cmp(&new.key)
-            });
-            let edits = rows.filter_map(|pair| match pair {
-                Ok(EitherOrBoth::Left((key, _))) => Some(Ok(Edit { key, value: None })),
-                Ok(EitherOrBoth::Both((_, old), new)) if new.value.as_ref() == Some(&old) => None,
-                Ok(EitherOrBoth::Both(_, new) | EitherOrBoth::Right(new)) => Some(Ok(new)),
-                Err(error) => Some(Err(error)),
-            });
+            let edits = edits_to_match(&edit.session, old, sorted.into_iter());
             let contents = old.apply(&edit.session, edits)?;
             edit.overwrite(Version { contents, ..Version::default() })
+        })
+    }
+
+    /// Saves the rows of a file. A row that only repeats a provisional value leaves its conflict open,
+    /// since it most likely came from an export, and its author has not seen the other sides.
+    pub(crate) fn save_rows(
+        &self,
+        rows: impl Iterator<Item = larch_tree::Result<Edit>>,
+        table: Option<Table>,
+        replace: bool,
+    ) -> Result<Snapshot> {
+        self.update(|edit| {
+            let (session, Version { contents, conflicts }) = (&edit.session.clone(), edit.head.working);
+            let rows = match table.filter(|_| !contents.is_empty()) {
+                Some(table) => Either::Left(table.fit(rows, |key| contents.get(session, key), replace)),
+                None => Either::Right(rows),
+            };
+            if replace {
+                return edit.write(edits_to_match(session, contents, rows));
+            }
+            let unless_provisional = |row: Edit| {
+                let is_open = !conflicts.is_empty() && conflicts.get(session, &row.key)?.is_some();
+                Ok((!is_open || contents.get(session, &row.key)? != row.value).then_some(row))
+            };
+            edit.write(rows.filter_map(|row| row.and_then(unless_provisional).transpose()))
         })
     }
 
@@ -201,4 +220,19 @@ impl Branch {
         change(&mut edit)?;
         edit.finish()
     }
+}
+
+/// The edits that make `old` hold exactly the values in `sorted`.
+fn edits_to_match(
+    session: &Session,
+    old: Tree,
+    sorted: impl Iterator<Item = larch_tree::Result<Edit>>,
+) -> impl Iterator<Item = larch_tree::Result<Edit>> {
+    let rows = join(old.range(session, KeyRange::ALL), sorted, |old, new| old.0.cmp(&new.key));
+    rows.filter_map(|pair| match pair {
+        Ok(EitherOrBoth::Left((key, _))) => Some(Ok(Edit { key, value: None })),
+        Ok(EitherOrBoth::Both((_, old), new)) if new.value.as_ref() == Some(&old) => None,
+        Ok(EitherOrBoth::Both(_, new) | EitherOrBoth::Right(new)) => Some(Ok(new)),
+        Err(error) => Some(Err(error)),
+    })
 }

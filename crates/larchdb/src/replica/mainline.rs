@@ -1,6 +1,6 @@
 //! Moving this replica's mainline, and its default branch after it.
 
-use larch_store::{Batch, Guard, Session};
+use larch_store::{Batch, Guard, OnProgress, Progress, Session, Stage};
 use larch_trust::Refusal;
 
 use super::{HeadEdit, Replica, Snapshot};
@@ -55,10 +55,25 @@ pub fn next_step(session: &Session, mainline: Mainline) -> Result<Vec<HeldCommit
 impl Replica {
     /// Merges into mainline every commit that this depot has and can merge, its own saves included.
     pub fn integrate(&self) -> Result<Integrated> {
+        self.integrate_observed(None)
+    }
+
+    /// [`integrate`](Replica::integrate), telling before each step how far it has come.
+    pub fn integrate_observed(&self, on_progress: OnProgress) -> Result<Integrated> {
         self.require_depot()?;
         self.seal_default_branch()?;
-        let mut commits = 0;
-        while let merged @ 1.. = self.advance_mainline(next_step)? {
+        let (mut commits, mut done) = (0, 0u64);
+        let edits = |all: &[HeldCommit]| all.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add);
+        let mut choose = |session: &Session, mainline: Mainline| {
+            let step = next_step(session, mainline)?;
+            if let Some(tell) = on_progress {
+                let total = done.saturating_add(edits(&Inbox::read(session, mainline.ledger)?.ready));
+                tell(Progress { stage: Stage::Merging, done, total });
+                done = done.saturating_add(edits(&step));
+            }
+            Ok(step)
+        };
+        while let merged @ 1.. = self.advance_mainline(&mut choose)? {
             commits += merged;
         }
         Ok(Integrated { commits, main: self.follow_mainline()? })

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 pub use branch::{Branch, Choice};
 pub(crate) use head_edit::HeadEdit;
-use larch_store::{Batch, Options, Session, Store, Verified};
+use larch_store::{Batch, OnProgress, Options, Session, Store, Verified};
 use larch_trust::{FleetId, Identity, Role, SecretKey};
 pub use log::{CommitView, KeyHistory, KeyWrite, LogEntry};
 pub use mainline::Integrated;
@@ -160,7 +160,12 @@ impl Replica {
 
     /// Reads and rehashes everything that is retained.
     pub fn verify(&self) -> Result<Verified> {
-        Ok(self.0.store.verify()?)
+        self.verify_observed(None)
+    }
+
+    /// [`verify`](Replica::verify), telling how far it has come.
+    pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
+        Ok(self.0.store.verify_observed(on_progress)?)
     }
 
     /// Copies this replica as it stands into `dir`, which must be new or empty, while work goes on,

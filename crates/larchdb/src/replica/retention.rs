@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use larch_store::{Batch, Collected, Usage};
+use larch_store::{Batch, Collected, OnProgress, Usage};
 
 use super::{NEXT, Replica, Settings, commit_if_any, current, held, undo};
 use crate::history::{HeldCommit, KeptLedger, Retained, Table, tables};
@@ -32,9 +32,14 @@ impl Replica {
     /// Drops history that is past its [`Settings`] or the disk's bounds, and frees its space. Reads,
     /// saves and transfers go on meanwhile.
     pub fn gc(&self) -> Result<Collected> {
+        self.gc_observed(None)
+    }
+
+    /// [`gc`](Replica::gc), telling how far it has come.
+    pub fn gc_observed(&self, on_progress: OnProgress) -> Result<Collected> {
         // A full disk may refuse the records that drop history, and collecting is how it gets room.
         let dropped = self.drop_old_history(false);
-        let collected = self.store().collect()?;
+        let collected = self.store().collect_observed(on_progress)?;
         if dropped.is_ok() {
             return Ok(collected);
         }
@@ -42,7 +47,7 @@ impl Replica {
             Err(Error::Store(larch_store::Error::Full)) => self.drop_old_history(true)?,
             dropped => dropped?,
         }
-        Ok(self.store().collect()?)
+        Ok(self.store().collect_observed(on_progress)?)
     }
 
     fn drop_old_history(&self, is_full: bool) -> Result<()> {

@@ -45,9 +45,10 @@ impl Roots {
         self.awaits_mend || id == self.end.log || self.pinned.contains(id)
     }
 
-    pub fn mark(&self, store: &Store) -> Result<Marks> {
+    pub fn mark(&self, store: &Store, gauge: &dyn Fn(u64)) -> Result<Marks> {
         let (directory, nodes) = (&store.core.log.directory, &store.session()?);
         let mut walk = Walk::marking(&store.core);
+        walk.gauge = gauge;
         // A session may begin in the current log at any time, so all of it counts, whatever the pins say.
         let current = History::read(directory, self.end.at(0), self.end)?;
         walk.mark(&[current.first.fold.tree])?;

@@ -9,7 +9,7 @@ pub(crate) use sweep::copy_live;
 
 use crate::reserve::{Released, Reserve};
 use crate::segment::REWRITE;
-use crate::{Error, Result, Store};
+use crate::{Error, OnProgress, Result, Stage, Store};
 
 /// What a collection did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,6 +32,11 @@ impl Store {
     /// Readers and writers carry on meanwhile. It works on a full disk. If any node that it must read is
     /// damaged, it fails before it has removed anything.
     pub fn collect(&self) -> Result<Collected> {
+        self.collect_observed(None)
+    }
+
+    /// [`collect`](Store::collect), telling how far it has come.
+    pub fn collect_observed(&self, on_progress: OnProgress) -> Result<Collected> {
         let core = &*self.core;
         let _rewriting = core.rewrite_lock.lock()?;
         let mut room = Room { reserve: &core.log.reserve, released: None };
@@ -41,9 +46,9 @@ impl Store {
         // Listed before the pins are read: a segment is pinned before it exists, and until it is sealed.
         let mut segments: BTreeSet<_> = core.log.directory.segments()?.into_iter().collect();
         let roots = mark::Roots::take(core, &mut room, &mut segments)?;
-        let marks = roots.mark(self)?;
+        let marks = roots.mark(self, &self.gauge(Stage::Marking, on_progress))?;
         let unpinned = segments.iter().copied().filter(|id| !roots.keeps_whole(*id));
-        let swept = sweep::sweep(core, &mut room, unpinned, &marks);
+        let swept = sweep::sweep(core, &mut room, unpinned, &marks, on_progress);
         core.log.directory.remove(REWRITE)?;
 
         let mut collected = swept?;

@@ -1,7 +1,7 @@
 //! Removing dead segments, and rewriting the emptiest of the rest.
 
 use super::{Collected, Room};
-use crate::Result;
+use crate::{OnProgress, Progress, Result, Stage};
 use crate::directory::Directory;
 use crate::error::unless_damaged;
 use crate::segment::{Rewrite, Segment, SegmentId, footer_bytes};
@@ -18,6 +18,7 @@ pub(super) fn sweep(
     room: &mut Room,
     segments: impl Iterator<Item = SegmentId>,
     marks: &Marks,
+    on_progress: OnProgress,
 ) -> Result<Collected> {
     let directory = &core.log.directory;
     let mut collected = Collected::default();
@@ -40,7 +41,11 @@ pub(super) fn sweep(
     }
     // Smallest copies first, so that on a full disk each rewrite makes room for the next.
     sparse.sort_by_key(|(kept, ..)| *kept);
-    for (_, freed, id, live) in sparse {
+    let total = sparse.iter().map(|(kept, ..)| kept).sum();
+    let mut progress = Progress { stage: Stage::Compacting, done: 0, total };
+    for (kept, freed, id, live) in sparse {
+        on_progress.inspect(|tell| tell(progress));
+        progress.done += kept;
         if unless_damaged(room.run(|| copy_live(core, directory, id, live)))?.is_some() {
             collected.freed_bytes += freed;
             collected.rewritten_segments += 1;

@@ -39,7 +39,7 @@ impl Store {
             suspects.contains(&id) || segments.binary_search(&id).is_err()
         };
         let damaged = if next.is_none() || !suspects.is_empty() {
-            self.inspect(&is_suspect)?.damaged
+            self.inspect(&is_suspect, None)?.damaged
         } else {
             Vec::new()
         };

@@ -5,7 +5,7 @@ use larch_tree::{Link, Tree};
 
 use super::Damage;
 use crate::walk::Walk;
-use crate::{Result, Store};
+use crate::{OnProgress, Result, Stage, Store};
 
 /// What [`Store::verify`] found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,15 +21,22 @@ pub struct Verified {
 impl Store {
     /// Reads from the disk, and rehashes, every node that a record reaches.
     pub fn verify(&self) -> Result<Verified> {
-        self.inspect(&|_| true)
+        self.verify_observed(None)
+    }
+
+    /// [`verify`](Store::verify), telling how far it has come.
+    pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
+        self.inspect(&|_| true, on_progress)
     }
 
     /// Checks the nodes that `inspects` picks, and those on the way to them.
-    pub(super) fn inspect(&self, inspects: &dyn Fn(&Link) -> bool) -> Result<Verified> {
+    pub(super) fn inspect(&self, inspects: &dyn Fn(&Link) -> bool, on_progress: OnProgress) -> Result<Verified> {
         let session = self.session()?;
         // Footers that were read earlier are no evidence of what the disk holds now.
         self.core.segments.close_all();
+        let gauge = self.gauge(Stage::Verifying, on_progress);
         let mut walk = Walk::inspecting(&self.core, inspects);
+        walk.gauge = &gauge;
         let mut damaged = Vec::new();
         let mut visit = |record: &Bytes, root: Tree| {
             walk.visit(root, &mut |link, path, _| {

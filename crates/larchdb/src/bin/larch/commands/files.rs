@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::ProgressBar;
-use larch_formats::{Format, Keep, ReadOptions};
+use larch_formats::{Format, Keep, ReadOptions, Totals};
 use larchdb::files::Imported;
 use larchdb::{KeyRange, Snapshot};
 
@@ -37,6 +37,12 @@ pub struct Import {
     /// Leave out records that have no id [default: refuse the file]
     #[arg(long)]
     skip_missing: bool,
+    /// What to do with a CSV row whose id is a word such as Total [default: refuse the file]
+    #[arg(long, value_parser = PossibleValuesParser::new(["skip", "keep"]).try_map(|word| word.parse::<Totals>()))]
+    totals: Option<Totals>,
+    /// Store every CSV cell as text [default: keep the types and geometry of the stored records]
+    #[arg(long)]
+    as_text: bool,
     /// The file's format [default: by its extension, or else its contents]
     #[arg(long, value_parser = format())]
     format: Option<Format>,
@@ -57,9 +63,16 @@ fn format() -> impl TypedValueParser<Value = Format> {
 
 pub fn import(context: &mut Context, import: Import) -> Result<()> {
     let (replica, branch) = (context.replica()?, context.branch(&import.expect)?);
-    let Import { file, key, replace, keep, skip_missing, format, encoding, .. } = import;
-    let options =
-        ReadOptions { format: format.or(Format::of_path(&file)), key, keep, skip_missing, encoding };
+    let Import { file, key, replace, keep, skip_missing, totals, as_text, format, encoding, .. } = import;
+    let options = ReadOptions {
+        format: format.or(Format::of_path(&file)),
+        key,
+        keep,
+        skip_missing,
+        encoding,
+        totals,
+        as_text,
+    };
     let name = if file == Path::new("-") { "standard input".into() } else { file.display().to_string() };
     let failed = || format!("nothing was saved from {name}");
 

@@ -21,8 +21,9 @@ pub struct Integrate {
 
 pub fn integrate(context: &mut Context, Integrate { write_off }: Integrate) -> Result<()> {
     let replica = context.replica()?;
-    let merge = || if write_off.is_empty() { replica.integrate() } else { replica.write_off(&write_off) };
-    let Integrated { commits, main } = progress::busy("Integrating", merge)?;
+    let Integrated { commits, main } = progress::staged("Integrating", |on_progress| {
+        if write_off.is_empty() { replica.integrate_observed(on_progress) } else { replica.write_off(&write_off) }
+    })?;
     let done = format!("Merged {}", show::count(commits as u64, "commit"));
     print_save(context, &done, Row::new().with("merged", commits), "main", &main)
 }
@@ -61,7 +62,7 @@ pub fn settings(
 
 pub fn gc(context: &mut Context) -> Result<()> {
     let replica = context.replica()?;
-    let freed = progress::busy("Collecting", || replica.gc())?.freed_bytes;
+    let freed = progress::staged("Collecting", |on_progress| replica.gc_observed(on_progress))?.freed_bytes;
     context.out.emit(|| Row::new().with("freed_bytes", freed), || format!("Freed {}", DecimalBytes(freed)))
 }
 
@@ -87,9 +88,9 @@ pub struct Verify {
 
 pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<()> {
     let replica = context.replica()?;
-    let verified = progress::busy("Verifying", || match &repair_from {
+    let verified = progress::staged("Verifying", |on_progress| match &repair_from {
         Some(address) => replica.repair(address),
-        None => replica.verify(),
+        None => replica.verify_observed(on_progress),
     })?;
     let (nodes, bytes, damaged) = (verified.nodes, verified.bytes, &verified.damaged);
     let row = || {

@@ -1,9 +1,11 @@
 //! Progress on standard error, when that is a terminal. A bar clears itself when it is dropped.
 
+use std::cell::Cell;
 use std::io::{IsTerminal, stderr};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
+use larchdb::{OnProgress, Progress, Stage};
 
 pub const BYTES: &str =
     "{msg} {wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left";
@@ -28,6 +30,27 @@ pub fn style(template: &str) -> ProgressStyle {
 pub fn busy<T>(message: &'static str, work: impl FnOnce() -> T) -> T {
     let _bar = bar(message, BUSY, 0);
     work()
+}
+
+/// Shows that `work` goes on, and once it reports a stage, how much of that is left.
+pub fn staged<T>(message: &'static str, work: impl FnOnce(OnProgress) -> T) -> T {
+    let (bar, shown) = (bar(message, BUSY, 0), Cell::new(None));
+    let show = |Progress { stage, done, total }| {
+        bar.set_length(total);
+        if shown.replace(Some(stage)) != Some(stage) {
+            let (message, template) = match stage {
+                Stage::Verifying => ("Verifying", BYTES),
+                Stage::Marking => ("Finding what is in use", BYTES),
+                Stage::Compacting => ("Compacting", BYTES),
+                Stage::Merging => ("Merging", KEYS),
+            };
+            bar.reset();
+            bar.set_message(message);
+            bar.set_style(style(template));
+        }
+        bar.set_position(done);
+    };
+    work(if bar.is_hidden() { None } else { Some(&show) })
 }
 
 /// Counts calls on `bar`, in steps, because a bar reads the clock at every move.
