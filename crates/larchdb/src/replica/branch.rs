@@ -156,7 +156,7 @@ impl Branch {
         replace: bool,
     ) -> Result<Snapshot> {
         self.update(|edit| {
-            let (session, Version { contents, conflicts }) = (&edit.session.clone(), edit.head.working);
+            let (session, Version { contents, conflicts, .. }) = (&edit.session.clone(), edit.head.working);
             let rows = match table.filter(|_| !contents.is_empty()) {
                 Some(table) => Either::Left(table.fit(rows, |key| contents.get(session, key), replace)),
                 None => Either::Right(rows),

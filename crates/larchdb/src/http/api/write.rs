@@ -1,7 +1,7 @@
 //! Many keys as one save.
 
 use itertools::Itertools;
-use larch_formats::{Format, Keep, ReadOptions};
+use larch_formats::{Format, Import, Keep, ReadOptions};
 
 use super::saved;
 use crate::Error;
@@ -12,8 +12,19 @@ use crate::rows::Row;
 /// A body up to this size is saved from memory, and so shares a write to the disk with other requests.
 const LARGEST_GROUPED: usize = 256 << 10;
 
+/// Unlike an import, every row is meant, so it settles its key's conflict as a put does.
 pub fn save(call: &mut Call) -> Outcome {
-    save_file(call, &ReadOptions { format: Some(Format::JsonLines), ..ReadOptions::default() })
+    let branch = call.branch()?;
+    let is_small = (1..=LARGEST_GROUPED).contains(&call.upload.bytes.len());
+    let file = read(call, &ReadOptions { format: Some(Format::JsonLines), ..ReadOptions::default() })?;
+    let mut keys = 0;
+    let edits = file.edits.inspect(|_| keys += 1);
+    let version = if is_small {
+        branch.save(edits.try_collect::<_, Vec<_>, _>().map_err(Error::from)?)?
+    } else {
+        branch.import(edits)?
+    };
+    Ok(saved(counts(keys, file.rows - keys, 0, &[]), &branch, &version))
 }
 
 pub fn import(call: &mut Call) -> Outcome {
@@ -27,20 +38,15 @@ pub fn import(call: &mut Call) -> Outcome {
         totals: query.parsed("totals"),
         as_text: query.flag("as_text"),
     };
-    save_file(call, &options)
+    let branch = call.branch()?;
+    let done = branch.import_file(read(call, &options)?, call.query.flag("replace"), || Ok(()))?;
+    Ok(saved(counts(done.rows, done.repeats, done.skipped, &done.notes), &branch, &done.saved))
 }
 
-fn save_file(call: &mut Call, options: &ReadOptions) -> Outcome {
-    let (branch, replace) = (call.branch()?, call.query.flag("replace"));
-    let is_small = (1..=LARGEST_GROUPED).contains(&call.upload.bytes.len());
-    let read = larch_formats::read(&mut call.upload, options, call.shared.node.replica().dir())?;
-    let (read_rows, skipped, notes) = (read.rows, read.skipped.count, read.notes.clone());
-    let (keys, version) = if is_small && !replace && read.table.is_none() {
-        let edits: Vec<_> = read.edits.try_collect().map_err(Error::from)?;
-        (edits.len() as u64, branch.save(edits)?)
-    } else {
-        branch.import_file(read, replace, || Ok(())).map(|done| (done.rows, done.saved))?
-    };
-    let row = Row::new().with("imported", keys).with("repeats", read_rows - keys);
-    Ok(saved(row.with("skipped", skipped).with("notes", &notes), &branch, &version))
+fn read(call: &mut Call, options: &ReadOptions) -> larch_formats::Result<Import> {
+    larch_formats::read(&mut call.upload, options, call.shared.node.replica().dir())
+}
+
+fn counts(keys: u64, repeats: u64, skipped: u64, notes: &[String]) -> Row {
+    Row::new().with("imported", keys).with("repeats", repeats).with("skipped", skipped).with("notes", notes)
 }
