@@ -73,7 +73,11 @@ impl Chunk {
             None => self.pack(row, key, DELETE, &[]),
             Some(value) if value.len() <= MAX_INLINE => self.pack(row, key, INLINE, value),
             Some(value) if value.len() <= MAX_VALUE => {
-                self.large.push((row, Bytes::copy_from_slice(key), frame::of_value(value)));
+                self.large.push((
+                    row,
+                    Bytes::copy_from_slice(key),
+                    frame::of_value(value).map_err(larch_tree::Error::other)?,
+                ));
             }
             Some(value) => return Err(larch_tree::Error::ValueTooLong { length: value.len() }),
         }

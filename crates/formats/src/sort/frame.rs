@@ -1,8 +1,10 @@
-//! Compressed frames, which are what the spill file holds.
+//! Frames, which are what the spill file holds. Each is compressed, unless it has its plain length.
 
 use std::io;
 
 use bytes::Bytes;
+use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::CParameter;
 
 use super::chunk::Record;
 
@@ -11,7 +13,7 @@ const HEADER: usize = 8;
 /// A merge holds a frame or two of each of thousands of runs, so frames of records are small.
 pub(super) const MAX_PLAIN: usize = 16 << 10;
 /// The most that a frame of records takes in the file.
-pub(super) const MAX_STORED: usize = HEADER + lz4_flex::block::get_maximum_output_size(MAX_PLAIN);
+pub(super) const MAX_STORED: usize = HEADER + MAX_PLAIN;
 
 pub(super) struct Frame<'a> {
     packed: &'a [u8],
@@ -34,39 +36,52 @@ impl<'a> Frame<'a> {
     }
 
     /// Fills `plain`, which has this frame's plain length.
-    pub fn unpack(&self, plain: &mut [u8]) -> io::Result<()> {
-        match lz4_flex::decompress_into(self.packed, plain) {
-            Ok(length) if length == plain.len() => Ok(()),
-            _ => Err(changed()),
+    pub fn unpack(&self, plain: &mut [u8], decompressor: &mut Decompressor) -> io::Result<()> {
+        if self.packed.len() == plain.len() {
+            plain.copy_from_slice(self.packed);
+        } else if decompressor.decompress_to_buffer(self.packed, plain).ok() != Some(plain.len()) {
+            return Err(changed());
         }
+        Ok(())
     }
 }
 
 /// One frame that holds a large value.
-pub(super) fn of_value(value: &[u8]) -> Bytes {
+pub(super) fn of_value(value: &[u8]) -> io::Result<Bytes> {
     let mut stored = Vec::new();
-    append(&mut stored, value);
+    append(&mut stored, value, Some(&mut compressor()?));
     stored.shrink_to_fit();
-    stored.into()
+    Ok(stored.into())
 }
 
 /// Frames that each hold whole records.
-pub(super) fn of_records(mut records: &[u8]) -> Bytes {
-    let mut stored = Vec::with_capacity(records.len() / 2 + MAX_STORED);
+pub(super) fn of_records(mut records: &[u8], compresses: bool) -> io::Result<Bytes> {
+    let mut compressor = compresses.then(compressor).transpose()?;
+    let mut stored =
+        Vec::with_capacity(if compresses { records.len() / 2 } else { records.len() } + MAX_STORED);
     while !records.is_empty() {
         let fitting = Record::all(&records[..records.len().min(MAX_PLAIN)]);
         let plain;
         (plain, records) = records.split_at(fitting.map(|record| record.0.len()).sum());
-        append(&mut stored, plain);
+        append(&mut stored, plain, compressor.as_mut());
     }
-    stored.into()
+    Ok(stored.into())
 }
 
-fn append(stored: &mut Vec<u8>, plain: &[u8]) {
-    let packed = lz4_flex::compress(plain);
-    stored.extend_from_slice(&(packed.len() as u32).to_le_bytes());
+/// Most of the gain on records comes from coding their digits, so matches are sought only briefly.
+fn compressor() -> io::Result<Compressor<'static>> {
+    let mut compressor = Compressor::new(1)?;
+    compressor.set_parameter(CParameter::MinMatch(7))?;
+    compressor.set_parameter(CParameter::HashLog(11))?;
+    Ok(compressor)
+}
+
+fn append(stored: &mut Vec<u8>, plain: &[u8], compressor: Option<&mut Compressor>) {
+    let packed = compressor.and_then(|compressor| compressor.compress(plain).ok());
+    let body = packed.as_deref().filter(|packed| packed.len() < plain.len()).unwrap_or(plain);
+    stored.extend_from_slice(&(body.len() as u32).to_le_bytes());
     stored.extend_from_slice(&(plain.len() as u32).to_le_bytes());
-    stored.extend_from_slice(&packed);
+    stored.extend_from_slice(body);
 }
 
 pub(super) fn changed() -> io::Error {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use rayon::prelude::*;
+use zstd::bulk::Decompressor;
 
 use super::chunk::Record;
 use super::frame::{self, Frame};
@@ -92,7 +93,13 @@ impl Cursor {
         kept.copy_from_slice(&self.window);
         let places: Vec<_> =
             frames.iter().flat_map(|frame| free.split_off_mut(..frame.plain_length)).collect();
-        frames.par_iter().zip(places).with_min_len(8).try_for_each(|(frame, place)| frame.unpack(place))?;
+        frames
+            .par_iter()
+            .zip(places)
+            .with_min_len(8)
+            .try_for_each_init(Decompressor::default, |decompressor, (frame, place)| {
+                frame.unpack(place, decompressor)
+            })?;
 
         let last_frame = frames.last().map(|frame| &plain[plain.len() - frame.plain_length..]);
         let last = last_frame.and_then(|records| Record::all(records).last());

@@ -26,11 +26,14 @@ use merge::Merge;
 use spill::{Runs, Spill};
 
 const DEFAULT_MEMORY: usize = 320 << 20;
+/// Compressing costs time, and saves room that matters only once the file is about a gigabyte.
+const PLAIN_PILES: u64 = 9;
 
 /// Takes any number of edits in any order, and gives them back ascending, with the last for each key.
 ///
-/// Input of up to about 100 MB stays in memory. More goes through a nameless temporary file, compressed,
-/// as does every value over 8 KiB. Under 1 MB, no thread is started. A large sort waits
+/// Input of up to about 100 MB stays in memory. More goes through a nameless temporary file, as does every
+/// value over 8 KiB. Past its first gigabyte the file is compressed, and it shrinks as it is read.
+/// Under 1 MB, no thread is started. A large sort waits
 /// for work on rayon's pool, so do not feed or drain it from inside that pool.
 pub struct Sorter {
     spill_dir: PathBuf,
@@ -130,7 +133,8 @@ impl Sorter {
     fn write_pile(&mut self) -> io::Result<()> {
         let (spill, mut runs, pile) = (self.spill()?, self.written_runs()?, take(&mut self.pile));
         self.pile_bytes = 0;
-        let write = move || runs.add(&spill, pile::sort(pile)).map(|()| runs);
+        let plain_limit = PLAIN_PILES * self.pile_limit as u64;
+        let write = move || runs.add(&spill, pile::sort(pile), plain_limit).map(|()| runs);
         self.writer = Some(thread::Builder::new().spawn(write)?);
         Ok(())
     }

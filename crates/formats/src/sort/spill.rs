@@ -50,7 +50,7 @@ impl Spill {
         let frame = Frame::all(&stored).next().filter(|frame| frame.plain_length <= larch_tree::MAX_VALUE);
         let frame = frame.ok_or_else(frame::changed)?;
         let mut value = vec![0; frame.plain_length];
-        frame.unpack(&mut value)?;
+        frame.unpack(&mut value, &mut zstd::bulk::Decompressor::new()?)?;
         self.release(at..at + length as u64);
         Ok(value.into())
     }
@@ -79,13 +79,16 @@ pub(super) struct Runs {
 
 impl Runs {
     /// Writes sorted chunks. If they continue the last run they join it, so sorted input needs no merge.
-    pub fn add(&mut self, spill: &Spill, sorted: Vec<Bytes>) -> io::Result<()> {
+    /// They are compressed if the file has reached `plain_limit`.
+    pub fn add(&mut self, spill: &Spill, sorted: Vec<Bytes>, plain_limit: u64) -> io::Result<()> {
         let first = sorted.first().and_then(|chunk| Record::first(chunk));
         let last = sorted.last().and_then(|chunk| Record::all(chunk).last());
         let (Some(first), Some(last)) = (first, last) else { return Ok(()) };
         let continues = !self.last.is_empty() && Record(&self.last).order() <= first.order();
         self.last = last.0.to_vec();
-        let frames: Vec<_> = sorted.into_par_iter().map(|chunk| frame::of_records(&chunk)).collect();
+        let compresses = spill.end.load(Ordering::Relaxed) >= plain_limit;
+        let frames = sorted.into_par_iter().map(|chunk| frame::of_records(&chunk, compresses));
+        let frames = frames.collect::<io::Result<Vec<_>>>()?;
         let extent = spill.append(&frames)?;
         match self.extents.last_mut() {
             Some(run) if continues && run.end == extent.start => run.end = extent.end,
