@@ -130,6 +130,7 @@ fn a_van_that_collects_between_steps_keeps_following_its_relay() {
     );
 }
 
+/// This aims at the race, but is not known to reproduce it. Every seed checks each finished clone too.
 #[test]
 fn a_depot_cloned_while_mainline_moves_has_every_change() {
     rehearse(

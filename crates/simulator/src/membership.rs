@@ -10,6 +10,7 @@ use larchdb::{Error, Hash, Invitation, Replica, Role};
 use tokio::time::sleep;
 
 use crate::audit::Known;
+use crate::faults::Fault;
 use crate::links::observer;
 use crate::machine::{DIR, Machine};
 use crate::trace;
@@ -72,10 +73,11 @@ impl World {
         self.machines[index].invitation.clone()
     }
 
-    /// An invitation dies with its depot's disk, and then the operator starts again.
+    /// An invitation dies with its depot's disk or lapses by its clock, and then the operator starts again.
     fn clone_failed(&mut self, index: usize, depot: usize, error: &Error) {
         trace::note("clone: fails", error);
-        let is_refused = matches!(error, Error::Refused(_)) && self.has_lost_a_depot;
+        let may_be_void = self.has_lost_a_depot || self.plan.faults.contains(&Fault::Clock);
+        let is_refused = matches!(error, Error::Refused(_)) && may_be_void;
         let has_lapsed = matches!(error, Error::Refused(larchdb::Refusal::InvitationLapsed));
         if is_refused || has_lapsed || !self.machines[depot].is_member {
             self.empty_disk(index);
