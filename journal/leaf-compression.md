@@ -34,5 +34,6 @@ came to 383 MB.
 
 Inner nodes are stored plain: they are mostly hashes, and every save rewrites one on each level.
 
-**Still open.** A point read that misses the cache costs about 11 µs, so the default cache gives 91,000 reads a second on
+**What it cost.** A point read that missed the cache took about 11 µs, so the default cache gave 91,000 reads a second on
 this data, against 441,000 when it all fits. lz4 would save some 5 µs of that for nearly twice the disk.
+[Templates](leaf-templates.md) now take records of one shape, and these codecs the rest.

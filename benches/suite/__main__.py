@@ -12,7 +12,9 @@ SUITES = ["replica", "small", "wire", "scale", "scale-cli"]
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("benches/run", description=__doc__)
-    parser.add_argument("suites", nargs="*", metavar="SUITE", help=f"{', '.join(SUITES)}; default: the first three")
+    parser.add_argument(
+        "suites", nargs="*", metavar="SUITE", help=f"{', '.join(SUITES)}; default: the first three"
+    )
     parser.add_argument("--runs", type=int, default=3, help="of each timed suite; engines take turns")
     parser.add_argument("--keys", type=int, help="default: 5 million, or 100 million for the scale suites")
     parser.add_argument("--engines", nargs="+", choices=replica.ENGINES, default=replica.ENGINES)

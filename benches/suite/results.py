@@ -20,7 +20,9 @@ class Table:
     def markdown(self, title: str) -> str:
         columns = list(dict.fromkeys(column for row in self.rows.values() for column in row))
         lines = [[title, *columns], ["---"] * (len(columns) + 1)]
-        lines += [[name, *(cell(row.get(column, [])) for column in columns)] for name, row in self.rows.items()]
+        lines += [
+            [name, *(cell(row.get(column, [])) for column in columns)] for name, row in self.rows.items()
+        ]
         return "\n".join(f"|{'|'.join(line)}|" for line in lines)
 
 

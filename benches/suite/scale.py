@@ -16,7 +16,7 @@ from .results import Table
 VAN_CORES = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[-4:]))]
 EVICTION_PERIOD = 0.2
 # How long `serve` is left alone before it counts as idle.
-IDLE_SECONDS = 15
+IDLE_SECONDS = 40
 
 
 def through_the_library(table: Table, scratch: Path, keys: int) -> None:
@@ -61,13 +61,18 @@ def finish(table: Table, row: str, process: "subprocess.Popen[bytes]") -> None:
     table.add(row, "peak MB", usage.ru_maxrss * 1024 / 1e6)
 
 
-def resident_megabytes(pid: int) -> float:
-    return int(re.findall(r"VmRSS:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) * 1024 / 1e6
+def note_memory(table: Table, row: str, pid: int) -> None:
+    """What is resident beyond the heap is the program's own file."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    for field, column in (("VmRSS", "resident MB"), ("RssAnon", "heap MB")):
+        table.add(row, column, int(re.findall(rf"{field}:\s+(\d+)", status)[0]) * 1024 / 1e6)
 
 
 def through_the_program(table: Table, scratch: Path, keys: int) -> None:
     def generating(*arguments: object) -> "subprocess.Popen[bytes]":
-        return subprocess.Popen(list(map(str, [BENCH, "generate", "--keys", keys, *arguments])), stdout=subprocess.PIPE)
+        return subprocess.Popen(
+            list(map(str, [BENCH, "generate", "--keys", keys, *arguments])), stdout=subprocess.PIPE
+        )
 
     def fleet_day(van: int) -> Path:
         """A fleet's day edits 0.4% of the keys."""
@@ -98,10 +103,10 @@ def through_the_program(table: Table, scratch: Path, keys: int) -> None:
             while larch(follower, "root") != root:
                 time.sleep(0.2)
             time.sleep(IDLE_SECONDS)
-            table.add("serve, idle after learning it", "now MB", resident_megabytes(van.pid))
+            note_memory(table, "serve, idle after learning it", van.pid)
     with serving(follower) as van:
         time.sleep(2)
-        table.add("serve, idle from the start", "now MB", resident_megabytes(van.pid))
+        note_memory(table, "serve, idle from the start", van.pid)
 
     larch(reader, "branch", "other")
     with cold(reader):

@@ -37,7 +37,9 @@ def larch_figures(name: str, data: Editions, scratch: Path, keys: int) -> list[F
         writer, reader = (clone(depot, server.address, van, depot) for van in ("van-1", "van-2"))
         larch(writer, "import", "-", stdin=data.change_rows)
         sent, learnt = sync(writer, server.address), sync(reader, server.address)
-        require(editions.parse(larch(reader, "export", "main")) == data.new, "the reader holds the new edition")
+        require(
+            editions.parse(larch(reader, "export", "main")) == data.new, "the reader holds the new edition"
+        )
         # A replica of another fleet has similar contents, but no history in common.
         unshared = metered(server.address, lambda relay: clone(depot, relay, "van-3", stranger))
         root = larch(reader, "root", "main")
@@ -78,7 +80,9 @@ def measure(name: str, scratch: Path, keys: int, cambridge: Path | None) -> list
 
 def compare(results: Results, scratch: Path, keys: int, cambridge: Path | None) -> None:
     with ProcessPoolExecutor() as pool:
-        jobs = [pool.submit(measure, kind, scratch, keys, None) for kind in ("scattered", "clustered", "opaque")]
+        jobs = [
+            pool.submit(measure, kind, scratch, keys, None) for kind in ("scattered", "clustered", "opaque")
+        ]
         if cambridge:
             jobs.append(pool.submit(measure, "Cambridge", scratch, keys, cambridge))
         for job in jobs:

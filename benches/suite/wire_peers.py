@@ -52,7 +52,9 @@ def git(editions: Editions, scratch: Path) -> int:
     def commit(contents: Contents) -> str:
         stream = [b"commit refs/heads/main\ncommitter bench <> 0 +0000\ndata 0\n"]
         stream.append(b"from refs/heads/main^0\ndeleteall\n" if contents is editions.new else b"")
-        for prefix, entries in groupby(contents.items(), lambda entry: re.sub(rb"[-/][^-/]*$", b"", entry[0])):
+        for prefix, entries in groupby(
+            contents.items(), lambda entry: re.sub(rb"[-/][^-/]*$", b"", entry[0])
+        ):
             file = dict(entries)
             text, name = lines(file), prefix if b"/" in prefix else min(file)
             # git pairs files for deltas by a weak hash of the name's end, so the ends must differ well.
@@ -130,7 +132,9 @@ def patchset(editions: Editions, _: Path) -> int:
 
     def database(rows: dict[bytes, dict[str, Any]]) -> apsw.Connection:
         connection = apsw.Connection(":memory:")
-        connection.execute(f"create table t (key primary key, {', '.join(f'c{i}' for i in range(len(columns)))})")
+        connection.execute(
+            f"create table t (key primary key, {', '.join(f'c{i}' for i in range(len(columns)))})"
+        )
         fill(connection, rows)
         return connection
 

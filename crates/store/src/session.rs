@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_tree::{Link, Node, Nodes, Place};
+use larch_tree::{Link, Node, Nodes, Place, Tree};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
@@ -83,6 +83,13 @@ impl Session {
         self.0.catalog.sequence
     }
 
+    /// Does the slow part of committing `trees` early, so that the commit itself can be brief.
+    pub fn prepare(&self, trees: impl Iterator<Item = Tree>) -> Result<()> {
+        let bulk = &self.0.core.bulk;
+        let last = bulk.last_holding(trees.filter_map(|tree| Some(tree.root()?.place)));
+        last.map_or(Ok(()), |last| bulk.seal_through(last))
+    }
+
     /// Commits a batch atomically and durably, with every node that it reaches.
     ///
     /// Expectations are checked against the newest records, not the snapshot. The batch may name any tree
@@ -90,10 +97,7 @@ impl Session {
     pub fn commit(&self, batch: Batch) -> Result<()> {
         let core = &self.0.core;
         batch.check_limits()?;
-        if let Some(last) = core.bulk.last_holding(batch.trees().filter_map(|tree| Some(tree.root()?.place)))
-        {
-            core.bulk.seal_through(last)?;
-        }
+        self.prepare(batch.trees().copied())?;
         let appender = core.log.appender()?;
         let admitted = appender.newest().admit(&OnThisThread(core), batch);
         let outcome = match admitted {

@@ -10,6 +10,8 @@ use crate::{KeyRange, Link, Node, Nodes, Result, Tree, nodes::read_all, value::l
 const MAX_READ_AHEAD: usize = 64;
 /// A long scan reads all the leaves under this many parents at once, which is enough to share among threads.
 const MAX_PARENTS_AHEAD: usize = 16;
+/// While one leaf is visited, the processor fetches the one that is this far beyond it.
+const PREFETCH_AHEAD: usize = 2;
 
 impl Tree {
     /// The keys of `range` with their values, in order.
@@ -87,6 +89,11 @@ impl Range<'_> {
                 } else {
                     self.open.pop_back()
                 };
+                let ahead =
+                    if forward { PREFETCH_AHEAD } else { self.open.len().wrapping_sub(PREFETCH_AHEAD + 1) };
+                if let Some((node, _)) = self.open.get(ahead) {
+                    node.prefetch();
+                }
                 continue;
             };
             if node.level() == 0 {

@@ -9,6 +9,8 @@ use crate::history::{Change, Stored, Table, merge_three_way};
 use crate::{Error, Result};
 
 const MOST_MOVES: u64 = 1000;
+/// How many moves a collection swaps while saves wait for it.
+const MOVES_PER_TURN: usize = 128;
 const MOVES: Table<(String, u64), Move> = Table::new("undo/");
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,7 +86,16 @@ pub fn trim(replica: &Replica, oldest: u64, oldest_bulk: u64) -> Result<()> {
         }
     }
     // Saves go on meanwhile, so each branch is locked only to swap in the moves that still stand.
-    for moves in trimmed.chunk_by(|left, right| left.0.0 == right.0.0) {
+    session.prepare(
+        trimmed
+            .iter()
+            .flat_map(|(.., kept)| kept)
+            .flat_map(|kept| [kept.change.before, kept.change.after])
+            .flat_map(|version| version.trees()),
+    )?;
+    for moves in
+        trimmed.chunk_by(|left, right| left.0.0 == right.0.0).flat_map(|all| all.chunks(MOVES_PER_TURN))
+    {
         let _turn = replica.lock_branch(&moves[0].0.0)?;
         let (latest, mut batch) = (replica.session()?, Batch::default());
         for (key, change, replacement) in moves {

@@ -44,6 +44,9 @@ impl Node {
         if is_due {
             let collected = replica.gc()?;
             tracing::info!(freed_bytes = collected.freed_bytes, "collected");
+            if !is_busy {
+                replica.store().release_memory();
+            }
         }
         Ok(is_due)
     }

@@ -1,6 +1,9 @@
 //! Finding keys inside one node.
 
-use std::{hint::select_unpredictable, ops::Range};
+use std::{
+    hint::select_unpredictable,
+    ops::{Bound::Unbounded, Range},
+};
 
 use super::Node;
 use crate::KeyRange;
@@ -34,9 +37,21 @@ impl Node {
         std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
     }
 
+    /// Asks memory for the whole node, without waiting for it.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        (0..self.bytes.len())
+            .step_by(CACHE_LINE)
+            .for_each(|at| prefetch_index::prefetch_index(&self.bytes[..], at));
+    }
+
     /// The entries that may hold keys of `range`.
     pub(crate) fn entries_in(&self, range: &KeyRange) -> Range<usize> {
         let count = self.entry_count();
+        // This way a whole scan does not wait for the node's bytes before it has asked for them.
+        if matches!(range, KeyRange { start: Unbounded, end: Unbounded }) {
+            return 0..count;
+        }
         let start = if range.starts_after(self.key(0)) {
             self.partition_point(|key| range.starts_after(key))
         } else {

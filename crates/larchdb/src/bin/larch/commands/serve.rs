@@ -1,6 +1,7 @@
 //! `serve`: runs a node until a signal stops it.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{ArgGroup, Args};
@@ -35,6 +36,18 @@ pub struct Serve {
     log: tracing::Level,
 }
 
+/// The allocator gives pages back only while their own thread allocates, so idle threads would keep
+/// a whole night's memory.
+async fn return_freed_memory() {
+    // SAFETY: it has no preconditions, and works on the calling thread's heap.
+    let collect = || unsafe { libmimalloc_sys::mi_collect(true) };
+    loop {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        rayon::spawn_broadcast(move |_| collect());
+        collect();
+    }
+}
+
 pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let Serve { listen, peers, http, http_cert, http_key, log } = serve;
     events::log_to_stderr(log, context.out.json);
@@ -50,6 +63,7 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let (node, options) = (Node::new(&replica, events.observer())?, ServeOptions { listen, peers });
     let tls = http_cert.zip(http_key).map(|(certificate, key)| TlsFiles { certificate, key });
     let http = http.map(|address| HttpServer::start(&node, &HttpOptions { address, tls })).transpose()?;
+    runtime.spawn(return_freed_memory());
     let stopped = runtime.block_on(async {
         tokio::select! { biased;
             _ = terminate.recv() => Ok(()),
