@@ -78,6 +78,9 @@ class Client(ABC):
             event.outcome, event.got = self._save(
                 as_lines(rows, size), branch, after.got["root"] if after else None
             )
+            # A root does not show conflicts, so a key in conflict fails the condition too.
+            if after and event.outcome == "invalid" and "is in conflict" in event.got["message"]:
+                event.outcome = "head_moved"
         return event
 
     def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
@@ -101,15 +104,21 @@ class CommandLine(Client):
     def _run(self, branch: str | None, *arguments: str, data: bytes = b"") -> tuple[str, list[Json]]:
         return self.replica.execute([*(["-b", branch] if branch else []), *arguments], data)
 
+    def _read(self, branch: str | None, *arguments: str) -> tuple[str, list[Json], Json]:
+        """Also gives the version that standard error names."""
+        notes: list[Json] = []
+        outcome, lines = self.replica.execute([*(["-b", branch] if branch else []), *arguments], notes=notes)
+        return outcome, lines, _last([note for note in notes if "origin" in note])
+
     def _get(self, key: str, branch: str | None) -> Answer:
-        outcome, lines = self._run(branch, "get", key)
+        outcome, lines, version = self._read(branch, "get", key)
         if outcome == "not_found" and "has no key" in lines[0]["message"]:
-            return "absent", json.loads(lines[0]["message"].splitlines()[-1])
+            return "absent", version
         return outcome, _last(lines)
 
     def _scan(self, prefix: str, branch: str | None) -> Answer:
-        outcome, lines = self._run(branch, "scan", "--prefix", prefix)
-        return outcome, {"lines": lines} if outcome == "ok" else _last(lines)
+        outcome, lines, version = self._read(branch, "scan", "--prefix", prefix)
+        return outcome, version | {"lines": lines} if outcome == "ok" else _last(lines)
 
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
         condition = ["--expect", root] if root else []

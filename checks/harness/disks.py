@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from checks.harness.stage import Stage
+from checks.harness.stage import Stage, eventually
 
 
 def _run(*command: str | Path) -> None:
@@ -57,6 +57,10 @@ def cut_power(disk: Path) -> None:
     written = None
     while written != (written := image.stat().st_mtime_ns):
         _run("cp", "--sparse=always", image, copy)
-    _run("umount", disk)
+    # A child that another thread is just starting can hold one of the harness's own files open.
+    if not eventually(
+        lambda: subprocess.run(["umount", disk], capture_output=True, check=False).returncode == 0
+    ):
+        raise RuntimeError(f"{disk} stays busy")
     copy.replace(image)
     _run("mount", "-o", "loop,commit=600", image, disk)

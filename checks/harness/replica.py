@@ -94,14 +94,18 @@ class Replica:
     def command(self, *arguments: str) -> list[str]:
         return [str(self._program), "--json", "-C", str(self.directory), *arguments]
 
-    def execute(self, arguments: Sequence[str], data: bytes = b"") -> tuple[str, list[Json]]:
-        """Runs a command. Gives its outcome, and its lines or, if it failed, its message."""
+    def execute(
+        self, arguments: Sequence[str], data: bytes = b"", notes: list[Json] | None = None
+    ) -> tuple[str, list[Json]]:
+        """Runs a command. Gives its outcome, and its lines or its error. `notes` gets its standard error."""
         process = self.spawn(self.command(*arguments))
         try:
             output, errors = process.communicate(data, PATIENCE)
         except subprocess.TimeoutExpired:
             self.kill([process])
             return "hung", []
+        if notes is not None and process.returncode in (0, 3):
+            notes += parse_lines(errors)
         if process.returncode == 0:
             return "ok", parse_lines(output)
         outcome = ERRORS.get(process.returncode) or self.death(process)

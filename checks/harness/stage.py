@@ -1,6 +1,7 @@
 """What a scenario runs on: a scratch directory, replicas, links, background loops and the record."""
 
 import json
+import os
 import random
 import subprocess
 import threading
@@ -17,6 +18,9 @@ from checks.harness.network import Link, Network
 from checks.harness.replica import PATIENCE, Replica
 from checks.harness.values import stamp_of
 from checks.record import Event, Recorder
+
+SLACK = max(1.0, 12 / len(os.sched_getaffinity(0)))
+"""Spaces the loops out on a small machine, which they would otherwise leave no time for anything else."""
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -116,7 +120,7 @@ class Stage:
         """Takes a step on the replica again and again, until `rest`."""
 
         def loop() -> None:
-            while not self._ending.wait(pause):
+            while not self._ending.wait(pause * SLACK):
                 with replica.in_use():
                     step()
 

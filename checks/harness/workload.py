@@ -46,10 +46,9 @@ class Worker:
         key, branch = f"register/{self.replica.writer}", self.random.choice([None, SIDE_BRANCH])
         for _ in range(3):
             read = self.client.get(key, branch)
-            # A missing key's error need not name a root to swap from.
-            if self.random.random() < 0.15 or (read.outcome == "absent" and not read.got.get("root")):
+            if self.random.random() < 0.15:
                 self.client.save({key: self.stamp()}, branch=branch)
-            elif read.answered:
+            elif read.got.get("root"):
                 self.client.swap(read, self.stamp())
 
     def group(self) -> None:

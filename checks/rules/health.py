@@ -18,6 +18,8 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
             excused[event.replica] = event.got["errors"]
         elif event.outcome not in ORDINARY and event.outcome not in allowed:
             yield f"{event}"
+        elif event.outcome == "head_moved" and "guard" not in event.sent:
+            yield f"a request with no condition was refused: {event}"
         elif "damaged" not in allowed and event.kind == "verify" and event.got.get("damaged"):
             yield f"a head lacks a node: {event}"
         elif SIGNS_OF_DAMAGE.search(event.got.get("reason", "")) and not any(

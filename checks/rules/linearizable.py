@@ -46,7 +46,7 @@ def _requests(events: list[Event]) -> tuple[list[Request], list[Event]]:
         action, expected = ("swap", save.sent["saw"][-1]) if "saw" in save.sent else ("write", None)
         if save.outcome == "head_moved":
             # On a default branch, other keys move the root too.
-            if save.sent["guard"] == "key" or save.sent["branch"]:
+            if action == "swap" and (save.sent["guard"] == "key" or save.sent["branch"]):
                 requests.append(Request(save, save.end, "refusal", expected))
         elif save.ok:
             requests.append(Request(save, save.end, action, expected, value))

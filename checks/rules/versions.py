@@ -52,9 +52,7 @@ def equal_commits_give_equal_mainlines(record: Record) -> Iterator[str]:
 def reads_name_their_origin(record: Record) -> Iterator[str]:
     reads = [event for event in of_kind(record, "get", "scan", "save") if event.answered]
     for event in reads:
-        # The command line prints a scan's rows alone: a caller who needs its origin names a revision.
-        named = event.face != "cli" or (event.ok and event.kind != "scan")
-        if named and not (event.got.get("origin") and event.got.get("root")):
+        if not (event.got.get("origin") and event.got.get("root")):
             yield f"no origin in {event}"
     sealed = [
         (e.got["origin"], e.got["root"], e) for e in reads if "saves" not in (e.got.get("origin") or "saves")

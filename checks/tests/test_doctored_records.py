@@ -57,7 +57,7 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
     ),
     "a refused save shows": (
         "reads_show_only_what_was_saved",
-        [save(0, A, "head_moved")],
+        [save(0, A, "unsent")],
         scan(2, {}),
         scan(2, A),
     ),
@@ -155,6 +155,7 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
         doctored(note("verify", 1), "damaged"),
     ),
     "a client crashes": ("nothing_fails_without_a_cause", [], save(0, A, "unknown"), save(0, A, "crashed")),
+    "a plain save is refused": ("nothing_fails_without_a_cause", [], save(0, A), save(0, A, "head_moved")),
     "half a clone answers": (
         "unfinished_clones_answer_no_reads",
         [note("excuse", 0, errors=["not_found"])],
