@@ -1,0 +1,80 @@
+# What the simulator found
+
+Sync had passed a handful of tests over real sockets. We did not know whether it survived faults, so we built a seeded
+simulator around the production code ([docs/simulator.md](../docs/simulator.md)). Of its first 200 seeds, 6 failed.
+
+## Design
+
+**The model learns by watching.** A model that predicted when a node seals or merges would be a second implementation of
+the pacing. So the simulator reads a replica after each turn that synced its disk, and asks only whether the move was
+allowed. What a commit saw is the set that was on its branch before; what it wrote is the saves that were acknowledged.
+
+**Jobs must take time.** At first blocking work ran in place, so nothing could overtake it. `larch_net::simulate_work` now
+runs a job as a task with random waits on either side, which outlives its caller as a thread does. We expected a crop of
+races from that. It brought none in the product, and two in the simulator, which had assumed that it saw every commit at once.
+
+**Links are not reset when the faults end.** A commit that is never asked for again, or a peer that is given
+up on, is state on a link that stays up. Reconnecting would hide it.
+
+**Tokio's `watch` channel cannot replay.** It spreads its waiters over eight lists at random, so tasks wake in a random
+order. The node uses `Notify` instead. Two runs of 2,000 seeds then gave one fingerprint.
+
+A seed costs about 55 ms of CPU. The profile is flat; Ed25519 is the largest part, at about a quarter.
+
+## Bugs
+
+None lost an acknowledged save. One broke the promise that order does not matter; the rest stopped a replica for good, or
+made it spin. Rates are from the run that first showed each.
+
+| Bug | Seeds | Fix | Kept as |
+|---|---|---|---|
+| A van spun on a peer whose link had just closed | 12 in 972 | `2522f0f` | the sample |
+| A depot in its first copy did not count its own mainline as reached, and adopted one head in a loop | 2 in 200 | `0a9a6cd` | the sample |
+| A peer's passing disk error looked like a refusal, so its commit was never asked for again | 1 in 200 | `0a9a6cd` | script |
+| A cloned depot kept offering the signature of a since retired one. Vans ignored it, and `sync` said that all was the same | 1 in 972 | `2522f0f` | script |
+| Our fix for that made a retired depot sign its own head in a loop | 1 in 4,000 | `2522f0f` | not kept |
+| A one-shot sync between depots waited for ever on a mainline that had been collected | 1 in 972 | `2522f0f` | not kept |
+| A van told applied steps from queued ones by its retained mainlines, so a collection left it waiting on an old step | 1 in 4,000 | `5ae9e4f` | script |
+| Retiring a depot locked out the vans whose certificates it had just renewed | 6 in 16,000 | `64a9432` | script |
+| Mainline moved as a depot's clone ended, which left a depot without a change, unable to merge | 1 in 12,000 | `af42659` | a check after every clone |
+| A depot's clone that was ahead of its restored source failed for ever | 7 in 12,000 | `af42659` | script |
+| Our fix for that left fetched commits outside the inbox | 1 in 12,000 | `815d189` | not kept |
+| With a commit in the middle of a chain written off, the same commits gave two mainlines | 1 in 8,000 | `5c39e13` | script |
+| A van moved back to the mainline on which a commit was written off, and stayed there | 1 in 8,000 | `5c39e13` | not kept |
+
+Six scripts fail when their fixes are taken out. We tried several scripts for the clone's race and none reproduced it. Those
+marked "the sample" showed in about 1 seed in 100, so the 240 seeds of the tests will probably meet them. Those marked
+"not kept" are found again only by long runs.
+
+The order bug deserves a note. In a chain M, L, C with L written off, a depot that happened to hold L looked through it and
+saw that C had replaced M's write. A depot without L could not, and reported a conflict. Sight now stops at whatever the
+ledger has written off, held or not. When L turns up, the keys of its ancestors are settled again against all writers.
+Listing every ancestor in each commit would also work, but grows with the square of an offline chain.
+
+Counting paths showed a waste too: a depot that was behind got changes patched against mainlines that it lacked, and then
+again whole. That was 3.1 fetches a seed, and is now 1.2 (`b9eb663`).
+
+## The checks can fail
+
+Each guard was taken out in turn, and a run of seeds from 0 was repeated.
+
+| Taken out | Seeds that failed | Caught by |
+|---|---|---|
+| The root check of a commit's change | 12 of 3,000 | `LatestWrites`: a value that nobody wrote |
+| The root check of a step | 0 of 3,000 | nothing: the pieces' hashes stop a bad relay first |
+| The pieces' hashes | 6 of 3,000 | `Converges` only: the root checks kept the data right |
+| Both | 24 of 3,000 | `Converges` 10, `LatestWrites` 7, `OrderIsIrrelevant` 4, `HeadsAreWhole` 2, `SavesSurvive` 1 |
+| A van never moves to a mainline that lacks its commits | 136 of 1,000 | `CommitsStay` |
+| History in the merge: a write passes if mainline holds its old value | 146 of 1,000 | `LatestWrites` 145, `OrderIsIrrelevant` 1 |
+| The log's fsync | 543 of 1,000 | `HeadsAreWhole` 516, `SavesSurvive` 15, `CommitsStay` 12 |
+| A van waits for two depots before it drops a change | 3 of 3,000 | `ChangesAreKept` |
+
+The last is a weak spot: few seeds get as far as a van dropping its own change while depots disagree.
+
+## Where the model was wrong
+
+- We required a branch's view to be exact whenever its commits had seen all of its mainline. It is exact only if they
+  were made on that very mainline. Otherwise it goes by values, and can show a side that a depot will drop.
+- A save whose fsync failed can take effect a minute later, with the next write of any kind. The fleet may therefore
+  settle twice.
+- A van that has merged a revoked crew's commit keeps it on its branch, and no depot takes it until the van commits on top.
