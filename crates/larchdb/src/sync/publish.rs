@@ -43,6 +43,8 @@ impl Node {
     }
 
     pub(super) fn publish_next(&self) -> Result<()> {
+        // A one-shot sync publishes too, and may run beside `serve`.
+        let _turn = self.replica.store().lock("publish")?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         let newest = current(&session)?;
         let head = HEAD.get(&session, &())?;
