@@ -120,3 +120,13 @@ fn an_invitation_lapses_after_a_month() {
     let cloned = Replica::clone_from(&fleet.served.address, dir, &invitation, CloneOptions::default());
     assert_eq!(refusal(cloned), Refusal::InvitationLapsed);
 }
+
+#[test]
+fn a_lost_van_must_be_revoked_before_its_name_is_invited_again() {
+    let fleet = Fleet::with_keys(1);
+    fleet.van("van-1");
+    assert_eq!(refusal(fleet.depot.invite("van-1", Role::Van)), Refusal::NameTaken { name: "van-1".into() });
+    fleet.depot.revoke("van-1").unwrap();
+    let (invitation, dir) = (fleet.depot.invite("van-1", Role::Van).unwrap(), fleet.dir.path().join("new"));
+    Replica::clone_from(&fleet.served.address, dir, &invitation, CloneOptions::default()).unwrap();
+}

@@ -62,3 +62,19 @@ impl Header {
 pub fn codec() -> LengthDelimitedCodec {
     LengthDelimitedCodec::builder().length_field_type::<u16>().max_frame_length(RECORD).new_codec()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{Header, Kind::*};
+
+    #[test]
+    fn frames_keep_their_bytes() {
+        let mut out = Vec::new();
+        for kind in [Ping, Pong, Heartbeat, Notice, Call(200), Cancel(201), Answer(202), Refusal(203)] {
+            Header { kind, channel: 3, ends_message: true }.write(b"!", &mut out);
+        }
+        let plain = [0, 1, 2, 3].map(|kind| [0, 4, kind, 3, 1, b'!']).concat();
+        let numbered = [4, 5, 6, 7].map(|kind| [0, 5, kind, 196 + kind, 3, 1, b'!']).concat();
+        assert_eq!(out, [plain, numbered].concat());
+    }
+}

@@ -65,7 +65,7 @@ impl World {
         if self.machines[index].invitation.is_none() {
             let depot = self.any_working_depot()?;
             let Machine { name, role, .. } = &self.machines[index];
-            let invited = self.machines[depot].replica.as_ref()?.invite(name, *role);
+            let invited = self.machines[depot].replica.as_ref()?.invite_keeping_old_key(name, *role);
             let invitation = self.judge(depot, invited.map_err(Problem::from));
             self.end_turn(depot, "inviting");
             self.machines[index].invitation = invitation.map(|invitation| (depot, invitation));

@@ -35,7 +35,9 @@ pub enum Refusal {
     IssuerRevoked { name: String, issuer: String },
     #[error("too many depots stand between the founder and this certificate; invite from an older depot")]
     ChainTooLong,
-    #[error("the name {name} belongs to another replica; choose another")]
+    #[error(
+        "the name {name} belongs to another replica; choose another, or revoke that one first if it is lost"
+    )]
     NameTaken { name: String },
     #[error(
         "the invitation has lapsed: it is over 30 days old, or a replica has joined under its name since; \

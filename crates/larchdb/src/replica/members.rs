@@ -81,9 +81,19 @@ pub fn store_first_fact(batch: &mut Batch, founder: &Certificate) {
 }
 
 impl Replica {
-    /// An invitation to clone from this depot, once, within 30 days. Inviting a name again replaces a lost replica,
-    /// whose key stays good until it is [revoked](Replica::revoke).
+    /// An invitation to clone from this depot, once, within 30 days. To replace a lost replica,
+    /// [revoke](Replica::revoke) it first.
     pub fn invite(&self, name: &str, role: Role) -> Result<Invitation> {
+        self.require_depot()?;
+        if self.members()?.iter().any(|member| member.name == name && !member.revoked) {
+            return Err(Refusal::NameTaken { name: name.into() }.into());
+        }
+        self.invite_keeping_old_key(name, role)
+    }
+
+    /// The same for a replica whose disk was wiped or destroyed. Its old key stays good, so that those of its
+    /// commits which other vans still carry can reach mainline.
+    pub fn invite_keeping_old_key(&self, name: &str, role: Role) -> Result<Invitation> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let invitation = self.identity(&session)?.invite(name, role, (self.environment().random)())?;
         if self.members()?.iter().any(|member| member.name == name && member.role != role && !member.revoked)

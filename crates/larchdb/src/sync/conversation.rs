@@ -88,7 +88,7 @@ impl Node {
             let Some(Incoming { body, reply, .. }) = link.incoming.recv().await else {
                 return Err(closed(&link.caller));
             };
-            let Some(reply) = reply.filter(|_| may_join) else { return read_hello(&body) };
+            let Some(reply) = reply.filter(|_| may_join) else { return self.read_hello(&body) };
             let Request::Join { secret } = decode(&body)? else { return Err(no_hello()) };
             let welcome = self.welcome(secret, link.peer).await?;
             if let Err(refusal) = &welcome {
@@ -97,6 +97,21 @@ impl Node {
             reply.send(Ok(encode(&welcome)));
         }
         Err(no_hello())
+    }
+
+    fn read_hello(&self, body: &[u8]) -> Result<Hello> {
+        match decode(body)? {
+            Notice::Hello(PROTOCOL, hello) => decode(&hello),
+            Notice::Hello(other, _) => {
+                let reason = format!(
+                    "the peer speaks protocol {other} and this replica {PROTOCOL}; upgrade the older one"
+                );
+                self.report(Event::Refused { reason: reason.clone() });
+                Err(Error::Peer(reason))
+            }
+            Notice::Refused(refusal) => Err(refusal.into()),
+            Notice::News(_) | Notice::Renewed(_) => Err(no_hello()),
+        }
     }
 
     async fn welcome(&self, secret: [u8; 32], key: PublicKey) -> Result<Result<Welcome, Refusal>> {
@@ -230,17 +245,6 @@ impl Drop for Presence<'_> {
         self.0.sight(self.1);
         self.0.peers.lock().retain(|other| !Arc::ptr_eq(other, self.1));
         self.0.update_peer(self.1, |_| ());
-    }
-}
-
-fn read_hello(body: &[u8]) -> Result<Hello> {
-    match decode(body)? {
-        Notice::Hello(PROTOCOL, hello) => decode(&hello),
-        Notice::Hello(other, _) => Err(Error::Peer(format!(
-            "the peer speaks protocol {other} and this replica {PROTOCOL}; upgrade the older one"
-        ))),
-        Notice::Refused(refusal) => Err(refusal.into()),
-        Notice::News(_) | Notice::Renewed(_) => Err(no_hello()),
     }
 }
 

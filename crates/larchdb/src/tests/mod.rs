@@ -2,6 +2,9 @@
 #![allow(clippy::unwrap_used)]
 
 mod false_commits_never_block_mainline;
+mod messages;
+mod messages_keep_their_bytes;
+mod mutated_input_gives_errors;
 mod rogue;
 mod rogue_vans_hold_nobody_up;
 #[path = "../../tests/support/mod.rs"]

@@ -1,6 +1,8 @@
 //! A small fleet in one process, on real disks and sockets.
 #![allow(dead_code, clippy::unwrap_used)]
 
+pub mod frozen;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};

@@ -35,3 +35,18 @@ pub fn encode(message: &impl Serialize) -> Bytes {
 pub fn decode<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Option<T> {
     (body.len() <= MAX_BYTES).then(|| postcard::from_bytes(body).ok())?
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_keep_their_bytes() {
+        let parcel = Parcel { id: larch_tree::Hash([7; 32]), bytes: 300 };
+        let named = [&[7; 32][..], &[0xac, 2]].concat();
+        assert_eq!(encode(&Request { parcel, piece: 5 }), [&named[..], &[5]].concat());
+        assert_eq!(encode(&Notice::Watch { parcel, label: 6 }), [&[0], &named[..], &[6]].concat());
+        assert_eq!(encode(&Notice::Have { label: 6, runs: vec![2..4, 8..9] }), [1, 6, 2, 2, 4, 8, 9][..]);
+        assert_eq!(encode(&Notice::Share(Some(9))), [2, 1, 9][..]);
+    }
+}

@@ -9,6 +9,8 @@ mod answer;
 mod exchange;
 mod fetch;
 mod fingerprint;
+#[cfg(test)]
+mod frozen;
 mod gap;
 mod large;
 mod pace;

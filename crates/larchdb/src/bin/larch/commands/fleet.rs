@@ -27,19 +27,23 @@ pub fn init(context: &mut Context, Init { dir, name }: Init) -> Result<()> {
 
 #[derive(Args)]
 pub struct Invite {
-    /// The new replica's name. To replace a lost replica, invite its name again
+    /// The new replica's name. To replace a lost replica, revoke it and invite its name again
     name: String,
     /// What it will be
     #[arg(long, default_value = "van", value_parser = PossibleValuesParser::new(["van", "depot"]).map(|name| role(&name)))]
     role: Role,
+    /// Replace a replica whose disk was wiped or destroyed, and still take its commits that other vans carry
+    #[arg(long)]
+    keep_old_key: bool,
 }
 
 fn role(name: &str) -> Role {
     if name == "depot" { Role::Depot } else { Role::Van }
 }
 
-pub fn invite(context: &mut Context, Invite { name, role }: Invite) -> Result<()> {
-    let invitation = context.replica()?.invite(&name, role)?;
+pub fn invite(context: &mut Context, Invite { name, role, keep_old_key }: Invite) -> Result<()> {
+    let invite = if keep_old_key { Replica::invite_keeping_old_key } else { Replica::invite };
+    let invitation = invite(&context.replica()?, &name, role)?;
     let row = || Row::new().with("name", &name).text("role", role).text("invitation", &invitation);
     context.out.emit(row, || &invitation)?;
     if context.out.is_terminal && !context.out.json {

@@ -1,0 +1,101 @@
+//! One of every message of protocol 1, made from the stored fleet.
+
+use itertools::Itertools;
+use larch_trust::Refusal;
+
+use super::support::frozen::Thawed;
+use super::support::{key, main_of};
+use crate::encoding::encode;
+use crate::history::{HeldCommit, tables};
+use crate::replica::{POLICY, current, held};
+use crate::sync::message::*;
+use crate::sync::packing::sections_of;
+use crate::sync::sections;
+use crate::sync::step::HEAD;
+use crate::{Bytes, Hash, Replica};
+
+/// The commit that the stored van has made and no depot has.
+pub fn pending_commit(van: &Replica) -> HeldCommit {
+    let session = van.session().unwrap();
+    held(&session, tables::INBOX.keys(&session).unwrap()[0]).unwrap()
+}
+
+/// Its change, patched against its mainline.
+pub fn pending_blocks(van: &Replica) -> Vec<Bytes> {
+    let session = van.session().unwrap();
+    let base = current(&session).unwrap().mainline.version.contents;
+    let sections = sections_of(&session, base, &pending_commit(van)).unwrap();
+    sections::blocks(&session, 0, sections).try_collect().unwrap()
+}
+
+pub fn hello(replica: &Replica) -> Hello {
+    let certificate = replica.identity(&replica.session().unwrap()).unwrap().certificate;
+    Hello { certificate, facts: [[1; 16], [2; 16]], open_slot: Some(Hash([3; 32])), is_brief: true }
+}
+
+/// Names start with `notice`, `request`, or `answer` and the request's own name. The commit carries `blocks`.
+pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&'static str, Bytes)> {
+    let session = depot.session().unwrap();
+    let (head, mainline) = (HEAD.get(&session, &()).unwrap().unwrap(), current(&session).unwrap().mainline);
+    let facts = depot.roster(&session).unwrap().facts().filter(|fact| fact.for_vans()).cloned().collect_vec();
+    let HeldCommit { id, commit, signature, change, .. } = pending_commit(van);
+    let (from, to, certificate) = (commit.mainline, mainline.id(), commit.certificate.clone());
+    let news = News {
+        facts: facts.clone(),
+        head: Some(head),
+        has_parcel: true,
+        offers: vec![id],
+        distance: Some(2),
+        mirrored: Some(from),
+        twin: Some(id),
+        policy: POLICY.get(&session, &()).unwrap(),
+    };
+    let package = |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo }));
+    let parcel = head.claim.parcel.unwrap();
+    vec![
+        ("notice hello", encode(&Notice::Hello(PROTOCOL, encode(&hello(van))))),
+        ("notice refused", encode(&Notice::Refused(Refusal::OtherFleet))),
+        ("notice news", encode(&Notice::News(Box::new(news)))),
+        ("notice renewed", encode(&Notice::Renewed(certificate.clone()))),
+        ("request join", encode(&Request::Join { secret: [4; 32] })),
+        ("request commit", encode(&Request::Commit { id, whole: true })),
+        ("request route", encode(&Request::Route { from: vec![from, to] })),
+        ("request plan", encode(&Request::Plan { from })),
+        ("request roots", encode(&Request::Roots)),
+        ("request settle", encode(&Request::Settle)),
+        ("request history", encode(&Request::History { key: key(1).into() })),
+        ("answer join", encode(&Ok::<_, Refusal>(Welcome { certificate, facts }))),
+        ("answer commit in blocks", package(Cargo::Blocks { is_patched: true, blocks })),
+        ("answer commit in a parcel", package(Cargo::Parcel { is_patched: false, parcel })),
+        ("answer commit in trees", package(Cargo::Trees(change.roots()))),
+        ("answer route", encode(&vec![head])),
+        ("answer plan", encode(&Some(vec![PlanStep { from, to, commits: vec![id] }]))),
+        ("answer roots", encode(&(head, mainline.roots()))),
+        ("answer settle", encode(&Ok::<_, Refusal>(Settled { news_sent: 300 }))),
+        ("answer history", encode(&main_of(depot).history(key(2)).unwrap())),
+        ("refusals", encode(&refusals())),
+        ("proof", main_of(depot).prove(key(399)).unwrap().to_bytes().into()),
+    ]
+}
+
+fn refusals() -> [Refusal; 15] {
+    use Refusal::*;
+    let name = || "a".to_owned();
+    [
+        OtherFleet,
+        Revoked { name: name() },
+        Expired { name: name() },
+        BadSignature,
+        NotADepot { name: name() },
+        BadName { name: name() },
+        InvitationUsed,
+        InvitationUnknown,
+        NotOwner { name: name(), branch: "b".into() },
+        InvitationDamaged,
+        WrongKey { name: name() },
+        IssuerRevoked { name: name(), issuer: "b".into() },
+        ChainTooLong,
+        NameTaken { name: name() },
+        InvitationLapsed,
+    ]
+}

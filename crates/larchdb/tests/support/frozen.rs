@@ -1,0 +1,54 @@
+//! The fleet that is stored under `tests/fixtures`. Its keys are text that says so, and its clock stands still.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use larchdb::sync::{CloneOptions, clone_over};
+use larchdb::{Environment, Invitation, Replica};
+
+pub fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1").join(name)
+}
+
+/// Every secret that a replica makes in it is the same public text, which ends with `owner`.
+pub fn environment(owner: &str) -> Environment {
+    let secret = format!("TEST KEY, NOT A SECRET: {owner:8}").into_bytes().try_into().unwrap();
+    Environment {
+        clock: Arc::new(|| 1_800_000_000),
+        random: Arc::new(move || secret),
+        ..Environment::default()
+    }
+}
+
+pub fn join(address: &str, dir: &Path, invitation: &Invitation, seed: Option<PathBuf>) -> Replica {
+    let connect = async |key| Ok(larch_net::dial(address, &key).await?);
+    let options = CloneOptions { seed, ..CloneOptions::default() };
+    let cloning = clone_over(environment(&invitation.name), dir, invitation, options, connect);
+    tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap()
+}
+
+/// Copies of the stored depot and van, which a test may change.
+pub struct Thawed {
+    pub depot: Replica,
+    pub van: Replica,
+    pub dir: tempfile::TempDir,
+}
+
+pub fn thaw() -> Thawed {
+    let dir = tempfile::tempdir().unwrap();
+    let [depot, van] = ["depot-1", "van-1"].map(|name| {
+        super::copy_dir(&fixture(name), &dir.path().join(name));
+        Replica::open_in(environment(name), &dir.path().join(name)).unwrap()
+    });
+    Thawed { depot, van, dir }
+}
+
+/// Compares with a stored text, line by line. A text that is not there yet is written, and fails the test once.
+pub fn assert_frozen(name: &str, found: &str) {
+    let Ok(frozen) = std::fs::read_to_string(fixture(name)) else {
+        std::fs::write(fixture(name), found).unwrap();
+        panic!("{name} has been written; read it and commit it");
+    };
+    std::iter::zip(found.lines(), frozen.lines()).for_each(|(found, frozen)| assert_eq!(found, frozen));
+    assert_eq!(found.lines().count(), frozen.lines().count());
+}
