@@ -11,6 +11,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::DiskFile;
 use crate::catalog::Update;
 use crate::segment::SegmentId;
 
@@ -134,21 +135,59 @@ impl Cursor {
     }
 }
 
-/// How much of a log is known to have been durable, by any header in it, even past a damaged one.
-pub(super) fn known_durable(bytes: &[u8], start: Position) -> u32 {
-    let (mut offset, mut durable) = (0, start.offset);
-    let used = used_bytes(bytes);
-    while offset < used {
-        match Header::parse(&bytes[offset..], start.at(offset as u32)) {
-            Some(header) => (offset, durable) = (offset + HEADER + header.len, durable.max(header.durable)),
-            None => offset += 1,
+/// The lengths in which a log is read. Fresh memory costs more than reading into it, so they stay small.
+pub(super) fn read_lengths() -> impl Iterator<Item = u32> {
+    (12..17).map(|bits| 1 << bits).chain(std::iter::repeat(128 << 10))
+}
+
+/// What the headers of a log say, even those past a damaged one.
+pub(super) struct Survey {
+    /// How much is known to have been durable.
+    pub durable: u32,
+    /// The length without the zeros at the end.
+    pub used: u32,
+    /// No frame goes past this, though one may end in zeros.
+    pub frames_end: u32,
+}
+
+impl Survey {
+    pub fn of(file: &dyn DiskFile, size: u32, start: Position) -> std::io::Result<Survey> {
+        let mut survey = Survey { durable: start.offset, used: 0, frames_end: start.offset };
+        let (mut bytes, mut from) = (Vec::new(), 0);
+        for length in read_lengths() {
+            if from >= size {
+                break;
+            }
+            // Reads overlap, so that any header that starts in this one is whole.
+            bytes.resize((length + HEADER as u32).min(size - from) as usize, 0);
+            file.read_exact_at(&mut bytes, from.into())?;
+            survey.add(&bytes, start.at(from), length);
+            from += length;
+        }
+        survey.frames_end = survey.frames_end.min(size);
+        Ok(survey)
+    }
+
+    fn add(&mut self, bytes: &[u8], from: Position, length: u32) {
+        let used = used_bytes(bytes) as u32;
+        if used > 0 {
+            self.used = from.offset + used;
+        }
+        let mut offset = self.frames_end.max(from.offset);
+        while offset < from.offset + used.min(length) {
+            match Header::parse(&bytes[(offset - from.offset) as usize..], from.at(offset)) {
+                Some(header) => {
+                    offset += (HEADER + header.len) as u32;
+                    (self.frames_end, self.durable) = (offset, self.durable.max(header.durable));
+                }
+                None => offset += 1,
+            }
         }
     }
-    durable
 }
 
 /// The length without the zeros at the end.
-pub(super) fn used_bytes(bytes: &[u8]) -> usize {
+fn used_bytes(bytes: &[u8]) -> usize {
     let blank_blocks = bytes.rchunks_exact(64).take_while(|block| **block == [0; 64]).count();
     bytes[..bytes.len() - 64 * blank_blocks].iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use parking_lot::{Condvar, Mutex};
 
 use super::append::{Appender, write_zeros};
-use super::frame::{known_durable, used_bytes};
+use super::frame::Survey;
 use super::rotate::read_head;
 use super::{Log, Tail};
-use crate::directory::{Directory, RUN};
+use crate::directory::{Directory, RUN, read_range};
 use crate::processes::{FairLock, Pinned, Pins, Shared, Word};
 use crate::reserve::Reserve;
 use crate::{Options, Result};
@@ -72,18 +72,19 @@ fn open_current(directory: &Directory, shared: &Shared) -> Result<Tail> {
 fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<Tail> {
     let start = read_head(directory)?;
     let mut tail = Tail::open(directory, start.log)?;
-    let bytes = tail.rest(directory)?;
-    let mut durable = start.at(known_durable(&bytes, start));
-    tail.accept(&bytes, durable);
-    tail.require(directory, durable)?;
+    let survey = Survey::of(&*tail.file, tail.size_from(directory, start.offset)?, start)?;
+    let mut durable = start.at(survey.durable);
+    tail.read_to(directory, durable, durable)?;
+    let unsure = read_range(&*tail.file, durable.offset, survey.frames_end - durable.offset)?;
+    tail.accept(&unsure, durable);
     if tail.checkpoint_end != start.offset {
         return Err(tail.corrupt(directory));
     }
 
-    let (end, used) = (tail.end(), used_bytes(&bytes) as u32);
+    let (end, used) = (tail.end(), survey.used);
     if tail.last_commit_end > durable.offset || used > end.offset {
         // The last commits may be in memory only, and even marked clean there by a sync that failed.
-        tail.file.write_at(&bytes[durable.offset as usize..end.offset as usize], durable.offset.into())?;
+        tail.file.write_at(&unsure[..(end.offset - durable.offset) as usize], durable.offset.into())?;
         write_zeros(&*tail.file, end.offset, used, options.log_step())?;
         tail.file.sync()?;
         durable = end;

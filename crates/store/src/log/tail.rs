@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::frame::{Commit, Cursor, Kind, Position};
+use super::frame::{Commit, Cursor, Kind, Position, read_lengths};
 use crate::catalog::Catalog;
 use crate::directory::{Directory, read_range};
 use crate::segment::{MAX_FILE, Row, SegmentId};
@@ -96,9 +96,23 @@ impl Tail {
 
     /// Reads on to `end`, up to which the log is known to hold whole frames.
     pub fn read_to(&mut self, directory: &Directory, end: Position, durable: Position) -> Result<()> {
-        if self.end() < end {
-            let from = self.end().offset;
-            self.accept(&read_range(&*self.file, from, end.offset.min(MAX_FILE) - from)?, durable);
+        let (mut bytes, mut at_least) = (Vec::new(), 0);
+        for length in read_lengths() {
+            let from = self.end();
+            if from >= end {
+                break;
+            }
+            let left = end.offset.min(MAX_FILE) - from.offset;
+            let length = length.max(at_least).min(left);
+            bytes.resize(length as usize, 0);
+            self.file.read_exact_at(&mut bytes, from.offset.into())?;
+            self.accept(&bytes, durable);
+            // A frame that is not taken is longer than the read, or else unsound.
+            match self.end() == from {
+                true if length == left => break,
+                true => at_least = length.saturating_mul(2),
+                false => at_least = 0,
+            }
         }
         self.require(directory, end)
     }
@@ -114,13 +128,16 @@ impl Tail {
         directory.corrupt(&self.end().log.name(), "a frame of the log is unreadable")
     }
 
+    /// The size of the file, which must reach `offset`.
+    pub fn size_from(&self, directory: &Directory, offset: u32) -> Result<u32> {
+        let size = u32::try_from(self.file.size()?).ok();
+        size.filter(|size| (offset..=MAX_FILE).contains(size)).ok_or_else(|| self.corrupt(directory))
+    }
+
     /// Whatever the file holds after the cursor.
     pub fn rest(&self, directory: &Directory) -> Result<Vec<u8>> {
-        let size = u32::try_from(self.file.size()?).ok().filter(|size| *size <= MAX_FILE);
-        let len = size
-            .and_then(|size| size.checked_sub(self.end().offset))
-            .ok_or_else(|| self.corrupt(directory))?;
-        read_range(&*self.file, self.end().offset, len)
+        let from = self.end().offset;
+        read_range(&*self.file, from, self.size_from(directory, from)? - from)
     }
 
     /// Whether it holds nothing that a new log would not.
