@@ -57,7 +57,8 @@ class Fleet:
         deadline = time.monotonic() + seconds
         for replica in self.replicas:
             self.copy(replica)
-        while time.monotonic() < deadline:
+        hand: list[tuple[Callable[[Replica], None], Replica]] = []
+        while not hand or time.monotonic() < deadline:
             hand = [(fault, self.random.choice(self.replicas)) for fault in deck]
             for group in (self.depots, self.replicas[len(self.depots) :]):
                 hand += [(self.restore, self.random.choice(group)), (self.replace, self.random.choice(group))]

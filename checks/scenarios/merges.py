@@ -27,16 +27,14 @@ def latest_writes(commits: set[Commit], key: str) -> set[str | None]:
     return {write.rows[key] for write in writes if not any(write in other.seen for other in writes)} or {None}
 
 
-def _sides(replica: Replica, revision: str) -> dict[str, set[str | None]]:
+def _sides(replica: Replica) -> dict[str, set[str | None]]:
     sides: dict[str, set[str | None]] = {key: {None} for key in KEYS}
-    sides |= {row["key"]: {stamp_of(row)} for row in replica.must("scan", revision)}
-    return sides | {
-        row["key"]: set(map(stamp_of, row["sides"])) for row in replica.must("conflicts", revision)
-    }
+    sides |= {row["key"]: {stamp_of(row)} for row in replica.must("scan", "main")}
+    return sides | {row["key"]: set(map(stamp_of, row["sides"])) for row in replica.must("conflicts", "main")}
 
 
 def _compare(stage: Stage, replica: Replica, commits: set[Commit]) -> None:
-    actual = _sides(replica, "main")
+    actual = _sides(replica)
     model = {key: latest_writes(commits, key) for key in KEYS}
     wrong = [f"{key}: {actual[key]}, not {model[key]}" for key in KEYS if actual[key] != model[key]]
     stage.record.claim(f"{replica.name}'s mainline holds the latest writes", wrong, equals=[])
@@ -53,11 +51,12 @@ def run(stage: Stage) -> None:
     held: dict[Replica, set[Commit]] = {replica: set() for replica in depots + vans}
 
     def work(van: Replica) -> None:
-        before = _sides(van, f"crew/{van.name}")
+        before = {row["key"]: stamp_of(row) for row in van.must("scan")}
         rows = {key: chance.choice(VALUES) for key in chance.sample(KEYS, 8)}
         CommandLine(van).save(rows)
         van.must("commit")
-        changed = {key: value for key, value in rows.items() if before[key] != {value}}
+        # An imported row that repeats what a read gives is no edit, even if that value is provisional.
+        changed = {key: value for key, value in rows.items() if before.get(key) != value}
         held[van].add(Commit(van.name, changed, frozenset(held[van])))
 
     def exchange(replica: Replica, depot: Replica) -> None:
