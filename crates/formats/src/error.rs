@@ -38,7 +38,7 @@ pub enum Error {
         problem: &'static str,
     },
     /// The temporary file of a large sort failed.
-    #[error("cannot use the temporary file for sorting, which may need as much room as the input: {0}")]
+    #[error("{}", spill_problem(.0))]
     Spill(io::Error),
     /// The input or the output failed.
     #[error(transparent)]
@@ -51,6 +51,17 @@ pub enum Error {
 impl Error {
     pub(crate) fn row(line: u64, problem: impl ToString) -> Error {
         Error::Row { line, problem: problem.to_string() }
+    }
+}
+
+fn spill_problem(error: &io::Error) -> String {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            "the disk is full: free some space, or collect garbage. Sorting a save needs a temporary file \
+             of up to its size"
+                .into()
+        }
+        _ => format!("cannot use the temporary file for sorting: {error}"),
     }
 }
 
