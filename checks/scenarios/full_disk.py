@@ -1,5 +1,7 @@
 """A van and a depot on small file systems that really fill up. Needs the right to mount a tmpfs."""
 
+import shutil
+
 from checks.harness.clients import Client, CommandLine
 from checks.harness.disks import enlarge, small_disk
 from checks.harness.replica import Replica
@@ -68,9 +70,10 @@ def run(stage: Stage) -> None:
             _fill_and_free(stage, replica, depot)
 
         enlarge(depot_disk, LARGE_MB)
-        stage.load(depot, "once/large/", 1500, 24_000)
+        stage.load(depot, "once/large/", 150, 24_000)
         depot.must("integrate")
         van.stop()
+        (van_disk / "ballast").write_bytes(bytes(max(0, shutil.disk_usage(van_disk).free - 1_500_000)))
         sync = stage.sync(van, depot)
         stage.record.claim(f"a download that does not fit: {sync.got}", sync.outcome, equals="disk")
         stage.record.claim("the van still verifies", van.run("verify").outcome, equals="ok")

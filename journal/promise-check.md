@@ -1,0 +1,70 @@
+# Checking the promises from outside
+
+## The problem
+
+The crates' tests and the simulator were written with the code in view, so they share its blind spots. They also run
+little of what a user meets together: several processes on one directory, the program's exit codes, real sockets and a
+real kernel. The checks in `checks/` were written from the manual alone. [The table](../docs/promises.md) says what they cover.
+
+## Record first, judge afterwards
+
+Assertions inside the clients would have been shorter. A record won for three reasons: a breach can be studied and judged
+again without reproducing a race, the rules are pure functions that tests can feed with doctored records, and every
+rule applies to every scenario. The stale `main` below was caught by a rule in a scenario that was not looking for it.
+
+Each value starts with a unique stamp, and the rest is a hash of that stamp. So a read names the write that it saw, and
+the record need not hold the bytes.
+
+| Question | Options | Choice |
+|---|---|---|
+| Linearizability | A general checker; a sweep that keeps the possible states | The sweep. It needs no dependency, and agrees with brute force on 3,000 random histories. |
+| A write with no answer | Drop it; end it at the kill; leave it open for ever | Open for ever, as a killed writer's frame can be synced by the next one. If it was read, it ended before that read. If not, it can only explain a refused swap, and such writes are interchangeable, so a count replaces a set. |
+| What a restore may lose | Everything since the copy; nothing | A save is due if any disk that survives acknowledged or showed it. |
+| Conflicts under load | Rebuild the commit graph; record what each write replaced | Every shared write is a swap, so the record has what it replaced. The final sides must be exactly the writes that nobody replaced. Recurring values and deletions need a model, which `merges` has. |
+| Durability | SIGKILL; a lost page cache | Both. A kill leaves the cache, so it cannot show a missing sync. `power` copies a loop device's image without the cache above it. |
+
+With `fsync` and `fdatasync` replaced by stubs through `LD_PRELOAD`, `power` reported over 300 breaches in 9 seconds, and
+none without the stubs. It cannot show a missing sync of a directory, since ext4 commits its whole journal at any sync,
+nor torn writes.
+
+`fleet` lets a depot hand its own commits to another before its disk is lost. Nobody else keeps those, and losing them
+takes a write-off, which `restores` covers.
+
+## What the first runs found
+
+No run lost an acknowledged save, mixed two saves, or left a head without a node. The breaches were all where two
+features meet.
+
+| Scenario | Breach | Cause |
+|---|---|---|
+| `manual` | A save with `--expect` dropped a side that its caller never saw | A root does not cover conflicts, and a lesser side leaves it unchanged |
+| `manual` | Exporting and importing an unedited file settled every conflict | Any write settled one, even a row that repeated the provisional value |
+| `restores` | A used invitation admitted a second key after its depot was restored | Only the restored disk knew that it was used |
+| `transfers` | 5 of 50 transfers were still being refused after 180 s, one of them 101 times | The sender collected the mainline that it had just announced |
+| `fleet` | A depot with a steady writer did not show what vans had synced, for over 12 s at a time | Its branch did not follow mainline while it had fresh saves |
+| `fleet` | Saves with no condition failed with `head_moved`, about five times a minute | Seen only once clients were killed every second: a dead writer's unsynced commit |
+| `full-disk` | `gc` failed with "collect garbage", and later kept 4.9 MB of deltas that it had been told to drop | |
+| `fleet` | The command line's scans and absent keys named no origin | |
+
+## Wrong guesses, and checks that changed
+
+- `fleet` showed a sync that succeeded while the depot still lacked the van's saves. The guess was a race between the
+  van's `serve` and its `sync`, and a case written for that passed. The origins in the record showed the real cause:
+  mainline had the saves, and the depot's branch had not followed it.
+- `transfers` first passed although three clones were refused for 100 seconds, because they got through by luck before
+  the deadline. It now also fails if one transfer is refused more than three times.
+- The first `fleet` killed 12 times in 200 seconds, since replacing a depot took most of the run. Killing a client of
+  each replica every second found the `head_moved` breach at once.
+- On two busy cores `fleet` used up its time before the first fault, and tested nothing. It now always deals one hand.
+
+Four checks changed after they had failed, each with the same seed and workload:
+
+| Check | Change | Why it is no weaker |
+|---|---|---|
+| An altered bundle is refused | Takes exit code 8 as well as 4 and 6 | The manual names no code. Nothing may change, as before. |
+| A refused swap | "The key is in conflict" counts as a failed condition | It is the documented fix of the first breach. Such a save must never show. |
+| The model in `merges` | An imported row that repeats a provisional value is no edit | It follows the fix of the second breach. Every key's sides are still compared exactly. |
+| `power` | Waits while its own `umount` is busy | The fault was the harness's. The image is copied before that. |
+
+For speed, the download in `full-disk` is 3.6 MB into 1.5 MB of room, and not 36 MB into 24: encoding it took most of that
+scenario's 56 s of CPU. Loops also slow down on machines with under 12 cores.
