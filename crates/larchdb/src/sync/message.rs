@@ -58,8 +58,6 @@ pub struct News {
     /// The commit that already fills the receiver's open slot: it has been restored from a copy.
     pub twin: Option<CommitId>,
     pub policy: Option<Policy>,
-    /// Between depots: the commits in the sender's mainline, which may be ahead of its head.
-    pub merged: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -37,8 +37,6 @@ pub struct Peer {
 pub struct PeerState {
     pub news_heard: u64,
     pub head: Option<Step>,
-    /// How many commits a depot is known to have merged, published or not.
-    pub merged: u64,
     /// Whether the peer can be asked for the parcel of its head.
     pub has_parcel: bool,
     pub distance: Option<u8>,
