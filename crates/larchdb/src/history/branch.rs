@@ -97,7 +97,7 @@ impl BranchHead {
         tips: &[CommitId],
     ) -> Result<BranchHead> {
         debug_assert!(!self.has_saves());
-        let mut sight = Sight::new(session, fresh);
+        let mut sight = Sight::new(session, fresh).within(mainline.ledger);
         let pending = beyond(&mut sight, mainline, &[&self.tips, tips].concat())?;
         let (mut version, applied) = if mainline == self.mainline {
             (self.sealed, beyond(&mut sight, mainline, &self.tips)?)

@@ -46,6 +46,10 @@ impl Ledger {
         Ok(self.summary(nodes, id)?.is_some())
     }
 
+    pub fn has_written_off(&self, nodes: &dyn Nodes, id: CommitId) -> Result<bool> {
+        Ok(self.0.get(nodes, &id.to_bytes())?.is_some_and(|entry| entry.is_empty()))
+    }
+
     /// The merged commits whose ids start with `prefix`, lowest first.
     pub fn commits<'a>(
         self,

@@ -27,8 +27,8 @@ impl<'a> Sight<'a> {
         Sight { session, commits, ancestors: BTreeMap::new(), listed: BTreeMap::new(), within: None }
     }
 
-    /// Does not look through commits that `ledger` has written off. Some depots hold those and some do
-    /// not, and all must reach the same mainline.
+    /// Does not look through commits that `ledger` has written off. Some replicas hold those and some
+    /// do not, and all must reach the same result.
     pub fn within(self, ledger: Ledger) -> Sight<'a> {
         Sight { within: Some(ledger), ..self }
     }
@@ -62,7 +62,7 @@ impl<'a> Sight<'a> {
         while let Some(id) = frontier.pop() {
             if !found.contains(&id) && !self.in_ledger_of(writer, id)? {
                 found.insert(id);
-                if self.within.map_or(Ok(true), |ledger| ledger.has_merged(self.session, id))? {
+                if !self.within.map_or(Ok(false), |ledger| ledger.has_written_off(self.session, id))? {
                     frontier.extend(self.find(id)?.iter().flat_map(|held| &held.commit.parents));
                 }
             }
