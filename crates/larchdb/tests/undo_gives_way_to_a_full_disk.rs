@@ -3,7 +3,7 @@
 
 mod support;
 
-use larch_store::MemoryDisk;
+use larch_store::{Disk, MemoryDisk};
 use larchdb::ErrorKind;
 use rand::{RngCore, SeedableRng};
 use support::*;
@@ -28,4 +28,21 @@ fn one_key_overwritten_until_the_disk_is_full_can_be_saved_again() {
     replica.gc().unwrap();
     assert_eq!(main_of(&replica).get("photo").unwrap().unwrap(), saved);
     home(&replica).put("photo", vec![1; 300_000]).unwrap();
+}
+
+#[test]
+fn so_do_tonights_deltas() {
+    let disk = MemoryDisk::new();
+    let replica = in_memory(&disk);
+    let mut photo = vec![0; 1 << 20];
+    rand_chacha::ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut photo);
+    home(&replica).put("photo", photo).unwrap();
+    replica.write_bundle(&larchdb::bundle::Scope::Whole, std::io::sink()).unwrap();
+    let parcels = || disk.list("/depot/parcels/whole".as_ref()).unwrap().len();
+    replica.gc().unwrap();
+    assert_eq!(parcels(), 1);
+
+    disk.set_capacity(Some(replica.status().unwrap().usage.disk_bytes + (2 << 20)));
+    replica.gc().unwrap();
+    assert_eq!(parcels(), 0);
 }

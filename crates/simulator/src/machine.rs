@@ -96,7 +96,7 @@ impl Machine {
 
     /// Whether a planned fault of the disk explains the error.
     pub fn excuses(&self, error: &Error) -> bool {
-        self.is_ailing && matches!(error.kind(), ErrorKind::Disk | ErrorKind::HeadMoved)
+        self.is_ailing && error.kind() == ErrorKind::Disk
     }
 }
 

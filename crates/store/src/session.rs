@@ -95,6 +95,16 @@ impl Session {
     /// Expectations are checked against the newest records, not the snapshot. The batch may name any tree
     /// from any session of this store that is still alive. Only later sessions see the commit.
     pub fn commit(&self, batch: Batch) -> Result<()> {
+        let outcome = self.append_and_sync(batch);
+        // Its frame may be whole in the log. If the disk lets it, that takes effect now and not at some later
+        // commit, so that the caller can read what became of it.
+        if let Err(Error::Io(_)) = outcome {
+            self.0.core.log.settle().ok();
+        }
+        outcome
+    }
+
+    fn append_and_sync(&self, batch: Batch) -> Result<()> {
         let core = &self.0.core;
         batch.check_limits()?;
         self.prepare(batch.trees().copied())?;

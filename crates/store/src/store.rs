@@ -113,8 +113,10 @@ impl Store {
     }
 
     /// Waits for the lock of that name, which excludes other threads and processes. Death frees it.
+    /// A session taken afterwards sees all that the last holder will ever have committed, however that ended.
     pub fn lock(&self, name: &str) -> Result<Guard> {
-        self.named_lock(name)?.lock()
+        let guard = self.named_lock(name)?.lock()?;
+        self.core.log.settle().map(|()| guard)
     }
 
     /// Takes the lock of that name if it is free.

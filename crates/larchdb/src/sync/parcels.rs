@@ -43,17 +43,21 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     let (session, mut batch) = (replica.session()?, Batch::default());
     let recently = now.saturating_sub(LEAST_LIFETIME);
     let (mut kept, mut dropped) = (BTreeSet::new(), BTreeSet::new());
-    kept.extend(HEAD.get(&session, &())?.and_then(|head| head.claim.parcel).map(|parcel| parcel.id));
+    // Any parcel can be done without, so all give way to a disk that is filling up.
+    let room = usage.free_bytes / 2;
+    let head = HEAD.get(&session, &())?.and_then(|head| head.claim.parcel);
+    kept.extend(head.filter(|parcel| parcel.bytes < room).map(|parcel| parcel.id));
 
     let allowance = (usage.disk_bytes / if replica.is_depot() { 2 } else { 16 }).max(LEAST_ALLOWANCE);
     let mut used = 0;
     let steps: Vec<_> = STEPS.all(&session).try_collect()?;
     for (from, it) in steps.into_iter().sorted_by_key(|(_, it)| Reverse(it.step.claim.commits)) {
         let parcel = it.step.claim.parcel;
-        // Tonight's steps give way only to a disk that is filling up: vans are still fetching them.
-        let is_fresh = it.arrived >= recently && used < usage.free_bytes / 2;
-        if is_fresh || (it.arrived >= oldest && used < allowance) {
-            used += parcel.map_or(0, |parcel| parcel.bytes);
+        let bytes = parcel.map_or(0, |parcel| parcel.bytes);
+        // Vans are still fetching tonight's steps, whatever the settings.
+        let is_wanted = it.arrived >= recently || (it.arrived >= oldest && used < allowance);
+        if is_wanted && used + bytes < room {
+            used += bytes;
             kept.extend(parcel.map(|parcel| parcel.id));
         } else {
             STEPS.remove(&mut batch, &from);
@@ -62,7 +66,9 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     }
     for item in PACKED.all(&session) {
         let (id, packed) = item?;
-        if packed.made >= recently || tables::INBOX.has(&session, &id)? {
+        let is_wanted = packed.made >= recently || tables::INBOX.has(&session, &id)?;
+        if is_wanted && used + packed.parcel.bytes < room {
+            used += packed.parcel.bytes;
             kept.insert(packed.parcel.id);
         } else {
             PACKED.remove(&mut batch, &id);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use larch_tree::Place;
 
 use super::frame::{Commit, Cursor, HEADER, Kind};
-use super::{Log, Position};
+use super::{Log, Position, Tail};
 use crate::catalog::{Catalog, Update};
 use crate::processes::Word;
 use crate::segment::{Entry, MAX_FILE};
@@ -119,9 +119,16 @@ impl Appender<'_> {
         let mut tail = tail.lock();
         tail.accept(frames, shared.position(Word::Durable));
         tail.require(&self.log.directory, end)?;
-        shared.advance(Word::End, end);
-        shared.set(Word::Appending, 0);
+        self.finish_appending(&tail);
         Ok(())
+    }
+
+    /// Tells the other processes of the frames that `tail` has accepted.
+    pub(super) fn finish_appending(&self, tail: &Tail) {
+        let shared = &self.log.shared;
+        shared.advance(Word::End, tail.end());
+        shared.advance(Word::LastCommit, tail.end().at(tail.last_commit_end));
+        shared.set(Word::Appending, 0);
     }
 
     fn grow_into_reserve(&self, needed: u32) -> Result<()> {

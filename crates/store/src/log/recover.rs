@@ -95,6 +95,7 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     shared.set(Word::Appending, u64::from(end == start));
     shared.set(Word::NextSegment, tail.next_segment);
     shared.set(Word::Mended, 0);
+    shared.set(Word::LastCommit, 0);
     shared.set(Word::Waiters, 0);
     Ok(tail)
 }
@@ -118,8 +119,7 @@ impl Appender<'_> {
         if was_interrupted {
             let rest = tail.rest(directory)?;
             tail.accept(&rest, durable);
-            shared.advance(Word::End, tail.end());
-            shared.set(Word::Appending, 0);
+            self.finish_appending(&tail);
         }
         Ok(())
     }

@@ -32,6 +32,14 @@ impl Log {
         Ok(())
     }
 
+    /// Makes every commit so far durable and visible, those of writers that died or failed included.
+    pub fn settle(&self) -> Result<()> {
+        if self.shared.get(Word::Appending) != 0 {
+            self.appender()?;
+        }
+        self.sync_to(self.shared.position(Word::LastCommit))
+    }
+
     /// Records how much is durable, so that rot in the last commit cannot pass for a torn write.
     /// The mark is not synced, and nothing is lost without it.
     pub(super) fn mark(&self) {

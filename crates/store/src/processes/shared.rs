@@ -29,6 +29,8 @@ pub(crate) enum Word {
     Mended,
     /// How many processes wait for a lock. One that dies waiting costs only speed.
     Waiters,
+    /// The position after the last commit, durable or not.
+    LastCommit,
 }
 
 pub(crate) struct Shared(Box<dyn SharedWords>);

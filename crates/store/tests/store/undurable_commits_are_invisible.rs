@@ -53,3 +53,25 @@ fn commits_that_arrive_during_a_sync_share_the_next() {
     });
     assert_eq!((store.sequence().unwrap(), disk.syncs() - syncs), (9, 2));
 }
+
+/// Otherwise it would build on the record before, and then find the dead holder's commit in its way.
+#[test]
+fn but_the_next_holder_of_a_lock_sees_all_that_the_last_one_wrote() {
+    for operations in 0..6 {
+        let (disk, survivor) = new_store();
+        let process = disk.process();
+        let doomed = open(&process).unwrap();
+        let turn = doomed.lock("head").unwrap();
+        process.power_off_after(operations);
+        set(&doomed.session().unwrap(), "head", data(1)).ok();
+        process.kill();
+        disk.power_off_after(1 << 60);
+        drop(turn);
+
+        let _turn = survivor.lock("head").unwrap();
+        let (session, mut batch) = (survivor.session().unwrap(), larch_store::Batch::default());
+        batch.expect("head", session.get(b"head").unwrap());
+        batch.set("head", data(2));
+        session.commit(batch).unwrap();
+    }
+}
