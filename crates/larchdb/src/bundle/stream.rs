@@ -103,7 +103,7 @@ impl<R: Read> Reader<R> {
     pub fn item(&mut self) -> Result<Bytes> {
         let length = bytes::Buf::get_u32_le(&mut self.take(4)?) as usize;
         if length > LONGEST_ITEM {
-            Err(Error::Malformed("bundle: an item is too long".into()))
+            Err(Error::Invalid("the bundle has an item that is too long".into()))
         } else {
             self.take(length)
         }
@@ -123,7 +123,7 @@ impl<R: Read> Reader<R> {
             self.read_chunk()?;
         }
         let is_end = self.has_ended && self.checked.is_empty() && self.input.read(&mut [0])? == 0;
-        if is_end { Ok(()) } else { Err(Error::Malformed("bundle: it goes on after its end".into())) }
+        if is_end { Ok(()) } else { Err(Error::Invalid("the bundle goes on after its end".into())) }
     }
 
     fn take(&mut self, length: usize) -> Result<Bytes> {
@@ -161,11 +161,11 @@ fn read_bytes(input: &mut impl Read, length: usize, limit: usize) -> Result<Vec<
 
 fn fill(input: &mut impl Read, bytes: &mut [u8]) -> Result<()> {
     input.read_exact(bytes).map_err(|error| match error.kind() {
-        ErrorKind::UnexpectedEof => Error::Malformed("bundle: it ends too soon; copy it again".into()),
+        ErrorKind::UnexpectedEof => Error::Invalid("the bundle ends too soon; copy it again".into()),
         _ => error.into(),
     })
 }
 
 fn damaged() -> Error {
-    Error::Malformed("bundle: it is damaged or has been altered; copy it again".into())
+    Error::Invalid("the bundle is damaged or has been altered; copy it again".into())
 }

@@ -55,6 +55,12 @@ pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
         for id in tables::BULK.keys(session)? {
             trees.extend(held(session, id)?.change.trees_mut().map(|tree| *tree));
         }
+        // A van's collection may have dropped a ledger's own record just as a commit came that names it.
+        if trees.iter().all(|tree| tree.hash() != root) {
+            for id in tables::INBOX.keys(session)? {
+                trees.push(held(session, id)?.ledger.0);
+            }
+        }
         Ok(trees.into_iter().find(|tree| tree.hash() == root))
     };
     search().inspect_err(|error| tracing::warn!(%error, "could not look for a tree")).ok().flatten()

@@ -190,8 +190,9 @@ impl Node {
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;
         let ledger = Ledger(self.fetch_tree(peer, ledger, ours.ledger.0, &mut sessions).await?);
-        if !ledger.succeeds(&sessions[1], ours.ledger)? {
-            self.give_up_on(peer, head);
+        let reader = sessions[1].clone();
+        if !self.work(move |_| ledger.succeeds(&reader, ours.ledger)).await? {
+            self.give_up_on(peer, announced);
             return Ok(());
         }
         let nearest = super::clone::likeness(&sessions[0])?.unwrap_or(ours.version);

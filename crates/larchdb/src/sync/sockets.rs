@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use larch_net::{Link, Listener, dial};
 use larch_trust::{Invitation, SecretKey};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +19,8 @@ const FIRST_REDIAL: Duration = Duration::from_millis(200);
 /// A van should notice within seconds that its depot is in reach, and a failed dial costs little.
 const LAST_REDIAL: Duration = Duration::from_secs(3);
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(60);
+/// Links that have not shown a certificate yet. Anybody can open one, and the store needs file descriptors too.
+const MOST_STRANGERS: usize = 2048;
 
 /// Where a serving node listens and whom it dials.
 #[derive(Clone, Debug, Default)]
@@ -52,12 +55,17 @@ impl Node {
     }
 
     async fn keep_accepting(self, listener: Listener) -> Infallible {
-        let mut conversations = JoinSet::new();
+        let (mut conversations, strangers) = (JoinSet::new(), Arc::new(Semaphore::new(MOST_STRANGERS)));
         loop {
+            let room = strangers.clone().acquire_owned().await;
             match listener.accept().await {
-                Ok(link) => {
+                Ok(mut link) => {
                     let node = self.clone();
-                    conversations.spawn(async move { node.converse(link).await });
+                    conversations.spawn(async move {
+                        let peer = node.greet(&mut link).await.ok()?;
+                        drop(room);
+                        Some(node.talk(&peer, link).await)
+                    });
                 }
                 Err(error) => {
                     self.report_failure("accepting a connection", &error.into());
