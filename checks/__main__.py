@@ -11,7 +11,7 @@ from pathlib import Path
 from checks.harness.clients import FACES
 from checks.harness.stage import Options
 from checks.run import play, report
-from checks.scenarios import SCENARIOS
+from checks.scenarios import CROWDED, SCENARIOS
 
 
 def main() -> int:
@@ -21,7 +21,6 @@ def main() -> int:
         "--seed", type=int, default=1, help="fixes the workloads and the faults, but not their timing"
     )
     parser.add_argument("--seconds", type=float, default=10, help="the least time for which faults go on")
-    parser.add_argument("--jobs", type=int, default=3, help="scenarios at once")
     parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
     parser.add_argument("--faces", default=",".join(FACES), help="the clients to use (default: %(default)s)")
     parser.add_argument("--keep", type=Path, help="a new directory for the records, logs and replicas")
@@ -42,8 +41,12 @@ def main() -> int:
         parser.error("the Python package is missing: run `pip install .`")
     directory = (arguments.keep or Path(tempfile.mkdtemp(prefix="larch-checks-"))).resolve()
     names = arguments.scenarios or list(SCENARIOS)
-    with ProcessPoolExecutor(arguments.jobs, max_tasks_per_child=1) as pool:
-        kept = list(pool.map(play, names, [directory / name for name in names], [options] * len(names)))
+    with ProcessPoolExecutor(len(names), max_tasks_per_child=1) as pool:
+        together = [
+            pool.submit(play, name, directory / name, options) for name in names if name not in CROWDED
+        ]
+        kept = [run.result() for run in together]
+    kept += [play(name, directory / name, options) for name in names if name in CROWDED]
     if not all(kept):
         print(f"Seed {options.seed} broke a promise. The evidence is in {directory}")
         return 1

@@ -16,3 +16,6 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "restores": restores.run,
     "manual": manual.run,
 }
+
+CROWDED = ("fleet", "transfers")
+"""These run alone. Their load lasts as long as they do, so sharing the cores multiplies their work."""
