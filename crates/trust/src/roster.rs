@@ -99,6 +99,12 @@ impl Roster {
         self.facts.values()
     }
 
+    /// The facts that `other` lacks.
+    pub fn facts_beyond<'a>(&'a self, other: Option<&'a Roster>) -> impl Iterator<Item = &'a Fact> {
+        let is_new = move |id: &Digest| other.is_none_or(|other| !other.facts.contains_key(id));
+        self.facts.iter().filter(move |(id, _)| is_new(id)).map(|(_, fact)| fact)
+    }
+
     /// Every known key, in key order.
     pub fn members(&self) -> impl Iterator<Item = Member<'_>> {
         self.about.keys().filter_map(|key| self.member(key))

@@ -1,6 +1,5 @@
 //! Deciding what to tell a peer.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -107,9 +106,7 @@ impl Node {
             return Vec::new();
         }
         let is_relevant = |fact: &&Fact| peer.is_depot() || fact.for_vans();
-        let known: BTreeSet<_> =
-            old.iter().flat_map(|old| old.facts()).filter(is_relevant).map(Fact::id).collect();
-        view.roster.facts().filter(is_relevant).filter(|fact| !known.contains(&fact.id())).cloned().collect()
+        view.roster.facts_beyond(old.as_deref()).filter(is_relevant).cloned().collect()
     }
 
     fn distance(&self) -> u8 {

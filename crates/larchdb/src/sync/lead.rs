@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Node;
 use super::budget::Budget;
 use super::message::PlanStep;
+use super::peer::Peer;
 use super::view::View;
 use crate::history::Inbox;
 use crate::replica::{SMALLEST_STEP, next_step};
@@ -27,10 +28,15 @@ const SMALL_STEP_BURST: u32 = 40;
 const PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE_PER_RANK: Duration = Duration::from_secs(4);
 const LINKS_OPEN: Duration = Duration::from_secs(3);
+const PUBLISHING_LAG: Duration = Duration::from_secs(8);
+
+/// When this depot's last merges ended, with the commits that it had before each.
+type Recent = Vec<(Instant, u64)>;
 
 impl Node {
     pub(super) async fn lead_or_replay(&self) -> Result<()> {
         let mut small_steps = Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY);
+        let mut recent = Recent::new();
         // The inbox and mainline when nothing could be merged, so that it is not tried again.
         let mut stuck = None;
         let fingerprint = |view: &View| (view.mainline, Vec::from_iter(view.inbox.keys().copied()));
@@ -40,12 +46,14 @@ impl Node {
                 (!view.inbox.is_empty() && stuck != Some(fingerprint(view))).then_some(())
             })
             .await;
-            let replay = self.wait_for_turn(&small_steps).await;
+            let replay = self.wait_for_turn(&small_steps, &recent).await;
             let view = self.view();
             let merged = match replay {
                 Some(step) => self.replay(step).await?,
                 None => self.write(|node| node.replica.advance_mainline(next_step)).await?,
             };
+            recent.retain(|(at, _)| at.elapsed() < PUBLISHING_LAG);
+            recent.push((Instant::now(), view.commits));
             if merged == 0 {
                 stuck = Some(fingerprint(&view));
             } else if backlog(&view) < SMALLEST_STEP {
@@ -63,7 +71,7 @@ impl Node {
     }
 
     /// Returns another depot's step that can be replayed, or `None` when it is time to make our own.
-    async fn wait_for_turn(&self, small_steps: &Budget) -> Option<PlanStep> {
+    async fn wait_for_turn(&self, small_steps: &Budget, recent: &Recent) -> Option<PlanStep> {
         let started = Instant::now();
         let (mut arrivals, mut last_arrival) = (0, started);
         let (mut lead, mut last_lead) = (0, started);
@@ -82,7 +90,7 @@ impl Node {
                 (lead, last_lead) = (furthest, now);
             }
             let is_hurried = Arc::strong_count(&self.hurry) > 1;
-            let due = match self.rank(&view) {
+            let due = match self.rank(&view, recent) {
                 0 if backlog(&view) >= SMALLEST_STEP || (is_hurried && self.claims.lock().is_empty()) => now,
                 0 if is_hurried => started + GATHER,
                 0 => (last_arrival + LULL).min(started + GATHER).max(small_steps.ready_at()),
@@ -98,13 +106,17 @@ impl Node {
     }
 
     /// How many connected depots come before this one. The furthest leads, so that one that has just
-    /// come back catches up first; among equals, the lowest name.
-    fn rank(&self, view: &View) -> u32 {
-        let own = (Reverse(view.commits), self.replica.name(), self.replica.key());
-        let depots = self.depots();
-        let before =
-            depots.iter().filter(|it| (Reverse(it.state().commits()), it.name(), it.certificate.key()) < own);
-        before.count() as u32
+    /// come back catches up first; among equals, the lowest name. A step can be replayed before its
+    /// maker has published it, so a depot counts as equal if it has what this one had a moment ago.
+    fn rank(&self, view: &View, recent: &Recent) -> u32 {
+        let a_moment_ago = recent.iter().find(|(at, _)| at.elapsed() < PUBLISHING_LAG);
+        let enough = a_moment_ago.map_or(view.commits, |(_, commits)| *commits);
+        let own = (self.replica.name(), self.replica.key());
+        let is_before = |depot: &&Arc<Peer>| {
+            let commits = depot.state().commits();
+            commits > view.commits || (commits >= enough && (depot.name(), depot.certificate.key()) < own)
+        };
+        self.depots().iter().filter(is_before).count() as u32
     }
 
     fn replayable(&self, view: &View) -> Option<PlanStep> {
