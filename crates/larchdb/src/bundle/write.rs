@@ -11,8 +11,8 @@ use super::header::{Bundle, Header, Leg};
 use super::stream::Writer;
 use crate::encoding::encode;
 use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
-use crate::replica::{POLICY, current, held, retained};
-use crate::sync::sections::{self, Section};
+use crate::replica::{Policy, current, held, retained};
+use crate::sync::sections::{self, blocks_between};
 use crate::sync::step::HEAD;
 use crate::sync::{Node, follow::newest_first, packing::sections_of};
 use crate::{Error, Replica, Result};
@@ -77,7 +77,7 @@ impl Replica {
                 .take(NAMED_MAINLINES)
                 .collect(),
             mainline_commits: mine.ledger.len(),
-            policy: POLICY.get(&session, &())?.unwrap_or_default(),
+            policy: Policy::read(&session)?,
             facts: roster.facts().filter(|fact| is_for_depot || fact.for_vans()).cloned().collect(),
             renewed: newest.map(|member| member.certificate.clone()),
             commits: commits.len() as u64,
@@ -170,21 +170,15 @@ fn write_commit(
     bulk_base: Version,
 ) -> Result<()> {
     writer.item(&encode(&(&held.commit, &held.signature)))?;
-    writer.blocks(sections::blocks(session, 0, [Section::between(session, ledger.0, held.ledger.0)]))?;
+    writer.blocks(blocks_between(session, 0, [ledger.0], [held.ledger.0]))?;
     if !held.commit.bulk {
         // Whole values, because by the time that a file arrives its base may have been collected.
         let sections = sections_of(session, Default::default(), held)?;
         return writer.blocks(sections::blocks(session, held.commit.summary.edits, sections));
     }
     let (before, after) = (held.change.before, held.change.after);
-    let pairs = [(bulk_base, before), (before, after)]
-        .into_iter()
-        .flat_map(|(old, new)| old.trees().into_iter().zip(new.trees()));
-    writer.blocks(sections::blocks(
-        session,
-        u64::MAX,
-        pairs.map(|(old, new)| Section::between(session, old, new)),
-    ))
+    let [old, new] = [[bulk_base, before], [before, after]].map(|pair| pair.map(|it| it.trees()).concat());
+    writer.blocks(blocks_between(session, u64::MAX, old, new))
 }
 
 fn write_leg(writer: &mut Writer<impl Write>, node: &Node, session: &Session, leg: &Leg) -> Result<()> {
@@ -196,10 +190,5 @@ fn write_leg(writer: &mut Writer<impl Write>, node: &Node, session: &Session, le
     let (old, new) = (trees(leg.from)?, trees(claim.to)?);
     let edits =
         if old.version.is_empty() { u64::MAX } else { old.ledger.edits_until(session, new.ledger)? };
-    let pairs = old.trees().into_iter().zip(new.trees());
-    writer.blocks(sections::blocks(
-        session,
-        edits,
-        pairs.map(|(old, new)| Section::between(session, old, new)),
-    ))
+    writer.blocks(blocks_between(session, edits, old.trees(), new.trees()))
 }

@@ -3,7 +3,7 @@
 use larch_store::{Batch, Guard, Session};
 use larch_tree::KeyRange;
 
-use super::{POLICY, Replica, Snapshot, undo};
+use super::{Policy, Replica, Snapshot, undo};
 use crate::history::{
     BranchHead, Change, CommitId, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version, tables,
 };
@@ -103,7 +103,7 @@ impl<'a> HeadEdit<'a> {
             message: message.into(),
             edits: 0,
         };
-        let merges_fields = POLICY.get(&self.session, &())?.unwrap_or_default().merges_fields;
+        let merges_fields = Policy::read(&self.session)?.merges_fields;
         let held = self.head.seal(
             &self.session,
             &self.replica.identity(&self.session)?,

@@ -63,7 +63,9 @@ impl Replica {
         self.require_depot()?;
         self.seal_default_branch()?;
         let (mut commits, mut done) = (0, 0u64);
-        let edits = |all: &[HeldCommit]| all.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add);
+        let edits = |all: &[HeldCommit]| {
+            all.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add)
+        };
         let mut choose = |session: &Session, mainline: Mainline| {
             let step = next_step(session, mainline)?;
             if let Some(tell) = on_progress {

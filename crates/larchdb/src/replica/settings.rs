@@ -1,6 +1,6 @@
 //! What an operator can tune.
 
-use larch_store::Batch;
+use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
@@ -8,7 +8,7 @@ use crate::Result;
 use crate::history::{Table, plain_record};
 
 const SETTINGS: Table<(), Settings> = Table::new("settings");
-pub const POLICY: Table<(), Policy> = Table::new("policy");
+const POLICY: Table<(), Policy> = Table::new("policy");
 plain_record!(Settings, Policy);
 
 /// What the fleet as a whole has chosen. The highest edition wins. It is not signed, so only a depot passes it on.
@@ -16,6 +16,12 @@ plain_record!(Settings, Policy);
 pub struct Policy {
     edition: u32,
     pub merges_fields: bool,
+}
+
+impl Policy {
+    pub fn read(session: &Session) -> Result<Policy> {
+        Ok(POLICY.get(session, &())?.unwrap_or_default())
+    }
 }
 
 /// How long a replica keeps history. Each limit also gives way to a bound on disk use. Tags, open
@@ -37,7 +43,7 @@ impl Replica {
 
     /// Whether this replica's new commits allow JSON objects to merge field by field.
     pub fn merges_fields(&self) -> Result<bool> {
-        Ok(POLICY.get(&self.session()?, &())?.unwrap_or_default().merges_fields)
+        Ok(Policy::read(&self.session()?)?.merges_fields)
     }
 
     /// On a depot, opts the fleet in or out of merging JSON objects field by field. Each commit records
@@ -50,7 +56,7 @@ impl Replica {
     pub(crate) fn update_policy(&self, update: impl FnOnce(Policy) -> Policy) -> Result<()> {
         let _turn = self.store().lock("policy")?;
         let (session, mut batch) = (self.session()?, Batch::default());
-        POLICY.set(&mut batch, &(), &update(POLICY.get(&session, &())?.unwrap_or_default()));
+        POLICY.set(&mut batch, &(), &update(Policy::read(&session)?));
         Ok(session.commit(batch)?)
     }
 

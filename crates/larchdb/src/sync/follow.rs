@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use larch_store::{Batch, Session};
+use larch_store::Session;
 use larch_transfer::Fetch;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -18,12 +18,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::announce::DEPOT_GRACE;
 use super::message::{Request, ask};
 use super::peer::{Peer, VAN_PATIENCE};
-use super::sections::Reader;
-use super::step::{HEAD, KeptStep, STEPS, Step};
+use super::step::Step;
 use super::view::View;
 use super::{Event, Node};
 use crate::history::{Ledger, Mainline, MainlineId, tables};
-use crate::replica::{IDENTITY, current, retained};
+use crate::replica::current;
 use crate::{Error, Result};
 
 /// How many steps may be downloading or waiting to be applied.
@@ -204,52 +203,6 @@ impl Node {
             arrived
         })
         .await
-    }
-
-    pub(super) fn apply_step(&self, step: &Step) -> Result<()> {
-        let session = self.replica.session()?;
-        let (Some(parcel), None) = (step.claim.parcel, retained(&session, step.claim.to)?) else {
-            return Ok(());
-        };
-        let base = retained(&session, step.claim.from)?
-            .ok_or_else(|| Error::NotRetained(format!("mainline {}", step.claim.from)))?;
-        let new = Reader::new(self.shelf.blocks(parcel)?).apply_step(&session, base, step.claim.to);
-        if matches!(new, Err(Error::Malformed(_))) {
-            self.shelf.remove(parcel.id)?;
-        }
-        self.arrive(base, new?, step, true)
-    }
-
-    /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
-    pub(crate) fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
-        let _turn = self.replica.lock_mainline()?;
-        let (session, mut batch) = (self.replica.session()?, Batch::default());
-        // A job of a depot's clone may outlive it, and from then on the depot merges for itself.
-        let merges = self.replica.is_depot() && IDENTITY.has(&session, &())?;
-        if merges || tables::RETAINED.has(&session, &new.id())? {
-            return Ok(());
-        }
-        let kept = self.replica.retain(&session, &mut batch, base, new)?;
-        if has_parcel {
-            STEPS.set(&mut batch, &step.claim.from, &KeptStep { step: *step, arrived: kept.arrived });
-        }
-        if new.ledger.succeeds(&session, current(&session)?.mainline.ledger)? {
-            self.replica.install(&session, &mut batch, &kept)?;
-            HEAD.set(&mut batch, &(), step);
-        } else {
-            tracing::debug!(mainline = ?new.id(), "a mainline that lacks commits of ours is kept on the side");
-        }
-        Ok(session.commit(batch)?)
-    }
-
-    /// A mainline that was seeded from a disk has no depot's word yet.
-    fn adopt_head(&self, head: &Step) -> Result<()> {
-        let _turn = self.replica.lock_mainline()?;
-        let (session, mut batch) = (self.replica.session()?, Batch::default());
-        if current(&session)?.mainline.id() == head.claim.to {
-            HEAD.set(&mut batch, &(), head);
-        }
-        crate::replica::commit_if_any(&session, batch)
     }
 }
 

@@ -9,12 +9,15 @@
 
 mod announce;
 mod answer;
+mod arrive;
 mod budget;
+mod claims;
 mod clone;
 mod conversation;
 mod errands;
 mod event;
 pub(crate) mod follow;
+mod greeting;
 mod health;
 mod housekeeping;
 mod lead;

@@ -6,7 +6,7 @@ use larch_transfer::Parcel;
 use larch_tree::KeyRange;
 
 use super::Node;
-use super::sections::{self, Section};
+use super::sections::blocks_between;
 use super::step::{Claim, HEAD, KeptStep, STEPS, Step};
 use super::view::View;
 use crate::Result;
@@ -107,9 +107,7 @@ impl Node {
         to: Mainline,
         edits: u64,
     ) -> Result<Parcel> {
-        let trees = base.trees().into_iter().zip(to.trees());
-        let sections = trees.map(|(old, new)| Section::between(session, old, new));
-        Ok(self.shelf.put(sections::blocks(session, edits, sections))?)
+        Ok(self.shelf.put(blocks_between(session, edits, base.trees(), to.trees()))?)
     }
 
     /// Steps to the head from the first of `starts` that has any.

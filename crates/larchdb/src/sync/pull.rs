@@ -1,6 +1,5 @@
 //! Fetching the commits that a peer has and this replica lacks.
 
-use std::collections::btree_map::Entry;
 use std::convert::Infallible;
 
 use futures::StreamExt;
@@ -8,14 +7,13 @@ use futures::stream::FuturesUnordered;
 use larch_store::{Batch, Session};
 use larch_transfer::fetch_tree;
 use larch_tree::{Hash, Tree};
-use larch_trust::Role;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::message::{Cargo, Package, Request, ask};
 use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::packing::unpack;
 use super::parcels::{PACKED, Packed};
-use super::peer::{Peer, VAN_PATIENCE};
+use super::peer::Peer;
 use super::sections::Reader;
 use super::{Event, Node};
 use crate::history::{Change, Commit, CommitId, HeldCommit, Inbox, Ledger, Version, tables};
@@ -101,23 +99,6 @@ impl Node {
             }
         }
         Ok(())
-    }
-
-    /// Waits while another peer is supplying the commit, but not for ever if that is a van.
-    async fn claim(&self, peer: &Peer, id: CommitId) -> Option<Claim<'_>> {
-        let try_claim = |_: &_| match self.claims.lock().entry(id) {
-            Entry::Occupied(_) => None,
-            Entry::Vacant(free) => {
-                free.insert(peer.certificate.role());
-                Some(Claim(self, id))
-            }
-        };
-        loop {
-            match timeout(VAN_PATIENCE, self.until(None, try_claim)).await {
-                Err(_) if self.claims.lock().get(&id) != Some(&Role::Van) => {}
-                claimed => return claimed.ok(),
-            }
-        }
     }
 
     fn lacks(&self, id: CommitId, is_twin: bool) -> Result<bool> {
@@ -261,13 +242,4 @@ fn keep(session: &Session, held: &HeldCommit, packed: Option<Packed>) -> Result<
         PACKED.set(&mut batch, &held.id, &packed);
     }
     Ok(session.commit(batch)?)
-}
-
-struct Claim<'a>(&'a Node, CommitId);
-
-impl Drop for Claim<'_> {
-    fn drop(&mut self) {
-        self.0.claims.lock().remove(&self.1);
-        self.0.wake();
-    }
 }

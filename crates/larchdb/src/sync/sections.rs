@@ -40,6 +40,16 @@ pub fn blocks<'a>(
     })
 }
 
+/// The blocks that take each of the `old` trees to the one at its place in `new`.
+pub fn blocks_between(
+    nodes: &dyn Nodes,
+    edits: u64,
+    old: impl IntoIterator<Item = Tree>,
+    new: impl IntoIterator<Item = Tree>,
+) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
+    blocks(nodes, edits, std::iter::zip(old, new).map(|(old, new)| Section::between(nodes, old, new)))
+}
+
 /// Reads a parcel's sections in order. Nothing read can be trusted until the result's roots are checked.
 pub struct Reader<'b> {
     blocks: Peekable<Box<dyn Iterator<Item = larch_transfer::Result<Bytes>> + 'b>>,

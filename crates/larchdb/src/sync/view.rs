@@ -8,7 +8,7 @@ use larch_trust::Roster;
 
 use super::step::{HEAD, Step};
 use crate::history::{Commit, CommitId, Mainline, MainlineId, tables};
-use crate::replica::{POLICY, Policy, current, held};
+use crate::replica::{Policy, current, held};
 use crate::{Replica, Result};
 
 /// It holds names and counts and no trees, so it keeps nothing from being collected.
@@ -92,7 +92,7 @@ impl View {
             has_fork,
             inbox,
             roster,
-            policy: POLICY.get(&session, &())?.unwrap_or_default(),
+            policy: Policy::read(&session)?,
             branch,
         })
     }

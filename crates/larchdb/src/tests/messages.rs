@@ -7,7 +7,7 @@ use super::support::frozen::Thawed;
 use super::support::{key, main_of};
 use crate::encoding::encode;
 use crate::history::{HeldCommit, tables};
-use crate::replica::{POLICY, current, held};
+use crate::replica::{Policy, current, held};
 use crate::sync::message::*;
 use crate::sync::packing::sections_of;
 use crate::sync::sections;
@@ -48,7 +48,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         distance: Some(2),
         mirrored: Some(from),
         twin: Some(id),
-        policy: POLICY.get(&session, &()).unwrap(),
+        policy: Policy::read(&session).ok(),
     };
     let package = |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo }));
     let parcel = head.claim.parcel.unwrap();

@@ -22,7 +22,11 @@ pub struct Integrate {
 pub fn integrate(context: &mut Context, Integrate { write_off }: Integrate) -> Result<()> {
     let replica = context.replica()?;
     let Integrated { commits, main } = progress::staged("Integrating", |on_progress| {
-        if write_off.is_empty() { replica.integrate_observed(on_progress) } else { replica.write_off(&write_off) }
+        if write_off.is_empty() {
+            replica.integrate_observed(on_progress)
+        } else {
+            replica.write_off(&write_off)
+        }
     })?;
     let done = format!("Merged {}", show::count(commits as u64, "commit"));
     print_save(context, &done, Row::new().with("merged", commits), "main", &main)

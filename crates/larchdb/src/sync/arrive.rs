@@ -1,0 +1,58 @@
+//! Storing a mainline that a depot vouches for, and moving there.
+
+use larch_store::Batch;
+
+use super::Node;
+use super::sections::Reader;
+use super::step::{HEAD, KeptStep, STEPS, Step};
+use crate::history::{Mainline, tables};
+use crate::replica::{IDENTITY, current, retained};
+use crate::{Error, Result};
+
+impl Node {
+    pub(super) fn apply_step(&self, step: &Step) -> Result<()> {
+        let session = self.replica.session()?;
+        let (Some(parcel), None) = (step.claim.parcel, retained(&session, step.claim.to)?) else {
+            return Ok(());
+        };
+        let base = retained(&session, step.claim.from)?
+            .ok_or_else(|| Error::NotRetained(format!("mainline {}", step.claim.from)))?;
+        let new = Reader::new(self.shelf.blocks(parcel)?).apply_step(&session, base, step.claim.to);
+        if matches!(new, Err(Error::Malformed(_))) {
+            self.shelf.remove(parcel.id)?;
+        }
+        self.arrive(base, new?, step, true)
+    }
+
+    /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
+    pub(crate) fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
+        let _turn = self.replica.lock_mainline()?;
+        let (session, mut batch) = (self.replica.session()?, Batch::default());
+        // A job of a depot's clone may outlive it, and from then on the depot merges for itself.
+        let merges = self.replica.is_depot() && IDENTITY.has(&session, &())?;
+        if merges || tables::RETAINED.has(&session, &new.id())? {
+            return Ok(());
+        }
+        let kept = self.replica.retain(&session, &mut batch, base, new)?;
+        if has_parcel {
+            STEPS.set(&mut batch, &step.claim.from, &KeptStep { step: *step, arrived: kept.arrived });
+        }
+        if new.ledger.succeeds(&session, current(&session)?.mainline.ledger)? {
+            self.replica.install(&session, &mut batch, &kept)?;
+            HEAD.set(&mut batch, &(), step);
+        } else {
+            tracing::debug!(mainline = ?new.id(), "a mainline that lacks commits of ours is kept on the side");
+        }
+        Ok(session.commit(batch)?)
+    }
+
+    /// A mainline that was seeded from a disk has no depot's word yet.
+    pub(super) fn adopt_head(&self, head: &Step) -> Result<()> {
+        let _turn = self.replica.lock_mainline()?;
+        let (session, mut batch) = (self.replica.session()?, Batch::default());
+        if current(&session)?.mainline.id() == head.claim.to {
+            HEAD.set(&mut batch, &(), head);
+        }
+        crate::replica::commit_if_any(&session, batch)
+    }
+}

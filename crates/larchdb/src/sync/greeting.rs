@@ -1,0 +1,127 @@
+//! The start of a link: showing certificates, or redeeming an invitation.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_net::{Caller, Incoming, Link};
+use larch_trust::{Fact, PublicKey, Refusal, Roster};
+use tokio::time::timeout;
+
+use super::conversation::closed;
+use super::message::{Hello, Notice, PROTOCOL, Request, Welcome, tell};
+use super::peer::{Peer, Told};
+use super::{Event, Node};
+use crate::encoding::{decode, digest, encode};
+use crate::history::tables;
+use crate::{Error, Result};
+
+const GREETING_DEADLINE: Duration = Duration::from_secs(60);
+/// What a stranger may send before it is admitted.
+const GREETING_BYTES: u64 = 64 << 10;
+
+impl Node {
+    pub(super) async fn greet(&self, link: &mut Link) -> Result<Arc<Peer>> {
+        link.caller.ration(Some(GREETING_BYTES));
+        let greeted = timeout(GREETING_DEADLINE, self.exchange_hellos(link)).await;
+        let greeted = greeted.unwrap_or_else(|_| Err(Error::Peer("the peer did not say who it is".into())));
+        greeted.inspect_err(|error| self.explain_refusal(&link.caller, error))
+    }
+
+    pub(super) fn explain_refusal(&self, caller: &Caller, error: &Error) {
+        if let Error::Refused(refusal) = error {
+            tell(caller, &Notice::Refused(refusal.clone()));
+            self.report_failure("admitting a peer", error);
+        }
+    }
+
+    async fn exchange_hellos(&self, link: &mut Link) -> Result<Arc<Peer>> {
+        self.refresh().await?;
+        let view = self.view();
+        let identity = self.work(|node| node.replica.identity(&node.replica.session()?)).await?;
+        let facts = facts_digests(&view.roster);
+        let open_slot = view.branch.and_then(|branch| branch.open_slot);
+        let hello = Hello { certificate: identity.certificate, facts, open_slot, is_brief: self.is_brief };
+        tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
+
+        let Hello { certificate, facts: their_facts, open_slot, is_brief } = self.hear_hello(link).await?;
+        let now = self.replica.is_depot().then(|| self.replica.now());
+        self.view().roster.admit(&certificate, link.peer, now)?;
+        if link.peer == identity.key.public() {
+            return Err(Error::Invalid("the peer is this replica itself, or a copy of it".into()));
+        }
+        link.caller.ration(None);
+
+        let both_depots = self.replica.is_depot() && certificate.require_depot().is_ok();
+        let has_our_facts = facts[usize::from(both_depots)] == their_facts[usize::from(both_depots)];
+        let theirs = certificate.clone();
+        let (renewed, twin) = self
+            .write(move |node| {
+                if node.view().roster.member(&theirs.key()).is_none() {
+                    node.replica.learn(vec![Fact::Admitted(theirs.clone())])?;
+                }
+                let twin =
+                    open_slot.map(|slot| tables::SLOTS.get(&node.replica.session()?, &slot)).transpose()?;
+                Ok((node.replica.renew(&theirs)?, twin.flatten()))
+            })
+            .await?;
+        if let Some(renewed) = renewed {
+            tell(&link.caller, &Notice::Renewed(renewed));
+        }
+        let told = Told { roster: has_our_facts.then(|| view.roster.clone()), twin, ..Told::default() };
+        Ok(Arc::new(Peer::new(certificate, link.caller.clone(), is_brief, told)))
+    }
+
+    async fn hear_hello(&self, link: &mut Link) -> Result<Hello> {
+        // A stranger gets one try at an invitation on a link, since each takes a lock and a line in the log.
+        for may_join in [true, false] {
+            let Some(Incoming { body, reply, .. }) = link.incoming.recv().await else {
+                return Err(closed(&link.caller));
+            };
+            let Some(reply) = reply.filter(|_| may_join) else { return self.read_hello(&body) };
+            let Request::Join { secret } = decode(&body)? else { return Err(no_hello()) };
+            let welcome = self.welcome(secret, link.peer).await?;
+            if let Err(refusal) = &welcome {
+                self.report(Event::Refused { reason: refusal.to_string() });
+            }
+            reply.send(Ok(encode(&welcome)));
+        }
+        Err(no_hello())
+    }
+
+    fn read_hello(&self, body: &[u8]) -> Result<Hello> {
+        match decode(body)? {
+            Notice::Hello(PROTOCOL, hello) => decode(&hello),
+            Notice::Hello(other, _) => {
+                let reason = format!(
+                    "the peer speaks protocol {other} and this replica {PROTOCOL}; upgrade the older one"
+                );
+                self.report(Event::Refused { reason: reason.clone() });
+                Err(Error::Peer(reason))
+            }
+            Notice::Refused(refusal) => Err(refusal.into()),
+            Notice::News(_) | Notice::Renewed(_) => Err(no_hello()),
+        }
+    }
+
+    async fn welcome(&self, secret: [u8; 32], key: PublicKey) -> Result<Result<Welcome, Refusal>> {
+        match self.write(move |node| node.replica.redeem(&secret, key)).await {
+            Ok(certificate) => {
+                let facts = self.view().roster.facts().filter(|fact| fact.for_vans()).cloned().collect();
+                Ok(Ok(Welcome { certificate, facts }))
+            }
+            Err(Error::Refused(refusal)) => Ok(Err(refusal)),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+fn no_hello() -> Error {
+    Error::Malformed("message: it came before a greeting".into())
+}
+
+fn facts_digests(roster: &Roster) -> [[u8; 16]; 2] {
+    [false, true].map(|all| {
+        let ids: Vec<_> = roster.facts().filter(|fact| all || fact.for_vans()).map(Fact::id).collect();
+        digest("larch facts", &ids).0.first_chunk().copied().unwrap_or_default()
+    })
+}
