@@ -43,8 +43,8 @@ features meet.
 | `transfers` | 5 of 50 transfers were still being refused after 180 s, one of them 101 times | The sender collected the mainline that it had just announced |
 | `fleet` | A depot with a steady writer did not show what vans had synced, for over 12 s at a time | Its branch did not follow mainline while it had fresh saves |
 | `fleet` | Saves with no condition failed with `head_moved`, about five times a minute | Seen only once clients were killed every second: a dead writer's unsynced commit |
-| `full-disk` | `gc` failed with "collect garbage", and later kept 4.9 MB of deltas that it had been told to drop | |
-| `fleet` | The command line's scans and absent keys named no origin | |
+| `full-disk` | `gc` failed with "collect garbage", and later kept 4.9 MB of deltas that it had been told to drop | Undo, and then deltas, outlasted a full disk |
+| `fleet` | The command line's scans and absent keys named no origin | Only a found key printed one |
 
 ## Wrong guesses, and checks that changed
 
@@ -67,4 +67,5 @@ Four checks changed after they had failed, each with the same seed and workload:
 | `power` | Waits while its own `umount` is busy | The fault was the harness's. The image is copied before that. |
 
 For speed, the download in `full-disk` is 3.6 MB into 1.5 MB of room, and not 36 MB into 24: encoding it took most of that
-scenario's 56 s of CPU. Loops also slow down on machines with under 12 cores.
+scenario's 56 s of CPU. Loops also slow down on machines with under 12 cores. `fleet` and `transfers` run alone: three
+scenarios at a time took 167 s on two cores, and this order takes 123 s.
