@@ -56,11 +56,11 @@ impl Store {
     ) -> Result<Store> {
         let options = options.bounded();
         directory.disk.create_dir_all(&directory.root)?;
-        // A mount point has `lost+found`, and an attempt that was cut short left `segments`.
+        // A mount point has `lost+found`, and an attempt that was cut short left `run` before any file.
         let names = directory.disk.list(&directory.root)?;
-        if !names.iter().any(|name| name == SEGMENTS)
-            && names.iter().any(|name| name != "lost+found" && name != RUN)
-        {
+        let has = |own: &str| names.iter().any(|name| name == own);
+        let is_ours = has(SEGMENTS) && (has(RUN) || has(HEAD));
+        if !is_ours && names.iter().any(|name| !["lost+found", SEGMENTS, RUN].contains(&name.as_str())) {
             return Err(Error::NotEmpty(directory.root));
         }
         for name in [SEGMENTS, RUN] {

@@ -81,7 +81,8 @@ impl<'a> Sight<'a> {
     /// Those of `commits` that none of the others saw.
     pub fn latest(&mut self, commits: impl IntoIterator<Item = CommitId>) -> Result<Vec<CommitId>> {
         let mut latest: Vec<CommitId> = Vec::new();
-        // Sight is transitive, so a commit that anyone saw was seen by a higher, latest one.
+        // Sight is transitive, so a commit that anyone saw was seen by a higher, latest one. If a commit
+        // lies so that it is not, this choice from the top down is still the same on every depot.
         'commits: for id in BTreeSet::from_iter(commits).into_iter().rev() {
             for &higher in latest.iter().take_while(|higher| higher.height > id.height) {
                 if self.saw(higher, id)? {

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod false_commits_never_block_mainline;
+mod lies_about_history_merge_the_same_everywhere;
 mod messages;
 mod messages_keep_their_bytes;
 mod mutated_input_gives_errors;

@@ -21,8 +21,17 @@ fn a_van_cannot_set_the_fleets_policy() {
     assert!(!victim.merges_fields().unwrap());
 }
 
+/// Each case spends 20 seconds waiting, so they run together.
 #[test]
-fn a_van_that_offers_a_commit_and_never_sends_it_does_not_keep_it_from_mainline() {
+fn a_van_that_promises_something_and_never_sends_it_is_passed_over() {
+    std::thread::scope(|scope| {
+        scope.spawn(an_offered_commit_still_reaches_mainline);
+        scope.spawn(a_crew_that_is_told_of_a_twin_still_shares_its_saves);
+        scope.spawn(an_announced_mainline_still_comes_from_a_depot);
+    });
+}
+
+fn an_offered_commit_still_reaches_mainline() {
     let fleet = Fleet::with_keys(1);
     let (rogue, honest) = (fleet.van("van-1"), fleet.van("van-2"));
     home(&honest).put(key(1), "honest").unwrap();
@@ -34,8 +43,7 @@ fn a_van_that_offers_a_commit_and_never_sends_it_does_not_keep_it_from_mainline(
     eventually("the commit merged", || text(&main_of(&fleet.depot), &key(1)).is_some());
 }
 
-#[test]
-fn a_van_that_claims_a_twin_and_never_sends_it_does_not_stop_a_crew_from_sharing() {
+fn a_crew_that_is_told_of_a_twin_still_shares_its_saves() {
     let fleet = Fleet::with_keys(1);
     let (rogue, victim) = (fleet.van("van-1"), fleet.van("van-2"));
     let served = serve(&victim, &[&fleet.served.address]);
@@ -47,8 +55,7 @@ fn a_van_that_claims_a_twin_and_never_sends_it_does_not_stop_a_crew_from_sharing
     eventually("the save merged", || text(&main_of(&fleet.depot), &key(1)).is_some());
 }
 
-#[test]
-fn a_van_that_names_a_mainline_and_never_sends_it_does_not_keep_it_from_a_van() {
+fn an_announced_mainline_still_comes_from_a_depot() {
     let fleet = Fleet::with_keys(1);
     let (rogue, victim) = (fleet.van("van-1"), fleet.van("van-2"));
     home(&rogue).put(key(1), "new").unwrap();

@@ -82,3 +82,12 @@ fn a_newer_format_is_refused_untouched() {
     assert!(matches!(open(&disk), Err(Error::NewerFormat(2))));
     assert_eq!(disk.operations(), before);
 }
+
+#[test]
+fn a_folder_called_segments_does_not_make_a_directory_ours() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::create_dir(dir.path().join("segments")).unwrap();
+    std::fs::write(dir.path().join("reserve"), "the boundary of a nature reserve").unwrap();
+    let created = larch_store::Store::create(std::sync::Arc::new(larch_store::OsDisk), dir.path());
+    assert!(matches!(created, Err(larch_store::Error::NotEmpty(_))));
+}

@@ -1,0 +1,68 @@
+//! A depot cannot check what a commit says that it had seen or replaced. Depots must agree all the same.
+
+use itertools::Itertools;
+use larch_store::{Batch, MemoryDisk};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::support::{home, in_memory};
+use crate::history::{Change, HeldCommit, Inbox, Ledger};
+use crate::replica::{HeadEdit, current, held};
+use crate::{Replica, Side, State, Update};
+
+fn any_state(random: &mut ChaCha8Rng) -> State {
+    let sides = if random.random_ratio(1, 8) { 2 } else { 1 };
+    State::from_sides((0..sides).map(|_| {
+        let object = format!(r#"{{"x":{},"y":{}}}"#, random.random_range(0..2), random.random_range(0..2));
+        Side { value: random.random_ratio(7, 8).then(|| object.into()), authors: Vec::new() }
+    }))
+}
+
+/// Fills the inbox with commits whose ledgers, parents and old values are drawn at random.
+fn invent_history(depot: &Replica, random: &mut ChaCha8Rng) {
+    home(depot).put("first", "").unwrap();
+    let first = home(depot).commit("").unwrap().unwrap();
+    let (session, mut batch) = (depot.session().unwrap(), Batch::default());
+    let mut commits = vec![held(&session, first).unwrap()];
+    for number in 0..10 {
+        let seen = commits.iter().filter(|_| random.random()).cloned().collect_vec();
+        let ledger = Ledger::default().with(&session, &seen).unwrap();
+        let update =
+            |key: &'static str| Update { key: key.into(), old: any_state(random), new: any_state(random) };
+        let change = Change::default().with(&session, &["a", "b", "c"].map(update)).unwrap();
+        let mut commit = commits[0].commit.clone();
+        commit.parents = commits.iter().map(|it| it.id).filter(|_| random.random_ratio(1, 5)).collect();
+        commit.height = ledger.next_height(&session, &commit.parents).unwrap();
+        (commit.ledger, commit.change) = (ledger.hash(), Change::digest(&change.roots()));
+        (commit.summary.author, commit.merges_fields) = (format!("van-{number}"), random.random_ratio(7, 8));
+        let held = HeldCommit { id: commit.id(), commit, change, ledger, ..commits[0].clone() };
+        HeadEdit::store_commit(&mut batch, &held, true);
+        commits.push(held);
+    }
+    session.commit(batch).unwrap();
+}
+
+#[test]
+fn whatever_the_order_and_the_size_of_the_steps() {
+    for seed in 0..300 {
+        let (disk, mut random) = (MemoryDisk::new(), ChaCha8Rng::seed_from_u64(seed));
+        invent_history(&in_memory(&disk), &mut random);
+        let mainlines = [1, 1, 3, 20].map(|most| {
+            let depot = in_memory(&disk.copy());
+            let mut step = || {
+                depot.advance_mainline(|session, mainline| {
+                    let ready = Inbox::read(session, mainline.ledger)?.ready;
+                    let some = ready.choose_multiple(&mut random, most).map(|held| held.id).sorted();
+                    Ok(Inbox::sort(session, mainline.ledger, some.collect())?.ready)
+                })
+            };
+            let mut merged = 0;
+            while merged < 11 {
+                merged += step().unwrap();
+            }
+            current(&depot.session().unwrap()).unwrap().mainline.id()
+        });
+        assert!(mainlines.iter().all_equal(), "seed {seed}: {mainlines:?}");
+    }
+}
