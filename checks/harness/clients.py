@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
@@ -113,7 +114,8 @@ class CommandLine(Client):
     def _get(self, key: str, branch: str | None) -> Answer:
         outcome, lines, version = self._read(branch, "get", key)
         if outcome == "not_found" and "has no key" in lines[0]["message"]:
-            return "absent", version
+            named = re.search(r" at ([0-9a-f]{64}[-+\w]*)", lines[0]["message"])
+            return "absent", version or {"origin": named and named[1]}
         return outcome, _last(lines)
 
     def _scan(self, prefix: str, branch: str | None) -> Answer:
