@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod cli_support;
+#[path = "support/damage.rs"]
+mod damage;
 
 use cli_support::Scratch;
 use serde_json::json;
@@ -119,14 +121,8 @@ fn damage_is_reported_and_mended_from_a_peer() {
     larch.ok("import rows.csv");
     let (_server, address) = larch.serve("depot");
     larch.add_van("van-1", &address);
-    let segments = larch.path("van-1/segments").read_dir().unwrap().map(|entry| entry.unwrap().path());
-    for path in segments {
-        let mut bytes = std::fs::read(&path).unwrap();
-        if let Some(byte) = bytes.get_mut(100_000).filter(|byte| **byte != 0) {
-            *byte ^= 1;
-            std::fs::write(path, bytes).unwrap();
-        }
-    }
+    larch.ok("-C van-1 gc");
+    damage::damage_nodes(&larch.path("van-1"));
     larch.fails(8, "-C van-1 verify", "--repair-from");
     larch.fails(8, "-C van-1 export", "damaged");
     larch.ok(&format!("-C van-1 verify --repair-from {address}"));

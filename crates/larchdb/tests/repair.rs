@@ -3,8 +3,6 @@
 
 mod support;
 
-use std::os::unix::fs::FileExt;
-
 use larchdb::{ErrorKind, KeyRange, Replica};
 use support::*;
 
@@ -15,12 +13,7 @@ fn damage_is_reported_and_then_mended_from_a_peer() {
     van.gc().unwrap();
     let dir = van.dir().to_owned();
     drop(van);
-    let segments = std::fs::read_dir(dir.join("segments")).unwrap().map(|entry| entry.unwrap().path());
-    let largest = std::fs::OpenOptions::new()
-        .write(true)
-        .open(segments.max_by_key(|path| path.metadata().unwrap().len()).unwrap())
-        .unwrap();
-    largest.write_all_at(&[0x55; 3000], 100_000).unwrap();
+    damage::damage_nodes(&dir);
 
     let van = Replica::open(&dir).unwrap();
     let failure = main_of(&van).range(KeyRange::ALL).find_map(Result::err).unwrap();

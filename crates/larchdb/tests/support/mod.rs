@@ -1,6 +1,7 @@
 //! A small fleet in one process, on real disks and sockets.
 #![allow(dead_code, clippy::unwrap_used)]
 
+pub mod damage;
 pub mod frozen;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,14 @@
+//! Rot in a replica that is not open.
+
+use std::path::Path;
+
+/// Spoils nodes all over the largest segment. Collect first: that seals the log, whose frames no peer could mend,
+/// and leaves under a quarter of any segment dead, so some of these nodes are live.
+pub fn damage_nodes(replica: &Path) {
+    let segments = replica.join("segments").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let largest = segments.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = std::fs::read(&largest).unwrap();
+    let step = bytes.len() / 32;
+    (1..24).for_each(|part| bytes[part * step] ^= 1);
+    std::fs::write(largest, bytes).unwrap();
+}
