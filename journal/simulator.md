@@ -19,12 +19,12 @@ up on, is state on a link that stays up. Reconnecting would hide it.
 **Tokio's `watch` channel cannot replay.** It spreads its waiters over eight lists at random, so tasks wake in a random
 order. The node uses `Notify` instead. Two runs of 2,000 seeds then gave one fingerprint.
 
-A seed costs about 55 ms of CPU. The profile is flat; Ed25519 is the largest part, at about a quarter.
+A seed costs about 60 ms of CPU. The profile is flat; Ed25519 is the largest part, at about a quarter.
 
 ## Bugs
 
-None lost an acknowledged save. One broke the promise that order does not matter; the rest stopped a replica for good, or
-made it spin. Rates are from the run that first showed each.
+None lost an acknowledged save. One broke the promise that order does not matter, and one gave a branch a wrong view. The
+rest stopped a replica for good, or made it spin. Rates are from the run that first showed each.
 
 | Bug | Seeds | Fix | Kept as |
 |---|---|---|---|
@@ -41,10 +41,13 @@ made it spin. Rates are from the run that first showed each.
 | Our fix for that left fetched commits outside the inbox | 1 in 12,000 | `815d189` | not kept |
 | With a commit in the middle of a chain written off, the same commits gave two mainlines | 1 in 8,000 | `5c39e13` | script |
 | A van moved back to the mainline on which a commit was written off, and stayed there | 1 in 8,000 | `5c39e13` | not kept |
+| A branch applied the commits behind a written-off one but left them out of its tips, so its log and contents disagreed | 3 in 100,000 | `28c6078` | not kept |
 
 Six scripts fail when their fixes are taken out. We tried several scripts for the clone's race and none reproduced it. Those
 marked "the sample" showed in about 1 seed in 100, so the 240 seeds of the tests will probably meet them. Those marked
 "not kept" are found again only by long runs.
+
+The last was all that the first run of 100,000 seeds found. The second, after its fix, found nothing.
 
 The order bug deserves a note. In a chain M, L, C with L written off, a depot that happened to hold L looked through it and
 saw that C had replaced M's write. A depot without L could not, and reported a conflict. Sight now stops at whatever the
