@@ -10,7 +10,7 @@ use crate::Result;
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 const COLLECT_AT_LEAST_EVERY: Duration = Duration::from_secs(6 * 3600);
 /// Less new data than this is not worth a collection, however small the replica.
-const LEAST_GARBAGE: u64 = 64 << 20;
+const LEAST_GARBAGE: u64 = 16 << 20;
 
 impl Node {
     pub(super) async fn keep_house(&self) -> Result<()> {
@@ -38,8 +38,14 @@ impl Node {
         }
         let usage = replica.store().usage()?;
         // In the night a collection takes cores from applying, and much of what it copies dies soon after.
-        let share = if is_busy { usage.disk_bytes / 3 } else { usage.disk_bytes / 8 };
-        let worthwhile = share.max(LEAST_GARBAGE).min(usage.free_bytes / 2);
+        // Afterwards a van must not skip one: a night's garbage, on top of the third that a collection
+        // may leave, would take it past 1.5 times its live data.
+        let one_part_in = match (is_busy, replica.is_depot()) {
+            (true, _) => 3,
+            (false, true) => 8,
+            (false, false) => 16,
+        };
+        let worthwhile = (usage.disk_bytes / one_part_in).max(LEAST_GARBAGE).min(usage.free_bytes / 2);
         let is_due = is_overdue || usage.written_since_collection > worthwhile;
         if is_due {
             let collected = replica.gc()?;
