@@ -22,7 +22,7 @@ second, when this benchmark gave 8.
 | A cached scan made 8.4 million keys a second, and prolly-map 23 | The scan now prefetches the leaf after next. Repeated scans fell from 350 ms of CPU time to 230, but the benchmark's one pass rose only to 9.1 million, so the cause is not settled |
 | A scan of 2 MB decoded every leaf again on each pass | Bulk reads fill the first 8 MiB of the cache |
 | A server held 323 MB after a night, against 14 at its start | The allocator returns pages only when their own thread runs it. Idle threads are now made to, every 5 s, and the cache is dropped when work ends. It settles at 37 to 51 MB |
-| A save waited 1.2 s during a collection, on a loaded machine | Trimming undo sealed a whole segment while it held the branch. It now seals first, and swaps 128 moves a turn. The worst wait then was 180 ms, still under load |
+| A save waited 1.2 s during a collection, on a loaded machine | Trimming undo sealed a whole segment while it held the branch. It now seals first, and swaps 128 moves a turn. The worst wait then was 180 ms at a load of 80, and 14 ms at 16 to 40 |
 
 **Wrong guess.** More threads should have made an uncached scan many times faster, since decoding is most of its work.
 One core alone did the whole scan in 0.5 s of CPU time, and 32 idle ones took 0.6 to 0.7 s by the clock. The likely reason is that every
