@@ -63,7 +63,15 @@ impl<'a> Walk<'a> {
     }
 
     pub fn inspecting(core: &'a Core, inspects: &'a dyn Fn(&Link) -> bool) -> Walk<'a> {
-        Walk { core, inspects, gauge: &|_| (), reached: 0, marks: Marks::default(), nodes_read: 0, bytes_read: 0 }
+        Walk {
+            core,
+            inspects,
+            gauge: &|_| (),
+            reached: 0,
+            marks: Marks::default(),
+            nodes_read: 0,
+            bytes_read: 0,
+        }
     }
 
     /// Marks what the trees reach. Damage is an error, since it hides what lies below.

@@ -29,7 +29,9 @@ pub(super) fn add(
     if id.trim().is_empty() {
         let is_property = |field| record.object("properties").is_some_and(|all| all.get(field).is_some());
         if !record.is_feature() && key_field.is_some_and(is_property) {
-            return Err(r#"its id is among "properties", but it lacks "type": "Feature", spelt just so"#.into());
+            return Err(
+                r#"its id is among "properties", but it lacks "type": "Feature", spelt just so"#.into()
+            );
         }
         if parsed.fields.is_empty() {
             let names = fields.0.iter().map(|(name, _)| name.to_string());

@@ -1,12 +1,12 @@
 //! Removing dead segments, and rewriting the emptiest of the rest.
 
 use super::{Collected, Room};
-use crate::{OnProgress, Progress, Result, Stage};
 use crate::directory::Directory;
 use crate::error::unless_damaged;
 use crate::segment::{Rewrite, Segment, SegmentId, footer_bytes};
 use crate::store::Core;
 use crate::walk::{Marks, Ordinals};
+use crate::{OnProgress, Progress, Result, Stage};
 
 /// A segment is rewritten once this share of it is dead, which keeps a store within 4/3 of its live data.
 const MIN_GAIN_PERCENT: u64 = 25;

@@ -30,7 +30,11 @@ impl Store {
     }
 
     /// Checks the nodes that `inspects` picks, and those on the way to them.
-    pub(super) fn inspect(&self, inspects: &dyn Fn(&Link) -> bool, on_progress: OnProgress) -> Result<Verified> {
+    pub(super) fn inspect(
+        &self,
+        inspects: &dyn Fn(&Link) -> bool,
+        on_progress: OnProgress,
+    ) -> Result<Verified> {
         let session = self.session()?;
         // Footers that were read earlier are no evidence of what the disk holds now.
         self.core.segments.close_all();

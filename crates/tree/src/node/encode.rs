@@ -79,7 +79,8 @@ impl Node {
         let (hash, count) = (Hash::of(&bytes), data.len() as u64);
         Node {
             bytes: bytes.into(),
-            entries: 0, keys_end: 0,
+            entries: 0,
+            keys_end: 0,
             level: 0,
             kind: Kind::Value,
             count,
