@@ -130,7 +130,7 @@ class Branch(Version, Writable):
         return Snapshot(self._replica, self._writer().revert(commit))
 
     def undo(self) -> Snapshot:
-        """Takes back the newest save or merge that has not been taken back."""
+        """Takes back the newest save or merge that has not been taken back, unless mainline has it."""
         return Snapshot(self._replica, self._writer().undo())
 
     def watch(self) -> Watch:

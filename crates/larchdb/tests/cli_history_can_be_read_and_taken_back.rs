@@ -37,7 +37,7 @@ fn work_can_be_undone_reverted_and_picked() {
     let start = larch.ok("put a 1");
     larch.ok("branch side");
     larch.ok("put a 2");
-    larch.ok("undo");
+    assert!(larch.ok("undo").starts_with("Took back a change to 1 key."));
     assert_eq!(larch.ok("root"), start);
     larch.ok("put b 3 -b side");
     let commit = larch.ok("commit -b side");

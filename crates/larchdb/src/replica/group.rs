@@ -30,6 +30,7 @@ struct Queue {
 
 impl SaveQueues {
     pub fn save(&self, branch: &Branch, sorted: Vec<Edit>) -> Result<Snapshot> {
+        branch.replica.check_outside_transaction(&branch.name)?;
         let (done, outcome) = mpsc::channel();
         let mut waiting = self.waiting.lock();
         waiting.entry(branch.name.clone()).or_default().saves.push(Queued {

@@ -86,6 +86,11 @@ impl<'a> HeadEdit<'a> {
         }
     }
 
+    /// Notes that `commit` holds the moves so far, so that undo can tell when mainline has them.
+    pub fn note_held(&mut self, commit: CommitId) -> Result<()> {
+        if self.is_home() { undo::note_held(self, &self.name.clone(), commit) } else { Ok(()) }
+    }
+
     /// Folds the saves into a commit, if there are any.
     pub fn seal(&mut self, message: &str) -> Result<Option<CommitId>> {
         self.head.has_saves().then(|| self.commit(message, Vec::new())).transpose()
@@ -113,6 +118,7 @@ impl<'a> HeadEdit<'a> {
         )?;
         let is_shared = self.is_home();
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
+        self.note_held(held.id)?;
         self.fresh.push(held.clone());
         Ok(held.id)
     }

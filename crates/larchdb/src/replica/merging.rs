@@ -50,6 +50,12 @@ impl Branch {
         let before = edit.head.working;
         edit.join(mainline, &tips)?;
         edit.note_move(before, edit.head.working);
+        if before != edit.head.working {
+            let newest_on_mainline = mainline.ledger.commits(&session, &[]).next_back().transpose()?;
+            if let Some(commit) = tips.last().copied().or(newest_on_mainline.map(|(id, _)| id)) {
+                edit.note_held(commit)?;
+            }
+        }
         let merged = edit.finish()?;
         drop(commits);
 

@@ -56,6 +56,7 @@ impl Replica {
     }
 
     pub(super) fn lock_branch(&self, name: &str) -> Result<Guard> {
+        self.check_outside_transaction(name)?;
         Ok(self.store().lock(&format!("branch/{name}"))?)
     }
 

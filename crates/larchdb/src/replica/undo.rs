@@ -4,14 +4,16 @@ use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
-use super::{Branch, Replica, Snapshot};
-use crate::history::{Change, Stored, Table, merge_three_way};
+use super::{Branch, HeadEdit, Replica, Snapshot, current};
+use crate::history::{Change, CommitId, Stored, Table, merge_three_way};
 use crate::{Error, Result};
 
 const MOST_MOVES: u64 = 1000;
 /// How many moves a collection swaps while saves wait for it.
 const MOVES_PER_TURN: usize = 128;
 const MOVES: Table<(String, u64), Move> = Table::new("undo/");
+/// On the default branch: the commit that holds a move, and the moves below it down to the next entry.
+const HELD_BY: Table<(String, u64), CommitId> = Table::new("undo-held/");
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Move {
@@ -31,12 +33,16 @@ impl Stored for Move {
 impl Branch {
     /// Takes back the newest save or merge that has not been taken back, up to 1,000 of them. Work that
     /// came from mainline since then stays, and where it changed the same key the key is a conflict.
+    ///
+    /// The default branch refuses once mainline has the move, since undoing it would change the whole
+    /// fleet's data. [`revert`](Branch::revert) does that, for a commit that you name.
     pub fn undo(&self) -> Result<Snapshot> {
         self.update(|edit| {
             let key = (self.name.clone(), edit.head.moves.wrapping_sub(1));
             let last = MOVES.get(&edit.session, &key)?;
             let last =
                 last.ok_or_else(|| Error::Invalid(format!("nothing is left to undo on {}", self.name)))?;
+            release(edit, &key)?;
             edit.head.working = if edit.head.working == last.change.after && !last.is_trimmed {
                 last.change.before
             } else {
@@ -47,6 +53,40 @@ impl Branch {
             Ok(())
         })
     }
+}
+
+/// Notes that `commit` holds the branch's moves so far, apart from those that earlier commits hold.
+pub fn note_held(edit: &mut HeadEdit, branch: &str, commit: CommitId) -> Result<()> {
+    let Some(newest) = edit.head.moves.checked_sub(1) else { return Ok(()) };
+    for item in HELD_BY.all(&edit.session) {
+        let (key, _) = item?;
+        if newest.saturating_sub(key.1) < MOST_MOVES {
+            break;
+        }
+        HELD_BY.remove(&mut edit.batch, &key);
+    }
+    hold_if_free(edit, &(branch.into(), newest), commit)
+}
+
+fn hold_if_free(edit: &mut HeadEdit, key: &(String, u64), commit: CommitId) -> Result<()> {
+    if !HELD_BY.has(&edit.session, key)? {
+        HELD_BY.set(&mut edit.batch, key, &commit);
+    }
+    Ok(())
+}
+
+/// Parts the newest move from the commit that holds it, unless mainline has that commit.
+fn release(edit: &mut HeadEdit, key: &(String, u64)) -> Result<()> {
+    let Some(commit) = HELD_BY.get(&edit.session, key)? else { return Ok(()) };
+    if current(&edit.session)?.mainline.ledger.lists(&edit.session, commit)? {
+        return Err(Error::Invalid(format!(
+            "the last save or merge on {} is in mainline already; to take it back for the whole fleet, revert {}",
+            key.0,
+            commit.short()
+        )));
+    }
+    HELD_BY.remove(&mut edit.batch, key);
+    key.1.checked_sub(1).map_or(Ok(()), |below| hold_if_free(edit, &(key.0.clone(), below), commit))
 }
 
 pub fn push(batch: &mut Batch, branch: &str, number: u64, change: Change, time: u64) {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::HumanCount;
 use itertools::Itertools;
-use larchdb::{Changed, ErrorKind, Update};
+use larchdb::{Changed, ErrorKind, KeyRange, Snapshot, Update};
 
 use crate::context::Context;
 use crate::exit::failure;
@@ -51,12 +51,19 @@ impl Listing {
 pub struct Tally([(&'static str, u64); 3]);
 
 impl Tally {
-    pub fn of(updates: impl Iterator<Item = larchdb::Result<Update>>) -> Result<Tally> {
+    fn of(updates: impl Iterator<Item = larchdb::Result<Update>>) -> Result<Tally> {
         let mut counts = [Change::Added, Change::Changed, Change::Deleted].map(|change| (change.name(), 0));
         for update in updates {
             counts[Change::of(&update?) as usize].1 += 1;
         }
         Ok(Tally(counts))
+    }
+
+    /// What a save did. Counting stops early for a bulk one, and the text is then "at least ".
+    pub fn of_save(before: &Snapshot, after: &Snapshot) -> Result<(&'static str, Tally)> {
+        const MOST_COUNTED: usize = 100_000;
+        let tally = Tally::of(before.diff(after, KeyRange::ALL).take(MOST_COUNTED))?;
+        Ok((if tally.total() == MOST_COUNTED as u64 { "at least " } else { "" }, tally))
     }
 
     pub fn total(&self) -> u64 {

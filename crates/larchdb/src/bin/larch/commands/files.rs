@@ -11,7 +11,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::ProgressBar;
 use larch_formats::{Format, Keep, ReadOptions, Totals};
 use larchdb::files::Imported;
-use larchdb::{KeyRange, Snapshot};
+use larchdb::Snapshot;
 
 use super::changes::Tally;
 use super::write::print_save;
@@ -104,12 +104,10 @@ pub fn import(context: &mut Context, import: Import) -> Result<()> {
 
 /// Someone who edited three rows should hear at once if the file changed three thousand.
 fn note_effect(context: &mut Context, before: &Snapshot, after: &Snapshot) -> Result<()> {
-    const MOST_COUNTED: usize = 100_000;
-    let tally = Tally::of(before.diff(after, KeyRange::ALL).take(MOST_COUNTED))?;
-    let bound = if tally.total() == MOST_COUNTED as u64 { "at least " } else { "" };
+    let (bound, tally) = Tally::of_save(before, after)?;
     match tally.total() {
         0 => context.out.note("the branch held all of this already"),
-        _ => context.out.note(format_args!("{bound}{tally}. `larch undo` takes the import back")),
+        _ => context.out.note(format_args!("{bound}{tally}. `larch undo` takes the import back, until mainline has it")),
     }
     Ok(())
 }

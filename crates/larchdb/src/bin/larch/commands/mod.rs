@@ -48,7 +48,7 @@ pub enum Command {
     Root(Revision),
     /// Fold the saves since the last commit into one, and print its id
     Commit(write::Commit),
-    /// Take back the newest save or merge
+    /// Take back the newest save or merge, unless mainline has it
     Undo(Expect),
     /// List commits, newest first
     Log(history::Log),

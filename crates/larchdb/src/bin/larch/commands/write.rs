@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::{ArgGroup, Args};
 use larchdb::{Branch, MAX_VALUE, Snapshot};
 
+use super::changes::Tally;
 use crate::context::Context;
 use crate::options::{Expect, Key, read_bounded};
 use crate::output::{Row, show};
@@ -84,5 +85,8 @@ pub fn commit(context: &mut Context, Commit { message, expect }: Commit) -> Resu
 
 pub fn undo(context: &mut Context, expect: Expect) -> Result<()> {
     let branch = context.branch(&expect)?;
-    print_save(context, "Undone", Row::new(), branch.name(), &branch.undo()?)
+    let (before, after) = (branch.snapshot()?, branch.undo()?);
+    let (bound, tally) = Tally::of_save(&before, &after)?;
+    let done = format!("Took back a change to {bound}{}", show::count(tally.total(), "key"));
+    print_save(context, &done, Row::new().with("undone", tally.total()), branch.name(), &after)
 }
