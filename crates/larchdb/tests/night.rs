@@ -112,6 +112,19 @@ fn a_van_catches_up_when_no_delta_and_no_shared_version_is_left() {
 }
 
 #[test]
+fn a_new_depot_does_not_fetch_the_founding_import_a_second_time() {
+    let fleet = Fleet::with_keys(120_000);
+    let cost = |name, role| {
+        fleet.join(name, role);
+        let sent = |event| {
+            if let larchdb::sync::Event::Disconnected { sent, .. } = event { Some(sent) } else { None }
+        };
+        fleet.served.events.iter().find_map(sent).unwrap()
+    };
+    assert!(cost("depot-2", Role::Depot) < cost("van-1", Role::Van) + 10_000);
+}
+
+#[test]
 fn a_clone_seeded_from_a_local_import_fetches_only_what_differs() {
     let (fleet, import) = (Fleet::with_keys(100_000), Fleet::with_keys(99_990));
     let options = larchdb::sync::CloneOptions { seed: Some(import.depot.dir().into()), observer: None };

@@ -19,6 +19,8 @@ const LAG_GRACE: Duration = Duration::from_secs(3);
 impl Node {
     pub(super) async fn compare_mainlines(&self, peer: &Peer) -> Result<()> {
         match (self.replica.is_depot(), peer.is_depot()) {
+            // A clone takes mainline first. Its bulk commits then share those trees, and cost nothing.
+            (true, true) if self.view().branch.is_none() => std::future::pending().await,
             // A sync that waits for the plan must fail with it, or it would wait for ever.
             (true, true) => self.learn_plan(peer).await.inspect_err(|error| {
                 self.update_peer(peer, |state| state.failure = Some(Error::Peer(error.to_string()).into()));
