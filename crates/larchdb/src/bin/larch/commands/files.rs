@@ -10,8 +10,8 @@ use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::ProgressBar;
 use larch_formats::{Format, Keep, ReadOptions, Totals};
-use larchdb::files::Imported;
 use larchdb::Snapshot;
+use larchdb::files::Imported;
 
 use super::changes::Tally;
 use super::write::print_save;
@@ -107,7 +107,9 @@ fn note_effect(context: &mut Context, before: &Snapshot, after: &Snapshot) -> Re
     let (bound, tally) = Tally::of_save(before, after)?;
     match tally.total() {
         0 => context.out.note("the branch held all of this already"),
-        _ => context.out.note(format_args!("{bound}{tally}. `larch undo` takes the import back, until mainline has it")),
+        _ => context
+            .out
+            .note(format_args!("{bound}{tally}. `larch undo` takes the import back, until mainline has it")),
     }
     Ok(())
 }
