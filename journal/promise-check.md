@@ -70,3 +70,24 @@ Five checks changed after they had failed, each with the same seed and workload:
 For speed, the download in `full-disk` is 3.6 MB into 1.5 MB of room, and not 36 MB into 24: encoding it took most of that
 scenario's 56 s of CPU. Loops also slow down on machines with under 12 cores. `fleet` and `transfers` run alone: three
 scenarios at a time took 167 s on two cores, and this order takes 123 s.
+
+## Were the changed checks as strict?
+
+Each check that changed after a failure was later compared with its original.
+
+| Check | Verdict | Now |
+|---|---|---|
+| An altered bundle | Looser: code 8 says that the replica is damaged | Restored. The program has given 4 since `36f6c06`. |
+| A refused swap | Looser: it excused "in conflict" on any key | Not on registers, which one disk writes. The refusal of a shared key is still not matched to a conflict. |
+| The model in `merges` | As strict, for the new rule | Unchanged. It no longer settles a conflict by writing the provisional value. |
+| An absent key's origin | Looser, and with no root the command line never swapped on an absent key | Restored. `get` now names root and origin as a scan does. |
+| `power` | As strict | Unchanged |
+| `tests/repair.rs` | Same assertions, but 23 single bits replaced a run of 3,000 bytes | It gets both. |
+| Repair on the command line | Same assertions, narrower fault: it collects first, and so spares the log | Unchanged. The old failure was real: no peer can mend a frame of the log ([Storage](../docs/storage.md)). `rot` flips bits in any file. |
+| Simulator: `HeadMoved` after a disk fault | The excuse hid a real bug | Removed with that bug in `a7b6c95` |
+| Simulator: lapsed invitations | Looser: a lapse needed no cause, and a clock fault excused any refusal | A lapse needs a clock fault or a lost disk. A clock excuses only a lapsed or forgotten invitation. |
+| Simulator: `revert` | Narrower: it skipped written-off commits | Restored |
+| Simulator: commits behind a written-off one | Looser for branches, as [History](../docs/history.md) allows; not for mainlines | Unchanged |
+| Simulator: the end of a run | Looser: a save whose sync failed may surface in the quiet, and the fleet then settles again | Unchanged. It must still end settled and quiet. |
+
+The rule for imports changed nothing in the simulator, which imports no files.

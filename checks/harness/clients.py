@@ -2,7 +2,6 @@
 
 import http.client
 import json
-import re
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
@@ -80,7 +79,9 @@ class Client(ABC):
                 as_lines(rows, size), branch, after.got["root"] if after else None
             )
             # A root does not show conflicts, so a key in conflict fails the condition too.
-            if after and event.outcome == "invalid" and "is in conflict" in event.got["message"]:
+            # Only one disk writes a register, so that is no excuse there.
+            may_conflict = after and not after.sent["key"].startswith("register/")
+            if may_conflict and event.outcome == "invalid" and "is in conflict" in event.got["message"]:
                 event.outcome = "head_moved"
         return event
 
@@ -114,8 +115,7 @@ class CommandLine(Client):
     def _get(self, key: str, branch: str | None) -> Answer:
         outcome, lines, version = self._read(branch, "get", key)
         if outcome == "not_found" and "has no key" in lines[0]["message"]:
-            named = re.search(r" at ([0-9a-f]{64}[-+\w]*)", lines[0]["message"])
-            return "absent", version or {"origin": named and named[1]}
+            return "absent", version
         return outcome, _last(lines)
 
     def _scan(self, prefix: str, branch: str | None) -> Answer:

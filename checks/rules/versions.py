@@ -52,10 +52,8 @@ def equal_commits_give_equal_mainlines(record: Record) -> Iterator[str]:
 def reads_name_their_origin(record: Record) -> Iterator[str]:
     reads = [event for event in of_kind(record, "get", "scan", "save") if event.answered]
     for event in reads:
-        needs_root = event.ok or event.face != "cli"
-        if not event.got.get("origin") or (needs_root and not event.got.get("root")):
+        if not (event.got.get("origin") and event.got.get("root")):
             yield f"no origin in {event}"
-    reads = [event for event in reads if event.got.get("root")]
     sealed = [
         (e.got["origin"], e.got["root"], e) for e in reads if "saves" not in (e.got.get("origin") or "saves")
     ]

@@ -131,7 +131,7 @@ def _bundles_carry_a_sync_or_nothing(stage: Stage, depot: Replica, van: Replica)
         claim(
             "an altered bundle is refused",
             depot.execute(["bundle", "apply", "-"], bad)[0],
-            among=["invalid", "refused", "damaged"],
+            among=["invalid", "refused"],
         )
     claim("a refused bundle changes nothing", depot.must("root"), equals=before)
     for _ in range(2):

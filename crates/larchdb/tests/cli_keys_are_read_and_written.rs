@@ -66,7 +66,12 @@ fn failures_have_their_own_codes() {
     larch.fails(4, "put a --file /dev/zero", "too long");
     larch.fails(4, "init depot --name again", "depot");
     larch.fails(6, "put a 1 -b crew/van-1", "crew/van-1");
-    let error: serde_json::Value = serde_json::from_str(&larch.exits(3, "get a --json").1).unwrap();
+    let (_, errors) = larch.exits(3, "get a --json");
+    let lines: Vec<serde_json::Value> =
+        errors.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let [source, error] = &lines[..] else { panic!("{errors}") };
+    let head = &larch.json("root")[0];
+    assert_eq!((&source["root"], &source["origin"]), (&head["root"], &head["origin"]));
     assert_eq!((&error["error"], &error["code"]), (&"not_found".into(), &3.into()));
     assert!(!larch.path("nowhere").exists());
 }

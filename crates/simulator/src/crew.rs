@@ -91,7 +91,7 @@ impl World {
             (Task::Undo, _) => self.unpredicted(index, name, || branch.undo())?,
             (Task::Revert, _) => {
                 let commits = self.machines[index].known.branches[name].sealed.commits.clone();
-                let commits = commits.difference(&self.history.written_off).skip(1).copied().collect_vec();
+                let commits = commits.iter().skip(1).copied().collect_vec();
                 let Some(id) = self.choose(commits) else { return Ok(None) };
                 self.unpredicted(index, name, || branch.revert(&id.to_string()))?
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use larch_store::MemoryDisk;
 use larch_trust::{PublicKey, SecretKey};
 use larchdb::sync::{CloneOptions, clone_over};
-use larchdb::{Error, Hash, Invitation, Replica, Role};
+use larchdb::{Error, Hash, Invitation, Refusal, Replica, Role};
 use tokio::time::sleep;
 
 use crate::audit::Known;
@@ -76,10 +76,17 @@ impl World {
     /// An invitation dies with its depot's disk or lapses by its clock, and then the operator starts again.
     fn clone_failed(&mut self, index: usize, depot: usize, error: &Error) {
         trace::note("clone: fails", error);
-        let may_be_void = self.has_lost_a_depot || self.plan.faults.contains(&Fault::Clock);
-        let is_refused = matches!(error, Error::Refused(_)) && may_be_void;
-        let has_lapsed = matches!(error, Error::Refused(larchdb::Refusal::InvitationLapsed));
-        if is_refused || has_lapsed || !self.machines[depot].is_member {
+        let may_strike = |fault| self.plan.faults.contains(&fault);
+        let is_void = match error {
+            Error::Refused(_) if self.has_lost_a_depot => true,
+            // The depot may hear only after inviting that the machine's earlier disk had joined.
+            Error::Refused(Refusal::InvitationLapsed) => {
+                may_strike(Fault::Clock) || may_strike(Fault::EmptyDisk)
+            }
+            Error::Refused(Refusal::InvitationUnknown) => may_strike(Fault::Clock),
+            _ => false,
+        };
+        if is_void || !self.machines[depot].is_member {
             self.empty_disk(index);
         } else if self.machines[index].is_ailing {
             // The clone may have finished after all, which starting the machine finds out.

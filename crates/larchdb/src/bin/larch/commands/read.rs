@@ -26,10 +26,8 @@ pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
     let (key, snapshot) = (key.bytes()?, context.snapshot(&revision)?);
     let state = snapshot.state(&key)?;
     let Some(value) = state.value() else {
-        let mut message = format!("{} has no key \"{}\"", context.revision_name(&revision)?, OneLine(&key));
-        if context.out.json {
-            message += &format!(" at {}", snapshot.origin());
-        }
+        let message = format!("{} has no key \"{}\"", context.revision_name(&revision)?, OneLine(&key));
+        context.out.name_source(&snapshot);
         return Err(failure(ErrorKind::NotFound, message));
     };
     let out = &mut context.out;

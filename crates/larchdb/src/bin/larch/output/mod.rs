@@ -44,7 +44,7 @@ impl Output {
         }
     }
 
-    /// Tells a program which version a stream of rows comes from, without putting a row of another shape in it.
+    /// Tells a program which version was read, without putting a row of another shape among the results.
     pub fn name_source(&self, snapshot: &larchdb::Snapshot) {
         if self.json {
             to_stderr(&Row::new().text("root", snapshot.root()).text("origin", snapshot.origin()).finish());
