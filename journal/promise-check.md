@@ -91,3 +91,10 @@ Each check that changed after a failure was later compared with its original.
 | Simulator: the end of a run | Looser: a save whose sync failed may surface in the quiet, and the fleet then settles again | Unchanged. It must still end settled and quiet. |
 
 The rule for imports changed nothing in the simulator, which imports no files.
+
+## The whole check, on `67317ee`
+
+`python -m checks --seed 21 --seconds 60` ran once, as root, in 308 s on a shared 32-core machine. All nine scenarios
+kept every promise, and none was skipped. `fleet` made 94,828 requests through 1,456 kills of clients, and `power` cut
+the power 76 times. Cuts cost a sync 1.05 times its bytes, and a clone 1.09 times.
+Beside it, `larch-sim --seeds 20000 --threads 10` had no failure, in 126 s.
