@@ -1,12 +1,13 @@
 //! Moving this replica's mainline, and its default branch after it.
 
 use larch_store::{Batch, Guard, OnProgress, Progress, Session, Stage};
+use larch_tree::Hash;
 use larch_trust::Refusal;
 
 use super::{HeadEdit, Replica, Snapshot};
 use crate::history::{
-    CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, MainlineId, Retained, Table, integrate,
-    tables,
+    BranchHead, Commit, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, MainlineId,
+    Retained, Table, integrate, tables,
 };
 use crate::{Error, Result};
 
@@ -116,6 +117,11 @@ impl Replica {
 
     pub(crate) fn lock_mainline(&self) -> Result<Guard> {
         Ok(self.store().lock("mainline")?)
+    }
+
+    /// The slot that the default branch's next commit would take, from `head`.
+    pub(crate) fn open_slot(&self, head: &BranchHead) -> Hash {
+        Commit::slot_of(self.name(), self.default_branch(), head.mainline.id(), &head.tips)
     }
 
     pub(crate) fn seal_default_branch(&self) -> Result<Option<CommitId>> {

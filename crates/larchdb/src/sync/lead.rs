@@ -62,11 +62,15 @@ impl Node {
         }
     }
 
+    /// Whether a peer's `sync` is waiting for its commits to merge.
+    fn is_hurried(&self) -> bool {
+        Arc::strong_count(&self.hurry) > 1
+    }
+
     /// A depot that has just started would lead itself, and fork the chain, if it merged before its links opened.
     async fn wait_for_other_depots(&self) {
         let is_in_touch = |view: &View| view.roster.depots().nth(1).is_none() || !self.depots().is_empty();
-        let is_asked = || Arc::strong_count(&self.hurry) > 1;
-        let waiting = self.until(None, |view| (is_in_touch(view) || is_asked()).then_some(()));
+        let waiting = self.until(None, |view| (is_in_touch(view) || self.is_hurried()).then_some(()));
         timeout_at(Instant::now() + LINKS_OPEN, waiting).await.ok();
     }
 
@@ -89,7 +93,7 @@ impl Node {
             if furthest != lead || depots.iter().any(|depot| !depot.state().has_nothing_to_pull()) {
                 (lead, last_lead) = (furthest, now);
             }
-            let is_hurried = Arc::strong_count(&self.hurry) > 1;
+            let is_hurried = self.is_hurried();
             let due = match self.rank(&view, recent) {
                 0 if backlog(&view) >= SMALLEST_STEP || (is_hurried && self.claims.lock().is_empty()) => now,
                 0 if is_hurried => started + GATHER,

@@ -13,7 +13,7 @@ use super::announce::DEPOT_GRACE;
 use super::budget::Budget;
 use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
-use crate::history::{Change, Commit, CommitId, KeptLedger, MainlineId, Update, tables};
+use crate::history::{Change, CommitId, KeptLedger, MainlineId, Update, tables};
 use crate::replica::{HeadEdit, MIRRORED, base_for, current, held, retained};
 use crate::streams::batches;
 use crate::{Error, Result};
@@ -116,12 +116,7 @@ impl Node {
     /// collide with the crew's later edits, so those that the twin has are left to it.
     fn drop_saves_of_twin(&self, edit: &mut HeadEdit) -> Result<Option<CommitId>> {
         let (session, head) = (&edit.session, &mut edit.head);
-        let slot = Commit::slot_of(
-            self.replica.name(),
-            self.replica.default_branch(),
-            head.mainline.id(),
-            &head.tips,
-        );
+        let slot = self.replica.open_slot(head);
         let Some(twin) = tables::SLOTS.get(session, &slot)? else { return Ok(None) };
         tracing::debug!(?twin, "this replica is a copy whose original went on to commit");
         let committed = held(session, twin)?.change;

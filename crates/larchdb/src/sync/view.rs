@@ -7,7 +7,7 @@ use larch_tree::Hash;
 use larch_trust::Roster;
 
 use super::step::{HEAD, Step};
-use crate::history::{Commit, CommitId, Mainline, MainlineId, tables};
+use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::{Policy, current, held};
 use crate::{Replica, Result};
 
@@ -73,7 +73,7 @@ impl View {
         }
         let branch = branch.map(|head| {
             let mainline = head.mainline.id();
-            let slot = || Commit::slot_of(replica.name(), replica.default_branch(), mainline, &head.tips);
+            let slot = || replica.open_slot(&head);
             BranchView {
                 mainline,
                 root: head.working.contents.hash(),
