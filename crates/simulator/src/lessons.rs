@@ -169,6 +169,23 @@ fn a_depots_clone_finishes_though_its_source_is_restored_meanwhile() {
     );
 }
 
+/// The relay has the mainline and has dropped the commit, so only the depot can say that it is wanted.
+#[test]
+fn a_restored_depot_gets_a_commit_back_through_a_relay() {
+    rehearse(
+        || Plan { remote_vans_in_three: 3, ..fleet(1, 2, 4) },
+        0..4,
+        "a van tells depots of a mainline that they lack",
+        async |world, _| {
+            then(world, 20.0, |_| ()).await;
+            then(world, 0.0, |it| it.back_up(0)).await;
+            then(world, 320.0, |it| it.commit(2, "key", "value")).await;
+            then(world, 0.0, |it| it.collect_a_day_later(1)).await;
+            then(world, 0.0, |it| it.restore(0)).await;
+        },
+    );
+}
+
 #[test]
 fn depots_agree_when_a_commit_in_the_middle_of_a_chain_is_written_off_and_turns_up() {
     rehearse(

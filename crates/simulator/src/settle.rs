@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
-use larchdb::{CommitId, Edit, Replica, Role};
+use larchdb::{CommitId, Replica, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::holds;
@@ -113,7 +113,7 @@ impl World {
         if unsettled.as_ref().is_some_and(|reason| !reason.ends_with("syncing")) {
             self.sync_idle_vans();
             if self.progressed.elapsed() > OPERATOR_AFTER {
-                self.recover_stranded(needed);
+                self.write_off_lost(needed);
             }
         }
         unsettled
@@ -130,33 +130,13 @@ impl World {
         }
     }
 
-    /// The documented recovery from lost disks. It is allowed only while work rests on a commit that cannot
-    /// get to a depot unaided: vans visit a depot with something saved, and what nobody has is written off.
-    fn recover_stranded(&mut self, needed: BTreeSet<CommitId>) {
-        let holders =
-            |id| self.survivors().filter(move |(.., replica)| holds(replica, id)).map(|(_, it, _)| it);
-        let is_stranded = |id: &CommitId| {
-            let was_merged = self.history.merged_at.contains_key(id);
-            let can_deliver = |it: &Machine| {
-                it.role == Role::Depot || !(self.is_by_revoked(id) || was_merged && it.is_remote)
-            };
-            !holders(*id).any(can_deliver)
-        };
-        let stranded = needed.into_iter().filter(is_stranded).collect_vec();
-        let lost = stranded.iter().copied().filter(|id| holders(*id).next().is_none()).collect_vec();
-        let Some(depot) = self.any_working_depot().filter(|_| !stranded.is_empty()) else { return };
-        trace::note("operator: sends every van to a depot", format_args!("{stranded:?}"));
-        let written_off = self.write_off(depot, "operator: writes off lost commits", |id| lost.contains(id));
+    /// All that an operator may do: write off the commits that a depot waits for and that no survivor holds.
+    fn write_off_lost(&mut self, mut needed: BTreeSet<CommitId>) {
+        needed.retain(|id| self.survivors().all(|(.., replica)| !holds(replica, *id)));
+        let Some(depot) = self.any_working_depot().filter(|_| !needed.is_empty()) else { return };
+        let written_off =
+            self.write_off(depot, "operator: writes off lost commits", |id| needed.contains(id));
         self.judge(depot, written_off);
-        for index in self.all(|it| it.role == Role::Van && !it.has_left) {
-            let machine = &self.machines[index];
-            let name = format!("crew/{}", machine.name);
-            let base = machine.known.branches[&name].sealed.origin.mainline;
-            let mark = Edit::put(format!("visit-{}", machine.name), format!("{base:?}"));
-            let saved = self.save(index, &name, vec![mark]);
-            self.judge(index, saved.map_err(Problem::from));
-            self.sync(index, depot);
-        }
     }
 
     /// Writes off the commits that a depot lacks and waits for, if `is_lost` says so.

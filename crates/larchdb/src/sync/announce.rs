@@ -71,6 +71,8 @@ impl Node {
             told.offers.retain(|id| view.inbox.contains_key(id));
         }
 
+        self.tell_of_search(peer, &mut told, &mut news);
+
         if told.news_sent == 0 || news != News::default() {
             told.news_sent += 1;
             tell(&peer.caller, &Notice::News(Box::new(news)));
@@ -100,6 +102,17 @@ impl Node {
         Ok(())
     }
 
+    fn tell_of_search(&self, peer: &Peer, told: &mut Told, news: &mut News) {
+        let search = self.search.lock();
+        if !peer.is_depot() && told.sought != search.sought {
+            told.sought = search.sought.clone();
+            news.sought = Some(search.sought.clone());
+        }
+        let found = &search.found & &peer.state().sought;
+        news.offers.extend(found.difference(&told.found));
+        told.found = found;
+    }
+
     fn untold_facts(&self, peer: &Peer, told: &mut Told, view: &View) -> Vec<Fact> {
         let old = told.roster.replace(view.roster.clone());
         if old.as_ref().is_some_and(|old| Arc::ptr_eq(old, &view.roster)) {
@@ -114,6 +127,15 @@ impl Node {
             if peer.is_depot() { 1 } else { peer.state().distance.unwrap_or(UNREACHED) + 1 }
         };
         self.peers().iter().filter(|peer| !peer.is_brief).map(through).fold(UNREACHED, u8::min)
+    }
+
+    /// A van's depots, and the vans that are nearer a depot than it is.
+    pub(super) fn upstream(&self) -> Vec<Arc<Peer>> {
+        let (own, mut peers) = (self.distance(), self.peers());
+        peers.retain(|peer| {
+            !peer.is_brief && (peer.is_depot() || peer.state().distance.is_some_and(|links| links < own))
+        });
+        peers
     }
 
     /// Work goes to vans that are nearer a depot, and to all of them when none is in reach.

@@ -8,6 +8,7 @@ use larch_net::{Caller, Incoming, Link};
 use larch_transfer::{PIECES, TREES};
 
 use super::message::{CONTROL, News, Notice};
+use super::missing::MOST_SOUGHT;
 use super::peer::{Peer, UNREACHED};
 use super::{Event, Node};
 use crate::encoding::decode;
@@ -90,7 +91,8 @@ impl Node {
     }
 
     async fn hear_news(&self, peer: &Peer, news: News) -> Result<()> {
-        let News { facts, head, has_parcel, offers, distance, mirrored, twin, policy } = news;
+        let News { facts, head, has_parcel, offers, distance, mirrored, twin, policy, sought, is_behind } =
+            news;
         if !facts.is_empty() {
             self.write(|node| node.replica.learn(facts)).await?;
         }
@@ -115,6 +117,10 @@ impl Node {
             }
             state.distance = distance.map(|links| links.clamp(1, UNREACHED)).or(state.distance);
             state.mirrored = mirrored.filter(|_| peer.is_depot()).or(state.mirrored);
+            if let Some(sought) = sought {
+                state.sought = sought.into_iter().take(MOST_SOUGHT).collect();
+            }
+            state.is_behind = is_behind.unwrap_or(state.is_behind);
             state.twin = twin.or(state.twin);
             state.wanted.extend(offers.iter().chain(&twin));
             state.wanted.len()

@@ -1,5 +1,7 @@
 //! What peers say to each other. Pieces of parcels and whole trees have channels of their own.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use larch_net::Caller;
 use larch_transfer::Parcel;
@@ -58,6 +60,10 @@ pub struct News {
     /// The commit that already fills the receiver's open slot: it has been restored from a copy.
     pub twin: Option<CommitId>,
     pub policy: Option<Policy>,
+    /// All the commits that depots lack and wait for, and that the sender lacks too.
+    pub sought: Option<BTreeSet<CommitId>>,
+    /// Whether the sender is a depot that lacks what another had some seconds ago.
+    pub is_behind: Option<bool>,
 }
 
 #[derive(Serialize, Deserialize)]

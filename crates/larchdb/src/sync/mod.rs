@@ -23,6 +23,7 @@ mod housekeeping;
 mod lead;
 mod lend;
 pub(crate) mod message;
+mod missing;
 mod node;
 mod overview;
 mod own_step;

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
 use super::health::Troubles;
+use super::missing::Search;
 use super::peer::{Failure, Peer, PeerState, PeerStatus};
 use super::sightings::Sightings;
 use super::view::View;
@@ -53,6 +54,7 @@ pub struct Shared {
     pub(super) failure: Mutex<(u64, Option<Failure>)>,
     pub(super) troubles: Mutex<Troubles>,
     pub(super) sightings: Mutex<Sightings>,
+    pub(super) search: Mutex<Search>,
     /// Cloned by each peer that waits for its commits to merge.
     pub(super) hurry: Arc<()>,
     view: Mutex<Arc<View>>,
@@ -97,6 +99,7 @@ impl Node {
             failure: Mutex::default(),
             troubles: Mutex::default(),
             sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),
+            search: Mutex::default(),
             hurry: Arc::default(),
             view: Mutex::new(Arc::new(View::read(replica, None)?)),
             refreshing: tokio::sync::Mutex::default(),
@@ -128,7 +131,10 @@ impl Node {
         if self.replica.is_depot() {
             tasks.push(self.retrying("merging", || self.lead_or_replay()).boxed());
             tasks.push(self.retrying("publishing", || self.publish_steps()).boxed());
+            tasks.push(self.retrying("seeking commits", || self.list_missing()).boxed());
         } else {
+            tasks.push(self.retrying("seeking commits", || self.help_search()).boxed());
+            tasks.push(self.retrying("seeking commits", || self.speak_up_if_stranded()).boxed());
             tasks.push(self.retrying("following mainline", || self.follow()).boxed());
         }
         join_all(tasks).await;

@@ -48,6 +48,9 @@ pub struct PeerState {
     pub pulling: BTreeSet<CommitId>,
     /// Commits of revoked authors, which are taken only if other work needs them.
     pub withheld: BTreeSet<CommitId>,
+    /// Commits that it seeks for the depots.
+    pub sought: BTreeSet<CommitId>,
+    pub is_behind: bool,
     /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
     pub plan: Vec<PlanStep>,
     pub planned: Option<(MainlineId, MainlineId)>,
@@ -71,6 +74,9 @@ pub struct Told {
     pub mirrored: Option<(MainlineId, Instant)>,
     pub policy: crate::replica::Policy,
     pub twin: Option<CommitId>,
+    pub sought: BTreeSet<CommitId>,
+    /// Those that the peer seeks and has been offered.
+    pub found: BTreeSet<CommitId>,
 }
 
 /// An error that several waiters can each be given.

@@ -32,11 +32,7 @@ impl Node {
 
     /// A depot that lacks part of a van's mainline may have lost it with its disk or with its leader.
     async fn make_up_for(&self, depot: &Peer) -> Result<()> {
-        let lacks_some = |view: &View| {
-            let state = depot.state();
-            let is_apart = state.commits() <= view.commits || view.has_fork || state.out_of_reach.is_some();
-            state.news_heard > 0 && state.mainline() != view.mainline && is_apart
-        };
+        let lacks_some = |view: &View| depot.lacks_some_of(view);
         let before = self
             .until(Some(depot), |view| lacks_some(view).then(|| (depot.state().mainline(), view.has_fork)))
             .await;

@@ -70,7 +70,7 @@ impl Node {
     }
 
     /// The commits that others in the inbox wait for.
-    async fn needed(&self) -> Result<Vec<CommitId>> {
+    pub(super) async fn needed(&self) -> Result<Vec<CommitId>> {
         self.work(|node| {
             let session = node.replica.session()?;
             let waiting = Inbox::read(&session, current(&session)?.mainline.ledger)?.waiting;
@@ -84,8 +84,8 @@ impl Node {
             return Ok(());
         }
         let _claim = self.claim(peer, id).await;
-        let is_twin = peer.state().twin == Some(id);
-        if !self.write(move |node| node.lacks(id, is_twin)).await? {
+        let is_wanted_anyway = peer.state().twin == Some(id) || self.is_sought(id);
+        if !self.write(move |node| node.lacks(id, is_wanted_anyway)).await? {
             return Ok(());
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
@@ -101,11 +101,11 @@ impl Node {
         Ok(())
     }
 
-    fn lacks(&self, id: CommitId, is_twin: bool) -> Result<bool> {
+    fn lacks(&self, id: CommitId, is_wanted_anyway: bool) -> Result<bool> {
         let session = self.replica.session()?;
         let is_merged = current(&session)?.mainline.ledger.has_merged(&session, id)?;
         if !tables::COMMITS.has(&session, &id)? {
-            return Ok(!is_merged || is_twin || self.replica.is_depot());
+            return Ok(!is_merged || is_wanted_anyway || self.replica.is_depot());
         }
         // A restored replica may hold, as local work, a commit that it went on to share.
         if !is_merged && !tables::INBOX.has(&session, &id)? {
@@ -195,7 +195,7 @@ impl Node {
         let Err(refusal) = self.view().roster.standing(&commit.certificate) else { return Ok(()) };
         let id = commit.id();
         peer.state().withheld.insert(id);
-        if peer.is_depot() || self.needed().await?.contains(&id) {
+        if peer.is_depot() || self.is_sought(id) || self.needed().await?.contains(&id) {
             peer.state().withheld.remove(&id);
             return Ok(());
         }

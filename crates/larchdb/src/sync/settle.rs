@@ -67,6 +67,10 @@ impl Node {
         }
         if has_branch {
             self.write(|node| node.update_branch(true)).await?;
+            if follows && self.speak_up_now().await? {
+                self.round(peer, follows).await?;
+                self.write(|node| node.update_branch(true)).await?;
+            }
         }
         let view = self.view();
         // The peer notes how this replica stood at parting.
@@ -84,9 +88,9 @@ impl Node {
 
     async fn round(&self, peer: &Peer, follows: bool) -> Result<()> {
         if self.replica.is_depot() && !follows {
-            while !self.view().is_published() {
-                self.write(Node::publish_next).await?;
-            }
+            self.write(Node::publish_all).await?;
+        } else {
+            self.look_for(self.sought_upstream()).await?;
         }
         self.announce(peer, &self.view());
         let Settled { news_sent } = ask::<Result<_, Refusal>>(&peer.caller, &Request::Settle).await??;

@@ -27,21 +27,22 @@ const LULL: Duration = Duration::from_millis(500);
 impl Node {
     pub(super) async fn tend_branch(&self) -> Result<()> {
         let mut seals = Budget::new(SEAL_BURST, SEAL_EVERY);
-        let mut tended = None;
-        let name = self.replica.name();
-        let fingerprint = |view: &View| {
-            let own = view
-                .inbox
-                .iter()
-                .filter(|(_, commit)| *commit.author == *name)
-                .map(|(id, _)| *id)
-                .collect_vec();
-            (view.mainline, view.branch, own, self.mirrored_word())
+        let mut tended: Option<(Arc<View>, Option<MainlineId>)> = None;
+        let is_alike = |old: &View, new: &View| {
+            old.sequence == new.sequence
+                || (old.mainline, old.branch) == (new.mainline, new.branch)
+                    && old.inbox_of(self.replica.name()).eq(new.inbox_of(self.replica.name()))
         };
         loop {
-            self.until(None, |view| (tended != Some(fingerprint(view))).then_some(())).await;
+            self.until(None, |view| {
+                let is_tended = tended
+                    .as_ref()
+                    .is_some_and(|(old, word)| is_alike(old, view) && *word == self.mirrored_word());
+                (!is_tended).then_some(())
+            })
+            .await;
             let may_seal = self.wait_to_seal(&mut seals, tended.is_none()).await;
-            let before = fingerprint(&self.view());
+            let before = (self.view(), self.mirrored_word());
             self.write(move |node| node.update_branch(may_seal)).await?;
             // Anything that came meanwhile is left for the next round.
             tended = Some(before);

@@ -97,6 +97,11 @@ impl View {
         })
     }
 
+    /// The commits in the inbox that `author` made.
+    pub fn inbox_of(&self, author: &str) -> impl Iterator<Item = CommitId> {
+        self.inbox.iter().filter(move |(_, commit)| *commit.author == *author).map(|(id, _)| *id)
+    }
+
     pub fn has_saves(&self) -> bool {
         self.branch.is_some_and(|branch| branch.open_slot.is_some())
     }

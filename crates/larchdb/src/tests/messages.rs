@@ -49,6 +49,8 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         mirrored: Some(from),
         twin: Some(id),
         policy: Policy::read(&session).ok(),
+        sought: Some([id].into()),
+        is_behind: Some(true),
     };
     let package = |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo }));
     let parcel = head.claim.parcel.unwrap();

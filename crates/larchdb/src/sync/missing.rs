@@ -1,0 +1,146 @@
+//! Finding commits that were in a mainline, and that the depots have since lost.
+//!
+//! A van whose mainline no depot covers makes a commit on it. That travels like any other, and waits at a
+//! depot for what is missing. The depot's list of those spreads outwards, and whoever holds one offers it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use super::peer::Peer;
+use super::view::View;
+use crate::Result;
+use crate::history::{CommitId, tables};
+use crate::replica::{HeadEdit, current, held};
+
+/// Commits arrive out of order, so one is missing only if it is awaited at two looks in a row.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// Depots that are only slow, or parted for a moment, catch up within this.
+const STRANDED_AFTER: Duration = Duration::from_secs(60);
+pub const MOST_SOUGHT: usize = 4096;
+
+/// The commits that depots lack and wait for.
+#[derive(Clone, Default, PartialEq)]
+pub struct Search {
+    /// Those that are not here either.
+    pub sought: BTreeSet<CommitId>,
+    pub found: BTreeSet<CommitId>,
+}
+
+impl Node {
+    pub(super) async fn list_missing(&self) -> Result<()> {
+        let mut before = BTreeSet::new();
+        loop {
+            self.until(None, |view| (!before.is_empty() || !view.inbox.is_empty()).then_some(())).await;
+            sleep(LOOK_EVERY).await;
+            let (needed, view) = (self.needed().await?, self.view());
+            let missing = needed.into_iter().filter(|id| !view.inbox.contains_key(id)).collect();
+            let sought = before.intersection(&missing).copied().take(MOST_SOUGHT).collect();
+            self.set_search(Search { sought, ..Search::default() });
+            before = missing;
+        }
+    }
+
+    pub(super) async fn help_search(&self) -> Result<()> {
+        let mut looked = None;
+        loop {
+            let question = |view: &View| {
+                let asked = self.sought_upstream();
+                Some((view.sequence, asked)).filter(|(_, asked)| !asked.is_empty())
+            };
+            looked = self.until(None, |view| Some(question(view)).filter(|now| *now != looked)).await;
+            self.look_for(looked.clone().unwrap_or_default().1).await?;
+        }
+    }
+
+    pub(super) async fn look_for(&self, asked: BTreeSet<CommitId>) -> Result<()> {
+        let mut search = Search::default();
+        if !asked.is_empty() {
+            let sorting = self.work(move |node| -> Result<Search> {
+                let session = node.replica.session()?;
+                for id in asked {
+                    let is_here = tables::COMMITS.has(&session, &id)?;
+                    if is_here { &mut search.found } else { &mut search.sought }.insert(id);
+                }
+                Ok(search)
+            });
+            search = sorting.await?;
+        }
+        self.set_search(search);
+        Ok(())
+    }
+
+    pub(super) fn sought_upstream(&self) -> BTreeSet<CommitId> {
+        self.upstream().iter().flat_map(|peer| peer.state().sought.clone()).take(MOST_SOUGHT).collect()
+    }
+
+    pub(super) fn is_sought(&self, id: CommitId) -> bool {
+        self.search.lock().sought.contains(&id)
+    }
+
+    fn set_search(&self, search: Search) {
+        if *self.search.lock() != search {
+            tracing::debug!(?search.sought, ?search.found, "missing commits are sought");
+            *self.search.lock() = search;
+            self.wake();
+        }
+    }
+
+    pub(super) async fn speak_up_if_stranded(&self) -> Result<()> {
+        let stranded_on = |view: &View| self.is_stranded(view).then_some(view.mainline);
+        let mainline = self.until(None, stranded_on).await;
+        let freed = || self.until(None, |view| (stranded_on(view) != Some(mainline)).then_some(()));
+        if timeout(STRANDED_AFTER, freed()).await.is_err() && self.write(Node::commit_on_mainline).await? {
+            freed().await;
+        }
+        Ok(())
+    }
+
+    /// The same in a one-off sync, which goes by the age of the mainline. True if there is a commit to send.
+    pub(super) async fn speak_up_now(&self) -> Result<bool> {
+        if !self.is_stranded(&self.view()) {
+            return Ok(false);
+        }
+        self.write(|node| {
+            let age = current(&node.replica.session()?)?.arrived.abs_diff(node.replica.now());
+            Ok(age >= STRANDED_AFTER.as_secs() && node.commit_on_mainline()?)
+        })
+        .await
+    }
+
+    fn is_stranded(&self, view: &View) -> bool {
+        let upstream = self.upstream();
+        !upstream.is_empty() && upstream.iter().all(|peer| peer.lacks_some_of(view))
+    }
+
+    /// Sees to it that a commit in the inbox was made on the current mainline. False if that must wait
+    /// for the branch, whose saves are sealed only when it is safe.
+    fn commit_on_mainline(&self) -> Result<bool> {
+        let _commits = self.replica.lock_commits()?;
+        let mut edit = HeadEdit::begin(&self.replica, self.replica.default_branch())?;
+        let mainline = current(&edit.session)?.mainline;
+        for id in tables::INBOX.keys(&edit.session)? {
+            let commit = held(&edit.session, id)?.commit;
+            if commit.mainline == mainline.id() && commit.summary.author == self.replica.name() {
+                return Ok(true);
+            }
+        }
+        if edit.head.mainline != mainline || edit.head.has_saves() {
+            return Ok(false);
+        }
+        tracing::debug!(mainline = ?mainline.id(), "a van tells depots of a mainline that they lack");
+        edit.commit("Report a mainline that no depot in reach has", Vec::new())?;
+        edit.finish().map(|_| true)
+    }
+}
+
+impl Peer {
+    /// Whether its mainline seems to lack commits of ours. One that is ahead shows it when it is fetched.
+    pub fn lacks_some_of(&self, view: &View) -> bool {
+        let state = self.state();
+        let is_apart = state.commits() <= view.commits || view.has_fork || state.out_of_reach.is_some();
+        state.news_heard > 0 && state.mainline() != view.mainline && is_apart
+    }
+}
