@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use itertools::{EitherOrBoth, Itertools};
+use rayon::prelude::*;
 
 /// How much of a stream is held in memory at once, in bytes.
 pub const BATCH_WEIGHT: usize = 48 << 20;
@@ -26,6 +27,19 @@ pub fn batches<T, E>(
         }
         (!batch.is_empty()).then_some(Ok(batch))
     })
+}
+
+/// Maps `tasks` in order, on all cores if `is_shared`. Small jobs are quicker on the caller's thread.
+pub fn map_if_shared<T: Send, U: Send, E: Send>(
+    is_shared: bool,
+    tasks: Vec<T>,
+    work: impl Fn(T) -> Result<U, E> + Send + Sync,
+) -> Result<Vec<U>, E> {
+    if is_shared && tasks.len() > 1 {
+        tasks.into_par_iter().with_max_len(1).map(work).collect()
+    } else {
+        tasks.into_iter().map(work).collect()
+    }
 }
 
 /// Pairs up the items of two ascending streams. An error in either comes out at once.

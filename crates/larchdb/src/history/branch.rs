@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::change::Measured;
 use super::index::Writers;
-use super::latest_writes::{Contest, keys_of, writes_by_key};
+use super::latest_writes::Contest;
+use super::merge_pass::merge_writes;
 use super::sight::Sight;
 use super::{Change, Commit, CommitId, HeldCommit, Mainline, Side, State, Stored, Summary, Version};
 use crate::Result;
@@ -55,7 +56,7 @@ impl BranchHead {
 
     /// Every commit on the branch that its mainline lacks.
     pub fn pending(&self, session: &Session, fresh: &[HeldCommit]) -> Result<BTreeSet<CommitId>> {
-        beyond(&mut Sight::new(session, fresh), self.mainline, &self.tips)
+        beyond(&Sight::new(session, fresh), self.mainline, &self.tips)
     }
 
     /// Folds the saves into a commit, which the caller must store along with the head.
@@ -97,10 +98,10 @@ impl BranchHead {
         tips: &[CommitId],
     ) -> Result<BranchHead> {
         debug_assert!(!self.has_saves());
-        let mut sight = Sight::new(session, fresh).within(mainline.ledger);
-        let pending = beyond(&mut sight, mainline, &[&self.tips, tips].concat())?;
-        let (mut version, applied) = if mainline == self.mainline {
-            (self.sealed, beyond(&mut sight, mainline, &self.tips)?)
+        let sight = Sight::new(session, fresh).within(mainline.ledger);
+        let pending = beyond(&sight, mainline, &[&self.tips, tips].concat())?;
+        let (version, applied) = if mainline == self.mainline {
+            (self.sealed, beyond(&sight, mainline, &self.tips)?)
         } else {
             (mainline.version, BTreeSet::new())
         };
@@ -108,22 +109,16 @@ impl BranchHead {
         let new = new.collect::<Result<Vec<_>>>()?;
         let mainline_moved = new.iter().any(|held| held.ledger != mainline.ledger);
 
-        let earlier_writers = Writers::direct(&mut sight, applied)?;
-        for batch in writes_by_key(session, &new) {
-            let batch = batch?;
-            let keys = keys_of(&batch);
-            let earlier = earlier_writers.of(session, &keys)?;
+        let earlier_writers = Writers::direct(&sight, applied)?;
+        let sight = &sight;
+        let version = merge_writes(sight, version, &new, &earlier_writers, None, |keys, contests| {
             let mut on_mainline =
-                if mainline_moved { mainline.version.states(session, &keys)? } else { Vec::new() }
-                    .into_iter();
-            let states = batch.into_iter().zip(earlier).map(|(writes, earlier)| {
-                let contest = Contest { writes, earlier };
-                let unseen =
-                    on_mainline.next().map(|state| unseen_sides(&mut sight, &contest, mainline, &state));
-                contest.settle(&mut sight, unseen.transpose()?.unwrap_or_default(), None)
-            });
-            version = version.apply(session, states)?;
-        }
+                if mainline_moved { mainline.version.states(session, keys)? } else { Vec::new() }.into_iter();
+            Ok(contests.into_iter().map(move |contest| {
+                let unseen = on_mainline.next().map(|state| unseen_sides(sight, &contest, mainline, &state));
+                contest.settle(sight, unseen.transpose()?.unwrap_or_default(), None)
+            }))
+        })?;
         Ok(BranchHead {
             mainline,
             tips: sight.latest(pending)?,
@@ -135,7 +130,7 @@ impl BranchHead {
 }
 
 /// `tips` and their ancestors, less those in `mainline`.
-fn beyond(sight: &mut Sight, mainline: Mainline, tips: &[CommitId]) -> Result<BTreeSet<CommitId>> {
+fn beyond(sight: &Sight, mainline: Mainline, tips: &[CommitId]) -> Result<BTreeSet<CommitId>> {
     let (mut found, mut frontier) = (BTreeSet::new(), tips.to_vec());
     while let Some(id) = frontier.pop() {
         if !found.contains(&id) && !mainline.ledger.lists(sight.session, id)? {
@@ -149,7 +144,7 @@ fn beyond(sight: &mut Sight, mainline: Mainline, tips: &[CommitId]) -> Result<BT
 /// The sides of a key's state on mainline that no pending write replaced. Only a depot knows who
 /// wrote them, so this goes by values, and a branch's view is provisional until a depot merges it.
 fn unseen_sides(
-    sight: &mut Sight,
+    sight: &Sight,
     contest: &Contest,
     mainline: Mainline,
     on_mainline: &State,

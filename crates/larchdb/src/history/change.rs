@@ -1,7 +1,7 @@
 //! A change, stored as two versions whose difference it is.
 
 use bytes::Bytes;
-use larch_tree::{Hash, KeyRange, Nodes, Tree};
+use larch_tree::{Hash, KeyRange, Nodes, Tree, Value};
 
 use super::{Update, Version};
 use crate::Result;
@@ -74,6 +74,28 @@ impl Change {
         let update =
             |(key, old, new): (&Bytes, _, _)| (old != new).then(|| Update { key: key.clone(), old, new });
         Ok(itertools::izip!(sorted_keys, old, new).map(update).collect())
+    }
+
+    /// Whether it changes each of `sorted_keys`. No large value is read.
+    pub fn touches(&self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<bool>> {
+        let mut touched = vec![false; sorted_keys.len()];
+        let (before, after) = (self.before, self.after);
+        for (old, new) in [(before.contents, after.contents), (before.conflicts, after.conflicts)] {
+            if old == new {
+                continue;
+            }
+            let (old, new) =
+                (old.get_many_unloaded(nodes, sorted_keys)?, new.get_many_unloaded(nodes, sorted_keys)?);
+            for (is_touched, old, new) in itertools::izip!(&mut touched, old, new) {
+                *is_touched |= match (old, new) {
+                    (None, None) => false,
+                    (Some(Value::Small(old)), Some(Value::Small(new))) => old != new,
+                    (Some(Value::Large(old)), Some(Value::Large(new))) => old.hash != new.hash,
+                    _ => true,
+                };
+            }
+        }
+        Ok(touched)
     }
 
     pub fn reversed(self) -> Change {

@@ -21,7 +21,7 @@ struct FieldWrite<'a> {
 
 /// `None` if two writes changed one field differently. `writes` ascend, and are all those to the key
 /// that some latest write had not seen.
-pub fn merge_fields(sight: &mut Sight, writes: &[(CommitId, Update)]) -> Result<Option<Bytes>> {
+pub fn merge_fields(sight: &Sight, writes: &[(CommitId, Update)]) -> Result<Option<Bytes>> {
     let settled = writes.iter().map(|(commit, update)| match (&update.old, &update.new) {
         (State::Settled(old), State::Settled(new)) => {
             Some(FieldWrite { commit: *commit, old: old.as_deref(), new: new.as_deref() })
@@ -33,7 +33,7 @@ pub fn merge_fields(sight: &mut Sight, writes: &[(CommitId, Update)]) -> Result<
     Ok(merged.filter(|value| value.len() <= larch_tree::MAX_VALUE).map(Bytes::from))
 }
 
-fn merge(sight: &mut Sight, writes: &[FieldWrite], depth: usize) -> Result<Option<Option<Vec<u8>>>> {
+fn merge(sight: &Sight, writes: &[FieldWrite], depth: usize) -> Result<Option<Option<Vec<u8>>>> {
     let changes = writes.iter().filter(|write| write.old != write.new).copied().collect_vec();
     let deciding = if changes.is_empty() { writes } else { &changes };
     let latest = sight.latest(deciding.iter().map(|write| write.commit))?;

@@ -4,48 +4,128 @@
 //! a new commit is checked only against the runs that hold commits it had not seen.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use bytes::Bytes;
-use larch_store::Session;
-use larch_tree::{Edit, Nodes, Tree};
+use itertools::Itertools;
+use larch_tree::{Edit, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::latest_writes::KeyWrites;
 use super::sight::Sight;
+use super::writes::Write;
 use super::{Change, CommitId, Stored, tables};
-use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
-/// Maps each key that `commits` wrote to the positions of its writers in that list. A lone commit's change
-/// says that already, so its run is empty, and only ends the search for it.
+/// So many fit in an entry of a leaf.
+const WRITES_PER_PAGE: usize = 256;
+
+/// The writes of `commits`, as pages in key order. A page stands under its last key. It holds the fingerprint
+/// of each write's key, and then the position of each write's commit in the list. A bulk load has no pages,
+/// so its run only ends the search for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     commits: Vec<CommitId>,
     #[serde(skip)]
-    writers: Tree,
+    pages: Tree,
 }
 
 impl Stored for Run {
     fn trees(&mut self) -> Vec<&mut Tree> {
-        vec![&mut self.writers]
+        vec![&mut self.pages]
     }
+}
+
+type Fingerprint = [u8; 4];
+
+fn fingerprint(key: &[u8]) -> Fingerprint {
+    (xxhash_rust::xxh3::xxh3_64(key) as u32).to_le_bytes()
 }
 
 impl Run {
     pub(super) fn new(commits: Vec<CommitId>) -> Run {
-        Run { commits, writers: Tree::EMPTY }
+        Run { commits, pages: Tree::EMPTY }
     }
 
-    pub(super) fn extend(&mut self, nodes: &dyn Nodes, batch: &[KeyWrites]) -> Result<()> {
-        if self.commits.len() == 1 {
-            return Ok(());
+    /// The bytes that a position takes: none if there is one commit.
+    fn position_width(&self) -> usize {
+        self.commits.len().next_power_of_two().ilog2().div_ceil(8) as usize
+    }
+
+    /// The pages for a [`Part`](super::writes::Part).
+    pub(super) fn pages_of(&self, mut writes: &[Write]) -> Vec<Edit> {
+        let (mut pages, width) = (Vec::new(), self.position_width());
+        while let Some(last) = writes.iter().take(WRITES_PER_PAGE).next_back() {
+            let page;
+            (page, writes) = writes.split_at(writes.partition_point(|it| it.update.key <= last.update.key));
+            let fingerprints = page.iter().flat_map(|write| fingerprint(&write.update.key));
+            let positions = page.iter().flat_map(|it| it.position.to_le_bytes().into_iter().take(width));
+            pages.push(Edit::put(last.update.key.to_vec(), fingerprints.chain(positions).collect_vec()));
         }
-        let edit = |writes: &KeyWrites| {
-            let positions: Vec<usize> = writes.iter().map(|write| write.position).collect();
-            Ok(Edit { key: writes[0].update.key.clone(), value: Some(encode(&positions)) })
-        };
-        self.writers = self.writers.apply(nodes, batch.iter().map(edit))?;
+        pages
+    }
+
+    pub(super) fn extend(&mut self, nodes: &dyn Nodes, pages: impl Iterator<Item = Edit>) -> Result<()> {
+        self.pages = self.pages.apply(nodes, pages.map(Ok))?;
         Ok(())
+    }
+
+    /// Adds each commit that may have written one of the keys to that key's list.
+    fn search(&self, nodes: &dyn Nodes, sought: &Sought, found: &mut [Vec<CommitId>]) -> Result<()> {
+        let (mut keys, width) = (sought.keys, self.position_width());
+        while let Some(key) = keys.first() {
+            let rest = KeyRange { start: Bound::Included(key.clone()), end: Bound::Unbounded };
+            let Some((last, page)) = self.pages.range(nodes, rest).next().transpose()? else { break };
+            let first = sought.keys.len() - keys.len();
+            keys = &keys[keys.partition_point(|key| *key <= last)..];
+            let on_page = first..sought.keys.len() - keys.len();
+
+            let count = page.len() / (size_of::<Fingerprint>() + width);
+            let (fingerprints, positions) = page.split_at(count * size_of::<Fingerprint>());
+            for (write, fingerprint) in fingerprints.as_chunks().0.iter().enumerate() {
+                for index in sought.matches(*fingerprint).filter(|index| on_page.contains(index)) {
+                    let position = positions[write * width..][..width].iter().rev();
+                    let position = position.fold(0, |high, &low| high << 8 | usize::from(low));
+                    let writer = self.commits.get(position);
+                    found[index].push(*writer.ok_or_else(|| Error::Malformed("index entry".into()))?);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Ascending keys, by fingerprint. Whole pages are tested against them, so a miss must cost next to nothing.
+struct Sought<'a> {
+    keys: &'a [Bytes],
+    /// A bit for each value of a fingerprint's first two bytes.
+    filter: [u64; 1 << 10],
+    sorted: Vec<(Fingerprint, usize)>,
+}
+
+impl<'a> Sought<'a> {
+    fn new(keys: &'a [Bytes]) -> Sought<'a> {
+        let sorted = keys.iter().map(|key| fingerprint(key)).zip(0..).sorted_unstable().collect_vec();
+        let mut filter = [0; _];
+        for (word, bit) in sorted.iter().map(|(fingerprint, _)| Sought::bit_of(*fingerprint)) {
+            filter[word] |= bit;
+        }
+        Sought { keys, filter, sorted }
+    }
+
+    fn bit_of([low, high, ..]: Fingerprint) -> (usize, u64) {
+        let bit = usize::from(u16::from_le_bytes([low, high]));
+        (bit / 64, 1 << (bit % 64))
+    }
+
+    /// The indexes of the keys with that fingerprint.
+    fn matches(&self, fingerprint: Fingerprint) -> impl Iterator<Item = usize> {
+        let (word, bit) = Sought::bit_of(fingerprint);
+        let candidates = if self.filter[word] & bit == 0 {
+            &[]
+        } else {
+            &self.sorted[self.sorted.partition_point(|(own, _)| *own < fingerprint)..]
+        };
+        candidates.iter().take_while(move |(own, _)| *own == fingerprint).map(|(_, index)| *index)
     }
 }
 
@@ -57,41 +137,46 @@ pub struct Writers {
 
 impl Writers {
     /// The result may also report commits that share a run with one of `commits`.
-    pub fn indexed(sight: &mut Sight, mut commits: BTreeSet<CommitId>) -> Result<Writers> {
-        let (mut runs, mut lone) = (Vec::new(), Vec::new());
+    pub fn indexed(sight: &Sight, mut commits: BTreeSet<CommitId>) -> Result<Writers> {
+        let (mut runs, mut unindexed) = (Vec::new(), Vec::new());
         let mut newest_first = tables::RUNS.all(sight.session);
         while !commits.is_empty()
             && let Some((_, run)) = newest_first.next().transpose()?
         {
             match run.commits.iter().filter(|id| commits.remove(id)).count() {
                 0 => {}
-                _ if run.commits.len() == 1 => lone.extend(run.commits),
+                _ if run.pages.is_empty() => unindexed.extend(run.commits),
                 _ => runs.push(run),
             }
         }
-        commits.extend(lone);
+        commits.extend(unindexed);
         Ok(Writers { runs, ..Writers::direct(sight, commits)? })
     }
 
     /// Reads the commits' own changes, so the result reports no others.
-    pub fn direct(sight: &mut Sight, commits: BTreeSet<CommitId>) -> Result<Writers> {
+    pub fn direct(sight: &Sight, commits: BTreeSet<CommitId>) -> Result<Writers> {
         let unindexed = commits.into_iter().map(|id| Ok((id, sight.commit(id)?.change)));
         Ok(Writers { runs: Vec::new(), unindexed: unindexed.collect::<Result<_>>()? })
     }
 
     /// The writers of each of `sorted_keys`.
-    pub fn of(&self, session: &Session, sorted_keys: &[Bytes]) -> Result<Vec<Vec<CommitId>>> {
+    pub fn of(&self, sight: &Sight, sorted_keys: &[Bytes]) -> Result<Vec<Vec<CommitId>>> {
         let mut found = vec![Vec::new(); sorted_keys.len()];
-        for run in &self.runs {
-            for (writers, entry) in found.iter_mut().zip(run.writers.get_many(session, sorted_keys)?) {
-                for position in entry.map_or(Ok(Vec::new()), |entry| decode::<Vec<usize>>(&entry))? {
-                    writers.push(*run.commits.get(position).ok_or(Error::Malformed("index entry".into()))?);
+        if !self.runs.is_empty() {
+            let sought = Sought::new(sorted_keys);
+            self.runs.iter().try_for_each(|run| run.search(sight.session, &sought, &mut found))?;
+        }
+        // Two keys can share a fingerprint, so the commit's change has the last word.
+        for (writers, key) in found.iter_mut().zip(sorted_keys.chunks(1)) {
+            for id in std::mem::take(writers) {
+                if sight.commit(id)?.change.touches(sight.session, key)? == [true] {
+                    writers.push(id);
                 }
             }
         }
         for (id, change) in &self.unindexed {
-            for (writers, update) in found.iter_mut().zip(change.updates_of(session, sorted_keys)?) {
-                writers.extend(update.map(|_| *id));
+            for (writers, is_writer) in found.iter_mut().zip(change.touches(sight.session, sorted_keys)?) {
+                writers.extend(is_writer.then_some(*id));
             }
         }
         Ok(found)

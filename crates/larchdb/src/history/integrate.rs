@@ -7,11 +7,11 @@ use larch_store::Session;
 use larch_tree::Hash;
 
 use super::index::{Run, Writers};
-use super::latest_writes::{Contest, keys_of, writes_by_key};
 use super::ledger::LedgerDifference;
+use super::merge_pass::merge_writes;
 use super::sight::Sight;
-use super::{CommitId, HeldCommit, Ledger, Mainline, tables};
-use crate::{Error, Result};
+use super::{CommitId, HeldCommit, Ledger, Mainline, held, tables};
+use crate::Result;
 
 /// The inbox, sorted into what a mainline can take and what must wait.
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Inbox {
             if ledger.has_merged(session, id)? {
                 continue;
             }
-            let held = tables::COMMITS.get(session, &id)?.ok_or(Error::MissingChange(id))?;
+            let held = held(session, id)?;
             let mut missing = Vec::new();
             for needed in gaps.of(session, &held)?.lost.iter().chain(&held.commit.parents) {
                 if !accepted.contains(needed) && !ledger.lists(session, *needed)? {
@@ -84,7 +84,7 @@ pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) 
         return Ok((Mainline { version: only.change.after, ledger }, Run::new(vec![only.id])));
     }
 
-    let mut sight = Sight::new(session, commits).within(ledger);
+    let sight = Sight::new(session, commits).within(ledger);
     let (mut gaps, mut unseen) = (Gaps::new(mainline.ledger), BTreeSet::new());
     let mut revisited = BTreeSet::new();
     for held in commits {
@@ -101,19 +101,13 @@ pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) 
     for id in revisited {
         commits.push(HeldCommit::clone(&*sight.commit(id)?));
     }
-    let earlier_writers = Writers::indexed(&mut sight, unseen)?;
+    let earlier_writers = Writers::indexed(&sight, unseen)?;
 
     let mut run = Run::new(commits.iter().map(|held| held.id).collect());
-    let mut version = mainline.version;
-    for batch in writes_by_key(session, &commits) {
-        let batch = batch?;
-        run.extend(session, &batch)?;
-        let earlier = earlier_writers.of(session, &keys_of(&batch))?;
-        let contests = batch.into_iter().zip(earlier).map(|(writes, earlier)| Contest { writes, earlier });
-        version = version.apply(
-            session,
-            contests.map(|contest| contest.settle(&mut sight, Vec::new(), Some(mainline.ledger))),
-        )?;
-    }
+    let is_indexed = !matches!(&commits[..], [only] if only.commit.bulk);
+    let (sight, index) = (&sight, is_indexed.then_some(&mut run));
+    let version = merge_writes(sight, mainline.version, &commits, &earlier_writers, index, |_, contests| {
+        Ok(contests.into_iter().map(move |contest| contest.settle(sight, Vec::new(), Some(mainline.ledger))))
+    })?;
     Ok((Mainline { version, ledger }, run))
 }

@@ -5,61 +5,33 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_tree::Nodes;
 
 use super::fields::merge_fields;
 use super::sight::Sight;
-use super::{CommitId, HeldCommit, Ledger, Side, State, Update, Writers};
-use crate::streams::batches;
-use crate::{Error, Result};
-
-/// One commit's write to a key.
-pub struct Write {
-    /// Where the commit stands in the list that was given to [`writes_by_key`].
-    pub position: usize,
-    pub commit: CommitId,
-    pub update: Update,
-}
-
-/// The writes to one key. There is at least one.
-pub type KeyWrites = Vec<Write>;
-
-/// All the writes of `commits`, in one pass, grouped by key and cut into batches.
-#[expect(clippy::result_large_err, reason = "that is how `coalesce` takes back a pair")]
-pub fn writes_by_key<'a>(
-    nodes: &'a dyn Nodes,
-    commits: &'a [HeldCommit],
-) -> impl Iterator<Item = Result<Vec<KeyWrites>>> {
-    let streams = commits.iter().enumerate().map(|(position, held)| {
-        held.change.updates(nodes).map_ok(move |update| Write { position, commit: held.id, update })
-    });
-    let by_key = streams
-        .kmerge_by(|left, right| match (left, right) {
-            (Ok(left), Ok(right)) => (&left.update.key, left.position) < (&right.update.key, right.position),
-            (left, _) => left.is_err(),
-        })
-        .map_ok(|write| vec![write])
-        .coalesce(|left, right| match (left, right) {
-            (Ok(mut left), Ok(right)) if left[0].update.key == right[0].update.key => {
-                left.extend(right);
-                Ok(Ok(left))
-            }
-            apart => Err(apart),
-        });
-    batches(by_key, |writes| writes.iter().map(|write| write.update.weight()).sum())
-}
-
-pub fn keys_of(batch: &[KeyWrites]) -> Vec<Bytes> {
-    batch.iter().map(|writes| writes[0].update.key.clone()).collect()
-}
+use super::writes::{Part, Write};
+use super::{CommitId, Ledger, Side, State, Update, Writers};
+use crate::Result;
 
 /// Everything known to have written one key: the commits being merged, and earlier ones.
 pub struct Contest {
-    pub writes: KeyWrites,
+    /// There is at least one.
+    pub writes: Vec<Write>,
     pub earlier: Vec<CommitId>,
 }
 
 impl Contest {
+    /// A contest for each key of `part`, with no earlier writers yet.
+    pub fn among(part: Part) -> Vec<Contest> {
+        let mut contests: Vec<Contest> = Vec::with_capacity(part.len());
+        for write in part {
+            match contests.last_mut().filter(|last| *last.key() == write.update.key) {
+                Some(contest) => contest.writes.push(write),
+                None => contests.push(Contest { writes: vec![write], earlier: Vec::new() }),
+            }
+        }
+        contests
+    }
+
     pub fn key(&self) -> &Bytes {
         &self.writes[0].update.key
     }
@@ -68,20 +40,21 @@ impl Contest {
         self.writes.iter().map(|write| write.commit).chain(self.earlier.iter().copied())
     }
 
-    pub fn update_by(&self, sight: &mut Sight, writer: CommitId) -> Result<Update> {
+    pub fn update_by(&self, sight: &Sight, writer: CommitId) -> Result<Update> {
         if let Some(write) = self.writes.iter().find(|write| write.commit == writer) {
             return Ok(write.update.clone());
         }
-        let updates =
-            sight.commit(writer)?.change.updates_of(sight.session, std::slice::from_ref(self.key()))?;
-        updates.into_iter().flatten().next().ok_or(Error::Malformed("index: it names a false writer".into()))
+        let (change, key) = (sight.commit(writer)?.change, self.key().clone());
+        let (old, new) =
+            (change.before.state(sight.session, &key)?, change.after.state(sight.session, &key)?);
+        Ok(Update { key, old, new })
     }
 
     /// The key's state: the values of its latest writes, and the sides in `also`. On mainline,
     /// `merged` is the ledger that holds the earlier writers, of which this may know only some.
     pub fn settle(
         mut self,
-        sight: &mut Sight,
+        sight: &Sight,
         mut also: Vec<Side>,
         merged: Option<Ledger>,
     ) -> Result<(Bytes, State)> {
@@ -107,7 +80,7 @@ impl Contest {
     /// Every write to the key that one of `latest` had not seen, ascending.
     fn diverging_writes(
         &self,
-        sight: &mut Sight,
+        sight: &Sight,
         latest: &[CommitId],
         merged: Option<Ledger>,
     ) -> Result<Vec<(CommitId, Update)>> {
@@ -121,9 +94,7 @@ impl Contest {
                 }
             }
             writers.extend(
-                Writers::indexed(sight, unseen)?
-                    .of(sight.session, std::slice::from_ref(self.key()))?
-                    .concat(),
+                Writers::indexed(sight, unseen)?.of(sight, std::slice::from_ref(self.key()))?.concat(),
             );
         }
         let mut writes = Vec::new();

@@ -8,7 +8,7 @@ use larch_tree::{Hash, Tree};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{CommitId, MainlineId};
+use super::{CommitId, HeldCommit, MainlineId};
 use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
@@ -137,6 +137,11 @@ fn from_record<V: Stored>(record: Record) -> Result<V> {
     }
     slots.into_iter().zip(record.trees).for_each(|(slot, tree)| *slot = tree);
     Ok(value)
+}
+
+/// A commit that must be here.
+pub fn held(session: &Session, id: CommitId) -> Result<HeldCommit> {
+    tables::COMMITS.get(session, &id)?.ok_or(Error::MissingChange(id))
 }
 
 /// The tables that hold history.

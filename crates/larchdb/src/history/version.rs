@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use itertools::EitherOrBoth;
+use itertools::{EitherOrBoth, Itertools};
 use larch_tree::{Difference, Edit, Hash, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -96,7 +96,39 @@ impl Version {
         range: KeyRange,
     ) -> impl Iterator<Item = Result<Update>> {
         let values = self.contents.diff(nodes, new.contents, range.clone());
-        let entries = self.conflicts.diff(nodes, new.conflicts, range);
+        self.updates(nodes, new, values, self.conflicts.diff(nodes, new.conflicts, range))
+    }
+
+    /// The same as [`diff`](Version::diff), by reading every key. It is for versions that share little, where
+    /// it is quicker, and reads less far ahead.
+    pub fn compare_all(
+        self,
+        nodes: &dyn Nodes,
+        new: Version,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<Update>> {
+        let compare = |old: Tree, new: Tree| {
+            let (old, new) = (old.range(nodes, range.clone()), new.range(nodes, range.clone()));
+            join(old, new, |old, new| old.0.cmp(&new.0)).filter_map_ok(|pair| match pair {
+                EitherOrBoth::Left((key, old)) => Some(Difference { key, old: Some(old), new: None }),
+                EitherOrBoth::Right((key, new)) => Some(Difference { key, old: None, new: Some(new) }),
+                EitherOrBoth::Both((_, old), (key, new)) => {
+                    (old != new).then_some(Difference { key, old: Some(old), new: Some(new) })
+                }
+            })
+        };
+        let values = compare(self.contents, new.contents);
+        self.updates(nodes, new, values, compare(self.conflicts, new.conflicts))
+    }
+
+    /// Puts together the differences of the contents and of the conflicts.
+    fn updates(
+        self,
+        nodes: &dyn Nodes,
+        new: Version,
+        values: impl Iterator<Item = larch_tree::Result<Difference>>,
+        entries: impl Iterator<Item = larch_tree::Result<Difference>>,
+    ) -> impl Iterator<Item = Result<Update>> {
         join(values, entries, |value, entry| value.key.cmp(&entry.key)).map(move |pair| match pair? {
             EitherOrBoth::Left(Difference { key, old, new }) => {
                 Ok(Update { key, old: State::Settled(old), new: State::Settled(new) })
@@ -127,11 +159,21 @@ impl Version {
         nodes: &dyn Nodes,
         states: impl Iterator<Item = Result<(Bytes, State)>>,
     ) -> Result<Version> {
+        let has_conflicts = !self.conflicts.is_empty();
+        self.apply_marked(nodes, states.map_ok(|(key, state)| (key, state, has_conflicts)))
+    }
+
+    /// [`apply`](Version::apply), for a caller that can say whether each key may be in conflict here.
+    pub fn apply_marked(
+        self,
+        nodes: &dyn Nodes,
+        states: impl Iterator<Item = Result<(Bytes, State, bool)>>,
+    ) -> Result<Version> {
         let mut conflicts = ConflictWriter { version: self, ..ConflictWriter::default() };
         let edits = states.map(|item| {
-            let (key, state) = item?;
-            if state.is_conflict() || !self.conflicts.is_empty() {
-                conflicts.set(nodes, &key, &state)?;
+            let (key, state, may_be_open) = item?;
+            if state.is_conflict() || may_be_open {
+                conflicts.set(nodes, &key, &state, may_be_open)?;
             }
             let value = match state {
                 State::Settled(value) => value,
@@ -155,10 +197,11 @@ struct ConflictWriter {
 }
 
 impl ConflictWriter {
-    fn set(&mut self, nodes: &dyn Nodes, key: &Bytes, state: &State) -> Result<()> {
-        let old = self.version.conflicts.get(nodes, key)?;
-        if let Some(old) = &old {
-            let names = conflict_entry::long_names(nodes, self.version.long_sides, old)?;
+    fn set(&mut self, nodes: &dyn Nodes, key: &Bytes, state: &State, may_be_open: bool) -> Result<()> {
+        let old = if may_be_open { self.version.conflicts.get_unloaded(nodes, key)? } else { None };
+        if let Some(old) = old.as_ref().filter(|_| !self.version.long_sides.is_empty()) {
+            let names =
+                conflict_entry::long_names(nodes, self.version.long_sides, &old.clone().load(nodes)?)?;
             self.long_sides.extend(names.into_iter().map(|name| (name, None)));
         }
         let new = match state {

@@ -8,9 +8,11 @@ use larch_store::Session;
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
-use super::revision::{find_commit, held};
+use super::revision::find_commit;
 use super::{Replica, Snapshot, current};
-use crate::history::{Change, CommitId, HeldCommit, MainlineId, Sight, Summary, Update, Writers, tables};
+use crate::history::{
+    Change, CommitId, HeldCommit, MainlineId, Sight, Summary, Update, Writers, held, tables,
+};
 use crate::{Error, Result};
 
 /// One commit in a log.
@@ -116,10 +118,10 @@ impl Snapshot {
                 commits_not_here += 1;
             }
         }
-        let writers =
-            Writers::indexed(&mut Sight::new(&self.session, &[]), searchable.keys().copied().collect())?;
+        let sight = Sight::new(&self.session, &[]);
+        let writers = Writers::indexed(&sight, searchable.keys().copied().collect())?;
         let mut writes = Vec::new();
-        for id in BTreeSet::from_iter(writers.of(&self.session, &key)?.concat()).into_iter().rev() {
+        for id in BTreeSet::from_iter(writers.of(&sight, &key)?.concat()).into_iter().rev() {
             if let Some(entry) = searchable.remove(&id) {
                 let update = held(&self.session, id)?.change.updates_of(&self.session, &key)?.remove(0);
                 writes.extend(update.map(|update| KeyWrite { entry, update }));

@@ -29,7 +29,7 @@ pub use mainline::Integrated;
 pub(crate) use mainline::{NEXT, SMALLEST_STEP, current, next_step};
 pub use members::Member;
 pub(crate) use retention::{MIRRORED, days};
-pub(crate) use revision::{base_for, held, retained};
+pub(crate) use revision::{base_for, retained};
 pub(crate) use settings::Policy;
 pub use settings::Settings;
 pub use snapshot::{Conflict, Origin, Snapshot};
@@ -37,6 +37,7 @@ pub use status::{Status, Waiting};
 pub use transaction::Transaction;
 pub use watch::{Changed, Watch};
 
+pub(crate) use crate::history::held;
 use crate::history::{BranchHead, Retained, Table, plain_record, tables};
 use crate::{Environment, Error, Result, names};
 

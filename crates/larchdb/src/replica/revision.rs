@@ -4,7 +4,7 @@ use itertools::Itertools;
 use larch_store::Session;
 
 use super::{Replica, Snapshot, current};
-use crate::history::{BranchHead, CommitId, HeldCommit, Mainline, MainlineId, tables};
+use crate::history::{BranchHead, CommitId, Mainline, MainlineId, held, tables};
 use crate::{Error, Result, names};
 
 const SHORTEST_PREFIX: usize = 4;
@@ -93,10 +93,6 @@ pub fn base_for(session: &Session, candidates: &[Mainline], tips: &[CommitId]) -
         return Ok(Some(*candidate));
     }
     Ok(None)
-}
-
-pub fn held(session: &Session, id: CommitId) -> Result<HeldCommit> {
-    tables::COMMITS.get(session, &id)?.ok_or(Error::MissingChange(id))
 }
 
 pub fn retained(session: &Session, id: MainlineId) -> Result<Option<Mainline>> {
