@@ -1,4 +1,4 @@
-//! The names of a store's files, and small files that are replaced whole.
+//! The names of a store's files, and small files that hold one value.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -13,7 +13,8 @@ use crate::{Access, Disk, DiskFile, Error, Result};
 
 const MAGIC: [u8; 8] = *b"larchdb\n";
 const FORMAT: u32 = 1;
-const MAX_SMALL_FILE: u64 = 4096;
+/// Each copy of a small file's contents has a sector to itself.
+const COPY_BYTES: usize = 4096;
 
 pub(crate) const SEGMENTS: &str = "segments";
 /// Holds only what running processes tell each other. Nothing in it outlives them.
@@ -75,10 +76,8 @@ impl Directory {
 
     /// Durably writes the next contents of a small file, which [`Directory::install`] puts in place.
     pub fn prepare(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        let mut bytes = postcard::to_extend(value, [&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
         let file = self.create_afresh(&format!("{name}.new"))?;
-        file.write_at(&bytes, 0)?;
+        file.write_at(&encode(value)?, 0)?;
         Ok(file.sync()?)
     }
 
@@ -87,27 +86,51 @@ impl Directory {
         self.sync_root()
     }
 
-    /// Reads a small file, if it is there.
-    pub fn load<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+    /// Durably writes two copies of `value` over those in a small file. A crash may leave one of each.
+    pub fn overwrite(&self, name: &str, access: Access, value: &impl Serialize) -> Result<()> {
+        let (file, mut bytes) = (self.open(name, access)?, encode(value)?);
+        // The file's length then stays the same, which spares the sync a write.
+        bytes.resize(bytes.len().next_multiple_of(64), 0);
+        file.write_at(&bytes, 0)?;
+        file.write_at(&bytes, COPY_BYTES as u64)?;
+        Ok(file.sync()?)
+    }
+
+    /// Reads a small file, if it is there. Of its sound copies, the greatest counts.
+    pub fn load<T: DeserializeOwned + Ord>(&self, name: &str) -> Result<Option<T>> {
         let corrupt = || self.corrupt(name, "bad checksum");
-        let bytes = match self.disk.read(&self.path(name), MAX_SMALL_FILE) {
+        let bytes = match self.disk.read(&self.path(name), 2 * COPY_BYTES as u64) {
             Err(error) if error.kind() == ErrorKind::FileTooLarge => return Err(corrupt()),
             outcome => unless_missing(outcome)?,
         };
         let Some(bytes) = bytes else { return Ok(None) };
-        let (format, payload) = (bytes.split_last_chunk())
-            .filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum)
-            .and_then(|(body, _)| body.strip_prefix(&MAGIC)?.split_first_chunk())
-            .ok_or_else(corrupt)?;
-        match u32::from_le_bytes(*format) {
-            FORMAT => postcard::from_bytes(payload).map(Some).map_err(|_| corrupt()),
-            newer => Err(Error::NewerFormat(newer)),
+        let mut greatest = None;
+        for (format, payload) in bytes.chunks(COPY_BYTES).filter_map(decode) {
+            if format != FORMAT {
+                return Err(Error::NewerFormat(format));
+            }
+            greatest = greatest.max(postcard::from_bytes(payload).ok());
         }
+        greatest.map(Some).ok_or_else(corrupt)
     }
 
     pub fn new(disk: Arc<dyn Disk>, root: &Path) -> Directory {
         Directory { disk, root: root.into() }
     }
+}
+
+fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = postcard::to_extend(value, [&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    Ok(bytes)
+}
+
+/// The format and the payload. Only the checksum tells where the payload of an unknown format ends.
+fn decode(copy: &[u8]) -> Option<(u32, &[u8])> {
+    let mut splits = (0..copy.len()).map(|len| copy.split_at(len));
+    let (body, _) = splits.find(|(body, rest)| rest.starts_with(&xxh3_64(body).to_le_bytes()))?;
+    let (format, payload) = body.strip_prefix(&MAGIC)?.split_first_chunk()?;
+    Some((u32::from_le_bytes(*format), payload))
 }
 
 fn unless_missing<T>(outcome: io::Result<T>) -> Result<Option<T>> {

@@ -122,8 +122,8 @@ impl Session {
         core.log.sync_to(end)?;
         outcome?;
         self.0.uncommitted.store(0, Relaxed);
-        if needs_folding && let Err(error) = Session::fold(core) {
-            tracing::warn!(%error, "could not fold the catalog; the next commit tries again");
+        if let Err(error) = if needs_folding { Session::fold(core) } else { core.log.look_ahead() } {
+            tracing::warn!(%error, "could not tidy the log; the next commit tries again");
         }
         Ok(())
     }

@@ -32,6 +32,7 @@ impl Roots {
             Err(Error::Full) => appender.catch_up()?,
             outcome => outcome?,
         }
+        appender.forget_spare();
         let (end, pinned) = (appender.end(), core.log.pinned()?);
         drop(appender);
         // Listed again, since a log that was sealed after the first listing may hold roots too.

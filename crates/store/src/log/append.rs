@@ -147,7 +147,8 @@ impl Appender<'_> {
         }
         self.log.reserve.provide_for(0)?;
         let step = options.log_step();
-        let generous = (2 * old).min(options.log_bytes + step).max(needed).next_multiple_of(step);
+        // The save that grows the log waits for the zeros, so they come a few at a time.
+        let generous = (old + old.min(4 * step)).max(needed).next_multiple_of(step);
         match write_zeros(file, old, generous, step) {
             Err(Error::Full) if size()? >= needed => size(),
             outcome => outcome.map(|()| generous),

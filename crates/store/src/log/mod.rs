@@ -8,10 +8,12 @@ mod frame;
 mod history;
 mod recover;
 mod rotate;
+mod spare;
 mod sync;
 mod tail;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Condvar, Mutex};
 
@@ -41,6 +43,8 @@ pub(crate) struct Log {
     /// Whether a thread of this process is syncing for the others.
     has_leader: Mutex<bool>,
     synced: Condvar,
+    /// How many this process has made.
+    commits: AtomicU64,
 }
 
 impl Log {

@@ -6,7 +6,7 @@ use parking_lot::{Condvar, Mutex};
 
 use super::append::{Appender, write_zeros};
 use super::frame::Survey;
-use super::rotate::read_head;
+use super::rotate::{read_head, write_head};
 use super::{Log, Tail};
 use crate::directory::{Directory, RUN, read_range};
 use crate::processes::{FairLock, Pinned, Pins, Shared, Word};
@@ -43,6 +43,7 @@ impl Log {
             tail: Mutex::new(tail),
             has_leader: Mutex::new(false),
             synced: Condvar::new(),
+            commits: 0.into(),
             directory,
             options,
             shared,
@@ -97,6 +98,7 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     shared.set(Word::Mended, 0);
     shared.set(Word::LastCommit, 0);
     shared.set(Word::Waiters, 0);
+    shared.set(Word::Spare, 0);
     Ok(tail)
 }
 
@@ -107,8 +109,9 @@ impl Appender<'_> {
         let was_interrupted = shared.get(Word::Appending) != 0;
         if was_interrupted {
             let start = read_head(directory)?;
-            // Nothing is appended to a log before the head that names it is durable.
+            // Nothing is appended to a log before both copies of the head that names it are durable.
             if start >= shared.position(Word::End) {
+                write_head(directory, start)?;
                 directory.sync_root()?;
                 self.publish(start)?;
             }

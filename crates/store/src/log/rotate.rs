@@ -1,4 +1,4 @@
-//! Sealing the log and starting the next. Replacing the file `head` is the one step that decides it.
+//! Sealing the log and starting the next. Overwriting the file `head` is the one step that decides it.
 
 use super::append::{Appender, commit_frame, write_zeros};
 use super::frame::Cursor;
@@ -6,8 +6,8 @@ use super::{Log, Position};
 use crate::catalog::Catalog;
 use crate::directory::Directory;
 use crate::processes::Word;
-use crate::segment::{SegmentId, write_footer};
-use crate::{DiskFile, Error, Options, Result};
+use crate::segment::{SegmentId, footer_bytes, write_footer};
+use crate::{Access, DiskFile, Error, Guard, Options, Result};
 
 /// Holds the position after the current log's first frame.
 pub(crate) const HEAD: &str = "head";
@@ -16,25 +16,23 @@ pub(super) fn read_head(directory: &Directory) -> Result<Position> {
     directory.load(HEAD)?.ok_or_else(|| Error::NotAStore(directory.root.clone()))
 }
 
-/// A new log, with `size` bytes of room, and the head that will name it.
-struct NextLog<'a> {
-    directory: &'a Directory,
-    options: &'a Options,
-    id: SegmentId,
-    next_segment: u64,
-    size: u32,
+pub(super) fn write_head(directory: &Directory, start: Position) -> Result<()> {
+    directory.overwrite(HEAD, Access::Write, &start)
 }
 
-impl NextLog<'_> {
-    fn prepare(&self, file: &dyn DiskFile, catalog: &Catalog) -> Result<Position> {
-        let (mut cursor, step) = (Cursor::start(self.id), self.options.log_step());
-        file.write_at(&commit_frame(&mut cursor, 0, self.next_segment, catalog.checkpoint())?, 0)?;
-        write_zeros(file, cursor.at.offset, self.size.max(cursor.at.offset + 2 * step), step)?;
-        file.sync()?;
-        self.directory.sync_segments()?;
-        self.directory.prepare(HEAD, &cursor.at)?;
-        Ok(cursor.at)
-    }
+/// Makes a new log durable with its first frame, and returns the position after that.
+fn begin(
+    file: &dyn DiskFile,
+    id: SegmentId,
+    next_segment: u64,
+    catalog: &Catalog,
+    options: &Options,
+) -> Result<Position> {
+    let (mut cursor, step) = (Cursor::start(id), options.log_step());
+    file.write_at(&commit_frame(&mut cursor, 0, next_segment, catalog.checkpoint())?, 0)?;
+    write_zeros(file, file.size()? as u32, cursor.at.offset + 2 * step, step)?;
+    file.sync()?;
+    Ok(cursor.at)
 }
 
 /// Makes the directory a store that holds `catalog`. Its segments are numbered from `number` on.
@@ -44,48 +42,57 @@ pub(crate) fn create_first(
     number: u64,
     catalog: &Catalog,
 ) -> Result<()> {
-    let id = SegmentId(2 * number as u32);
-    let first = NextLog { directory, options, id, next_segment: number + 1, size: 0 };
-    first.prepare(&*directory.create_afresh(&id.name())?, catalog)?;
-    directory.rename(&format!("{HEAD}.new"), HEAD)
+    let (id, draft) = (SegmentId(2 * number as u32), format!("{HEAD}.new"));
+    let start = begin(&*directory.create_afresh(&id.name())?, id, number + 1, catalog, options)?;
+    directory.sync_segments()?;
+    directory.remove(&draft)?;
+    directory.overwrite(&draft, Access::CreateNew, &start)?;
+    directory.rename(&draft, HEAD)
 }
 
 impl Appender<'_> {
     pub fn rotate_if_full(&self) -> Result<()> {
         let options = &self.log.options;
         if self.log.tail.lock().is_full(options) {
-            // A log that filled up is likely to be followed by another that does.
-            let size = self.end().offset.min(options.log_bytes);
-            self.log.reserve.provide_for(size)?;
-            self.rotate(size + 2 * options.log_step())?;
+            self.log.reserve.provide_for(self.end().offset.min(options.log_bytes))?;
+            self.rotate()?;
         }
         Ok(())
     }
 
     /// Seals the log, unless there is nothing in it.
     pub fn seal(&self) -> Result<()> {
-        if self.log.tail.lock().is_fresh() { Ok(()) } else { self.rotate(0) }
+        if self.log.tail.lock().is_fresh() { Ok(()) } else { self.rotate() }
     }
 
-    fn rotate(&self, size: u32) -> Result<()> {
-        let Log { directory, options, shared, tail, .. } = self.log;
-        let sync_guard = self.sync()?;
-        let (old_file, end) = (self.log.file(), self.end());
-        let (id, file) = SegmentId::create_log(directory, shared)?;
-        let next = NextLog { directory, options, id, next_segment: shared.get(Word::NextSegment), size };
-
-        shared.set(Word::Appending, 1);
-        let prepared = next.prepare(&*file, &self.newest()).and_then(|start| {
-            tail.lock().known_size = 0;
-            write_footer(&*old_file, end.log, end.offset, &self.log.rows().1, end.offset)?;
-            Ok(start)
-        });
-        let start = prepared.inspect_err(|_| drop(directory.remove(&next.id.name())))?;
-        directory.install(HEAD)?;
+    fn rotate(&self) -> Result<()> {
+        let Log { directory, options, shared, .. } = self.log;
+        let spare = self.take_spare()?;
+        let has_durable_name = spare.is_some();
+        let (id, file) = spare.map_or_else(|| SegmentId::create_log(directory, shared), Ok)?;
+        let prepared =
+            begin(&*file, id, shared.get(Word::NextSegment), &self.newest(), options).and_then(|start| {
+                if !has_durable_name {
+                    directory.sync_segments()?;
+                }
+                Ok((start, self.close()?))
+            });
+        let (start, sync_guard) = prepared.inspect_err(|_| drop(directory.remove(&id.name())))?;
+        write_head(directory, start)?;
         self.publish(start)?;
         shared.set(Word::Appending, 0);
         drop(sync_guard);
         self.append_mark()
+    }
+
+    /// Makes the log durable with a footer, in one sync, and returns the sync lock.
+    fn close(&self) -> Result<Guard> {
+        let (file, end, rows) = (self.log.file(), self.end(), self.log.rows().1);
+        // The footer takes the last of the zeros, since cutting them off would cost the file system more.
+        let size = self.log.tail.lock().size_from(&self.log.directory, end.offset)?;
+        let offset = size.saturating_sub(footer_bytes(rows.len()) as u32).max(end.offset);
+        self.log.shared.set(Word::Appending, 1);
+        self.sync_by(|| write_footer(&*file, end.log, offset, &rows, end.offset))
     }
 
     /// Turns every process to the log that the durable head names.

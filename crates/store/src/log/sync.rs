@@ -7,7 +7,7 @@ use super::frame::Cursor;
 use super::{Log, Position};
 use crate::directory::read_range;
 use crate::processes::Word;
-use crate::{DiskFile, Guard, Result};
+use crate::{Guard, Result};
 
 impl Log {
     fn is_durable(&self, position: Position) -> bool {
@@ -53,17 +53,18 @@ impl Log {
         }
         if self.shared.get(Word::Syncing) != 0 {
             drop(guard);
-            return self.appender()?.sync().map(drop);
+            let appender = self.appender()?;
+            return appender.sync_by(|| Ok(self.file().sync()?)).map(drop);
         }
         // Rotation makes all durable, and needs the lock held here, so the tail's file is the current log.
-        self.sync_file(&*self.file())
+        self.run_sync(|| Ok(self.file().sync()?))
     }
 
     /// The caller holds the sync lock.
-    fn sync_file(&self, file: &dyn DiskFile) -> Result<()> {
+    fn run_sync(&self, sync: impl FnOnce() -> Result<()>) -> Result<()> {
         let end = self.shared.position(Word::End);
         self.shared.set(Word::Syncing, 1);
-        file.sync()?;
+        sync()?;
         self.shared.advance(Word::Durable, end);
         self.shared.set(Word::Syncing, 0);
         Ok(())
@@ -71,16 +72,13 @@ impl Log {
 }
 
 impl Appender<'_> {
-    /// Makes the whole log durable, even after a sync that failed, and returns the sync lock.
-    pub(super) fn sync(&self) -> Result<Guard> {
+    /// Makes the whole log durable with `sync`, even after a sync that failed, and returns the sync lock.
+    pub(super) fn sync_by(&self, sync: impl FnOnce() -> Result<()>) -> Result<Guard> {
         let log = self.log;
         let guard = log.sync_lock.lock()?;
         let (file, end) = (log.file(), self.end());
         let durable = log.shared.position(Word::Durable);
-        if durable >= end {
-            return Ok(guard);
-        }
-        if log.shared.get(Word::Syncing) != 0 {
+        if durable < end && log.shared.get(Word::Syncing) != 0 {
             // A failed sync marks pages clean without writing them, so a second sync alone would lie.
             // They are written again, if the system has not yet replaced them with what the disk holds.
             let bytes = read_range(&*file, 0, end.offset)?;
@@ -90,7 +88,7 @@ impl Appender<'_> {
             }
             file.write_at(&bytes[durable.offset as usize..], durable.offset.into())?;
         }
-        log.sync_file(&*file)?;
+        log.run_sync(sync)?;
         Ok(guard)
     }
 }

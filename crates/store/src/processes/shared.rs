@@ -31,6 +31,8 @@ pub(crate) enum Word {
     Waiters,
     /// The position after the last commit, durable or not.
     LastCommit,
+    /// The segment that is ready to be the next log, or zero. It changes under the append lock.
+    Spare,
 }
 
 pub(crate) struct Shared(Box<dyn SharedWords>);

@@ -13,6 +13,7 @@ mod hostile_files_give_errors;
 mod killed_processes_leave_a_sound_store;
 mod old_stores_still_open;
 mod records_match_a_model;
+mod rotation_is_spread_and_safe;
 mod script;
 mod small_commits_are_cheap;
 mod support;
