@@ -23,6 +23,10 @@ const SEAL_EVERY: Duration = Duration::from_secs(60);
 const SEAL_BURST: u32 = 4;
 /// Saves made while a link is open are sealed after a lull this long, or after `SEAL_EVERY`.
 const LULL: Duration = Duration::from_millis(500);
+/// Moving onto a new mainline rewrites every edit that it lacks. Resting this long for each keeps that to
+/// about a fortieth of a core, however many steps go by.
+const REST_PER_EDIT: Duration = Duration::from_millis(1);
+const LONGEST_REST: Duration = Duration::from_secs(60);
 
 impl Node {
     pub(super) async fn tend_branch(&self) -> Result<()> {
@@ -44,8 +48,21 @@ impl Node {
             let may_seal = self.wait_to_seal(&mut seals, tended.is_none()).await;
             let before = (self.view(), self.mirrored_word());
             self.write(move |node| node.update_branch(may_seal)).await?;
+            self.rest(&before.0).await;
             // Anything that came meanwhile is left for the next round.
             tended = Some(before);
+        }
+    }
+
+    /// Lets mainline run ahead of a van's branch, for as long as nothing else has changed since `tended`.
+    /// Once mainline has the van's commits, following it costs nothing.
+    async fn rest(&self, tended: &View) {
+        let name = self.replica.name();
+        let edits = tended.inbox_of(name).map(|id| tended.inbox[&id].edits).fold(0, u64::saturating_add);
+        let rest = REST_PER_EDIT.saturating_mul(edits.try_into().unwrap_or(u32::MAX)).min(LONGEST_REST);
+        if !self.replica.is_depot() && rest >= LULL {
+            let has_news = |view: &View| view.has_saves() || !view.inbox_of(name).eq(tended.inbox_of(name));
+            timeout(rest, self.until(None, |view| has_news(view).then_some(()))).await.ok();
         }
     }
 
