@@ -155,3 +155,25 @@ fn a_van_does_not_download_its_own_day_yet_can_relay_it() {
     let relayed = other.sync(&serve(&van, &[]).address).unwrap();
     assert!(relayed.is_same_mainline && relayed.traffic.received < 40_000, "{relayed:?}");
 }
+
+#[test]
+fn the_sides_of_conflicts_do_not_travel_whole() {
+    let fleet = Fleet::with_keys(0);
+    let noise = |n: usize| larchdb::Hash::of(&n.to_le_bytes()).to_string();
+    let record = |n: usize, by: &str| (0..16).map(|part| noise(n * 16 + part)).collect::<String>() + " " + by;
+    let write = |replica: &larchdb::Replica, by: &str| {
+        home(replica).save((0..100).map(|n| Edit::put(key(n), record(n, by)))).unwrap()
+    };
+    write(&fleet.depot, "nobody");
+    fleet.depot.integrate().unwrap();
+    let vans = ["van-1", "van-2", "van-3", "van-4"].map(|name| fleet.van(name));
+    vans[..3].iter().for_each(|van| drop(write(van, van.name())));
+    vans.iter().for_each(|van| drop(fleet.sync(van)));
+    assert_eq!(main_of(&vans[3]).conflicts(KeyRange::ALL).count(), 100);
+
+    // One side of each conflict would take 50 KB.
+    write(&vans[3], "the last");
+    let overwriting = fleet.sync(&vans[3]).traffic;
+    assert!(overwriting.sent < 15_000, "{overwriting:?}");
+    assert_eq!(main_of(&fleet.depot).conflicts(KeyRange::ALL).count(), 0);
+}

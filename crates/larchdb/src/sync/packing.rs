@@ -2,12 +2,13 @@
 //!
 //! The first section brings the base up to the values that the change started from; it is empty
 //! unless the crew edited its own earlier edits. The second holds the edits, as patches. The last
-//! six hold, whole, the few updates that touch a conflict. With an empty base nothing need be shared.
+//! six hold the trees of the few updates that touch a conflict, each against the same tree of the base.
+//! With an empty base nothing need be shared.
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 
-use larch_tree::{Difference, Edit, Tree};
+use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::Node;
 use super::message::{Cargo, Package};
@@ -15,7 +16,7 @@ use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
 use super::sections::{self, Reader, Section};
 use crate::Result;
-use crate::history::{Change, Commit, CommitId, HeldCommit, State, Update, tables};
+use crate::history::{Change, Commit, CommitId, HeldCommit, State, Update, Version, tables};
 use crate::replica::retained;
 use crate::streams::batches;
 
@@ -43,8 +44,7 @@ impl Node {
     }
 
     fn cargo(&self, session: &Session, held: &HeldCommit, may_patch: bool) -> Result<Cargo> {
-        let base =
-            retained(session, held.commit.mainline)?.filter(|_| may_patch).map(|it| it.version.contents);
+        let base = retained(session, held.commit.mainline)?.filter(|_| may_patch).map(|it| it.version);
         let is_usable = |packed: &Packed| {
             (if packed.is_patched { may_patch } else { base.is_none() }) && self.shelf.has(packed.parcel)
         };
@@ -79,7 +79,12 @@ fn plain(update: Update) -> Result<Difference, Update> {
     }
 }
 
-pub fn sections_of<'a>(session: &'a Session, base: Tree, held: &HeldCommit) -> Result<Vec<Section<'a>>> {
+pub fn sections_of<'a>(
+    session: &'a Session,
+    version: Version,
+    held: &HeldCommit,
+) -> Result<Vec<Section<'a>>> {
+    let base = version.contents;
     let (mut start, mut conflicted) = (base, Change::default());
     for batch in batches(held.change.updates(session), Update::weight) {
         let (edits, others): (Vec<_>, Vec<_>) = batch?.into_iter().map(plain).partition_result();
@@ -91,13 +96,25 @@ pub fn sections_of<'a>(session: &'a Session, base: Tree, held: &HeldCommit) -> R
     }
     let edits = held.change.updates(session).filter_map_ok(|update| plain(update).ok()).map(|edit| Ok(edit?));
     let patches = [Section::between(session, base, start), Section { base: start, changes: Box::new(edits) }];
-    let whole = conflicted.trees_mut().map(|tree| Section::between(session, Tree::EMPTY, *tree));
-    Ok(patches.into_iter().chain(whole).collect())
+    let bases = version.trees().into_iter().cycle();
+    let selections = conflicted.trees_mut().zip(bases).map(|(tree, base)| selection(session, base, *tree));
+    Ok(patches.into_iter().chain(selections).collect())
+}
+
+/// The entries of `tree`. One that `base` has too travels as its deletion, which costs only its rank. So a crew
+/// that overwrites a conflict does not send back its sides.
+fn selection(session: &Session, base: Tree, tree: Tree) -> Section<'_> {
+    let changes = tree.range(session, KeyRange::ALL).map(move |entry| {
+        let (key, value) = entry?;
+        let old = base.get(session, &key)?;
+        Ok(Difference { new: (old.as_ref() != Some(&value)).then_some(value), key, old })
+    });
+    Section { base, changes: Box::new(changes) }
 }
 
 /// The change that `reader` holds, checked against `commit`.
-pub fn unpack(mut reader: Reader, session: &Session, base: Tree, commit: &Commit) -> Result<Change> {
-    let start = reader.apply(session, base)?;
+pub fn unpack(mut reader: Reader, session: &Session, base: Version, commit: &Commit) -> Result<Change> {
+    let start = reader.apply(session, base.contents)?;
     let update =
         |Difference { key, old, new }| Update { key, old: State::Settled(old), new: State::Settled(new) };
     let (mut change, mut edits) = (Change::default(), 0);
@@ -114,8 +131,9 @@ pub fn unpack(mut reader: Reader, session: &Session, base: Tree, commit: &Commit
     };
     add(&mut reader.changes(session, start).map_ok(update))?;
     let mut conflicted = Change::default();
-    for tree in conflicted.trees_mut() {
-        *tree = reader.apply(session, Tree::EMPTY)?;
+    for (tree, base) in conflicted.trees_mut().zip(base.trees().into_iter().cycle()) {
+        let entry = |Difference { key, old, new }| Edit { key, value: new.or(old) };
+        *tree = Tree::EMPTY.apply(session, reader.changes(session, base).map(|change| Ok(entry(change?))))?;
     }
     add(&mut conflicted.updates(session))?;
     commit.check_change(change, edits)

@@ -23,7 +23,7 @@ pub fn pending_commit(van: &Replica) -> HeldCommit {
 /// Its change, patched against its mainline.
 pub fn pending_blocks(van: &Replica) -> Vec<Bytes> {
     let session = van.session().unwrap();
-    let base = current(&session).unwrap().mainline.version.contents;
+    let base = current(&session).unwrap().mainline.version;
     let sections = sections_of(&session, base, &pending_commit(van)).unwrap();
     sections::blocks(&session, 0, sections).try_collect().unwrap()
 }

@@ -46,7 +46,7 @@ fn mutate(random: &mut ChaCha8Rng, original: &[u8]) -> Bytes {
 fn a_commits_parcel_gives_its_own_change_or_an_error() {
     let Thawed { van, dir: _dir, .. } = thaw();
     let (held, blocks, session) = (pending_commit(&van), pending_blocks(&van), van.session().unwrap());
-    let base = current(&session).unwrap().mainline.version.contents;
+    let base = current(&session).unwrap().mainline.version;
     let read = |blocks: Vec<Bytes>| {
         unpack(sections::Reader::new(blocks.into_iter().map(Ok)), &session, base, &held.commit)
     };
