@@ -137,7 +137,13 @@ pub struct Writers {
 
 impl Writers {
     /// The result may also report commits that share a run with one of `commits`.
-    pub fn indexed(sight: &Sight, mut commits: BTreeSet<CommitId>) -> Result<Writers> {
+    pub fn indexed(sight: &Sight, commits: BTreeSet<CommitId>) -> Result<Writers> {
+        let (writers, missing) = Writers::among_held(sight, commits)?;
+        missing.first().map_or(Ok(writers), |&id| Err(Error::MissingChange(id)))
+    }
+
+    /// The same for those of `commits` that this replica holds. Also returns the others.
+    pub fn among_held(sight: &Sight, mut commits: BTreeSet<CommitId>) -> Result<(Writers, Vec<CommitId>)> {
         let (mut runs, mut unindexed) = (Vec::new(), Vec::new());
         let mut newest_first = tables::RUNS.all(sight.session);
         while !commits.is_empty()
@@ -149,8 +155,14 @@ impl Writers {
                 _ => runs.push(run),
             }
         }
-        commits.extend(unindexed);
-        Ok(Writers { runs, ..Writers::direct(sight, commits)? })
+        let (mut writers, mut missing) = (Writers { runs, unindexed: Vec::new() }, Vec::new());
+        for id in commits.into_iter().chain(unindexed) {
+            match tables::COMMITS.get(sight.session, &id)? {
+                Some(held) => writers.unindexed.push((id, held.change)),
+                None => missing.push(id),
+            }
+        }
+        Ok((writers, missing))
     }
 
     /// Reads the commits' own changes, so the result reports no others.

@@ -1,6 +1,6 @@
 //! Reading history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::revision::find_commit;
 use super::{Replica, Snapshot, current};
 use crate::history::{
-    Change, CommitId, HeldCommit, MainlineId, Sight, Summary, Update, Writers, held, tables,
+    Change, CommitId, HeldCommit, Ledger, MainlineId, Sight, Summary, Update, Writers, held, tables,
 };
 use crate::{Error, Result};
 
@@ -109,24 +109,20 @@ impl Snapshot {
     /// ```
     pub fn history(&self, key: impl AsRef<[u8]>) -> Result<KeyHistory> {
         let key = [Bytes::copy_from_slice(key.as_ref())];
-        let (mut searchable, mut commits_not_here) = (BTreeMap::new(), 0);
-        for entry in self.log()? {
-            let entry = entry?;
-            if tables::COMMITS.has(&self.session, &entry.id)? {
-                searchable.insert(entry.id, entry);
-            } else {
-                commits_not_here += 1;
-            }
-        }
-        let sight = Sight::new(&self.session, &[]);
-        let writers = Writers::indexed(&sight, searchable.keys().copied().collect())?;
+        let (session, ledger) = (&self.session, self.head.mainline.ledger);
+        let (sight, pending) = (Sight::new(session, &[]), self.head.pending(session, &[])?);
+        let merged = Ledger::default().difference(session, ledger)?.gained;
+        let (writers, missing) =
+            Writers::among_held(&sight, pending.iter().copied().chain(merged).collect())?;
         let mut writes = Vec::new();
         for id in BTreeSet::from_iter(writers.of(&sight, &key)?.concat()).into_iter().rev() {
-            if let Some(entry) = searchable.remove(&id) {
-                let update = held(&self.session, id)?.change.updates_of(&self.session, &key)?.remove(0);
+            let (held, in_mainline) = (sight.commit(id)?, ledger.has_merged(session, id)?);
+            if in_mainline || pending.contains(&id) {
+                let entry = LogEntry { id, summary: held.commit.summary.clone(), in_mainline };
+                let update = held.change.updates_of(session, &key)?.remove(0);
                 writes.extend(update.map(|update| KeyWrite { entry, update }));
             }
         }
-        Ok(KeyHistory { writes, commits_not_here })
+        Ok(KeyHistory { writes, commits_not_here: missing.len() as u64 })
     }
 }

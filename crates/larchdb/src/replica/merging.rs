@@ -1,5 +1,7 @@
 //! Bringing other work into a branch.
 
+use itertools::Itertools;
+
 use super::revision::{Revision, base_for};
 use super::{Branch, Snapshot, current};
 use crate::history::{Change, Mainline, merge_three_way};
@@ -39,7 +41,7 @@ impl Branch {
             Revision::Crew(ids) => (newest, ids),
         };
         let mut candidates = Vec::new();
-        for it in [ours, theirs, newest] {
+        for it in [ours, theirs, newest].into_iter().unique_by(|it| it.ledger.hash()) {
             let covers = |wider: Mainline, other: Mainline| wider.ledger.covers(&session, other.ledger);
             if covers(it, ours)? && covers(it, theirs)? && covers(newest, it)? {
                 candidates.push(it);
