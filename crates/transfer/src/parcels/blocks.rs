@@ -1,9 +1,11 @@
 //! A parcel's data: blocks, each after its length in 4 little-endian bytes.
 
+use std::ops::Range;
+
 use bytes::{Buf, Bytes};
 
 use super::file::{ParcelFile, Writer};
-use super::{MAX_BLOCK, Shelf};
+use super::{MAX_BLOCK, PIECE, Shelf};
 use crate::{Error, Result};
 
 const LENGTH: usize = size_of::<u32>();
@@ -16,45 +18,68 @@ pub fn write_block(writer: &mut Writer, block: &[u8]) -> Result<()> {
     writer.append(block)
 }
 
-/// Reads a whole parcel's blocks, checking every piece, the manifest first.
+/// Reads a parcel's blocks, checking every piece.
 pub struct Blocks {
     shelf: Shelf,
     file: ParcelFile,
-    next_piece: u32,
+    /// Pieces of the manifest that have yet to be checked, as they must be before any data.
+    manifest: Vec<u32>,
+    /// The bytes that are still to be read. It starts at a block.
+    unread: Range<u64>,
+    /// The rest of the piece in which `unread` starts, or nothing.
     piece: Bytes,
-    unread: u64,
 }
 
 impl Blocks {
-    pub fn new(shelf: Shelf, file: ParcelFile) -> Blocks {
-        Blocks { shelf, unread: file.parcel.bytes, file, next_piece: 0, piece: Bytes::new() }
+    pub(super) fn new(shelf: Shelf, file: ParcelFile, unread: Range<u64>) -> Blocks {
+        let manifest = file.layout.manifest_of(unread.clone()).collect();
+        Blocks { shelf, file, manifest, unread, piece: Bytes::new() }
     }
 
-    fn read_block(&mut self) -> Result<Bytes> {
-        let len = self.take(LENGTH)?.get_u32_le();
-        self.take(len as usize)
+    /// Where in the parcel the next block starts.
+    pub fn position(&self) -> u64 {
+        self.unread.start
     }
 
-    fn take(&mut self, len: usize) -> Result<Bytes> {
-        let unread = self.unread.checked_sub(len as u64).filter(|_| len <= MAX_BLOCK);
-        self.unread = unread.ok_or(Error::MalformedParcel(self.file.parcel.id))?;
+    fn read_block(&mut self) -> Result<Option<Bytes>> {
+        let start = self.unread.start;
+        let len = self.take(LENGTH)?.map(|mut len| len.get_u32_le() as usize);
+        let block = len.map(|len| self.take(len)).transpose()?.flatten();
+        if block.is_none() {
+            self.unread = start..start;
+        }
+        Ok(block)
+    }
+
+    /// `None` if the bytes go beyond those that were asked for.
+    fn take(&mut self, len: usize) -> Result<Option<Bytes>> {
+        let end = self.unread.start + len as u64;
+        if len > MAX_BLOCK || end > self.file.parcel.bytes {
+            return Err(Error::MalformedParcel(self.file.parcel.id));
+        }
+        if end > self.unread.end {
+            return Ok(None);
+        }
         let mut taken = Vec::with_capacity(len);
         while taken.len() < len {
             if self.piece.is_empty() {
                 self.load_piece()?;
             }
-            taken.extend_from_slice(&self.piece.split_to(self.piece.len().min(len - taken.len())));
+            let part = self.piece.split_to(self.piece.len().min(len - taken.len()));
+            self.unread.start += part.len() as u64;
+            taken.extend_from_slice(&part);
         }
-        Ok(taken.into())
+        Ok(Some(taken.into()))
     }
 
     fn load_piece(&mut self) -> Result<()> {
-        let piece = self.shelf.read_whole(&self.file, self.next_piece).map_err(Error::Shelf)?;
-        let piece = piece.ok_or(Error::DamagedParcel(self.file.parcel.id))?;
-        if self.file.layout.data().contains(&self.next_piece) {
-            self.piece = piece;
-        }
-        self.next_piece += 1;
+        let read = |piece| {
+            let bytes = self.shelf.read_held(&self.file, piece).map_err(Error::Shelf)?;
+            bytes.ok_or(Error::DamagedParcel(self.file.parcel.id))
+        };
+        self.manifest.drain(..).try_for_each(|piece| read(piece).map(drop))?;
+        let (rank, skipped) = (self.unread.start / PIECE as u64, self.unread.start % PIECE as u64);
+        self.piece = read(self.file.layout.data().start + rank as u32)?.slice(skipped as usize..);
         Ok(())
     }
 }
@@ -63,6 +88,9 @@ impl Iterator for Blocks {
     type Item = Result<Bytes>;
 
     fn next(&mut self) -> Option<Result<Bytes>> {
-        (self.unread > 0).then(|| self.read_block().inspect_err(|_| self.unread = 0))
+        if self.unread.is_empty() {
+            return None;
+        }
+        self.read_block().inspect_err(|_| self.unread.end = 0).transpose()
     }
 }

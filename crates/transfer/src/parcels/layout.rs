@@ -73,6 +73,16 @@ impl Layout {
         Some((above.pieces.start + rank / FAN_OUT, above.bytes.start + u64::from(rank) * HASH as u64))
     }
 
+    /// The pieces of the manifest that vouch for these bytes of the data.
+    pub fn manifest_of(&self, bytes: Range<u64>) -> impl Iterator<Item = u32> {
+        let mut covered = PIECE as u64;
+        self.levels.iter().rev().skip(1).flat_map(move |level| {
+            covered = covered.saturating_mul(FAN_OUT.into());
+            let at = |rank: u64| level.pieces.end.min(level.pieces.start + rank as u32);
+            at(bytes.start / covered)..at(bytes.end.div_ceil(covered))
+        })
+    }
+
     pub fn children(&self, piece: u32) -> Range<u32> {
         let (depth, rank) = self.locate(piece);
         self.levels.get(depth + 1).map_or(0..0, |below| {

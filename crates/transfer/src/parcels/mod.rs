@@ -13,6 +13,7 @@ mod relaying;
 mod shelf;
 mod swarm;
 
+pub use blocks::Blocks;
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 pub use shelf::Shelf;

@@ -2,6 +2,7 @@
 //! being written here. Nothing is cached in memory, so several processes may share a shelf.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -63,9 +64,20 @@ impl Shelf {
     }
 
     /// Reads a whole parcel. After [`Error::DamagedParcel`], a fetch brings only the damaged pieces again.
-    pub fn blocks(&self, parcel: Parcel) -> Result<impl Iterator<Item = Result<Bytes>> + Send + use<>> {
+    pub fn blocks(&self, parcel: Parcel) -> Result<Blocks> {
         let file = self.open_whole(parcel).map_err(Error::Shelf)?;
-        Ok(Blocks::new(self.clone(), file.ok_or(Error::NoSuchParcel(parcel.id))?))
+        Ok(Blocks::new(self.clone(), file.ok_or(Error::NoSuchParcel(parcel.id))?, 0..parcel.bytes))
+    }
+
+    /// Reads the blocks that lie wholly within `bytes`, of a parcel that may still be on its way.
+    /// They start at a block, and end no later than [`Fetch::arrived`](super::Fetch::arrived).
+    pub fn blocks_within(&self, parcel: Parcel, bytes: Range<u64>) -> Result<Blocks> {
+        // The partial file may be renamed to the whole one at any moment.
+        let file = (self.open_whole(parcel).transpose())
+            .or_else(|| if_found(self.open_partial(parcel, Access::Read)).transpose())
+            .or_else(|| self.open_whole(parcel).transpose());
+        let file = file.ok_or(Error::NoSuchParcel(parcel.id))?.map_err(Error::Shelf)?;
+        Ok(Blocks::new(self.clone(), file, bytes))
     }
 
     /// Every parcel's id and the length of its file, partial ones included.
@@ -93,11 +105,11 @@ impl Shelf {
         {
             return Ok(Some(bytes));
         }
-        self.open_whole(parcel)?.filter(exists).map_or(Ok(None), |file| self.read_whole(&file, piece))
+        self.open_whole(parcel)?.filter(exists).map_or(Ok(None), |file| self.read_held(&file, piece))
     }
 
-    /// Reads a piece of a whole parcel. Damage makes the parcel partial again.
-    pub(super) fn read_whole(&self, file: &ParcelFile, piece: u32) -> io::Result<Option<Bytes>> {
+    /// Reads a piece that should be there. Damage makes a whole parcel partial again.
+    pub(super) fn read_held(&self, file: &ParcelFile, piece: u32) -> io::Result<Option<Bytes>> {
         let bytes = file.read(piece)?;
         if bytes.is_none() {
             tracing::warn!("piece {piece} of parcel {} is damaged on this disk", file.parcel.id);

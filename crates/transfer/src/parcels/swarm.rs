@@ -188,6 +188,13 @@ pub struct Fetch {
     outcome: oneshot::Receiver<Result<()>>,
 }
 
+impl Fetch {
+    /// How many of the parcel's first bytes are on the shelf, checked. It is 0 once the fetch has ended.
+    pub fn arrived(&self) -> u64 {
+        self.swarm.0.plan.lock().arrived(self.parcel)
+    }
+}
+
 impl Future for Fetch {
     type Output = Result<()>;
 

@@ -151,6 +151,11 @@ impl Plan {
             .fold(done, |(held, all), want| (held + want.held_bytes(), all + want.parcel.bytes))
     }
 
+    /// How many of a wanted parcel's first bytes are held.
+    pub fn arrived(&self, parcel: Parcel) -> u64 {
+        self.turns.get(&parcel).and_then(|turn| self.wants.get(turn)).map_or(0, Want::held_prefix)
+    }
+
     fn end(&mut self, turn: Turn, outcome: impl Fn() -> Result<()>) {
         self.cancel_asks(turn);
         let Some(want) = self.wants.remove(&turn) else { return };

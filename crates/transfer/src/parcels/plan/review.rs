@@ -1,5 +1,6 @@
 //! What is decided by the passing of time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -75,13 +76,17 @@ impl Plan {
     fn end_unavailable(&mut self) {
         let delivers =
             |peer: &Peer| peer.fruitless_since.is_none_or(|since| since.elapsed() < FRUITLESS_AFTER);
-        let mut unavailable = Vec::new();
+        let (mut unavailable, mut busy_holders) = (Vec::new(), BTreeSet::new());
         for (&turn, want) in &mut self.wants {
             let mut offers = want.offers.iter().filter(|(id, _)| self.peers.get(id).is_some_and(delivers));
             if want.settling
                 || offers.any(|(_, offer)| !offer.is_subset(&want.held))
                 || want.unflushed_since.is_some()
             {
+                want.last_offered = Instant::now();
+                busy_holders.extend(want.holders.iter().cloned());
+            } else if !want.holders.is_disjoint(&busy_holders) {
+                // A relay that is still passing on an earlier parcel may not have begun this one.
                 want.last_offered = Instant::now();
             } else if want.last_offered.elapsed() >= UNAVAILABLE_AFTER {
                 unavailable.push((turn, want.parcel.id));

@@ -89,6 +89,12 @@ impl Want {
         self.layout.pieces().len() as u64 - self.held.len()
     }
 
+    pub fn held_prefix(&self) -> u64 {
+        let data = self.layout.data();
+        let run = self.held.range(data.clone()).next_range().filter(|run| *run.start() == data.start);
+        (run.map_or(0, Iterator::count) as u64 * PIECE as u64).min(self.parcel.bytes)
+    }
+
     pub fn held_bytes(&self) -> u64 {
         (self.held.range_cardinality(self.layout.data()) * PIECE as u64).min(self.parcel.bytes)
     }
