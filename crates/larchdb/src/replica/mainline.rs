@@ -14,13 +14,8 @@ use crate::{Error, Result};
 /// On a depot: the mainline that followed each one.
 pub const NEXT: Table<MainlineId, MainlineId> = Table::new("next/");
 
-/// The bounds on the edits in one step of mainline. Large steps take fewer bytes and rewrite fewer
-/// inner nodes. But links idle until the first step is encoded, and vans apply the last only after
-/// they have all of it, so steps grow from the smallest and shrink with the backlog.
-pub const SMALLEST_STEP: u64 = 3_000;
-const LARGEST_STEP: u64 = 250_000;
-/// A depot makes steps several times faster than a thin link carries them.
-const GROWTH: u64 = 3;
+/// The most edits in a step of mainline, unless it is one commit. Anything larger is a bulk load.
+pub const LARGEST_STEP: u64 = 4_000_000;
 /// Every later commit is higher than one that was written off, so a false height could use them all up.
 const LONGEST_LOST_CHAIN: u32 = 1 << 20;
 
@@ -37,17 +32,14 @@ pub fn current(session: &Session) -> Result<Retained> {
     Ok(tables::MAINLINE.get(session, &())?.unwrap_or_default())
 }
 
-/// The commits of the inbox that the next mainline should take.
-pub fn next_step(session: &Session, mainline: Mainline) -> Result<Vec<HeldCommit>> {
+/// The commits of the inbox that the next mainline should take: enough to make `wanted` edits.
+pub fn next_step(session: &Session, mainline: Mainline, wanted: u64) -> Result<Vec<HeldCommit>> {
     let mut ready = Inbox::read(session, mainline.ledger)?.ready;
-    let edits = |held: &HeldCommit| held.commit.summary.edits.min(LARGEST_STEP);
-    let backlog: u64 = ready.iter().map(edits).sum();
-    let room =
-        (backlog / 2).min(current(session)?.edits.saturating_mul(GROWTH)).clamp(SMALLEST_STEP, LARGEST_STEP);
-    let mut taken = 0;
+    let mut taken = 0u64;
     let fitting = ready.iter().take_while(|held| {
-        taken += edits(held);
-        taken <= room && !held.commit.bulk
+        let is_needed = taken < wanted;
+        taken = taken.saturating_add(held.commit.summary.edits);
+        is_needed && taken <= LARGEST_STEP && !held.commit.bulk
     });
     ready.truncate(fitting.count().max(1));
     Ok(ready)
@@ -68,7 +60,7 @@ impl Replica {
             all.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add)
         };
         let mut choose = |session: &Session, mainline: Mainline| {
-            let step = next_step(session, mainline)?;
+            let step = next_step(session, mainline, LARGEST_STEP)?;
             if let Some(tell) = on_progress {
                 let total = done.saturating_add(edits(&Inbox::read(session, mainline.ledger)?.ready));
                 tell(Progress { stage: Stage::Merging, done, total });

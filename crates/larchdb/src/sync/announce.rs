@@ -63,6 +63,9 @@ impl Node {
             told.mirrored = news.mirrored.map(|id| (id, Instant::now())).or(told.mirrored);
         }
 
+        news.intents = self.untold_intents(peer, &mut told);
+        news.coming = distance.and_then(|links| self.untold_coming(peer, links, &mut told));
+
         let carries_all = peer.is_depot() || distance.is_some_and(|links| self.should_hand_over(peer, links));
         // A van gets other crews' work through mainline. Its own it may have lost, if it was restored.
         let offered = view.inbox.iter().filter(|(_, commit)| carries_all || *commit.author == *peer.name());

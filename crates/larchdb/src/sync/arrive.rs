@@ -3,27 +3,13 @@
 use larch_store::Batch;
 
 use super::Node;
-use super::sections::Reader;
+use super::apply::APPLYING;
 use super::step::{HEAD, KeptStep, STEPS, Step};
+use crate::Result;
 use crate::history::{Mainline, tables};
-use crate::replica::{IDENTITY, current, retained};
-use crate::{Error, Result};
+use crate::replica::{IDENTITY, current};
 
 impl Node {
-    pub(super) fn apply_step(&self, step: &Step) -> Result<()> {
-        let session = self.replica.session()?;
-        let (Some(parcel), None) = (step.claim.parcel, retained(&session, step.claim.to)?) else {
-            return Ok(());
-        };
-        let base = retained(&session, step.claim.from)?
-            .ok_or_else(|| Error::NotRetained(format!("mainline {}", step.claim.from)))?;
-        let new = Reader::new(self.shelf.blocks(parcel)?).apply_step(&session, base, step.claim.to);
-        if matches!(new, Err(Error::Malformed(_))) {
-            self.shelf.remove(parcel.id)?;
-        }
-        self.arrive(base, new?, step, true)
-    }
-
     /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
     pub(crate) fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
         let _turn = self.replica.lock_mainline()?;
@@ -34,6 +20,7 @@ impl Node {
             return Ok(());
         }
         let kept = self.replica.retain(&session, &mut batch, base, new)?;
+        APPLYING.remove(&mut batch, &());
         if has_parcel {
             STEPS.set(&mut batch, &step.claim.from, &KeptStep { step: *step, arrived: kept.arrived });
         }

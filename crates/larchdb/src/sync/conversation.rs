@@ -91,8 +91,20 @@ impl Node {
     }
 
     async fn hear_news(&self, peer: &Peer, news: News) -> Result<()> {
-        let News { facts, head, has_parcel, offers, distance, mirrored, twin, policy, sought, is_behind } =
-            news;
+        let News {
+            facts,
+            head,
+            has_parcel,
+            offers,
+            distance,
+            mirrored,
+            twin,
+            policy,
+            sought,
+            is_behind,
+            intents,
+            coming,
+        } = news;
         if !facts.is_empty() {
             self.write(|node| node.replica.learn(facts)).await?;
         }
@@ -109,6 +121,8 @@ impl Node {
                 false
             }
         });
+        self.hear_intents(peer, intents);
+        self.hear_coming(peer, coming);
         let twin = twin.filter(|_| !self.replica.is_depot());
         let backlog = self.update_peer(peer, |state| {
             state.news_heard += 1;

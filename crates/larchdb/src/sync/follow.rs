@@ -10,58 +10,66 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use larch_store::Session;
-use larch_transfer::Fetch;
-use parking_lot::Mutex;
+use larch_transfer::{Fetch, Parcel};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Node;
 use super::announce::DEPOT_GRACE;
 use super::message::{Request, ask};
 use super::peer::{Peer, VAN_PATIENCE};
 use super::step::Step;
 use super::view::View;
-use super::{Event, Node};
 use crate::history::{Ledger, Mainline, MainlineId, tables};
 use crate::replica::current;
 use crate::{Error, Result};
 
 /// How many steps may be downloading or waiting to be applied.
-const STEPS_AHEAD: usize = 48;
+pub const STEPS_AHEAD: usize = 48;
 const MOST_STARTS: usize = 64;
 /// A peer that could not supply its mainline may have had a passing fault, or may have become the only source.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
-const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+type Queue = mpsc::Sender<(Step, Parcel, Fetch)>;
+
+/// The queue's downloads end with it, however that happens.
+struct Emptied<'a>(&'a Node);
+
+impl Drop for Emptied<'_> {
+    fn drop(&mut self) {
+        self.0.unapplied.lock().clear();
+        self.0.wake();
+    }
+}
 
 impl Node {
     /// Downloads steps while it applies earlier ones. Returns when it must start again from what is stored.
     pub(super) async fn follow(&self) -> Result<()> {
         let (queue, mut queued) = mpsc::channel(STEPS_AHEAD);
-        let unapplied = Mutex::new(VecDeque::new());
+        let _emptied = Emptied(self);
         let applying = async {
-            while let Some((step, mut fetch)) = queued.recv().await {
-                // A peer may have lost the parcel, so after a failure each is asked for a route.
-                let doubt = |_: &_| self.peers().iter().for_each(|peer| peer.state().has_parcel = false);
-                while timeout(REPORT_EVERY, &mut fetch).await.ok().transpose().inspect_err(doubt)?.is_none() {
-                    let (done, total) = self.swarm.progress();
-                    self.report(Event::Downloading { done, total });
-                }
-                self.write(move |node| node.apply_step(&step)).await?;
-                unapplied.lock().pop_front();
+            while let Some((step, parcel, fetch)) = queued.recv().await {
+                self.download_and_apply(step, parcel, fetch).await?;
+                self.unapplied.lock().pop_front();
                 self.wake();
             }
             Ok(())
         };
-        tokio::select! { biased; ended = applying => ended, ended = self.queue_steps(queue, &unapplied) => ended }
+        tokio::select! { biased; ended = applying => ended, ended = self.queue_steps(queue) => ended }
     }
 
-    async fn queue_steps(
-        &self,
-        queue: mpsc::Sender<(Step, Fetch)>,
-        unapplied: &Mutex<VecDeque<Step>>,
-    ) -> Result<()> {
+    async fn queue_steps(&self, queue: Queue) -> Result<()> {
+        let unapplied = &self.unapplied;
         loop {
-            let source = self.until(None, |view| self.best_source(view, &unapplied.lock()));
-            let Ok((peer, head)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
+            let source = self.until(None, |view| {
+                let head = self.best_source(view, &unapplied.lock().clone());
+                head.map(|head| (head, false)).or_else(|| Some((self.next_coming(view)?, true)))
+            });
+            let Ok(((peer, head), is_coming)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
+            if is_coming {
+                self.enqueue(&queue, &peer, head).await;
+                continue;
+            }
             let view = self.view();
             if head.claim.to == view.mainline {
                 self.write(move |node| node.adopt_head(&head)).await?;
@@ -96,14 +104,18 @@ impl Node {
                 (Some(first), Some(last)) if first.claim.from != last => self.give_up_on(&peer, head),
                 (Some(_), _) => {
                     for step in steps {
-                        let Some((parcel, room)) = step.claim.parcel.zip(queue.reserve().await.ok()) else {
-                            return Ok(());
-                        };
-                        room.send((step, self.swarm.fetch(parcel, peer.name())));
-                        unapplied.lock().push_back(step);
+                        self.enqueue(&queue, &peer, step).await;
                     }
                 }
             }
+        }
+    }
+
+    async fn enqueue(&self, queue: &Queue, holder: &Peer, step: Step) {
+        if let Some((parcel, room)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
+            room.send((step, parcel, self.swarm.fetch(parcel, holder.name())));
+            self.unapplied.lock().push_back(step);
+            self.wake();
         }
     }
 

@@ -5,16 +5,18 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_store::Session;
 use tokio::time::{Instant, timeout_at};
 
 use super::Node;
 use super::budget::Budget;
-use super::message::PlanStep;
+use super::pacing::SMALLEST_STEP;
 use super::peer::Peer;
+use super::replay::Replay;
 use super::view::View;
-use crate::history::Inbox;
-use crate::replica::{SMALLEST_STEP, next_step};
-use crate::{Error, Result};
+use crate::Result;
+use crate::history::{HeldCommit, Mainline};
+use crate::replica::next_step;
 
 /// A small step waits for this long a lull in arrivals, but no longer than `GATHER` in all.
 const LULL: Duration = Duration::from_millis(100);
@@ -28,34 +30,28 @@ const SMALL_STEP_BURST: u32 = 40;
 const PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE_PER_RANK: Duration = Duration::from_secs(4);
 const LINKS_OPEN: Duration = Duration::from_secs(3);
-const PUBLISHING_LAG: Duration = Duration::from_secs(8);
-
-/// When this depot's last merges ended, with the commits that it had before each.
-type Recent = Vec<(Instant, u64)>;
 
 impl Node {
     pub(super) async fn lead_or_replay(&self) -> Result<()> {
         let mut small_steps = Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY);
-        let mut recent = Recent::new();
-        // The inbox and mainline when nothing could be merged, so that it is not tried again.
-        let mut stuck = None;
-        let fingerprint = |view: &View| (view.mainline, Vec::from_iter(view.inbox.keys().copied()));
         self.wait_for_other_depots().await;
         loop {
-            self.until(None, |view| {
-                (!view.inbox.is_empty() && stuck != Some(fingerprint(view))).then_some(())
-            })
-            .await;
-            let replay = self.wait_for_turn(&small_steps, &recent).await;
+            self.until(None, |view| (!view.inbox.is_empty()).then_some(())).await;
+            let replay = self.wait_for_turn(&small_steps).await;
             let view = self.view();
             let merged = match replay {
                 Some(step) => self.replay(step).await?,
-                None => self.write(|node| node.replica.advance_mainline(next_step)).await?,
+                None => {
+                    let wanted = self.pacing.lock().next_step(backlog(&view));
+                    self.write(move |node| node.merge_step(|session, old| next_step(session, old, wanted)))
+                        .await?
+                }
             };
-            recent.retain(|(at, _)| at.elapsed() < PUBLISHING_LAG);
-            recent.push((Instant::now(), view.commits));
             if merged == 0 {
-                stuck = Some(fingerprint(&view));
+                // Everything in the inbox waits for something, so only a change is worth another try.
+                let is_same =
+                    |now: &View| now.mainline == view.mainline && now.inbox.keys().eq(view.inbox.keys());
+                self.until(None, |now| (!is_same(now)).then_some(())).await;
             } else if backlog(&view) < SMALLEST_STEP {
                 small_steps.spend();
             }
@@ -75,97 +71,67 @@ impl Node {
     }
 
     /// Returns another depot's step that can be replayed, or `None` when it is time to make our own.
-    async fn wait_for_turn(&self, small_steps: &Budget, recent: &Recent) -> Option<PlanStep> {
+    async fn wait_for_turn(&self, small_steps: &Budget) -> Option<Replay> {
         let started = Instant::now();
-        let (mut arrivals, mut last_arrival) = (0, started);
+        let (mut arrivals, mut last_arrival, mut last_busy) = (0, started, started);
         let (mut lead, mut last_lead) = (0, started);
         loop {
+            let changed = self.next_change();
             let (view, now) = (self.view(), Instant::now());
             if let Some(step) = self.replayable(&view) {
                 return Some(step);
             }
-            if view.inbox.len() != arrivals || !self.claims.lock().is_empty() {
+            let is_fetching = !self.claims.lock().is_empty();
+            if view.inbox.len() != arrivals {
                 (arrivals, last_arrival) = (view.inbox.len(), now);
             }
+            last_busy = if is_fetching { now } else { last_busy.max(last_arrival) };
             // The leader is alive while its mainline grows, or while its commits are still arriving here.
             let depots = self.depots();
-            let furthest = depots.iter().map(|depot| depot.state().commits()).max().unwrap_or(0);
+            let furthest = depots.iter().map(|depot| depot.state().commits_soon()).max().unwrap_or(0);
             if furthest != lead || depots.iter().any(|depot| !depot.state().has_nothing_to_pull()) {
                 (lead, last_lead) = (furthest, now);
             }
-            let is_hurried = self.is_hurried();
-            let due = match self.rank(&view, recent) {
-                0 if backlog(&view) >= SMALLEST_STEP || (is_hurried && self.claims.lock().is_empty()) => now,
+            let (is_hurried, backlog) = (self.is_hurried(), backlog(&view));
+            let due = match self.rank(&view) {
+                0 if backlog >= self.pacing.lock().affordable() || (is_hurried && !is_fetching) => now,
                 0 if is_hurried => started + GATHER,
-                0 => (last_arrival + LULL).min(started + GATHER).max(small_steps.ready_at()),
+                // The links have enough to carry, so the step may as well grow while commits keep coming.
+                0 if backlog >= SMALLEST_STEP => (last_busy + LULL).min(last_arrival + GATHER),
+                0 => (last_busy + LULL).min(started + GATHER).max(small_steps.ready_at()),
                 rank => last_lead + PATIENCE + PATIENCE_PER_RANK * rank,
             };
             if due <= Instant::now() || view.inbox.is_empty() {
                 return None;
             }
-            let mut is_first_look = true;
-            let changed = self.until(None, |_| (!std::mem::take(&mut is_first_look)).then_some(()));
             timeout_at(due.min(now + GATHER), changed).await.ok();
         }
     }
 
     /// How many connected depots come before this one. The furthest leads, so that one that has just
-    /// come back catches up first; among equals, the lowest name. A step can be replayed before its
-    /// maker has published it, so a depot counts as equal if it has what this one had a moment ago.
-    fn rank(&self, view: &View, recent: &Recent) -> u32 {
-        let a_moment_ago = recent.iter().find(|(at, _)| at.elapsed() < PUBLISHING_LAG);
-        let enough = a_moment_ago.map_or(view.commits, |(_, commits)| *commits);
-        let own = (self.replica.name(), self.replica.key());
+    /// come back catches up first; among equals, the lowest name.
+    fn rank(&self, view: &View) -> u32 {
+        let own = (Reverse(view.commits), self.replica.name(), self.replica.key());
         let is_before = |depot: &&Arc<Peer>| {
-            let commits = depot.state().commits();
-            commits > view.commits || (commits >= enough && (depot.name(), depot.certificate.key()) < own)
+            (Reverse(depot.state().commits_soon()), depot.name(), depot.certificate.key()) < own
         };
         self.depots().iter().filter(is_before).count() as u32
     }
 
-    fn replayable(&self, view: &View) -> Option<PlanStep> {
-        let is_ready = |step: &&PlanStep| {
-            step.from == view.mainline && step.commits.iter().all(|id| view.inbox.contains_key(id))
-        };
-        let depots = self.peers().into_iter().filter(|peer| peer.is_depot());
-        let steps = depots.filter_map(|depot| {
-            let state = depot.state();
-            Some((
-                Reverse(state.commits()),
-                depot.name().to_owned(),
-                state.plan.iter().find(is_ready)?.clone(),
-            ))
-        });
-        steps.min_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1))).map(|(.., step)| step)
-    }
-
-    async fn replay(&self, step: PlanStep) -> Result<usize> {
-        let (from, to, planned) = (step.from, step.to, step.commits.len());
-        tracing::debug!(?from, ?to, "another depot's step is replayed");
-        let (merged, reached) = self
-            .write(move |node| {
-                let merged = node.replica.advance_mainline(|session, mainline| {
-                    Ok(if mainline.id() == from {
-                        Inbox::sort(session, mainline.ledger, step.commits)?.ready
-                    } else {
-                        Vec::new()
-                    })
-                })?;
-                Ok((merged, crate::replica::NEXT.get(&node.replica.session()?, &from)?))
-            })
-            .await?;
-        if reached != Some(to) {
-            self.peers()
-                .iter()
-                .for_each(|peer| self.update_peer(peer, |state| state.plan.retain(|step| step.to != to)));
-            // Fewer merge if some wait for a write-off in the same step.
-            if merged > 0 && merged == planned {
-                return Err(Error::Peer(format!(
-                    "merging the commits of mainline {to} gave another mainline here"
-                )));
-            }
-        }
-        Ok(merged.max(1))
+    /// Merges the commits that `choose` picks as one step, and says how many there were.
+    pub(super) fn merge_step(
+        &self,
+        choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
+    ) -> Result<usize> {
+        let (started, mut edits) = (Instant::now(), 0);
+        let merged = self.replica.advance_mainline(|session, mainline| {
+            let commits = choose(session, mainline)?;
+            edits = commits.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add);
+            self.declare_intent(session, mainline, &commits)?;
+            Ok(commits)
+        })?;
+        self.pacing.lock().merged(edits, started.elapsed());
+        Ok(merged)
     }
 }
 

@@ -64,6 +64,20 @@ pub struct News {
     pub sought: Option<BTreeSet<CommitId>>,
     /// Whether the sender is a depot that lacks what another had some seconds ago.
     pub is_behind: Option<bool>,
+    /// From one depot to another: steps that the sender has begun.
+    pub intents: Vec<Intent>,
+    /// To a van that is further from a depot: all the steps that the sender is downloading.
+    pub coming: Option<Vec<Step>>,
+}
+
+/// A step that a depot has begun to merge.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Intent {
+    pub from: MainlineId,
+    /// Ascending.
+    pub commits: Vec<CommitId>,
+    /// The size that the ledger will have.
+    pub commits_after: u64,
 }
 
 #[derive(Serialize, Deserialize)]

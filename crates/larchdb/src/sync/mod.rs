@@ -9,6 +9,7 @@
 
 mod announce;
 mod answer;
+mod apply;
 mod arrive;
 mod budget;
 mod claims;
@@ -27,13 +28,16 @@ mod missing;
 mod node;
 mod overview;
 mod own_step;
+mod pacing;
 pub(crate) mod packing;
 mod parcels;
+mod pass_on;
 mod peer;
 mod plan;
 mod publish;
 mod pull;
 mod repair;
+mod replay;
 pub(crate) mod sections;
 mod server;
 mod settle;

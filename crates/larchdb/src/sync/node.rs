@@ -1,6 +1,6 @@
 //! The state that a replica's sync tasks share, and how they wait for it to change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
@@ -15,9 +15,12 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
 use super::health::Troubles;
+use super::message::Intent;
 use super::missing::Search;
+use super::pacing::Pacing;
 use super::peer::{Failure, Peer, PeerState, PeerStatus};
 use super::sightings::Sightings;
+use super::step::Step;
 use super::view::View;
 use super::{Event, Observer, answer, parcels};
 use crate::history::{CommitId, MainlineId};
@@ -48,6 +51,14 @@ pub struct Shared {
     pub(super) claims: Mutex<BTreeMap<CommitId, Role>>,
     /// Limits how many changes are encoded or decoded at once. Waiters go in turn.
     pub(super) coders: Semaphore,
+    /// The same for commits that a depot has asked for, or is merging already.
+    pub(super) urgent_coders: Semaphore,
+    pub(super) intent_heard: Notify,
+    /// The steps that this depot has begun, less some that it has published.
+    pub(super) intents: Mutex<Vec<Intent>>,
+    pub(super) pacing: Mutex<Pacing>,
+    /// The steps that this van is downloading or applying, in order.
+    pub(super) unapplied: Mutex<VecDeque<Step>>,
     /// Held while a direct step is weighed or built. It remembers the pairs that were not worth one.
     pub(super) direct: tokio::sync::Mutex<BTreeSet<(MainlineId, MainlineId)>>,
     /// Counts failures of the node's own tasks, with the last.
@@ -86,6 +97,7 @@ impl Node {
     fn build(replica: &Replica, observer: Observer, is_brief: bool) -> Result<Node> {
         let shelf = parcels::open_shelf(replica)?;
         let seed = (replica.environment().random)().first_chunk().copied().unwrap_or_default();
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Ok(Node(Arc::new(Shared {
             replica: replica.clone(),
             is_brief,
@@ -94,7 +106,12 @@ impl Node {
             trees: TreeServer::new(replica.store().clone(), Arc::new(answer::find_tree)),
             peers: Mutex::default(),
             claims: Mutex::default(),
-            coders: Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)),
+            coders: Semaphore::new(cores),
+            urgent_coders: Semaphore::new(cores),
+            intent_heard: Notify::new(),
+            intents: Mutex::default(),
+            pacing: Mutex::new(Pacing::new()),
+            unapplied: Mutex::default(),
             direct: tokio::sync::Mutex::default(),
             failure: Mutex::default(),
             troubles: Mutex::default(),
@@ -236,6 +253,11 @@ impl Node {
 
     pub(super) fn wake(&self) {
         self.changed.notify_waiters();
+    }
+
+    /// Ready once the node has changed after this call.
+    pub(super) fn next_change(&self) -> impl Future<Output = ()> {
+        self.changed.notified()
     }
 
     /// Waits until `check` gives something. It is tried whenever the node, or `peer`, changes.

@@ -25,7 +25,8 @@ const LARGEST_INLINE: u64 = 32 << 10;
 
 impl Node {
     pub(super) async fn package(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<Option<Package>> {
-        let _turn = self.coders.acquire().await;
+        // What a depot asks for is nearly always encoded already, and its vans may be waiting for it.
+        let _turn = if peer.is_depot() { &self.urgent_coders } else { &self.coders }.acquire().await;
         // Depots keep the mainlines that they have passed. A van is likely to have only the one that it reported.
         let their_mainline = peer.state().mainline();
         let passed = if peer.is_depot() { peer.state().commits() } else { 0 };

@@ -1,6 +1,6 @@
 //! What is known of one connected peer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::message::PlanStep;
+use super::message::{Intent, PlanStep};
 use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId};
 use crate::{Error, Result};
@@ -54,6 +54,11 @@ pub struct PeerState {
     /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
     pub plan: Vec<PlanStep>,
     pub planned: Option<(MainlineId, MainlineId)>,
+    /// Steps that this depot has begun and we have not, and how many commits it will have after its last.
+    pub intents: VecDeque<Intent>,
+    pub intended: u64,
+    /// Steps beyond this van's head that it is downloading, and will pass on as they arrive.
+    pub coming: Vec<Step>,
     /// A mainline of the peer's that this van could not get from it.
     pub out_of_reach: Option<MainlineId>,
     pub gave_up_at: Option<Instant>,
@@ -70,6 +75,8 @@ pub struct Told {
     pub roster: Option<Arc<Roster>>,
     pub head: Option<Step>,
     pub offers: BTreeSet<CommitId>,
+    pub intended: u64,
+    pub coming: Vec<Step>,
     pub distance: Option<u8>,
     pub mirrored: Option<(MainlineId, Instant)>,
     pub policy: crate::replica::Policy,
@@ -169,6 +176,11 @@ impl PeerState {
 
     pub fn commits(&self) -> u64 {
         self.head.map_or(0, |head| head.claim.commits)
+    }
+
+    /// How many commits its mainline will hold once the steps that it has begun are done.
+    pub fn commits_soon(&self) -> u64 {
+        self.commits().max(self.intended)
     }
 
     pub fn has_nothing_to_pull(&self) -> bool {

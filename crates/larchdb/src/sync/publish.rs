@@ -4,6 +4,7 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 use larch_tree::KeyRange;
+use tokio::time::Instant;
 
 use super::Node;
 use super::sections::blocks_between;
@@ -11,10 +12,8 @@ use super::step::{Claim, HEAD, KeptStep, STEPS, Step};
 use super::view::View;
 use crate::Result;
 use crate::history::{Mainline, MainlineId, tables};
-use crate::replica::{NEXT, current, retained};
+use crate::replica::{LARGEST_STEP, NEXT, current, retained};
 
-/// A larger step is a bulk load. It is encoded only if a van asks, since most will get it on a disk.
-const MOST_EAGER_EDITS: u64 = 2_000_000;
 /// A depot that merged this many times while it was not serving publishes only the result.
 const MOST_UNPUBLISHED: u64 = 64;
 const LONGEST_ROUTE: usize = 100_000;
@@ -28,7 +27,12 @@ const SMALL_COPY: u64 = 10_000;
 impl Node {
     pub(super) async fn publish_steps(&self) -> Result<()> {
         self.until(None, |view| (!view.is_published()).then_some(())).await;
-        self.write(Node::publish_next).await
+        let started = Instant::now();
+        self.write(Node::publish_next).await?;
+        if let Some(Claim { edits, parcel: Some(parcel), .. }) = self.view().head.map(|head| head.claim) {
+            self.pacing.lock().published(edits, parcel.bytes, started.elapsed());
+        }
+        Ok(())
     }
 
     /// Publishes until the head vouches for mainline. Another process may be doing the same.
@@ -58,8 +62,8 @@ impl Node {
             NEXT.get(&session, &from)?.map(|to| tables::RETAINED.get(&session, &to)).transpose()?.flatten();
         let step = match retained(&session, from)?.zip(next) {
             Some((base, next)) if newest.number - next.number < MOST_UNPUBLISHED => {
-                let is_eager =
-                    next.edits <= if base.version.is_empty() { SMALL_COPY } else { MOST_EAGER_EDITS };
+                // A bulk load is encoded only if a van asks, since most will get it on a disk.
+                let is_eager = next.edits <= if base.version.is_empty() { SMALL_COPY } else { LARGEST_STEP };
                 self.make_step(
                     &session,
                     &mut batch,

@@ -178,7 +178,7 @@ impl Node {
                 (is_patched, self.swarm.fetch(parcel, peer.name()).await.map(|()| parcel)?)
             }
         };
-        let _turn = self.coders.acquire().await;
+        let _turn = self.turn_to_decode(id).await;
         self.write(move |node| {
             let base = retained(&session, held.commit.mainline)?.filter(|_| is_patched).unwrap_or_default();
             let keeper = sessions.last().unwrap_or(&session);

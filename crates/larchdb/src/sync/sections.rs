@@ -8,10 +8,8 @@ use larch_delta::Effort;
 use larch_tree::{Difference, KeyRange, Nodes, Tree};
 
 use crate::history::{Mainline, MainlineId};
+use crate::replica::LARGEST_STEP;
 use crate::{Error, Result};
-
-/// Above this a change is a bulk load, which goes by LAN, where the strong codec would be the bottleneck.
-const MOST_STRONG_EDITS: u64 = 4_000_000;
 
 /// The changes to one tree, whose old values are those of `base`.
 pub struct Section<'a> {
@@ -31,7 +29,8 @@ pub fn blocks<'a>(
     edits: u64,
     sections: impl IntoIterator<Item = Section<'a>>,
 ) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
-    let effort = if edits <= MOST_STRONG_EDITS { Effort::Strong } else { Effort::Fast };
+    // A bulk load goes by LAN, where the strong codec would be the bottleneck.
+    let effort = if edits <= LARGEST_STEP { Effort::Strong } else { Effort::Fast };
     (0u8..).zip(sections).flat_map(move |(number, Section { base, changes })| {
         larch_delta::encode(nodes, base, changes, effort).map(move |block| match block {
             Ok(block) => Ok(Bytes::from([&[number], &block[..]].concat())),
@@ -80,19 +79,33 @@ impl<'b> Reader<'b> {
     }
 
     /// The mainline that a step's sections make of `base`, which must be `to`.
-    pub fn apply_step(mut self, nodes: &dyn Nodes, mut base: Mainline, to: MainlineId) -> Result<Mainline> {
-        for tree in base.trees_mut() {
-            *tree = self.apply(nodes, *tree)?;
+    pub fn apply_step(self, nodes: &dyn Nodes, base: Mainline, to: MainlineId) -> Result<Mainline> {
+        checked(self.apply_part(nodes, base, base)?, to)
+    }
+
+    /// Applies a run of a step's blocks to `so_far`, which the blocks before them made of `base`.
+    pub fn apply_part(mut self, nodes: &dyn Nodes, base: Mainline, mut so_far: Mainline) -> Result<Mainline> {
+        for (tree, base) in so_far.trees_mut().zip(base.trees()) {
+            *tree = self.apply_to(nodes, base, *tree)?;
         }
-        if base.id() == to {
-            Ok(base)
-        } else {
-            Err(Error::Malformed(format!("delta: it does not lead to mainline {to}")))
-        }
+        Ok(so_far)
     }
 
     /// `base` with the next section applied.
     pub fn apply(&mut self, nodes: &dyn Nodes, base: Tree) -> Result<Tree> {
-        Ok(base.apply(nodes, self.changes(nodes, base).map(|difference| Ok(difference?.into())))?)
+        self.apply_to(nodes, base, base)
+    }
+
+    fn apply_to(&mut self, nodes: &dyn Nodes, base: Tree, so_far: Tree) -> Result<Tree> {
+        Ok(so_far.apply(nodes, self.changes(nodes, base).map(|difference| Ok(difference?.into())))?)
+    }
+}
+
+/// What a step's blocks made, if it is the mainline `to`.
+pub fn checked(made: Mainline, to: MainlineId) -> Result<Mainline> {
+    if made.id() == to {
+        Ok(made)
+    } else {
+        Err(Error::Malformed(format!("delta: it does not lead to mainline {to}")))
     }
 }

@@ -51,6 +51,8 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         policy: Policy::read(&session).ok(),
         sought: Some([id].into()),
         is_behind: Some(true),
+        intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
+        coming: Some(vec![head]),
     };
     let package = |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo }));
     let parcel = head.claim.parcel.unwrap();

@@ -1,0 +1,130 @@
+//! Applying a step while it downloads.
+//!
+//! Blocks come in key order, so each run of them gives a whole tree that is new up to some key and old beyond.
+//! That is saved with its position in the parcel. A stalled link then holds no memory, and a restart redoes little.
+
+use std::time::Duration;
+
+use larch_store::Batch;
+use larch_transfer::{Fetch, Parcel};
+use larch_tree::Tree;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use super::sections::{Reader, checked};
+use super::step::{Claim, Step};
+use super::{Event, Node};
+use crate::history::{Mainline, Stored, Table};
+use crate::replica::retained;
+use crate::{Error, Result};
+
+/// The one step that is partly applied. Nothing reads its trees until they match the step's signed roots.
+pub const APPLYING: Table<(), Applying> = Table::new("applying");
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// A run of blocks ends once it is this long, which is some seconds of work.
+const LONGEST_RUN: u64 = 8 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Applying {
+    claim: Claim,
+    /// Where in the parcel the next block starts.
+    position: u64,
+    #[serde(skip)]
+    so_far: Mainline,
+}
+
+impl Stored for Applying {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.so_far.trees_mut().collect()
+    }
+}
+
+/// What came of looking at the bytes that have arrived.
+#[derive(PartialEq)]
+enum Outcome {
+    Advanced,
+    NeedsBytes,
+    Finished,
+}
+
+impl Node {
+    pub(super) async fn download_and_apply(
+        &self,
+        step: Step,
+        parcel: Parcel,
+        mut fetch: Fetch,
+    ) -> Result<()> {
+        let (mut looked_at, mut reported, mut pause) = (0, Instant::now(), LOOK_EVERY);
+        // A peer may have lost the parcel, so after a failure each is asked for a route.
+        let doubt = |_: &_| self.peers().iter().for_each(|peer| peer.state().has_parcel = false);
+        while timeout(pause, &mut fetch).await.ok().transpose().inspect_err(doubt)?.is_none() {
+            if reported.elapsed() >= REPORT_EVERY {
+                let (done, total) = self.swarm.progress();
+                self.report(Event::Downloading { done, total });
+                reported = Instant::now();
+            }
+            // The last block waits for the fetch to end, so that the step is only kept with its whole parcel.
+            let arrived = fetch.arrived().min(parcel.bytes.saturating_sub(1));
+            pause = LOOK_EVERY;
+            if arrived > looked_at {
+                match self.apply_run(step, parcel, arrived).await? {
+                    Outcome::Advanced => pause = Duration::ZERO,
+                    Outcome::NeedsBytes => looked_at = arrived,
+                    Outcome::Finished => return Ok(()),
+                }
+            }
+        }
+        while self.apply_run(step, parcel, parcel.bytes).await? != Outcome::Finished {}
+        Ok(())
+    }
+
+    async fn apply_run(&self, step: Step, parcel: Parcel, arrived: u64) -> Result<Outcome> {
+        self.write(move |node| {
+            node.try_run(&step, parcel, arrived).inspect_err(|error| {
+                if let Err(error) = node.abandon(parcel, error) {
+                    tracing::warn!(%error, "could not drop a step that failed");
+                }
+            })
+        })
+        .await
+    }
+
+    fn try_run(&self, step: &Step, parcel: Parcel, arrived: u64) -> Result<Outcome> {
+        let (session, claim) = (self.replica.session()?, step.claim);
+        if retained(&session, claim.to)?.is_some() {
+            return Ok(Outcome::Finished);
+        }
+        let base = retained(&session, claim.from)?
+            .ok_or_else(|| Error::NotRetained(format!("mainline {}", claim.from)))?;
+        let saved = APPLYING.get(&session, &())?.filter(|saved| saved.claim == claim);
+        let (start, so_far) = saved.map_or((0, base), |saved| (saved.position, saved.so_far));
+
+        let mut blocks = self.shelf.blocks_within(parcel, start..arrived)?;
+        let run = std::iter::from_fn(|| (blocks.position() - start < LONGEST_RUN).then(|| blocks.next())?);
+        let so_far = Reader::new(run).apply_part(&session, base, so_far)?;
+        let position = blocks.position();
+        if position == parcel.bytes {
+            self.arrive(base, checked(so_far, claim.to)?, step, true)?;
+            return Ok(Outcome::Finished);
+        }
+        if position == start {
+            return Ok(Outcome::NeedsBytes);
+        }
+        let mut batch = Batch::default();
+        APPLYING.set(&mut batch, &(), &Applying { claim, position, so_far });
+        session.commit(batch)?;
+        Ok(Outcome::Advanced)
+    }
+
+    /// The partial trees may be what is wrong or what fills the disk, so the next try starts afresh.
+    fn abandon(&self, parcel: Parcel, cause: &Error) -> Result<()> {
+        if matches!(cause, Error::Malformed(_)) {
+            self.shelf.remove(parcel.id)?;
+        }
+        let mut batch = Batch::default();
+        APPLYING.remove(&mut batch, &());
+        Ok(self.replica.session()?.commit(batch)?)
+    }
+}
