@@ -5,6 +5,7 @@ mod engines;
 mod files;
 mod generate;
 mod measure;
+mod reads;
 mod replica;
 mod save_singly;
 mod scale;
@@ -19,6 +20,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Every operation of one replica, on one engine.
     Replica(replica::Options),
+    /// Reads and scans alone, on one engine.
+    Reads(reads::Options),
     /// Larch alone, on data that is streamed, warm and cold.
     Scale(scale::Options),
     /// Prints the base, or some days of edits, as JSON Lines.
@@ -30,6 +33,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Replica(options) => replica::run(&options),
+        Command::Reads(options) => reads::run(&options),
         Command::Scale(options) => scale::run(&options),
         Command::Generate(options) => generate::run(&options),
         Command::SaveSingly(options) => save_singly::run(&options),

@@ -13,7 +13,7 @@ use crate::measure::{TIME_PER_ROW, quantile, report, report_tail, seconds};
 
 /// A cache that holds all the data, several times over.
 const AMPLE_CACHE: usize = 8 << 30;
-const READS: usize = 500_000;
+pub const READS: usize = 500_000;
 const WRITERS: usize = 16;
 const SAVES_PER_TURN: usize = 320;
 /// Small days are brief, so each figure is the median of as many as make this many edits.
@@ -63,7 +63,7 @@ pub fn run(options: &Options) -> Result<()> {
     model.check_everything(engine)
 }
 
-fn scan(engine: &dyn Engine, workload: Workload, label: &str) -> Result<()> {
+pub fn scan(engine: &dyn Engine, workload: Workload, label: &str) -> Result<()> {
     let (passes, mut sum) = (FEWEST_SCANNED.div_ceil(workload.keys), 0);
     let pass = |_| engine.scan(&mut |key, value| sum += data::glance(key, value));
     report(

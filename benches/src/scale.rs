@@ -16,7 +16,7 @@ use crate::replica::{days, read, save_each, shuffled_day, single_saves};
 
 const CHUNK: u64 = 1 << 16;
 const DAY: usize = 10_000;
-const COLD_READS: usize = 20_000;
+pub const COLD_READS: usize = 20_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -62,7 +62,7 @@ pub fn run(Options { dir, keys }: &Options) -> Result<()> {
 }
 
 /// The time includes making the records, which other threads do a little ahead.
-fn import(larch: &Larch, workload: Workload) -> Result<()> {
+pub fn import(larch: &Larch, workload: Workload) -> Result<()> {
     let (sender, chunks) = sync_channel::<Vec<Edit>>(2);
     let makers = rayon::ThreadPoolBuilder::new().build()?;
     std::thread::spawn(move || {

@@ -73,7 +73,7 @@ impl Engine for ProllyMap {
     }
 
     fn read(&self, keys: &[Vec<u8>], visit: &mut dyn FnMut(Option<&[u8]>)) -> Result<()> {
-        let head = self.head.lock();
+        let head = self.head.lock().clone();
         let mut session = self.map.read(&head)?;
         for key in keys {
             session.get_with(key, |value| visit(Some(value)))?.unwrap_or_else(|| visit(None));

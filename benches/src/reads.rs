@@ -1,0 +1,65 @@
+//! Reads alone, on data that is imported once and then kept for later runs.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use larch_workload::{Kind, Workload};
+
+use crate::data::{self, Model, Reads};
+use crate::engines::{Engine, Larch, Name};
+use crate::files::cold;
+use crate::measure::{report, seconds};
+use crate::replica::{READS, read, scan};
+use crate::scale::{COLD_READS, import};
+
+#[derive(clap::Args)]
+pub struct Options {
+    engine: Name,
+    /// A directory that is empty, or that an earlier run filled with as many keys.
+    dir: PathBuf,
+    #[arg(long, default_value_t = 5_000_000)]
+    keys: u64,
+    #[arg(long, default_value_t = 256)]
+    cache_mib: usize,
+    /// How many threads read at once in the last row.
+    #[arg(long, default_value_t = 4)]
+    threads: u64,
+    /// Only opens and reads single keys, with the files kept out of the page cache.
+    #[arg(long)]
+    cold: bool,
+    /// The path of libdoltlite.so.
+    #[arg(long)]
+    doltlite: Option<PathBuf>,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let Options { engine, dir, keys, cache_mib, .. } = options;
+    let workload = data::workload(Kind::Scattered, *keys);
+    let open = || engine.open(dir, cache_mib << 20, options.doltlite.as_deref());
+    if dir.read_dir()?.next().is_none() {
+        match engine {
+            Name::Larch => import(&Larch::open(dir, cache_mib << 20)?, workload)?,
+            _ => open()?.import(&data::base(workload))?,
+        }
+    }
+    if options.cold {
+        report("cold_open_ms", cold(dir, || seconds(|| open().map(drop)))? * 1e3);
+        let (engine, reads) = (open()?, Reads::uniform(workload, COLD_READS, 3));
+        report("cold_uniform_reads_per_s", cold(dir, || reads.check(&*engine))?);
+        return Ok(());
+    }
+    let engine = &*open()?;
+    Model::new(workload).check_everything(engine)?;
+    scan(engine, workload, "")?;
+    read(engine, workload, READS, "")?;
+    report("threaded_reads_per_s", read_together(engine, workload, options.threads)?);
+    Ok(())
+}
+
+fn read_together(engine: &dyn Engine, workload: Workload, threads: u64) -> Result<f64> {
+    let shares = Vec::from_iter((0..threads).map(|thread| Reads::uniform(workload, READS, 10 + thread)));
+    std::thread::scope(|scope| {
+        let readers = Vec::from_iter(shares.iter().map(|reads| scope.spawn(|| reads.check(engine))));
+        readers.into_iter().map(|reader| reader.join().expect("a reader panicked")).sum()
+    })
+}
