@@ -24,11 +24,13 @@
 
 mod adopt;
 mod backup;
+mod cache;
 mod catalog;
 mod collect;
 mod directory;
 mod disk;
 mod error;
+mod load;
 mod log;
 mod nodes;
 mod options;

@@ -173,6 +173,10 @@ impl Nodes for Session {
         Ok(self.0.core.read(link)?)
     }
 
+    fn find(&self, root: &Link, key: &[u8]) -> larch_tree::Result<Option<larch_tree::Value>> {
+        Ok(self.0.core.find(root, key)?)
+    }
+
     fn read_many(&self, links: &[Link]) -> larch_tree::Result<Vec<Arc<Node>>> {
         Ok(self.0.core.read_many(links)?)
     }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::cache::NodeCache;
 use crate::catalog::Catalog;
 use crate::directory::{Directory, RUN, SEGMENTS};
 use crate::log::{HEAD, Log, create_first};
-use crate::nodes::{NodeCache, node_cache};
 use crate::processes::{FairLock, NamedLocks, Pins};
 use crate::reserve::Reserve;
 use crate::segment::{Bulk, Segments};
@@ -92,7 +92,7 @@ impl Store {
         let core = Core {
             bulk: Bulk::new(log.reserve.clone(), log.shared.clone(), log.pins.clone()),
             segments: Segments::new(log.directory.clone(), log.shared.clone()),
-            cache: node_cache(options.cache_bytes),
+            cache: NodeCache::new(options.cache_bytes),
             rewrite_lock: FairLock::open(&log.directory, &log.shared, "rewrite")?,
             folding: Mutex::default(),
             mend_seen: Mutex::default(),

@@ -20,21 +20,7 @@ impl Tree {
     /// Like [`get`](Self::get), but does not read a large value.
     #[inline]
     pub fn get_unloaded(self, nodes: &dyn Nodes, key: &[u8]) -> Result<Option<Value>> {
-        let Some(mut link) = self.top()? else { return Ok(None) };
-        loop {
-            let node = read_one(nodes, &link)?;
-            if node.level() <= 1 {
-                node.warm_keys();
-            }
-            if node.level() == 0 {
-                return Ok(node.find(key).map(|index| Value::copied_from(&node, index)));
-            }
-            let index = node.lower_bound(key);
-            if index == node.entry_count() {
-                return Ok(None);
-            }
-            link = node.branch(index).0;
-        }
+        self.top()?.map_or(Ok(None), |root| nodes.find(&root, key))
     }
 
     /// The values of ascending keys, in one pass.

@@ -1,5 +1,6 @@
 //! The seam between trees and whatever keeps their nodes.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
@@ -7,7 +8,7 @@ use std::sync::{
 
 use parking_lot::RwLock;
 
-use crate::{Error, Link, Node, Place, Result};
+use crate::{Error, Link, Node, Place, Result, Value};
 
 /// Keeps nodes. Every method may be called from many threads at once.
 pub trait Nodes: Send + Sync {
@@ -17,6 +18,19 @@ pub trait Nodes: Send + Sync {
     /// Reads nodes for bulk work, in the order of `links`: as one batch, and without flushing any cache.
     fn read_many(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {
         links.iter().map(|link| self.read(link)).collect()
+    }
+
+    /// The value of `key` in the tree of keys below `root`. A store may know a quicker way than to read each node.
+    fn find(&self, root: &Link, key: &[u8]) -> Result<Option<Value>> {
+        let mut link = *root;
+        loop {
+            let node = self.read(&link)?;
+            node.check_against(&link)?;
+            match node.step(key) {
+                Continue(child) => link = child,
+                Break(value) => return Ok(value),
+            }
+        }
     }
 
     /// Keeps nodes, which are readable at once, and says where each one is.

@@ -92,6 +92,11 @@ pub trait DiskFile: Send + Sync {
     /// Maps the file as memory that all processes share. It holds anything at all after a power loss.
     fn share(&self) -> io::Result<Box<dyn SharedWords>>;
 
+    /// Fills `buffer` if that needs no waiting for the disk. It may always decline.
+    fn read_if_cached(&self, _buffer: &mut [u8], _offset: u64) -> bool {
+        false
+    }
+
     /// Extends the file to `len` bytes that take up room on the disk.
     fn allocate(&self, len: u64) -> io::Result<()> {
         self.set_len(len)

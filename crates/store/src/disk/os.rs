@@ -140,6 +140,12 @@ impl DiskFile for OsFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn read_if_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let (length, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(&self.0, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(length)
+    }
+
+    #[cfg(target_os = "linux")]
     fn prefetch(&self, offset: u64, len: u64) {
         // Only a hint: the read that follows reports any real failure.
         let _ = rustix::fs::fadvise(&self.0, offset, len.try_into().ok(), rustix::fs::Advice::WillNeed);

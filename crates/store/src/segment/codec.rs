@@ -23,7 +23,7 @@ thread_local! {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Field<'a>(#[serde(borrow, with = "serde_bytes")] Cow<'a, [u8]>);
+pub(super) struct Field<'a>(#[serde(borrow, with = "serde_bytes")] pub Cow<'a, [u8]>);
 
 impl<'a> From<&'a [u8]> for Field<'a> {
     fn from(bytes: &'a [u8]) -> Field<'a> {

@@ -8,10 +8,11 @@
 
 use std::sync::Arc;
 
-use larch_tree::{Hash, Link, Node, Place};
+use larch_tree::{Hash, Link, Node, Place, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::codec::{Chooser, Packed};
+use super::template;
 use crate::Result;
 
 const CHECKSUM: usize = 8;
@@ -73,6 +74,18 @@ impl Entry {
         let node = Node::from_stored(link.hash, canonical, places)?;
         node.check_against(link)?;
         Ok(node)
+    }
+
+    /// The value of `key` in a leaf with no large values, of which as little as possible is unpacked.
+    /// `None` if the entry is damaged.
+    pub fn find(stored: &[u8], link: &Link, key: &[u8]) -> Option<Option<Value>> {
+        let (_, packed): (Vec<Place>, Packed) = postcard::from_bytes(stored.get(CHECKSUM..)?).ok()?;
+        let Packed::Template(field) = packed else {
+            return Entry::decode(stored, link).ok()?.step(key).break_value();
+        };
+        let is_intact = Entry::is_intact(stored, fingerprint(link.hash), link.place);
+        let value = is_intact.then(|| template::find(&field.0, key))??;
+        Some(value.map(|value| Value::Small(value.into())))
     }
 }
 

@@ -6,6 +6,7 @@ mod entry;
 mod footer;
 mod id;
 mod numbers;
+mod open;
 mod sealed;
 mod template;
 mod writer;
@@ -14,7 +15,8 @@ pub(crate) use bulk::Bulk;
 pub(crate) use entry::{Entry, fingerprint};
 pub(crate) use footer::{Row, footer_bytes, write_footer};
 pub(crate) use id::{MAX_ORDINALS, SegmentId, split};
-pub(crate) use sealed::{Segment, Segments};
+pub(crate) use open::Segments;
+pub(crate) use sealed::Segment;
 pub(crate) use writer::{REWRITE, Rewrite};
 
 /// No segment is larger, so a file that claims to be is refused before it is read.

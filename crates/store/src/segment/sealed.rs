@@ -1,110 +1,82 @@
-//! Reading sealed segments, through a bounded set of open files.
+//! Finding nodes in one sealed segment.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-
-use quick_cache::sync::Cache;
 
 use super::SegmentId;
 use super::footer::{ROW, Row, Trailer};
 use crate::directory::{Directory, read_range};
-use crate::processes::{Shared, Word};
 use crate::{Access, DiskFile, Result};
 
-const MAX_OPEN_SEGMENTS: usize = 128;
-/// Rows are read this many at a time, when first needed.
-const BLOCK_ROWS: usize = 1024;
+/// Rows are read this many at a time, which costs little more than reading one.
+const BLOCK_ROWS: usize = 128;
 
 pub(crate) struct Segment {
     pub file: Arc<dyn DiskFile>,
     pub size: u64,
     pub trailer: Trailer,
-    blocks: Box<[OnceLock<Vec<u8>>]>,
+    /// The blocks of rows that have been read. Empty if they are not to be kept.
+    blocks: Box<[OnceLock<Box<[u8]>>]>,
 }
 
 impl Segment {
     pub fn open(directory: &Directory, id: SegmentId) -> Result<Segment> {
+        Segment::open_within(directory, id, usize::MAX)
+    }
+
+    /// It keeps the rows that it reads only if all of them would fit in `room` bytes.
+    pub(super) fn open_within(directory: &Directory, id: SegmentId, room: usize) -> Result<Segment> {
         let file = directory.open(&id.name(), Access::Read)?;
         let size = file.size()?;
         let trailer =
             Trailer::read(&*file, id, size)?.ok_or_else(|| directory.corrupt(&id.name(), "no footer"))?;
-        let blocks = (0..trailer.count.div_ceil(BLOCK_ROWS)).map(|_| OnceLock::new()).collect();
-        Ok(Segment { file, size, trailer, blocks })
+        let kept = if trailer.count * ROW <= room { trailer.count.div_ceil(BLOCK_ROWS) } else { 0 };
+        Ok(Segment { file, size, trailer, blocks: (0..kept).map(|_| OnceLock::new()).collect() })
     }
 
-    fn read_rows(&self, first: usize, count: usize) -> Result<Vec<u8>> {
-        read_range(&*self.file, self.trailer.rows_start + (first * ROW) as u32, (count * ROW) as u32)
+    /// The most memory that its rows may come to take.
+    pub(super) fn room_for_rows(&self) -> usize {
+        if self.blocks.is_empty() { 0 } else { self.trailer.count * ROW }
     }
 
     /// An empty row if there is no such node.
     pub fn row(&self, ordinal: usize) -> Result<Row> {
-        if ordinal >= self.trailer.count {
-            return Ok(Row::default());
+        if let Some(row) = self.known_row(ordinal) {
+            return Ok(row);
         }
-        let (slot, first) = (&self.blocks[ordinal / BLOCK_ROWS], ordinal - ordinal % BLOCK_ROWS);
-        let block = match slot.get() {
-            Some(block) => block,
-            None => {
-                let block = self.read_rows(first, BLOCK_ROWS.min(self.trailer.count - first))?;
-                slot.get_or_init(|| block)
-            }
-        };
-        Ok(Row::decode(&block.as_chunks().0[ordinal - first]))
+        let block = self.block_of(ordinal);
+        Ok(self.learn_row(ordinal, &read_range(&*self.file, block.start, block.len() as u32)?))
+    }
+
+    /// The row, if that takes no read.
+    pub fn known_row(&self, ordinal: usize) -> Option<Row> {
+        if ordinal >= self.trailer.count {
+            return Some(Row::default());
+        }
+        Some(row_in(self.blocks.get(ordinal / BLOCK_ROWS)?.get()?, ordinal))
+    }
+
+    /// The bytes of the file to read for a row that is not known.
+    pub fn block_of(&self, ordinal: usize) -> Range<u32> {
+        let first = ordinal - ordinal % BLOCK_ROWS;
+        let offset = |row: usize| self.trailer.rows_start + (row.min(self.trailer.count) * ROW) as u32;
+        offset(first)..offset(first + BLOCK_ROWS)
+    }
+
+    /// The row, given the bytes that [`Segment::block_of`] named.
+    pub fn learn_row(&self, ordinal: usize, block: &[u8]) -> Row {
+        if let Some(slot) = self.blocks.get(ordinal / BLOCK_ROWS) {
+            slot.get_or_init(|| block.into());
+        }
+        row_in(block, ordinal)
     }
 
     pub fn rows(&self) -> Result<Vec<Row>> {
-        Ok(self.read_rows(0, self.trailer.count)?.as_chunks().0.iter().map(Row::decode).collect())
+        let bytes = read_range(&*self.file, self.trailer.rows_start, (self.trailer.count * ROW) as u32)?;
+        Ok(bytes.as_chunks().0.iter().map(Row::decode).collect())
     }
 }
 
-/// The sealed segments that were read lately.
-///
-/// An open file stays right for every node that anyone may still ask for, even after the segment is
-/// rewritten. It is closed then only so that the old file's room is freed.
-pub(crate) struct Segments {
-    directory: Directory,
-    shared: Arc<Shared>,
-    open: Cache<SegmentId, Arc<Segment>>,
-    rewrites_seen: AtomicU64,
-}
-
-impl Segments {
-    pub fn new(directory: Directory, shared: Arc<Shared>) -> Segments {
-        Segments { directory, shared, open: Cache::new(MAX_OPEN_SEGMENTS), rewrites_seen: AtomicU64::new(0) }
-    }
-
-    pub fn if_open(&self, id: SegmentId) -> Option<Arc<Segment>> {
-        self.close_if_rewritten();
-        self.open.get(&id)
-    }
-
-    pub fn open(&self, id: SegmentId) -> Result<Arc<Segment>> {
-        let segment = Arc::new(Segment::open(&self.directory, id)?);
-        self.open.insert(id, segment.clone());
-        Ok(segment)
-    }
-
-    pub fn close(&self, id: SegmentId) {
-        self.open.remove(&id);
-    }
-
-    pub fn close_all(&self) {
-        self.open.clear();
-    }
-
-    pub fn close_if_rewritten(&self) {
-        let rewrites = self.shared.get(Word::Rewrites);
-        if self.rewrites_seen.load(SeqCst) != rewrites
-            && self.rewrites_seen.swap(rewrites, SeqCst) != rewrites
-        {
-            self.close_all();
-        }
-    }
-
-    /// Tells every process that a segment was replaced or removed.
-    pub fn announce_rewrite(&self) {
-        self.shared.increment(Word::Rewrites);
-        self.close_if_rewritten();
-    }
+fn row_in(block: &[u8], ordinal: usize) -> Row {
+    Row::decode(&block.as_chunks().0[ordinal % BLOCK_ROWS])
 }

@@ -1,6 +1,6 @@
 //! Making nodes from entries.
 
-use super::{ENTRY_OVERHEAD, HEADER, IS_LINK, Node};
+use super::{ENTRY_OVERHEAD, HEADER, IS_LINK, Node, search::shared_length};
 use crate::{Hash, Kind, Link, Place};
 
 /// The most that one entry may take of a node. A value that would take more lives outside the leaf.
@@ -69,8 +69,19 @@ impl Node {
         entries.iter().for_each(|entry| bytes.extend_from_slice(entry.payload));
 
         let count = if level > 0 { below } else { entries.len() as u64 };
+        let shared = shared_length(entries[0].key, entries[entries.len() - 1].key);
         let (hash, entries) = (Hash::of(&bytes), entries.len() as u16);
-        Node { bytes: bytes.into(), entries, keys_end, level, kind, count, places: places.into(), hash }
+        Node {
+            bytes: bytes.into(),
+            entries,
+            keys_end,
+            shared,
+            level,
+            kind,
+            count,
+            places: places.into(),
+            hash,
+        }
     }
 
     /// A piece of a large value.
@@ -81,6 +92,7 @@ impl Node {
             bytes: bytes.into(),
             entries: 0,
             keys_end: 0,
+            shared: 0,
             level: 0,
             kind: Kind::Value,
             count,

@@ -36,6 +36,8 @@ pub struct Node {
     bytes: Bytes,
     entries: u16,
     keys_end: u16,
+    /// How many bytes all its keys begin with.
+    shared: u16,
     level: u8,
     kind: Kind,
     count: u64,
@@ -113,10 +115,16 @@ impl Node {
         Link { hash: self.hash, place, count: self.count, level: self.level, kind: self.kind }
     }
 
+    /// Whether this node is all that `link` says.
+    #[inline]
+    pub fn is_named_by(&self, link: &Link) -> bool {
+        self.link(link.place) == *link
+    }
+
     /// Fails unless this node is all that `link` says: its hash, count, level and kind.
     #[inline]
     pub fn check_against(&self, link: &Link) -> Result<()> {
-        if self.link(link.place) != *link {
+        if !self.is_named_by(link) {
             return Err(Error::Damaged { hash: link.hash, reason: "it is not what its parent describes" });
         }
         Ok(())

@@ -2,11 +2,17 @@
 
 use std::{
     hint::select_unpredictable,
-    ops::{Bound::Unbounded, Range},
+    ops::{
+        Bound::Unbounded,
+        ControlFlow::{self, Break, Continue},
+        Range,
+    },
 };
 
+use prefetch_index::prefetch_index;
+
 use super::Node;
-use crate::KeyRange;
+use crate::{KeyRange, Link, Place, Value};
 
 const CACHE_LINE: usize = 64;
 
@@ -14,35 +20,61 @@ impl Node {
     /// How many of the keys come before some point, given a test for that.
     #[inline]
     pub(crate) fn partition_point(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
+        self.partition_indexes(|index| is_before(self.key(index)))
+    }
+
+    #[inline]
+    fn partition_indexes(&self, is_before: impl Fn(usize) -> bool) -> usize {
         // The outcome of each step is a coin toss, so a conditional move beats a branch.
         let (mut low, mut width) = (0, self.entry_count());
         while width > 1 {
             let half = width / 2;
-            low = select_unpredictable(is_before(self.key(low + half - 1)), low + half, low);
+            low = select_unpredictable(is_before(low + half - 1), low + half, low);
             width -= half;
         }
-        low + usize::from(is_before(self.key(low)))
+        low + usize::from(is_before(low))
     }
 
     /// The first entry whose key is not below `key`.
     #[inline]
     pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
-        self.partition_point(|other| precedes(other, key))
+        let shared = usize::from(self.shared);
+        let prefix = &self.bytes[self.offset(0)..][..shared];
+        if !key.starts_with(prefix) {
+            return if key < prefix { 0 } else { self.entry_count() };
+        }
+        // All keys here agree up to `shared`, so the word after that nearly always decides.
+        let (bytes, sought) = (&self.bytes[..], word_at(key, shared, key.len()));
+        self.partition_indexes(|index| {
+            let (start, end) = (self.offset(index), self.offset(index + 1));
+            let word = word_at(bytes, start + shared, end);
+            if word == sought { precedes(&bytes[start..end], key) } else { word < sought }
+        })
     }
 
-    /// Asks memory for all the offsets and keys at once. A search would otherwise wait for each line in turn.
+    /// One step of the search for `key`: on to a child, or to an end with the key's value.
     #[inline]
-    pub(crate) fn warm_keys(&self) {
-        let lines = self.bytes[..usize::from(self.keys_end)].iter().step_by(CACHE_LINE);
-        std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
+    pub fn step(&self, key: &[u8]) -> ControlFlow<Option<Value>, Link> {
+        if self.level == 0 {
+            return Break(self.find(key).map(|index| Value::copied_from(self, index)));
+        }
+        (0..self.places.len())
+            .step_by(CACHE_LINE / size_of::<Place>())
+            .for_each(|at| prefetch_index(&self.places, at));
+        let index = self.lower_bound(key);
+        if index < self.entry_count() { Continue(self.branch(index).0) } else { Break(None) }
+    }
+
+    /// The offsets and the keys. A search that asks memory for them all at once need not wait for each in turn.
+    #[inline]
+    pub fn search_bytes(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.keys_end)]
     }
 
     /// Asks memory for the whole node, without waiting for it.
     #[inline]
     pub(crate) fn prefetch(&self) {
-        (0..self.bytes.len())
-            .step_by(CACHE_LINE)
-            .for_each(|at| prefetch_index::prefetch_index(&self.bytes[..], at));
+        (0..self.bytes.len()).step_by(CACHE_LINE).for_each(|at| prefetch_index(&self.bytes[..], at));
     }
 
     /// The entries that may hold keys of `range`.
@@ -74,6 +106,22 @@ impl Node {
     pub(crate) fn find(&self, key: &[u8]) -> Option<usize> {
         Some(self.lower_bound(key)).filter(|&index| index < self.entry_count() && self.key(index) == key)
     }
+}
+
+/// The first eight bytes of `bytes[start..end]`, padded with zeros. Unequal words order as their strings do.
+#[inline]
+fn word_at(bytes: &[u8], start: usize, end: usize) -> u64 {
+    let rest = bytes.get(start..).unwrap_or_default();
+    let word = match rest.first_chunk() {
+        Some(word) => u64::from_be_bytes(*word),
+        None => rest.iter().rfold(0, |word, &byte| word >> 8 | u64::from(byte) << 56),
+    };
+    word & !u64::MAX.unbounded_shr(8 * end.saturating_sub(start) as u32)
+}
+
+/// How many bytes both begin with.
+pub(super) fn shared_length(left: &[u8], right: &[u8]) -> u16 {
+    left.iter().zip(right).take_while(|(a, b)| a == b).count() as u16
 }
 
 /// `left < right`, a word at a time. Keys are short, so a call to `memcmp` costs more than the comparison.

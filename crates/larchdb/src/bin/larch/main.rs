@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use commands::Command;
 use context::Context;
@@ -56,6 +57,10 @@ struct Global {
 
 fn main() -> ExitCode {
     let Arguments { global, command } = Arguments::parse();
+    // The usual limit of 1,024 files is less than a large replica's segments, or a depot's vans. Where it
+    // cannot be raised, the store keeps fewer open.
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
     let json = global.json;
     let mut context = Context::new(global);
     let outcome = command.run(&mut context);

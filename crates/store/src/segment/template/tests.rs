@@ -6,7 +6,7 @@ use larch_workload::{Kind, Workload};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{pack, unpack};
+use super::{find, pack, unpack};
 
 fn leaves(records: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Vec<Arc<Node>> {
     let nodes = MemoryNodes::default();
@@ -48,10 +48,17 @@ fn any_leaf_comes_back_and_any_damage_is_survived() {
             let Some(mut packed) = pack(&leaf) else { continue };
             packed_leaves += 1;
             assert_eq!(unpack(&packed).unwrap(), leaf.canonical()[..]);
+            let entries = (0..leaf.entry_count()).map(|index| (leaf.key(index), leaf.payload(index)));
+            let entries = BTreeMap::from_iter(entries);
+            let nearby = entries.keys().flat_map(|key| [key.to_vec(), [key, &[0][..]].concat()]);
+            for key in nearby.chain([Vec::new(), key(rng)]) {
+                assert_eq!(find(&packed, &key).unwrap().as_deref(), entries.get(&key[..]).copied());
+            }
             for reach in [8, 100, packed.len()] {
                 let at = rng.random_range(0..reach.min(packed.len()));
                 let sound = std::mem::replace(&mut packed[at], rng.random());
                 assert!(unpack(&packed).is_none_or(|bytes| bytes.len() <= MAX_NODE));
+                assert!(find(&packed, leaf.key(1)).flatten().is_none_or(|value| value.len() <= MAX_NODE));
                 packed[at] = sound;
             }
         }

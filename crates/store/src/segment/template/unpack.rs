@@ -1,4 +1,7 @@
-//! Putting a leaf back together. Any bytes give a bounded result or `None`.
+//! Putting a leaf, or one entry of it, back together. Any bytes give a bounded result or `None`.
+
+use std::cmp::Ordering;
+use std::ops::Range;
 
 use larch_tree::{Kind, MAX_NODE};
 
@@ -62,28 +65,92 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// A packed leaf, read as far as knowing where every gap lies.
+struct Layout<'a> {
+    count: usize,
+    size: usize,
+    /// How many of the columns make a key, and how many a value.
+    widths: [usize; 2],
+    columns: Vec<Column>,
+    lengths: Vec<u16>,
+    /// The numeric gaps, two characters in a byte.
+    pairs: &'a [u8],
+}
+
+impl Layout<'_> {
+    /// The source that positions refer to is `packed`, followed by the numeric gaps at a byte a character.
+    fn of(packed: &[u8]) -> Option<Layout<'_>> {
+        let mut reader = Reader { all: packed, at: 0 };
+        let (count, size) = (reader.size().filter(|count| *count > 0)?, reader.size()?);
+        let widths = [reader.byte()?, reader.byte()?].map(usize::from);
+        let mut columns = Vec::with_capacity(widths[0] + widths[1]);
+        for _ in 0..widths[0] + widths[1] {
+            columns.push(reader.column()?);
+        }
+        let lengths = reader.lengths(&columns, count)?;
+        let pairs = reader.size().and_then(|length| reader.take(length))?;
+        let mut stream_ends = [reader.at, packed.len()];
+        for (column, lengths) in columns.iter_mut().zip(lengths.chunks(count)) {
+            let end = &mut stream_ends[usize::from(column.form & IS_NUMERIC != 0)];
+            column.next_gap = *end;
+            *end += total(lengths);
+        }
+        Some(Layout { count, size, widths, columns, lengths, pairs })
+    }
+
+    /// Puts together one entry's key or value, as `columns` says.
+    fn spell(&self, packed: &[u8], columns: Range<usize>, entry: usize, out: &mut Vec<u8>) -> Option<()> {
+        out.clear();
+        for (column, lengths) in
+            self.columns.iter().zip(self.lengths.chunks(self.count)).take(columns.end).skip(columns.start)
+        {
+            out.extend_from_slice(&packed[column.text..][..column.text_length]);
+            let (start, length) = (column.next_gap + total(&lengths[..entry]), usize::from(lengths[entry]));
+            if column.form & IS_NUMERIC == 0 {
+                out.extend_from_slice(packed.get(start..start + length)?);
+            } else {
+                let first = start - packed.len();
+                let pairs = self.pairs.get(first / 2..(first + length).div_ceil(2))?;
+                let nibble = |index: usize| pairs[index / 2] >> (index % 2 * 4) & 15;
+                out.extend((first % 2..first % 2 + length).map(|index| FIRST_NUMERIC + nibble(index)));
+            }
+            (out.len() <= MAX_NODE).then_some(())?;
+        }
+        Some(())
+    }
+}
+
+fn total(lengths: &[u16]) -> usize {
+    lengths.iter().map(|&length| u32::from(length)).sum::<u32>() as usize
+}
+
+/// The value of `key`, if the leaf has it. Only that value and a few keys are put together.
+pub fn find(packed: &[u8], key: &[u8]) -> Option<Option<Vec<u8>>> {
+    let layout = Layout::of(packed)?;
+    let [key_width, value_width] = layout.widths;
+    let (mut left, mut spelt) = (0..layout.count, Vec::with_capacity(2 * layout.size / layout.count));
+    while !left.is_empty() {
+        let middle = left.start.midpoint(left.end);
+        layout.spell(packed, 0..key_width, middle, &mut spelt)?;
+        match spelt[..].cmp(key) {
+            Ordering::Less => left.start = middle + 1,
+            Ordering::Greater => left.end = middle,
+            Ordering::Equal => {
+                layout.spell(packed, key_width..key_width + value_width, middle, &mut spelt)?;
+                return Some(Some(spelt));
+            }
+        }
+    }
+    Some(None)
+}
+
 /// The leaf's canonical bytes.
 pub fn unpack(packed: &[u8]) -> Option<Vec<u8>> {
-    let mut reader = Reader { all: packed, at: 0 };
-    let (count, size) = (reader.size().filter(|count| *count > 0)?, reader.size()?);
-    let widths = [reader.byte()?, reader.byte()?].map(usize::from);
-    let mut columns = Vec::with_capacity(widths[0] + widths[1]);
-    for _ in 0..widths[0] + widths[1] {
-        columns.push(reader.column()?);
-    }
-    let lengths = reader.lengths(&columns, count)?;
-    let pairs = reader.size().and_then(|length| reader.take(length))?;
-
+    let Layout { count, size, widths, mut columns, lengths, pairs } = Layout::of(packed)?;
     let mut source = vec![0; packed.len() + 2 * pairs.len() + BLOCK];
     let (copy_of_packed, numeric) = source.split_at_mut(packed.len());
     copy_of_packed.copy_from_slice(packed);
     spread(pairs, FIRST_NUMERIC, numeric);
-    let mut stream_ends = [reader.at, packed.len()];
-    for (column, lengths) in columns.iter_mut().zip(lengths.chunks(count)) {
-        let end = &mut stream_ends[usize::from(column.form & IS_NUMERIC != 0)];
-        column.next_gap = *end;
-        *end += lengths.iter().map(|&length| usize::from(length)).sum::<usize>();
-    }
 
     let mut leaf = vec![0; size + BLOCK];
     let (mut at, mut first_column) = (NODE_HEADER + 4 * count, 0);

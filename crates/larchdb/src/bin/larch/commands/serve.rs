@@ -7,7 +7,6 @@ use anyhow::Result;
 use clap::{ArgGroup, Args};
 use larchdb::http::{HttpOptions, HttpServer, TlsFiles};
 use larchdb::sync::{Node, ServeOptions};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::Context;
@@ -52,9 +51,6 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let Serve { listen, peers, http, http_cert, http_key, log } = serve;
     events::log_to_stderr(log, context.out.json);
     let (replica, events) = (context.replica()?, EventLog::start(context.out.json));
-    // The usual limit of 1,024 files is less than a depot's vans, clients and segments need.
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     // The workers only move bytes. Whatever takes time runs on other threads.
     let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;

@@ -1,0 +1,297 @@
+//! A hash table from places to nodes, whose readers take no lock and write no shared memory.
+//!
+//! All of the cache's `unsafe` is here. It rests on one rule: a node or an array of slots that a reader could
+//! reach is freed only through `crossbeam_epoch`, after every thread that was pinned then has unpinned.
+
+use std::marker::PhantomData;
+use std::mem::ManuallyDrop;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicPtr, AtomicU8, AtomicU16, AtomicU32, AtomicU64, fence};
+
+use crossbeam_epoch::{Atomic, Guard, Owned, Shared};
+use larch_tree::{Node, Place};
+use parking_lot::{Mutex, MutexGuard};
+use prefetch_index::prefetch_index;
+
+const FEWEST_SLOTS: usize = 16;
+/// Removed nodes are handed over to be freed this many at a time.
+const RETIRED_BATCH: usize = 16;
+/// How many visits of the evicting hand a node can survive without a read.
+const MOST_CREDIT: u8 = 3;
+const CACHE_LINE: usize = 64;
+/// 2^64 over the golden ratio. Its multiples spread evenly.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+
+pub(super) fn spread(place: Place) -> u64 {
+    let mixed = place.0.wrapping_mul(GOLDEN);
+    (mixed ^ mixed >> 32).wrapping_mul(GOLDEN)
+}
+
+#[derive(Clone, Copy)]
+struct Contents {
+    place: Place,
+    /// From `Arc::into_raw`, or null in an empty slot.
+    node: *mut Node,
+    /// The node's [`Node::search_bytes`], so that memory can fetch them while it fetches the node's fields.
+    search_bytes: (*mut u8, u16),
+}
+
+const EMPTY: Contents =
+    Contents { place: Place(0), node: std::ptr::null_mut(), search_bytes: (std::ptr::null_mut(), 0) };
+
+/// A sequence lock around one [`Contents`].
+#[derive(Default)]
+#[repr(align(32))]
+struct Slot {
+    /// Odd while the slot is being written.
+    version: AtomicU32,
+    credit: AtomicU8,
+    search_length: AtomicU16,
+    search_start: AtomicPtr<u8>,
+    place: AtomicU64,
+    node: AtomicPtr<Node>,
+}
+
+impl Slot {
+    /// `None` if it is empty, or is being written.
+    #[inline]
+    fn read(&self) -> Option<Contents> {
+        let version = self.version.load(Acquire);
+        let contents = Contents {
+            place: Place(self.place.load(Relaxed)),
+            node: self.node.load(Relaxed),
+            search_bytes: (self.search_start.load(Relaxed), self.search_length.load(Relaxed)),
+        };
+        fence(Acquire);
+        let is_whole = version.is_multiple_of(2) && self.version.load(Relaxed) == version;
+        (is_whole && !contents.node.is_null()).then_some(contents)
+    }
+
+    fn write(&self, contents: Contents, credit: u8) {
+        let version = self.version.load(Relaxed);
+        self.version.store(version.wrapping_add(1), Relaxed);
+        fence(Release);
+        self.place.store(contents.place.0, Relaxed);
+        self.node.store(contents.node, Relaxed);
+        self.search_start.store(contents.search_bytes.0, Relaxed);
+        self.search_length.store(contents.search_bytes.1, Relaxed);
+        self.credit.store(credit, Relaxed);
+        self.version.store(version.wrapping_add(2), Release);
+    }
+}
+
+/// Linear probing, over a power of two of slots that are never all full. It does not own the nodes.
+struct Slots(Box<[Slot]>);
+
+impl Slots {
+    #[inline]
+    fn home(&self, place: Place) -> usize {
+        self.wrap((spread(place) >> 24) as usize)
+    }
+
+    #[inline]
+    fn wrap(&self, index: usize) -> usize {
+        index & (self.0.len() - 1)
+    }
+
+    /// The slot that holds `place`, with its contents, or else the empty slot where it belongs.
+    #[inline]
+    fn probe(&self, place: Place) -> (usize, Option<Contents>) {
+        let mut index = self.home(place);
+        loop {
+            match self.0[index].read() {
+                Some(other) if other.place != place => index = self.wrap(index + 1),
+                found => return (index, found),
+            }
+        }
+    }
+
+    /// Empties a slot, and moves back the later ones that the gap would hide.
+    fn vacate(&self, mut gap: usize) {
+        let mut index = self.wrap(gap + 1);
+        while let Some(later) = self.0[index].read() {
+            let behind = |other: usize| self.wrap(index.wrapping_sub(other));
+            if behind(self.home(later.place)) >= behind(gap) {
+                self.0[gap].write(later, self.0[index].credit.load(Relaxed));
+                gap = index;
+            }
+            index = self.wrap(index + 1);
+        }
+        self.0[gap].write(EMPTY, 0);
+    }
+}
+
+/// A node that stays alive for as long as its reader stays pinned.
+pub(crate) struct Hit<'a> {
+    node: ManuallyDrop<Arc<Node>>,
+    pinned: PhantomData<&'a Guard>,
+}
+
+impl Deref for Hit<'_> {
+    type Target = Arc<Node>;
+
+    #[inline]
+    fn deref(&self) -> &Arc<Node> {
+        &self.node
+    }
+}
+
+#[derive(Default)]
+struct Ledger {
+    len: usize,
+    hand: usize,
+    retired: Vec<Arc<Node>>,
+}
+
+/// A reader that meets a writer may miss a node that is there. It never gets another place's node.
+#[derive(Default)]
+pub(super) struct Table {
+    slots: Atomic<Slots>,
+    ledger: Apart<Mutex<Ledger>>,
+}
+
+/// Keeps what writers change off the cache lines that readers need.
+#[derive(Default)]
+#[repr(align(128))]
+pub(super) struct Apart<T>(pub T);
+
+impl Table {
+    #[inline]
+    fn slots<'a>(&'a self, guard: &'a Guard) -> Option<&'a Slots> {
+        // SAFETY: replaced slots are freed through the epoch, and the last ones only when `self` is dropped.
+        unsafe { self.slots.load(Acquire, guard).as_ref() }
+    }
+
+    /// Asks memory for the slot that [`Table::get`] will read first.
+    #[inline]
+    pub fn prefetch(&self, place: Place, guard: &Guard) {
+        self.slots(guard).inspect(|slots| prefetch_index(&slots.0, slots.home(place)));
+    }
+
+    /// Also asks memory for the node's fields and, if it is to be searched, for its keys.
+    #[inline]
+    pub fn get<'a>(&'a self, place: Place, will_search: bool, guard: &'a Guard) -> Option<Hit<'a>> {
+        let slots = self.slots(guard)?;
+        let (index, found) = slots.probe(place);
+        let Contents { node, search_bytes: (start, length), .. } = found?;
+        let credit = slots.0[index].credit.load(Relaxed);
+        if credit < MOST_CREDIT {
+            slots.0[index].credit.store(credit + 1, Relaxed);
+        }
+        // SAFETY: these were read whole from a slot while this thread was pinned. So the table's count on the
+        // node, which owns the bytes, outlasts the pin. `ManuallyDrop` leaves that count alone.
+        let (node, search_bytes) = unsafe {
+            (ManuallyDrop::new(Arc::from_raw(node)), std::slice::from_raw_parts(start, length.into()))
+        };
+        prefetch_index(std::slice::from_ref(&**node), 0);
+        if will_search {
+            (0..search_bytes.len() + CACHE_LINE - 1)
+                .step_by(CACHE_LINE)
+                .for_each(|at| prefetch_index(search_bytes, at));
+        }
+        Some(Hit { node, pinned: PhantomData })
+    }
+
+    pub fn lock<'a>(&'a self, guard: &'a Guard) -> Writer<'a> {
+        Writer { table: self, ledger: self.ledger.0.lock(), guard }
+    }
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        // SAFETY: every reader borrows the table, so there is none, and what is deferred may be freed at once.
+        self.lock(unsafe { crossbeam_epoch::unprotected() }).clear();
+    }
+}
+
+/// The one thread that may change a table.
+pub(super) struct Writer<'a> {
+    table: &'a Table,
+    ledger: MutexGuard<'a, Ledger>,
+    guard: &'a Guard,
+}
+
+impl<'a> Writer<'a> {
+    /// The place must not be in the table.
+    pub fn insert(&mut self, place: Place, node: Arc<Node>, credit: u8) {
+        let slots = match self.table.slots(self.guard) {
+            Some(slots) if 3 * (self.ledger.len + 1) <= 2 * slots.0.len() => slots,
+            full => self.grow(full.map_or(&[], |slots| &slots.0)),
+        };
+        let search_bytes = (node.search_bytes().as_ptr().cast_mut(), node.search_bytes().len() as u16);
+        let contents = Contents { place, node: Arc::into_raw(node).cast_mut(), search_bytes };
+        slots.0[slots.probe(place).0].write(contents, credit.min(MOST_CREDIT));
+        self.ledger.len += 1;
+    }
+
+    fn grow(&mut self, old: &[Slot]) -> &'a Slots {
+        let new = Slots((0..FEWEST_SLOTS.max(2 * old.len())).map(|_| Slot::default()).collect());
+        for (slot, contents) in old.iter().filter_map(|slot| Some((slot, slot.read()?))) {
+            new.0[new.probe(contents.place).0].write(contents, slot.credit.load(Relaxed));
+        }
+        self.replace_slots(Owned::new(new).into_shared(self.guard));
+        self.table.slots(self.guard).expect("they were just put there")
+    }
+
+    fn replace_slots(&mut self, new: Shared<'_, Slots>) {
+        let old = self.table.slots.swap(new, Release, self.guard);
+        if !old.is_null() {
+            // SAFETY: no reader that pins from now on can reach them, and only this writer took them out.
+            unsafe { self.guard.defer_destroy(old) };
+            self.guard.flush();
+        }
+    }
+
+    /// Removes the node of `place`, if it is there, and lends it a last time.
+    pub fn remove(&mut self, place: Place) -> Option<&Node> {
+        let slots = self.table.slots(self.guard)?;
+        let (index, found) = slots.probe(place);
+        let found = found?;
+        slots.vacate(index);
+        self.ledger.len -= 1;
+        if self.ledger.retired.len() >= RETIRED_BATCH {
+            self.hand_over_retired();
+        }
+        Some(self.retire(found))
+    }
+
+    /// Removes a node that has not been read lately, unless the table is empty.
+    pub fn evict(&mut self) -> Option<&Node> {
+        let slots = self.table.slots(self.guard).filter(|_| self.ledger.len > 0)?;
+        // A hand that went slot by slot would leave the slots ahead of it crowded, and their probes long.
+        let stride = (GOLDEN >> (64 - slots.0.len().ilog2())) as usize | 1;
+        loop {
+            self.ledger.hand = slots.wrap(self.ledger.hand + stride);
+            let slot = &slots.0[self.ledger.hand];
+            match (slot.read(), slot.credit.load(Relaxed)) {
+                (None, _) => {}
+                (Some(victim), 0) => return self.remove(victim.place),
+                (Some(_), credit) => slot.credit.store(credit - 1, Relaxed),
+            }
+        }
+    }
+
+    pub fn clear(&mut self) {
+        let Some(slots) = self.table.slots(self.guard) else { return };
+        let all = Vec::from_iter(slots.0.iter().filter_map(Slot::read));
+        self.replace_slots(Shared::null());
+        all.into_iter().for_each(|contents| _ = self.retire(contents));
+        self.ledger.len = 0;
+        self.hand_over_retired();
+    }
+
+    /// Takes back the count on a node that has just left the table.
+    fn retire(&mut self, contents: Contents) -> &Node {
+        // SAFETY: `insert` gave up this count, and a node leaves the table once.
+        self.ledger.retired.push_mut(unsafe { Arc::from_raw(contents.node) })
+    }
+
+    fn hand_over_retired(&mut self) {
+        let retired = std::mem::take(&mut self.ledger.retired);
+        self.guard.defer(move || drop(retired));
+        // Otherwise they would wait in this thread's own list, which an idle thread never empties.
+        self.guard.flush();
+    }
+}
