@@ -3,7 +3,7 @@
 /// Sizes, in bytes. Processes that share a directory need not agree on them.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The most memory for decoded nodes. It is taken only as nodes are used.
+    /// The most memory for decoded nodes, and an eighth as much again for finding them. It is taken only as nodes are used.
     pub cache_bytes: u64,
     /// The size at which a segment of bulk writes is sealed.
     pub segment_bytes: u32,
@@ -30,6 +30,11 @@ impl Options {
     /// A session that has written this much since its last commit goes on in bulk segments.
     pub(crate) fn bulk_threshold(&self) -> u64 {
         u64::from(self.log_bytes / 4)
+    }
+
+    /// The most memory for the rows of segments' footers.
+    pub(crate) fn room_for_rows(&self) -> usize {
+        (self.cache_bytes / 8) as usize
     }
 
     /// The unit in which the log grows, and the room in it that only commits may use.

@@ -91,7 +91,7 @@ impl Store {
         let log = Log::open(Directory::new(disk, dir), options.bounded())?;
         let core = Core {
             bulk: Bulk::new(log.reserve.clone(), log.shared.clone(), log.pins.clone()),
-            segments: Segments::new(log.directory.clone(), log.shared.clone()),
+            segments: Segments::new(log.directory.clone(), log.shared.clone(), options.room_for_rows()),
             cache: NodeCache::new(options.cache_bytes),
             rewrite_lock: FairLock::open(&log.directory, &log.shared, "rewrite")?,
             folding: Mutex::default(),

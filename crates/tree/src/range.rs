@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{KeyRange, Link, Node, Nodes, Result, Tree, nodes::read_all, value::load_large};
+use crate::{KeyRange, Kind, Link, Node, Nodes, Result, Tree, nodes::read_all, value::load_large};
 
 /// The most leaves that a scan reads at once. It starts with one, so a short scan reads no more than it needs.
 const MAX_READ_AHEAD: usize = 64;
@@ -48,6 +48,23 @@ impl Range<'_> {
             let leaf = &self.open[0].0;
             Ok((leaf.key(index), if leaf.is_link(index) { &self.large_value } else { leaf.payload(index) }))
         })
+    }
+
+    /// Lends each key and value that is left to `visit`, which is quicker than taking them.
+    #[inline]
+    pub fn lend_each(mut self, mut visit: impl FnMut(&[u8], &[u8])) -> Result<()> {
+        while let Some(index) = self.step::<true>()? {
+            let (leaf, rest) = &mut self.open[0];
+            if leaf.kind() == Kind::Keys {
+                leaf.pairs(index..std::mem::take(rest).end).for_each(|(key, value)| visit(key, value));
+            } else {
+                visit(
+                    leaf.key(index),
+                    if leaf.is_link(index) { &self.large_value } else { leaf.payload(index) },
+                );
+            }
+        }
+        Ok(())
     }
 
     #[inline]

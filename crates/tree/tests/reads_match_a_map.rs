@@ -46,6 +46,12 @@ fn ranges_from_both_ends_and_their_counts() {
             let mut expected: VecDeque<_> =
                 model.clone().into_iter().filter(|(key, _)| range.contains(key)).collect();
             assert_eq!(tree.count(nodes, range.clone()).unwrap(), expected.len() as u64);
+            let mut unseen = expected.iter();
+            let check = |key: &[u8], value: &[u8]| {
+                assert!(unseen.next().is_some_and(|it| it.0 == key && it.1 == value))
+            };
+            tree.range(nodes, range.clone()).lend_each(check).unwrap();
+            assert!(unseen.next().is_none());
             let (mut scan, forwards) = (tree.range(nodes, range), [0.0, 0.5, 1.0][random.random_range(0..3)]);
             for _ in 0..expected.len() + 2 {
                 if !random.random_bool(forwards) {

@@ -133,12 +133,8 @@ impl Snapshot {
     }
 
     /// Lends each entry in `range` to `visit`, ascending. This is quicker than [`range`](Snapshot::range).
-    pub fn for_each(&self, range: KeyRange, mut visit: impl FnMut(&[u8], &[u8])) -> Result<()> {
-        let mut entries = self.contents().range(&self.session, range);
-        while let Some((key, value)) = entries.next_borrowed().transpose()? {
-            visit(key, value);
-        }
-        Ok(())
+    pub fn for_each(&self, range: KeyRange, visit: impl FnMut(&[u8], &[u8])) -> Result<()> {
+        Ok(self.contents().range(&self.session, range).lend_each(visit)?)
     }
 
     /// The number of keys in `range`, without reading them.

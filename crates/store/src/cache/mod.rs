@@ -21,7 +21,7 @@ const NODE_OVERHEAD: usize = 256;
 const REFUSALS: usize = 256;
 
 fn weigh(node: &Node) -> u64 {
-    (node.canonical().len() + size_of_val(node.places()) + NODE_OVERHEAD) as u64
+    (node.heap_size() + NODE_OVERHEAD) as u64
 }
 
 struct Shard {

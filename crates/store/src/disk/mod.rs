@@ -55,6 +55,11 @@ pub trait Disk: Send + Sync {
     /// The bytes still available on the file system that holds `dir`.
     fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
 
+    /// How many files all of the process's stores may keep open just to save opening them again.
+    fn files_to_spare(&self) -> usize {
+        0
+    }
+
     /// Reads a whole file. Fails with `FileTooLarge` if it is longer than `limit`.
     fn read(&self, path: &Path, limit: u64) -> io::Result<Vec<u8>> {
         let file = self.open(path, Access::Read)?;

@@ -65,6 +65,12 @@ impl Disk for OsDisk {
         let status = rustix::fs::statvfs(dir)?;
         Ok(status.f_bavail.saturating_mul(status.f_frsize))
     }
+
+    fn files_to_spare(&self) -> usize {
+        // The other half is for sockets, and for the program that Larch is part of.
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        limit.map_or(usize::MAX, |limit| (limit / 2) as usize)
+    }
 }
 
 struct OsFile(File);

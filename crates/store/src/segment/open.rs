@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::RwLock;
-use rustix::process::{Resource, getrlimit};
 
 use super::{Segment, SegmentId};
 use crate::Result;
@@ -14,18 +13,11 @@ use crate::directory::Directory;
 use crate::processes::{Shared, Word};
 
 /// A store may keep this many segments open, whatever the process's other stores do.
-const FEWEST_OPEN: usize = 64;
-/// Enough for a terabyte, in about 30 MB of the kernel's memory.
-const MOST_OPEN: u64 = 1 << 16;
-/// The memory for segments' rows, which is about 2 million nodes' worth.
-const ROOM_FOR_ROWS: usize = 32 << 20;
+const FEWEST_OPEN: usize = 128;
+/// Enough for a terabyte.
+const MOST_OPEN: usize = 1 << 16;
 
 static OPEN_IN_PROCESS: AtomicUsize = AtomicUsize::new(0);
-
-/// Half of the process's files are left for sockets, and for the program that Larch is part of.
-fn files_to_spare() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(MOST_OPEN, |limit| MOST_OPEN.min(limit / 2)) as usize
-}
 
 /// Counts as one of the process's open segments.
 struct Counted(Arc<Segment>);
@@ -68,13 +60,16 @@ pub(crate) struct Segments {
     shared: Arc<Shared>,
     open: RwLock<Open>,
     files_to_spare: usize,
+    /// Segments that are opened once this is taken have their rows read each time.
+    room_for_rows: usize,
     rewrites_seen: AtomicU64,
 }
 
 impl Segments {
-    pub fn new(directory: Directory, shared: Arc<Shared>) -> Segments {
+    pub fn new(directory: Directory, shared: Arc<Shared>, room_for_rows: usize) -> Segments {
+        let files_to_spare = directory.disk.files_to_spare().min(MOST_OPEN);
         let (open, rewrites_seen) = Default::default();
-        Segments { directory, shared, open, files_to_spare: files_to_spare(), rewrites_seen }
+        Segments { directory, shared, open, files_to_spare, room_for_rows, rewrites_seen }
     }
 
     pub fn if_open(&self, id: SegmentId) -> Option<Arc<Segment>> {
@@ -83,7 +78,7 @@ impl Segments {
     }
 
     pub fn open(&self, id: SegmentId) -> Result<Arc<Segment>> {
-        let room = ROOM_FOR_ROWS.saturating_sub(self.open.read().room_taken);
+        let room = self.room_for_rows.saturating_sub(self.open.read().room_taken);
         let segment = Arc::new(Segment::open_within(&self.directory, id, room)?);
         let mut open = self.open.write();
         let is_full =

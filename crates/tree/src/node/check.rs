@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{ENTRY_OVERHEAD, Entry, HEADER, IS_LINK, MAX_ENTRY, Node, search::shared_length};
+use super::{ENTRY_OVERHEAD, Entry, HEADER, IS_LINK, MAX_ENTRY, Node};
 use crate::{
     Error, Hash, Kind, Link, MAX_KEY, MAX_NODE, MAX_VALUE, Place, Result,
     boundary::WINDOW,
@@ -28,12 +28,21 @@ impl Node {
         }
         let entries = ((first - HEADER) / ENTRY_OVERHEAD) as u16;
         let count = (bytes.len() - HEADER) as u64;
-        let mut node =
-            Node { bytes, entries, keys_end: 0, shared: 0, level, kind, count, places: Box::default(), hash };
+        let mut node = Node {
+            bytes,
+            entries,
+            keys_end: 0,
+            shared: 0,
+            level,
+            kind,
+            count,
+            places: Box::default(),
+            heads: Box::default(),
+            hash,
+        };
         if !is_piece {
             node.check_offsets()?;
-            node.keys_end = node.offset(node.entry_count()) as u16;
-            node.shared = shared_length(node.key(0), node.last_key());
+            node.prepare_search();
             node.count = node.check_links()?;
         }
         Ok(node)

@@ -1,6 +1,6 @@
 //! Making nodes from entries.
 
-use super::{ENTRY_OVERHEAD, HEADER, IS_LINK, Node, search::shared_length};
+use super::{ENTRY_OVERHEAD, HEADER, IS_LINK, Node};
 use crate::{Hash, Kind, Link, Place};
 
 /// The most that one entry may take of a node. A value that would take more lives outside the leaf.
@@ -60,7 +60,6 @@ impl Node {
             end += entry.key.len();
             bytes.extend((end as u16).to_le_bytes());
         }
-        let keys_end = end as u16;
         for entry in entries {
             end += entry.payload.len();
             bytes.extend(((end | entry.place.map_or(0, |_| IS_LINK)) as u16).to_le_bytes());
@@ -69,9 +68,9 @@ impl Node {
         entries.iter().for_each(|entry| bytes.extend_from_slice(entry.payload));
 
         let count = if level > 0 { below } else { entries.len() as u64 };
-        let shared = shared_length(entries[0].key, entries[entries.len() - 1].key);
         let (hash, entries) = (Hash::of(&bytes), entries.len() as u16);
-        Node {
+        let (keys_end, shared, heads) = Default::default();
+        let mut node = Node {
             bytes: bytes.into(),
             entries,
             keys_end,
@@ -80,8 +79,11 @@ impl Node {
             kind,
             count,
             places: places.into(),
+            heads,
             hash,
-        }
+        };
+        node.prepare_search();
+        node
     }
 
     /// A piece of a large value.
@@ -97,6 +99,7 @@ impl Node {
             kind: Kind::Value,
             count,
             places: Box::default(),
+            heads: Box::default(),
             hash,
         }
     }

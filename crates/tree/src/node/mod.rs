@@ -20,7 +20,7 @@ use bytes::Bytes;
 pub(crate) use encode::{Entry, MAX_ENTRY};
 pub(crate) use search::precedes;
 
-use crate::{Error, Hash, Kind, Link, MAX_NODE, Place, Result};
+use crate::{Error, Hash, Kind, Link, MAX_NODE, Place, Result, link::LINK_BYTES};
 
 /// The level, the kind and the first offset.
 pub(crate) const HEADER: usize = 4;
@@ -42,6 +42,8 @@ pub struct Node {
     kind: Kind,
     count: u64,
     places: Box<[Place]>,
+    /// In an inner node, eight bytes of each key after the shared ones, as a number.
+    heads: Box<[[u8; 8]]>,
     hash: Hash,
 }
 
@@ -95,6 +97,11 @@ impl Node {
     #[inline]
     pub fn places(&self) -> &[Place] {
         &self.places
+    }
+
+    /// The memory that it holds, apart from its own fields.
+    pub fn heap_size(&self) -> usize {
+        self.bytes.len() + size_of_val(&*self.places) + size_of_val(&*self.heads)
     }
 
     /// Its height: 0 for a leaf, or for a piece of a large value.
@@ -155,6 +162,19 @@ impl Node {
         &self.bytes[self.span(self.entry_count() + index)]
     }
 
+    /// The keys and values of some entries of a leaf that has no large values.
+    #[inline]
+    pub(crate) fn pairs(&self, entries: Range<usize>) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let bytes = &self.bytes[..];
+        let offsets = bytes[2..].as_chunks().0;
+        let strings = |first: usize| {
+            let bounds = offsets[first + entries.start..=first + entries.end].array_windows();
+            bounds
+                .map(|&[start, end]| &bytes[u16::from_le_bytes(start).into()..u16::from_le_bytes(end).into()])
+        };
+        strings(0).zip(strings(self.entry_count()))
+    }
+
     /// The link of entry `index`: a child, or a large value. `None` for a value inside the leaf.
     #[inline]
     pub fn child(&self, index: usize) -> Option<Link> {
@@ -168,7 +188,9 @@ impl Node {
     /// Child `index` of an inner node, and whether the cut after it is firm.
     #[inline]
     pub(crate) fn branch(&self, index: usize) -> (Link, bool) {
-        self.link_at(index, self.places[index])
+        // Links are all of one size, so this need not wait for their offsets.
+        let bytes = &self.bytes[usize::from(self.keys_end) + LINK_BYTES * index..][..LINK_BYTES];
+        Link::decode(bytes, self.places[index]).expect("links are checked when a node is made")
     }
 
     #[inline]
@@ -206,9 +228,12 @@ impl Node {
         usize::from(u16::from_le_bytes([pair[0], pair[1]]))
     }
 
-    #[inline]
+    #[inline(always)]
     fn span(&self, slot: usize) -> Range<usize> {
-        self.offset(slot) & !IS_LINK..self.offset(slot + 1) & !IS_LINK
+        let at = 2 + 2 * slot;
+        let both = &self.bytes[at..at + 4];
+        let offset = |at: usize| usize::from(u16::from_le_bytes([both[at], both[at + 1]])) & !IS_LINK;
+        offset(0)..offset(2)
     }
 
     fn damaged(&self, reason: &'static str) -> Error {

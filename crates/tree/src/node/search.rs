@@ -11,45 +11,64 @@ use std::{
 
 use prefetch_index::prefetch_index;
 
-use super::Node;
-use crate::{KeyRange, Link, Place, Value};
+use super::{ENTRY_OVERHEAD, HEADER, Node};
+use crate::{KeyRange, Link, Value};
 
 const CACHE_LINE: usize = 64;
+
+type Head = u64;
 
 impl Node {
     /// How many of the keys come before some point, given a test for that.
     #[inline]
     pub(crate) fn partition_point(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
-        self.partition_indexes(|index| is_before(self.key(index)))
+        partition(0..self.entry_count(), |index| is_before(self.key(index)))
     }
 
-    #[inline]
-    fn partition_indexes(&self, is_before: impl Fn(usize) -> bool) -> usize {
-        // The outcome of each step is a coin toss, so a conditional move beats a branch.
-        let (mut low, mut width) = (0, self.entry_count());
-        while width > 1 {
-            let half = width / 2;
-            low = select_unpredictable(is_before(low + half - 1), low + half, low);
-            width -= half;
+    /// Works out what searches need, once the offsets are known to be sound.
+    pub(super) fn prepare_search(&mut self) {
+        self.keys_end = self.offset(self.entry_count()) as u16;
+        self.shared = self.key(0).iter().zip(self.last_key()).take_while(|(a, b)| a == b).count() as u16;
+        if self.level > 0 {
+            self.heads = (0..self.entry_count()).map(|index| self.head(index).to_ne_bytes()).collect();
         }
-        low + usize::from(is_before(low))
+    }
+
+    /// The word of a key that follows what all keys here share. It nearly always decides a comparison.
+    #[inline(always)]
+    fn head(&self, index: usize) -> Head {
+        let key = self.span(index);
+        head_of(&self.bytes, key.start + usize::from(self.shared), key.end)
     }
 
     /// The first entry whose key is not below `key`.
     #[inline]
     pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
-        let shared = usize::from(self.shared);
-        let prefix = &self.bytes[self.offset(0)..][..shared];
+        let (count, shared) = (self.entry_count(), usize::from(self.shared));
+        let prefix = &self.bytes[HEADER + ENTRY_OVERHEAD * count..][..shared];
         if !key.starts_with(prefix) {
-            return if key < prefix { 0 } else { self.entry_count() };
+            return if key < prefix { 0 } else { count };
         }
-        // All keys here agree up to `shared`, so the word after that nearly always decides.
-        let (bytes, sought) = (&self.bytes[..], word_at(key, shared, key.len()));
-        self.partition_indexes(|index| {
-            let (start, end) = (self.offset(index), self.offset(index + 1));
-            let word = word_at(bytes, start + shared, end);
-            if word == sought { precedes(&bytes[start..end], key) } else { word < sought }
-        })
+        let sought = head_of(key, shared, key.len());
+        if self.level == 0 {
+            self.lower_bound_by(key, sought, |index| self.head(index))
+        } else {
+            self.lower_bound_by(key, sought, |index| Head::from_ne_bytes(self.heads[index]))
+        }
+    }
+
+    #[inline(always)]
+    fn lower_bound_by(&self, key: &[u8], sought: Head, head: impl Fn(usize) -> Head) -> usize {
+        let count = self.entry_count();
+        let first = partition(
+            0..count,
+            #[inline(always)]
+            |index| head(index) < sought,
+        );
+        if first == count || head(first) > sought || !precedes(self.key(first), key) {
+            return first;
+        }
+        partition(first..count, |index| precedes(self.key(index), key))
     }
 
     /// One step of the search for `key`: on to a child, or to an end with the key's value.
@@ -58,17 +77,14 @@ impl Node {
         if self.level == 0 {
             return Break(self.find(key).map(|index| Value::copied_from(self, index)));
         }
-        (0..self.places.len())
-            .step_by(CACHE_LINE / size_of::<Place>())
-            .for_each(|at| prefetch_index(&self.places, at));
         let index = self.lower_bound(key);
         if index < self.entry_count() { Continue(self.branch(index).0) } else { Break(None) }
     }
 
-    /// The offsets and the keys. A search that asks memory for them all at once need not wait for each in turn.
+    /// What a search reads first. One that asks memory for it all at once need not wait for each line in turn.
     #[inline]
     pub fn search_bytes(&self) -> &[u8] {
-        &self.bytes[..usize::from(self.keys_end)]
+        if self.level > 0 { self.heads.as_flattened() } else { &self.bytes[..usize::from(self.keys_end)] }
     }
 
     /// Asks memory for the whole node, without waiting for it.
@@ -108,20 +124,27 @@ impl Node {
     }
 }
 
-/// The first eight bytes of `bytes[start..end]`, padded with zeros. Unequal words order as their strings do.
-#[inline]
-fn word_at(bytes: &[u8], start: usize, end: usize) -> u64 {
-    let rest = bytes.get(start..).unwrap_or_default();
-    let word = match rest.first_chunk() {
-        Some(word) => u64::from_be_bytes(*word),
-        None => rest.iter().rfold(0, |word, &byte| word >> 8 | u64::from(byte) << 56),
+/// The first eight bytes of `bytes[start..end]`, padded with zeros. Unequal heads order as their strings do.
+#[inline(always)]
+fn head_of(bytes: &[u8], start: usize, end: usize) -> Head {
+    let word = match bytes.get(start..start + size_of::<Head>()).and_then(<[u8]>::first_chunk) {
+        Some(word) => Head::from_be_bytes(*word),
+        None => bytes.iter().skip(start).rfold(0, |word, &byte| word >> 8 | Head::from(byte) << 56),
     };
-    word & !u64::MAX.unbounded_shr(8 * end.saturating_sub(start) as u32)
+    word & !Head::MAX.unbounded_shr(8 * end.saturating_sub(start) as u32)
 }
 
-/// How many bytes both begin with.
-pub(super) fn shared_length(left: &[u8], right: &[u8]) -> u16 {
-    left.iter().zip(right).take_while(|(a, b)| a == b).count() as u16
+/// The first of `indexes`, which must not be empty, that is not before some point.
+#[inline(always)]
+fn partition(indexes: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
+    // The outcome of each step is a coin toss, so a conditional move beats a branch.
+    let (mut low, mut width) = (indexes.start, indexes.len());
+    while width > 1 {
+        let half = width / 2;
+        low = select_unpredictable(is_before(low + half - 1), low + half, low);
+        width -= half;
+    }
+    low + usize::from(is_before(low))
 }
 
 /// `left < right`, a word at a time. Keys are short, so a call to `memcmp` costs more than the comparison.
