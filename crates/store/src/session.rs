@@ -20,7 +20,7 @@ use crate::{Batch, Error, Record, Result};
 /// The most nodes in one append, which bounds both its memory and the time that it holds a lock.
 const WRITE_BATCH: usize = 512;
 /// So many neighbours share one choice of codec.
-const ENCODE_GROUP: usize = 16;
+const ENCODE_GROUP: usize = 64;
 
 /// A snapshot of all records, and the way to read and write nodes. Clones share everything.
 ///

@@ -10,7 +10,6 @@
 //! ```
 
 mod pack;
-mod shared;
 mod unpack;
 
 pub(super) use pack::pack;

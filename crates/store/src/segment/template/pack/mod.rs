@@ -1,27 +1,40 @@
 //! Writing a leaf as its template and gaps.
 
-use larch_tree::{Kind, Node};
+mod blocks;
+mod shared;
 
-use super::shared::Template;
+use blocks::{BLOCK, Padded, Span};
+use fearless_simd::{Level, Simd, dispatch};
+use larch_tree::{Kind, Node};
+use shared::Template;
+
 use super::{FIRST_NUMERIC, IS_NUMERIC};
 
 /// `None` unless the node is a leaf of several entries, all of whose values are inside it.
 pub fn pack(leaf: &Node) -> Option<Vec<u8>> {
-    let (count, size) = (leaf.entry_count(), leaf.canonical().len());
-    if (leaf.level(), leaf.kind()) != (0, Kind::Keys) || count < 2 {
-        return None;
-    }
-    let keys = Template::of((0..count).map(|index| leaf.key(index)).collect());
-    let values = Template::of((0..count).map(|index| leaf.payload(index)).collect());
+    let is_suited = (leaf.level(), leaf.kind()) == (0, Kind::Keys) && leaf.entry_count() >= 2;
+    is_suited.then(|| dispatch!(Level::new(), simd => pack_with(simd, leaf)))
+}
 
-    let [mut out, mut lengths, mut numeric, mut others] = [(); 4].map(|()| Vec::with_capacity(size));
+#[inline(always)]
+fn pack_with(simd: impl Simd, leaf: &Node) -> Vec<u8> {
+    let (count, size) = (leaf.entry_count(), leaf.canonical().len());
+    let offsets = leaf.canonical()[2..].as_chunks().0;
+    let spans = |first: usize| {
+        let ends = offsets[first..=first + count].array_windows().map(|ends| ends.map(u16::from_le_bytes));
+        ends.map(|[start, end]| Span { start, end }).collect()
+    };
+    let leaf = Padded::new(simd, leaf.canonical());
+    let (keys, values) = (Template::of(&leaf, spans(0)), Template::of(&leaf, spans(count)));
+
+    let [mut out, mut lengths, mut numeric, mut others] = [(); 4].map(|()| Vec::with_capacity(size + BLOCK));
     out.extend([count, size].into_iter().flat_map(|number| (number as u16).to_le_bytes()));
     out.extend([keys.texts.len() as u8, values.texts.len() as u8]);
     for template in [keys, values] {
         for (text, gaps) in template.texts.iter().zip(template.gaps.chunks(count)) {
             let (planes, shortest) = append_lengths(&mut lengths, gaps);
             let start = numeric.len();
-            gaps.iter().for_each(|gap| numeric.extend_from_slice(gap));
+            leaf.append(gaps, &mut numeric);
             let is_numeric =
                 numeric[start..].iter().fold(0, |all, byte| all | byte.wrapping_sub(FIRST_NUMERIC)) < 16;
             if !is_numeric {
@@ -29,7 +42,7 @@ pub fn pack(leaf: &Node) -> Option<Vec<u8>> {
                 numeric.truncate(start);
             }
             out.push(text.len() as u8);
-            out.extend_from_slice(text);
+            out.extend_from_slice(leaf.get(*text));
             out.extend([planes | (IS_NUMERIC * u8::from(is_numeric)), shortest]);
         }
     }
@@ -37,11 +50,12 @@ pub fn pack(leaf: &Node) -> Option<Vec<u8>> {
     out.extend((numeric.len().div_ceil(2) as u16).to_le_bytes());
     append_pairs(&mut out, numeric, FIRST_NUMERIC);
     out.extend(others);
-    Some(out)
+    out
 }
 
 /// Returns how many planes of nibbles the lengths took, and the length that they add to.
-fn append_lengths(nibbles: &mut Vec<u8>, gaps: &[&[u8]]) -> (u8, u8) {
+#[inline(always)]
+fn append_lengths(nibbles: &mut Vec<u8>, gaps: &[Span]) -> (u8, u8) {
     let lengths = || gaps.iter().map(|gap| gap.len());
     let (shortest, longest) = (lengths().fold(u8::MAX.into(), usize::min), lengths().fold(0, usize::max));
     let planes = (usize::BITS - (longest - shortest).leading_zeros()).div_ceil(4);
@@ -52,6 +66,7 @@ fn append_lengths(nibbles: &mut Vec<u8>, gaps: &[&[u8]]) -> (u8, u8) {
 }
 
 /// Gives each byte a nibble, counting from `first`. In this form it compiles to vector instructions.
+#[inline(always)]
 fn append_pairs(out: &mut Vec<u8>, mut bytes: Vec<u8>, first: u8) {
     bytes.resize(bytes.len().next_multiple_of(2), first);
     out.extend(bytes.as_chunks().0.iter().map(|&both| {
