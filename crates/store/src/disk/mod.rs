@@ -102,6 +102,9 @@ pub trait DiskFile: Send + Sync {
         false
     }
 
+    /// Hints that a range will be synced later, and may start on its way to the disk now.
+    fn start_sync(&self, _offset: u64, _len: u64) {}
+
     /// Extends the file to `len` bytes that take up room on the disk.
     fn allocate(&self, len: u64) -> io::Result<()> {
         self.set_len(len)

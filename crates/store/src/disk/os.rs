@@ -97,6 +97,16 @@ impl DiskFile for OsFile {
         self.0.sync_data()
     }
 
+    #[cfg(target_os = "linux")]
+    fn start_sync(&self, offset: u64, len: u64) {
+        use std::os::fd::AsRawFd;
+        // Without a flag that waits, this leaves any failure for `sync` to report.
+        // SAFETY: the call takes no pointer, and the descriptor is open for as long as `self` lives.
+        unsafe {
+            libc::sync_file_range(self.0.as_raw_fd(), offset as _, len as _, libc::SYNC_FILE_RANGE_WRITE)
+        };
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
     }

@@ -15,6 +15,9 @@ use crate::processes::{Pin, Pins, Shared};
 use crate::reserve::Reserve;
 use crate::{DiskFile, Options, Result};
 
+/// Each time this much is appended it starts for the disk, so that sealing finds little left to write.
+const WRITE_BEHIND: u32 = 2 << 20;
+
 #[derive(Clone)]
 struct Unsealed {
     /// Shared with every session that wrote to it.
@@ -74,13 +77,21 @@ impl Bulk {
                 })
             }
         };
+        let start = segment.end;
         let places = segment.append(entries)?;
-        let pin = segment.pin.clone();
-        if segment.end >= self.options.segment_bytes || segment.rows.len() >= MAX_ORDINALS / 2 {
+        let (pin, file, end) = (segment.pin.clone(), segment.file.clone(), segment.end);
+        let is_full = end >= self.options.segment_bytes || segment.rows.len() >= MAX_ORDINALS / 2;
+        if is_full {
             segment.state = State::Full;
-            drop(unsealed);
-            self.seal_through(pin.segment)?;
         }
+        // The disk has had a whole segment's time to write the one before, so sealing that seldom waits.
+        let earlier = unsealed.iter().nth_back(1).filter(|_| is_full).map(|earlier| earlier.pin.segment);
+        drop(unsealed);
+        let [from, to] = [start, end].map(|offset| u64::from(offset - offset % WRITE_BEHIND));
+        if from < to {
+            file.start_sync(from, to - from);
+        }
+        earlier.map_or(Ok(()), |earlier| self.seal_through(earlier))?;
         Ok((pin, places))
     }
 
