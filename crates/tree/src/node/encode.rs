@@ -39,9 +39,19 @@ impl Node {
             place: if self.is_link(index) { places.next() } else { None },
         })
     }
+}
+
+/// A new node that lacks only its hash, which is cheaper to work out for many at once.
+pub(crate) struct Draft(Node);
+
+impl Draft {
+    pub fn hash_all(drafts: Vec<Draft>) -> impl Iterator<Item = Node> {
+        let hashes = Hash::of_many(&Vec::from_iter(drafts.iter().map(|draft| &draft.0.bytes[..])));
+        drafts.into_iter().zip(hashes).map(|(Draft(node), hash)| Node { hash, ..node })
+    }
 
     /// The node of one or more `entries`, which must fit.
-    pub(crate) fn encode(level: u8, entries: &[Entry<'_>]) -> Node {
+    pub fn encode(level: u8, entries: &[Entry<'_>]) -> Draft {
         let mut places = Vec::with_capacity(if level > 0 { entries.len() } else { 0 });
         let (mut kind, mut below) = (Kind::Keys, 0);
         for (link, _) in entries.iter().filter_map(|entry| Link::decode(entry.payload, entry.place?)) {
@@ -68,7 +78,7 @@ impl Node {
         entries.iter().for_each(|entry| bytes.extend_from_slice(entry.payload));
 
         let count = if level > 0 { below } else { entries.len() as u64 };
-        let (hash, entries) = (Hash::of(&bytes), entries.len() as u16);
+        let (hash, entries) = (Hash::default(), entries.len() as u16);
         let (keys_end, shared, heads) = Default::default();
         let mut node = Node {
             bytes: bytes.into(),
@@ -83,14 +93,14 @@ impl Node {
             hash,
         };
         node.prepare_search();
-        node
+        Draft(node)
     }
 
     /// A piece of a large value.
-    pub(crate) fn piece(data: &[u8]) -> Node {
+    pub fn piece(data: &[u8]) -> Draft {
         let bytes = [&[0, Kind::Value as u8, HEADER as u8, 0], data].concat();
-        let (hash, count) = (Hash::of(&bytes), data.len() as u64);
-        Node {
+        let (hash, count) = (Hash::default(), data.len() as u64);
+        Draft(Node {
             bytes: bytes.into(),
             entries: 0,
             keys_end: 0,
@@ -101,6 +111,6 @@ impl Node {
             places: Box::default(),
             heads: Box::default(),
             hash,
-        }
+        })
     }
 }

@@ -17,7 +17,7 @@ mod search;
 use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-pub(crate) use encode::{Entry, MAX_ENTRY};
+pub(crate) use encode::{Draft, Entry, MAX_ENTRY};
 pub(crate) use search::precedes;
 
 use crate::{Error, Hash, Kind, Link, MAX_NODE, Place, Result, link::LINK_BYTES};

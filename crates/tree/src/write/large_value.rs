@@ -6,7 +6,7 @@ use super::save::{Child, save};
 use crate::{
     Edit, Hash, Link, Node, Nodes, Place, Result, Tree, Value,
     boundary::{self, WINDOW},
-    node::{Entry, MAX_BODY},
+    node::{Draft, Entry, MAX_BODY},
     nodes::read_all,
     threads::Threads,
 };
@@ -31,15 +31,14 @@ const GEAR: [u64; 256] = {
     table
 };
 
-/// Writes the large values among `edits`, and returns their links in order.
+/// Writes the values of `edits`, and returns their links in order.
 pub(super) fn write_all(
     tree: Tree,
     nodes: &dyn Nodes,
     edits: &[Edit],
     threads: Threads,
 ) -> Result<Vec<Child>> {
-    let values = edits.iter().filter_map(|edit| Some((&edit.key[..], edit.value.as_deref()?)));
-    let large: Vec<(&[u8], &[u8])> = values.filter(|(key, value)| !Entry::fits(key, value.len())).collect();
+    let large = Vec::from_iter(edits.iter().filter_map(|edit| Some((&edit.key, edit.value.as_ref()?))));
     threads.flat_map(&large, VALUES_PER_TASK, |large| {
         let links =
             large.iter().map(|(key, value)| write(nodes, value, &old_parts(tree, nodes, key)?, threads));
@@ -64,7 +63,7 @@ fn write(nodes: &dyn Nodes, mut value: &[u8], old: &HashMap<Hash, Place>, thread
     let existing = |node: &Node| old.get(&node.hash()).copied();
     let pieces =
         std::iter::from_fn(|| value.split_off(..piece_length(value)).filter(|piece| !piece.is_empty()));
-    let mut links = save(nodes, threads, &pieces.collect::<Vec<_>>(), |piece| Node::piece(piece), existing)?;
+    let mut links = save(nodes, threads, &pieces.collect::<Vec<_>>(), |piece| Draft::piece(piece), existing)?;
     while let [first, _, ..] = links[..] {
         let children: Vec<Child> = links.iter().map(|link| Child::new(link, false)).collect();
         let entries: Vec<Entry> = children.iter().map(|child| child.entry(&[])).collect();
@@ -76,7 +75,7 @@ fn write(nodes: &dyn Nodes, mut value: &[u8], old: &HashMap<Hash, Place>, thread
         let cuts = boundary::cuts(&boundary::marks(sizes));
         let groups: Vec<&[Entry]> =
             cuts.iter().map(|cut| &entries[std::mem::replace(&mut start, cut.after)..cut.after]).collect();
-        links = save(nodes, threads, &groups, |group| Node::encode(first.level + 1, group), existing)?;
+        links = save(nodes, threads, &groups, |group| Draft::encode(first.level + 1, group), existing)?;
     }
     Ok(links[0])
 }

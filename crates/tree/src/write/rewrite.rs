@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Hash, Link, Node, Result, Tree,
     boundary::{self, end_holds, start_holds, weigh},
-    node::Entry,
+    node::{Draft, Entry},
 };
 
 pub(super) enum Outcome {
@@ -145,7 +145,7 @@ impl<'a> Task<'a> {
             let index = replaced.binary_search_by(|(key, _)| (*key).cmp(node.last_key())).ok()?;
             Some(replaced[index].1.link).filter(|link| link.hash == node.hash()).map(|link| link.place)
         };
-        let make = |(range, _): &(Range<usize>, bool)| Node::encode(level, &entries[range.clone()]);
+        let make = |(range, _): &(Range<usize>, bool)| Draft::encode(level, &entries[range.clone()]);
         let links: Vec<Link> = save(old.nodes, old.threads, &planned, make, unchanged)?;
         if is_whole_level && links.len() <= 1 {
             return Ok(Outcome::Finished(links.first().copied().map_or(Tree::EMPTY, Tree::from_root)));

@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
-use crate::{Link, Node, Nodes, Place, Result, link::LinkBytes, node::Entry, threads::Threads};
+use crate::{
+    Link, Node, Nodes, Place, Result,
+    link::LinkBytes,
+    node::{Draft, Entry},
+    threads::Threads,
+};
 
 const WRITES_PER_TASK: usize = 48;
 
@@ -27,12 +32,12 @@ pub(super) fn save<P: Sync>(
     nodes: &dyn Nodes,
     threads: Threads,
     plans: &[P],
-    make: impl Fn(&P) -> Node + Sync,
+    make: impl Fn(&P) -> Draft + Sync,
     existing: impl Fn(&Node) -> Option<Place> + Sync,
 ) -> Result<Vec<Link>> {
     threads.flat_map(plans, WRITES_PER_TASK, |plans| {
         let (mut links, mut fresh, mut positions) = (Vec::with_capacity(plans.len()), Vec::new(), Vec::new());
-        for node in plans.iter().map(&make) {
+        for node in Draft::hash_all(plans.iter().map(&make).collect()) {
             let place = existing(&node);
             links.push(node.link(place.unwrap_or_default()));
             if place.is_none() {
