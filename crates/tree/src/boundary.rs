@@ -10,7 +10,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::node::{Entry, MAX_BODY};
+use crate::node::MAX_BODY;
 
 /// How far a firm cut must be the lowest, and so the least size of a node that is not a root.
 pub const WINDOW: usize = 2048;
@@ -21,7 +21,10 @@ pub fn priority(key: &[u8], level: u8) -> u64 {
     xxh3_64_with_seed(key, u64::from(level).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
-/// All that the rule knows of an entry.
+/// The size and the priority of an entry, which are all that the rule knows of it.
+pub type Weight = (usize, u64);
+
+/// An entry's place in a stretch.
 #[derive(Clone, Copy, Debug)]
 pub struct Mark {
     /// The bytes from the start of the stretch to the end of this entry.
@@ -39,8 +42,8 @@ pub struct Cut {
     pub firm: bool,
 }
 
-/// Lays entries, given as sizes and priorities, end to end. No size may be above [`WINDOW`].
-pub fn marks(entries: impl Iterator<Item = (usize, u64)>) -> Vec<Mark> {
+/// Lays entries end to end. No size may be above [`WINDOW`].
+pub fn marks(entries: impl Iterator<Item = Weight>) -> Vec<Mark> {
     let mut end = 0;
     entries
         .map(|(size, priority)| {
@@ -98,15 +101,10 @@ fn close_gap(marks: &[Mark], after: usize, cuts: &mut Vec<Cut>) {
     }
 }
 
-/// The sizes and priorities of `entries`.
-pub(crate) fn weigh(level: u8, entries: &[Entry]) -> impl DoubleEndedIterator<Item = (usize, u64)> {
-    entries.iter().map(move |entry| (entry.size(), priority(entry.key, level)))
-}
-
-/// Whether a cut after `key` beats the whole window after it, which `entries` begin.
-pub(crate) fn start_holds(level: u8, key: &[u8], entries: &[Entry]) -> bool {
-    let (priority, mut distance) = (priority(key, level), 0);
-    for (size, other) in weigh(level, entries) {
+/// Whether a cut of this `priority` beats the whole window after it, which `weights` begin.
+pub(crate) fn start_holds(priority: u64, weights: &[Weight]) -> bool {
+    let mut distance = 0;
+    for &(size, other) in weights {
         distance += size;
         if distance >= WINDOW || other < priority {
             return distance >= WINDOW;
@@ -115,16 +113,13 @@ pub(crate) fn start_holds(level: u8, key: &[u8], entries: &[Entry]) -> bool {
     false
 }
 
-/// Whether `entries` end with `key`, and a cut after it beats the whole window before it.
-pub(crate) fn end_holds(level: u8, key: &[u8], entries: &[Entry]) -> bool {
-    let Some((last, earlier)) = entries.split_last().filter(|(last, _)| last.key == key) else {
-        return false;
-    };
-    let (priority, mut distance) = (priority(key, level), last.size());
-    let mut earlier = weigh(level, earlier).rev();
+/// Whether a cut after the last of `weights` beats the whole window before it.
+pub(crate) fn end_holds(weights: &[Weight]) -> bool {
+    let mut earlier = weights.iter().rev();
+    let Some(&(mut distance, priority)) = earlier.next() else { return false };
     while distance < WINDOW {
         match earlier.next() {
-            Some((size, other)) if other > priority => distance += size,
+            Some(&(size, other)) if other > priority => distance += size,
             _ => return false,
         }
     }

@@ -11,13 +11,17 @@
 //! node's keys are the last keys of its children. A piece of a large value has no entries, only bytes.
 
 mod check;
-mod encode;
+mod draft;
+mod entry;
+mod run;
 mod search;
 
 use std::{fmt, ops::Range};
 
 use bytes::Bytes;
-pub(crate) use encode::{Draft, Entry, MAX_ENTRY};
+pub(crate) use draft::Draft;
+pub(crate) use entry::{Entry, MAX_ENTRY};
+pub(crate) use run::Run;
 pub(crate) use search::precedes;
 
 use crate::{Error, Hash, Kind, Link, MAX_NODE, Place, Result, link::LINK_BYTES};
@@ -178,11 +182,12 @@ impl Node {
     /// The link of entry `index`: a child, or a large value. `None` for a value inside the leaf.
     #[inline]
     pub fn child(&self, index: usize) -> Option<Link> {
-        self.is_link(index).then(|| {
-            let earlier =
-                if self.level > 0 { index } else { (0..index).filter(|&i| self.is_link(i)).count() };
-            self.link_at(index, self.places[earlier]).0
-        })
+        self.is_link(index).then(|| self.link_at(index, self.places[self.links_before(index)]).0)
+    }
+
+    #[inline]
+    fn links_before(&self, index: usize) -> usize {
+        if self.level > 0 { index } else { (0..index).filter(|&i| self.is_link(i)).count() }
     }
 
     /// Child `index` of an inner node, and whether the cut after it is firm.

@@ -6,7 +6,7 @@ use super::save::{Child, save};
 use crate::{
     Edit, Hash, Link, Node, Nodes, Place, Result, Tree, Value,
     boundary::{self, WINDOW},
-    node::{Draft, Entry, MAX_BODY},
+    node::{Draft, Entry, MAX_BODY, Run},
     nodes::read_all,
     threads::Threads,
 };
@@ -71,11 +71,11 @@ fn write(nodes: &dyn Nodes, mut value: &[u8], old: &HashMap<Hash, Place>, thread
             .iter()
             .zip(&links)
             .map(|(entry, link)| (entry.size(), boundary::priority(&link.hash.0, 0)));
-        let mut start = 0;
+        let (runs, mut start) = (Vec::from_iter(entries.iter().map(Run::New)), 0);
         let cuts = boundary::cuts(&boundary::marks(sizes));
-        let groups: Vec<&[Entry]> =
-            cuts.iter().map(|cut| &entries[std::mem::replace(&mut start, cut.after)..cut.after]).collect();
-        links = save(nodes, threads, &groups, |group| Draft::encode(first.level + 1, group), existing)?;
+        let groups: Vec<&[Run]> =
+            cuts.iter().map(|cut| &runs[std::mem::replace(&mut start, cut.after)..cut.after]).collect();
+        links = save(nodes, threads, &groups, |group| Draft::of(first.level + 1, group), existing)?;
     }
     Ok(links[0])
 }

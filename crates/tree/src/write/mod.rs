@@ -11,6 +11,7 @@ mod pipeline;
 mod rewrite;
 mod save;
 mod spot;
+mod stretch;
 mod tasks;
 
 use batch::{Batch, Input};

@@ -9,17 +9,14 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 use typed_arena::Arena;
 
 use super::{
-    change::{Change, merge},
+    change::Change,
     old_tree::{OldTree, Touched},
     save::{Child, save},
     spot::Spot,
+    stretch::{Plan, Stretch},
     tasks::independent_tasks,
 };
-use crate::{
-    Hash, Link, Node, Result, Tree,
-    boundary::{self, end_holds, start_holds, weigh},
-    node::{Draft, Entry},
-};
+use crate::{Hash, Link, Node, Result, Tree, node::Draft};
 
 pub(super) enum Outcome {
     /// The level has one node or none.
@@ -51,12 +48,12 @@ fn run_task(old: &OldTree, level: u8, mut touched: &[Touched], changes: &[Change
     read.extend(old.read_all(&links)?.into_iter().map(|node| (node.hash(), Some(node))));
 
     let arena = Arena::with_capacity(links.len() + 2);
-    let (entries, replaced, planned) = (Vec::new(), Vec::new(), Vec::new());
-    let mut task = Task { old, level, changes, read, arena: &arena, entries, replaced, planned };
+    let (stretch, replaced, plan) = (Stretch::new(level), Vec::with_capacity(links.len()), Plan::default());
+    let mut task = Task { old, level, changes, read, arena: &arena, stretch, replaced, plan };
     let mut is_whole_level = touched.is_empty();
     if is_whole_level {
-        merge(std::iter::empty(), changes, &mut task.entries);
-        task.cut(0);
+        task.stretch.append_new(changes);
+        task.stretch.cut(&mut task.plan);
     }
     while !touched.is_empty() {
         is_whole_level = task.take_stretch(&mut touched)?;
@@ -70,20 +67,18 @@ struct Task<'a> {
     changes: &'a [Change<'a>],
     /// The nodes that were sure to be needed.
     read: HashMap<Hash, Option<Arc<Node>>>,
-    /// Keeps the old nodes that `entries` borrow from.
+    /// Keeps the old nodes that new entries borrow from.
     arena: &'a Arena<Arc<Node>>,
-    /// The new entries of every stretch so far.
-    entries: Vec<Entry<'a>>,
+    stretch: Stretch<'a>,
     /// The old nodes of every stretch so far, in order, with their last keys.
     replaced: Vec<(&'a [u8], Spot)>,
-    /// The new nodes, as ranges of `entries`, and whether the cut after each is firm.
-    planned: Vec<(Range<usize>, bool)>,
+    plan: Plan<'a>,
 }
 
 impl<'a> Task<'a> {
     /// Plans the stretch around the first of `touched`, and says whether it is the whole level.
     fn take_stretch(&mut self, touched: &mut &[Touched]) -> Result<bool> {
-        let (start, first_replaced) = (self.entries.len(), self.replaced.len());
+        let first_replaced = self.replaced.len();
         let mut previous = touched[0].spot.previous(self.old)?;
         let mut next = Some(touched[0].spot.clone());
         let mut cut_holds = false;
@@ -93,60 +88,47 @@ impl<'a> Task<'a> {
                 break;
             }
             *touched = &touched[usize::from(own.is_some())..];
-            let last_key = self.absorb(spot, &self.changes[own.clone().unwrap_or_default()])?;
-            cut_holds =
-                spot.firm && (own.is_none() || end_holds(self.level, last_key, &self.entries[start..]));
+            let node = self.replace(spot)?;
+            self.stretch.append(node, &self.changes[own.clone().unwrap_or_default()]);
+            cut_holds = spot.firm && (own.is_none() || self.stretch.end_holds(node.last_key()));
             next = spot.next(self.old)?;
         }
 
         let mut first_is_touched = true;
         while let Some(spot) = &previous {
             let key = spot.last_key().unwrap_or_default();
-            if spot.firm && (!first_is_touched || start_holds(self.level, key, &self.entries[start..])) {
+            if spot.firm && (!first_is_touched || self.stretch.start_holds(key)) {
                 break;
             }
-            let length = self.entries.len();
-            self.absorb(spot, &[])?;
-            let added = self.entries.len() - length;
-            self.entries[start..].rotate_right(added);
+            let node = self.replace(spot)?;
+            self.stretch.prepend(node);
             self.replaced[first_replaced..].rotate_right(1);
             first_is_touched = false;
             previous = spot.previous(self.old)?;
         }
-        self.cut(start);
+        self.stretch.cut(&mut self.plan);
         Ok(previous.is_none() && next.is_none())
     }
 
-    /// Appends an old node's entries, with its `changes`. Returns its old last key.
-    fn absorb(&mut self, spot: &Spot, changes: &[Change<'a>]) -> Result<&'a [u8]> {
+    /// Reads an old node that is part of the stretch.
+    fn replace(&mut self, spot: &Spot) -> Result<&'a Node> {
         let node = match self.read.remove(&spot.link.hash).flatten() {
             Some(node) => node,
             None => self.old.read(&spot.link)?,
         };
         let node: &'a Node = self.arena.alloc(node);
-        self.entries.reserve(node.entry_count() + changes.len());
-        merge(node.entries(), changes, &mut self.entries);
         self.replaced.push((node.last_key(), spot.clone()));
-        Ok(node.last_key())
-    }
-
-    /// Plans nodes for the entries from `start` on.
-    fn cut(&mut self, start: usize) {
-        let mut first = start;
-        for cut in boundary::cuts(&boundary::marks(weigh(self.level, &self.entries[start..]))) {
-            self.planned.push((first..start + cut.after, cut.firm));
-            first = start + cut.after;
-        }
+        Ok(node)
     }
 
     fn finish(self, is_whole_level: bool) -> Result<Outcome> {
-        let Task { old, level, entries, replaced, planned, .. } = self;
+        let Task { old, level, replaced, plan, .. } = self;
         let unchanged = |node: &Node| {
             let index = replaced.binary_search_by(|(key, _)| (*key).cmp(node.last_key())).ok()?;
             Some(replaced[index].1.link).filter(|link| link.hash == node.hash()).map(|link| link.place)
         };
-        let make = |(range, _): &(Range<usize>, bool)| Draft::encode(level, &entries[range.clone()]);
-        let links: Vec<Link> = save(old.nodes, old.threads, &planned, make, unchanged)?;
+        let make = |(range, _): &(Range<usize>, bool)| Draft::of(level, &plan.runs[range.clone()]);
+        let links: Vec<Link> = save(old.nodes, old.threads, &plan.nodes, make, unchanged)?;
         if is_whole_level && links.len() <= 1 {
             return Ok(Outcome::Finished(links.first().copied().map_or(Tree::EMPTY, Tree::from_root)));
         }
@@ -154,8 +136,8 @@ impl<'a> Task<'a> {
         // The old root has no parent to remove it from.
         let mut replaced = replaced.iter().filter(|(_, spot)| spot.last_key().is_some()).peekable();
         let mut children = Vec::with_capacity(links.len());
-        for (link, (range, firm)) in links.iter().zip(&planned) {
-            let key = entries[range.end - 1].key;
+        for (link, (range, firm)) in links.iter().zip(&plan.nodes) {
+            let key = plan.runs[range.end - 1].last_key();
             while let Some((gone, _)) = replaced.next_if(|(old_key, _)| *old_key < key) {
                 children.push((Box::from(*gone), None));
             }

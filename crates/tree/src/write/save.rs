@@ -37,7 +37,8 @@ pub(super) fn save<P: Sync>(
 ) -> Result<Vec<Link>> {
     threads.flat_map(plans, WRITES_PER_TASK, |plans| {
         let (mut links, mut fresh, mut positions) = (Vec::with_capacity(plans.len()), Vec::new(), Vec::new());
-        for node in Draft::hash_all(plans.iter().map(&make).collect()) {
+        for node in Draft::finish_all(plans.iter().map(&make).collect()) {
+            let node = node?;
             let place = existing(&node);
             links.push(node.link(place.unwrap_or_default()));
             if place.is_none() {

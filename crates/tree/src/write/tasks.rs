@@ -1,13 +1,11 @@
 //! Dividing one level's work among threads, at cuts that are sure to stay firm, so that no stretch crosses one.
 
 use super::{
-    change::{Change, merge},
+    change::Change,
     old_tree::{OldTree, Touched},
+    stretch::Stretch,
 };
-use crate::{
-    Result,
-    boundary::{end_holds, start_holds},
-};
+use crate::Result;
 
 /// A task takes at least this many touched nodes, and reads them as one batch.
 const NODES_PER_TASK: usize = 40;
@@ -60,8 +58,8 @@ fn cut_survives(
         return Ok(false);
     }
     let (left_node, right_node) = (old.read(&left.spot.link)?, old.read(&right.spot.link)?);
-    let (mut before, mut after) = (Vec::new(), Vec::new());
-    merge(left_node.entries(), &changes[left.changes.clone()], &mut before);
-    merge(right_node.entries(), &changes[right.changes.clone()], &mut after);
-    Ok(end_holds(level, left_node.last_key(), &before) && start_holds(level, left_node.last_key(), &after))
+    let (mut before, mut after) = (Stretch::new(level), Stretch::new(level));
+    before.append(&left_node, &changes[left.changes.clone()]);
+    after.append(&right_node, &changes[right.changes.clone()]);
+    Ok(before.end_holds(left_node.last_key()) && after.start_holds(left_node.last_key()))
 }
