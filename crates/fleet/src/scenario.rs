@@ -124,6 +124,10 @@ pub enum Fault {
     KillLeader,
     /// The leading depot freezes, with its sockets open
     PauseLeader,
+    /// The leading depot runs for only a twentieth of each second
+    SlowLeader,
+    /// The last depot does
+    SlowDepot,
     /// The last depot is destroyed, and later replaced by one with an empty disk
     ReplaceDepot,
     /// The depots, each with its vans, split three ways and later rejoin

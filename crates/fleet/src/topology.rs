@@ -116,8 +116,8 @@ impl Scenario {
     /// The fault that strikes this member's process on that night.
     pub fn fault_of(&self, night: usize, member: Member) -> Fault {
         let struck = match self.fault(night) {
-            Fault::KillLeader | Fault::PauseLeader => member == Member::FOUNDER,
-            Fault::ReplaceDepot => member == Depot(self.depots - 1),
+            Fault::KillLeader | Fault::PauseLeader | Fault::SlowLeader => member == Member::FOUNDER,
+            Fault::ReplaceDepot | Fault::SlowDepot => member == Depot(self.depots - 1),
             Fault::KillVans | Fault::PauseVans => matches!(member, Van(van) if van % 10 == 0),
             Fault::None | Fault::Split => false,
         };

@@ -4,6 +4,7 @@ use std::{os::unix::process::ExitStatusExt, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
+use tokio::time::timeout;
 
 use super::{DEPOTS_MEET, HEAD_START, Night, sleep_seconds};
 use crate::{
@@ -14,6 +15,9 @@ use crate::{
     server::{Server, Usage},
     topology::Member,
 };
+
+/// For how much of each second a slowed server runs.
+const SLOW_SHARE: f64 = 0.05;
 
 /// Why the runner stopped watching a server.
 enum Outcome {
@@ -55,6 +59,11 @@ impl Night {
                 fault = Fault::None;
                 outcome = self.watch(member, &mut server, fault).await?;
             }
+            if let (Outcome::FaultDue, Fault::SlowLeader | Fault::SlowDepot) = (&outcome, fault) {
+                self.log.write(Some(member), Event::Struck("slowed".into()))?;
+                fault = Fault::None;
+                outcome = self.watch_slowed(member, &mut server).await?;
+            }
             server
                 .usage()
                 .map(|usage| self.log.write(Some(member), Event::Used(server.id(), usage)))
@@ -93,6 +102,20 @@ impl Night {
         }
         let listen = if member.is_van() { LOOPBACK } else { host.plan.bind_address(member) };
         host.serve(member, listen, peers)
+    }
+
+    async fn watch_slowed(&self, member: Member, server: &mut Server) -> Result<Outcome> {
+        let ends = unix_now() + self.scenario().fault_for;
+        while unix_now() < ends {
+            server.signal(Signal::STOP)?;
+            self.sit_out(1.0 - SLOW_SHARE).await;
+            server.signal(Signal::CONT)?;
+            let running = Duration::from_secs_f64(SLOW_SHARE);
+            if let Ok(outcome) = timeout(running, self.watch(member, server, Fault::None)).await {
+                return outcome;
+            }
+        }
+        self.watch(member, server, Fault::None).await
     }
 
     async fn watch(&self, member: Member, server: &mut Server, fault: Fault) -> Result<Outcome> {
