@@ -15,6 +15,7 @@ use crate::{CHANNELS, Error, MAX_MESSAGE, Result};
 
 /// Stands in for the round trip until the first ping returns.
 const GUESSED_ROUND_TRIP: Duration = Duration::from_millis(200);
+const LEAST_PING_GAP: Duration = Duration::from_millis(500);
 /// Enough queued answers to keep the writer busy while the next is prepared.
 const ENOUGH_QUEUED: usize = 4 * RECORD;
 
@@ -128,6 +129,20 @@ impl Caller {
     /// The bytes so far.
     pub fn traffic(&self) -> Traffic {
         Traffic { sent: self.0.meter.sent.load(Relaxed), received: self.0.meter.received.load(Relaxed) }
+    }
+
+    /// Asks the peer for a few bytes, which it sends however busy it is. Calls close together ask once.
+    pub fn ping(&self) {
+        let mut state = self.0.state.lock();
+        if state.prodded.is_none_or(|at| at.elapsed() >= LEAST_PING_GAP) {
+            state.prodded = Some(Instant::now());
+            self.0.send(&mut state, Kind::Ping, 0, Bytes::new());
+        }
+    }
+
+    /// For how long the oldest open call has awaited its answer.
+    pub fn longest_wait(&self) -> Duration {
+        self.0.state.lock().asked.values().map(|asked| asked.at.elapsed()).max().unwrap_or_default()
     }
 
     /// The shortest round trip seen.

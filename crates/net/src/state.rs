@@ -50,6 +50,8 @@ pub struct State {
     pub owed: BTreeMap<CallId, Owed>,
     pub owed_weight: [usize; CHANNELS as usize],
     pub pinged: Option<Instant>,
+    /// When the peer was last asked for a sign of life.
+    pub prodded: Option<Instant>,
     pub round_trip: Option<Duration>,
     pub close_reason: Option<String>,
 }

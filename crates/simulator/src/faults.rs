@@ -1,6 +1,7 @@
 //! Everything that goes wrong.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use larchdb::{Edit, Role};
 use tokio::time::Instant;
@@ -24,6 +25,7 @@ pub enum Fault {
     Alter,
     Split,
     Pause,
+    Slow,
     Kill,
     Power,
     FailedWrite,
@@ -64,6 +66,10 @@ impl World {
                 self.machines[index].paused_until = until;
                 self.connections_of(index).for_each(|connection| connection.wire.hold_until(until));
             }
+            Fault::Slow => {
+                let duration = self.some_time(120_000);
+                self.slow_down(index, duration);
+            }
             Fault::Kill => {
                 trace::note("fault: processes are killed", "");
                 self.kill(index);
@@ -99,6 +105,12 @@ impl World {
             Fault::Retire => self.revoke(Role::Depot)?,
         }
         Some(())
+    }
+
+    /// Every blocking job on the machine takes seconds, while its links stay lively.
+    pub fn slow_down(&mut self, index: usize, duration: Duration) {
+        trace::note("fault: a machine is slow", format_args!("{duration:?}"));
+        self.machines[index].slow_until = Instant::now() + duration;
     }
 
     fn is_due(&mut self, fault: Fault, one_in: u64) -> bool {
@@ -223,6 +235,7 @@ impl World {
             // The end of any process makes the disk forget the faults that were planned.
             machine.disk.process().kill();
             machine.failing_operation = None;
+            machine.slow_until = Instant::now();
             if machine.has_left {
                 self.stop(index, Break::Reset);
             }

@@ -16,6 +16,8 @@ use crate::wire::{Shape, Wire};
 use crate::world::World;
 use crate::{Check, trace};
 
+const DIAL_DEADLINE: Duration = Duration::from_secs(20);
+
 pub struct Connection {
     /// The machine that dialled, and the one that answered.
     pub ends: [usize; 2],
@@ -81,21 +83,26 @@ impl World {
         Ok(())
     }
 
+    /// The alternatives are chosen afresh at each dial, so a van may even try the peer that it has.
     fn keep_link(&mut self, index: usize, node: &Node, choose: fn(&mut World, usize) -> Option<usize>) {
         let (world, node) = (self.shared(), node.clone());
+        let count = if self.plan.first_depots_first { self.plan.depots } else { 1 + self.random.below(3) };
         self.spawn_on(index, async move {
-            loop {
-                let link = {
-                    let world = &mut *world.borrow_mut();
-                    choose(world, index).and_then(|to| world.dial(index, world.machines[index].key, to))
-                };
-                let was_refused = match link {
-                    Some(link) => matches!(node.converse(link).await, larchdb::Error::Refused(_)),
-                    None => false,
-                };
-                let pause = if was_refused { 10_000 } else { 200 + world.borrow_mut().random.below(3000) };
-                sleep(Duration::from_millis(pause)).await;
-            }
+            let dial = |number| {
+                let world = &mut *world.borrow_mut();
+                let is_listed = world.plan.first_depots_first && world.machines[index].role == Role::Van;
+                let to = if is_listed { Some(number) } else { choose(world, index) };
+                let link = to.and_then(|to| world.dial(index, world.machines[index].key, to));
+                // A peer that is out of reach may refuse at once, or the packets may be lost.
+                let is_unanswered = link.is_none() && world.has_faults && world.one_in(4);
+                async move {
+                    if is_unanswered {
+                        sleep(DIAL_DEADLINE).await;
+                    }
+                    link.ok_or_else(|| larchdb::Error::Peer("the peer is out of reach".into()))
+                }
+            };
+            match node.keep_linked(count as usize, dial).await {}
         });
     }
 

@@ -49,6 +49,7 @@ pub struct Machine {
     /// When the one-shot sync that is under way began.
     pub syncing_since: Option<Instant>,
     pub paused_until: Instant,
+    pub slow_until: Instant,
     pub side: bool,
     /// Whether its disk has been made to fail since it started.
     pub is_ailing: bool,
@@ -79,6 +80,7 @@ impl Machine {
             processes: Vec::new(),
             syncing_since: None,
             paused_until: Instant::now(),
+            slow_until: Instant::now(),
             side: false,
             is_ailing: false,
             failing_operation: None,

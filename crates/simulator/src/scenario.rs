@@ -31,11 +31,12 @@ const TASKS: [(Task, usize); 12] = [
     (Task::Integrate, 3),
     (Task::Collect, 4),
 ];
-const FAULTS: [(Fault, usize); 15] = [
+const FAULTS: [(Fault, usize); 16] = [
     (Fault::Cut, 3),
     (Fault::Alter, 1),
     (Fault::Split, 3),
     (Fault::Pause, 2),
+    (Fault::Slow, 2),
     (Fault::Kill, 2),
     (Fault::Power, 3),
     (Fault::FailedWrite, 3),
@@ -57,6 +58,8 @@ pub struct Plan {
     pub serving_vans_in_four: u64,
     pub remote_vans_in_three: u64,
     pub most_extra_links: u64,
+    /// Whether every van lists all the depots in order, in place of choosing at random.
+    pub first_depots_first: bool,
     pub imported_keys: u64,
     pub hot_keys: u64,
     pub has_large_values: bool,
@@ -81,6 +84,7 @@ impl Plan {
             serving_vans_in_four: random.pick(&[1, 3, 3, 4]),
             remote_vans_in_three: 1,
             most_extra_links: random.below(3),
+            first_depots_first: false,
             imported_keys: random.pick(&[0, 0, 3, 3, 3, 3, 3, 120]),
             hot_keys: 1 + random.below(5),
             has_large_values: random.below(8) == 0,

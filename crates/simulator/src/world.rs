@@ -16,7 +16,7 @@ use crate::links::Connection;
 use crate::machine::Machine;
 use crate::model::History;
 use crate::scenario::Plan;
-use crate::{Check, Violation, trace};
+use crate::{Check, Violation, jobs, trace};
 
 /// Simulated time stands still while anything can run, so this many turns at one instant is a spin.
 const MOST_TURNS_AT_ONCE: u32 = 20_000;
@@ -116,6 +116,7 @@ impl World {
                 let outcome = task.as_mut().poll(context);
                 world.borrow_mut().end_turn(index, "syncing");
                 trace::speak_as("");
+                jobs::set_crawling(false);
                 outcome
             });
             take_turn.await;
@@ -133,6 +134,7 @@ impl World {
             trace::violate(Violation { check: Check::GoesQuiet, detail: format!("{} spins", machine.name) });
         }
         trace::speak_as(&machine.name);
+        jobs::set_crawling(now < machine.slow_until);
         (!trace::has_failed()).then_some(machine.paused_until)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larch_trust::Fact;
@@ -52,6 +53,10 @@ impl Node {
         news.policy = Some(view.policy).filter(|&policy| {
             self.replica.is_depot() && std::mem::replace(&mut told.policy, policy) != policy
         });
+
+        let is_behind = !peer.is_depot() && self.is_behind.load(Relaxed);
+        news.is_behind =
+            (std::mem::replace(&mut told.is_behind, is_behind) != is_behind).then_some(is_behind);
 
         let distance = (!self.replica.is_depot() && !peer.is_depot()).then(|| self.distance());
         news.distance = distance.filter(|&links| told.distance.replace(links) != Some(links));

@@ -1,38 +1,87 @@
-//! Fetching each commit from one peer only.
+//! Fetching each commit from one peer only, unless that one stalls.
 
-use std::collections::btree_map::Entry;
+use std::time::Duration;
 
-use larch_trust::Role;
-use tokio::time::timeout;
+use larch_net::Caller;
+use tokio::time::Instant;
 
 use super::Node;
 use super::peer::{Peer, VAN_PATIENCE};
+use super::pulse::Pulse;
 use crate::history::CommitId;
+
+/// A peer that owes answers and whose link has been idle for this many beats has stalled.
+const STALLED_BEATS: u32 = 4;
+const STALLED_AFTER: Duration = Duration::from_secs(STALLED_BEATS as u64);
+
+/// The peer that a commit is being fetched from.
+#[derive(Clone)]
+pub struct Source {
+    caller: Caller,
+    is_depot: bool,
+    /// If a second source is slow too, the whole fleet is busy, and a third would only add to that.
+    is_second: bool,
+}
 
 impl Node {
     /// Waits while another peer is supplying the commit, but not for ever if that is a van.
     pub(super) async fn claim(&self, peer: &Peer, id: CommitId) -> Option<Claim<'_>> {
-        let try_claim = |_: &_| match self.claims.lock().entry(id) {
-            Entry::Occupied(_) => None,
-            Entry::Vacant(free) => {
-                free.insert(peer.certificate.role());
-                Some(Claim(self, id))
-            }
-        };
+        let (started, mut stalled) = (Instant::now(), None);
         loop {
-            match timeout(VAN_PATIENCE, self.until(None, try_claim)).await {
-                Err(_) if self.claims.lock().get(&id) != Some(&Role::Van) => {}
-                claimed => return claimed.ok(),
+            let source = {
+                let mut claims = self.claims.lock();
+                match claims.get(&id) {
+                    Some(source) if source.is_second || stalled.as_ref() != Some(&source.caller) => {
+                        source.clone()
+                    }
+                    first => {
+                        let (caller, is_second) = (peer.caller.clone(), first.is_some());
+                        if is_second {
+                            tracing::debug!(?id, "a commit's source has stalled, so another is asked");
+                        }
+                        claims.insert(
+                            id,
+                            Source { caller: caller.clone(), is_depot: peer.is_depot(), is_second },
+                        );
+                        return Some(Claim { node: self, id, caller });
+                    }
+                }
+            };
+            if !source.is_depot && started.elapsed() >= VAN_PATIENCE {
+                return None;
             }
+            let is_free = |_: &_| (!self.claims.lock().contains_key(&id)).then_some(());
+            stalled = tokio::select! { biased;
+                () = self.until(None, is_free) => None,
+                has_stalled = has_stalled(&source.caller) => has_stalled.then_some(source.caller),
+            };
         }
     }
 }
 
-pub struct Claim<'a>(&'a Node, CommitId);
+async fn has_stalled(caller: &Caller) -> bool {
+    let mut pulse = Pulse::of(caller);
+    for _ in 0..STALLED_BEATS {
+        if pulse.beat().await {
+            return false;
+        }
+    }
+    caller.longest_wait() >= STALLED_AFTER
+}
+
+pub struct Claim<'a> {
+    node: &'a Node,
+    id: CommitId,
+    caller: Caller,
+}
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
-        self.0.claims.lock().remove(&self.1);
-        self.0.wake();
+        let mut claims = self.node.claims.lock();
+        if claims.get(&self.id).is_some_and(|source| source.caller == self.caller) {
+            claims.remove(&self.id);
+        }
+        drop(claims);
+        self.node.wake();
     }
 }

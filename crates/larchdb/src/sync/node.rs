@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::{join_all, pending};
 use futures::{FutureExt, future::BoxFuture};
 use larch_transfer::{Shelf, Swarm, TreeServer};
-use larch_trust::Role;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
+use super::claims::Source;
 use super::health::Troubles;
 use super::message::Intent;
 use super::missing::Search;
@@ -47,8 +48,8 @@ pub struct Shared {
     pub(super) swarm: Swarm,
     pub(super) trees: TreeServer,
     pub(super) peers: Mutex<Vec<Arc<Peer>>>,
-    /// Commits that are being fetched, and from what kind of peer, so that no second one is asked.
-    pub(super) claims: Mutex<BTreeMap<CommitId, Role>>,
+    /// Commits that are being fetched, and from whom, so that no second one is asked.
+    pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
     /// Limits how many changes are encoded or decoded at once. Waiters go in turn.
     pub(super) coders: Semaphore,
     /// The same for commits that a depot has asked for, or is merging already.
@@ -66,6 +67,8 @@ pub struct Shared {
     pub(super) troubles: Mutex<Troubles>,
     pub(super) sightings: Mutex<Sightings>,
     pub(super) search: Mutex<Search>,
+    /// Whether this depot lacks what another had some seconds ago.
+    pub(super) is_behind: AtomicBool,
     /// Cloned by each peer that waits for its commits to merge.
     pub(super) hurry: Arc<()>,
     view: Mutex<Arc<View>>,
@@ -117,6 +120,7 @@ impl Node {
             troubles: Mutex::default(),
             sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),
             search: Mutex::default(),
+            is_behind: AtomicBool::new(false),
             hurry: Arc::default(),
             view: Mutex::new(Arc::new(View::read(replica, None)?)),
             refreshing: tokio::sync::Mutex::default(),
@@ -149,6 +153,8 @@ impl Node {
             tasks.push(self.retrying("merging", || self.lead_or_replay()).boxed());
             tasks.push(self.retrying("publishing", || self.publish_steps()).boxed());
             tasks.push(self.retrying("seeking commits", || self.list_missing()).boxed());
+            tasks.push(self.retrying("watching depots", || self.watch_leader()).boxed());
+            tasks.push(self.retrying("watching depots", || self.admit_lag()).boxed());
         } else {
             tasks.push(self.retrying("seeking commits", || self.help_search()).boxed());
             tasks.push(self.retrying("seeking commits", || self.speak_up_if_stranded()).boxed());
@@ -234,10 +240,9 @@ impl Node {
         self.peers.lock().clone()
     }
 
-    /// The connected depots that have said how they stand and will stay.
+    /// The connected depots that have said how they stand and will stay, less any that were passed over.
     pub(super) fn depots(&self) -> Vec<Arc<Peer>> {
-        let is_steady_depot =
-            |peer: &&Arc<Peer>| peer.is_depot() && !peer.is_brief && peer.state().news_heard > 0;
+        let is_steady_depot = |peer: &&Arc<Peer>| peer.is_depot() && !peer.is_brief && peer.state().counts();
         self.peers.lock().iter().filter(is_steady_depot).cloned().collect()
     }
 

@@ -51,6 +51,8 @@ pub struct PeerState {
     /// Commits that it seeks for the depots.
     pub sought: BTreeSet<CommitId>,
     pub is_behind: bool,
+    /// Set for a depot that led too slowly.
+    pub passed_over_until: Option<Instant>,
     /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
     pub plan: Vec<PlanStep>,
     pub planned: Option<(MainlineId, MainlineId)>,
@@ -84,6 +86,7 @@ pub struct Told {
     pub sought: BTreeSet<CommitId>,
     /// Those that the peer seeks and has been offered.
     pub found: BTreeSet<CommitId>,
+    pub is_behind: bool,
 }
 
 /// An error that several waiters can each be given.
@@ -181,6 +184,10 @@ impl PeerState {
     /// How many commits its mainline will hold once the steps that it has begun are done.
     pub fn commits_soon(&self) -> u64 {
         self.commits().max(self.intended)
+    }
+
+    pub fn counts(&self) -> bool {
+        self.news_heard > 0 && self.passed_over_until.is_none_or(|until| until <= Instant::now())
     }
 
     pub fn has_nothing_to_pull(&self) -> bool {

@@ -179,6 +179,10 @@ impl Node {
             }
         };
         let _turn = self.turn_to_decode(id).await;
+        // A second source may have brought it meanwhile.
+        if self.view().inbox.contains_key(&id) {
+            return Ok(true);
+        }
         self.write(move |node| {
             let base = retained(&session, held.commit.mainline)?.filter(|_| is_patched).unwrap_or_default();
             let keeper = sessions.last().unwrap_or(&session);

@@ -1,11 +1,13 @@
 //! Nodes on real sockets.
 
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::path::{Path, absolute};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use larch_net::{Link, Listener, dial};
 use larch_trust::{Invitation, SecretKey};
 use tokio::sync::Semaphore;
@@ -15,10 +17,8 @@ use tokio::time::{Instant, sleep};
 use super::{CloneOptions, Event, Node, Observer, Synced, clone_over};
 use crate::{Environment, Error, KeyHistory, Replica, Result, Verified};
 
-const FIRST_REDIAL: Duration = Duration::from_millis(200);
-/// A van should notice within seconds that its depot is in reach, and a failed dial costs little.
-const LAST_REDIAL: Duration = Duration::from_secs(3);
-const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(60);
+const SHORT_PAUSE: Duration = Duration::from_millis(100);
+const SERVER_STARTS_WITHIN: Duration = Duration::from_secs(2);
 /// Links that have not shown a certificate yet. Anybody can open one, and the store needs file descriptors too.
 const MOST_STRANGERS: usize = 2048;
 
@@ -69,7 +69,7 @@ impl Node {
                 }
                 Err(error) => {
                     self.report_failure("accepting a connection", &error.into());
-                    sleep(FIRST_REDIAL).await;
+                    sleep(SHORT_PAUSE).await;
                 }
             }
             while conversations.try_join_next().is_some() {}
@@ -77,26 +77,23 @@ impl Node {
     }
 
     async fn keep_dialing(self, alternatives: String, key: SecretKey) -> Infallible {
-        let mut pause = FIRST_REDIAL;
-        loop {
-            let mut were_all_refused = true;
-            for address in alternatives.split(',').map(str::trim) {
-                let started = Instant::now();
-                let ended = match dial(address, &key).await {
-                    Ok(link) => {
-                        let ended = self.converse(link).await;
-                        pause = if started.elapsed() > FIRST_REDIAL { FIRST_REDIAL } else { pause };
-                        ended
-                    }
-                    Err(error) => error.into(),
-                };
-                tracing::debug!(address, %ended, "link ended");
-                were_all_refused &= matches!(ended, Error::Refused(_) | Error::Invalid(_));
+        let addresses = Vec::from_iter(alternatives.split(',').map(str::trim));
+        self.keep_linked(addresses.len(), |number| dial(addresses[number], &key).err_into()).await
+    }
+}
+
+/// A server that has only just been started may not be listening yet.
+async fn dial_patiently(address: &str, key: &SecretKey) -> Result<Link> {
+    let started = Instant::now();
+    loop {
+        match dial(address, key).await {
+            Err(larch_net::Error::Unreachable { cause, .. })
+                if cause.kind() == ErrorKind::ConnectionRefused
+                    && started.elapsed() < SERVER_STARTS_WITHIN =>
+            {
+                sleep(SHORT_PAUSE).await
             }
-            // Jitter keeps a fleet that lost its depot at one instant from redialling in step.
-            let jitter = 0.5 + f64::from((self.replica.environment().random)()[0]) / 256.0;
-            sleep(if were_all_refused { REDIAL_AFTER_REFUSAL } else { pause }.mul_f64(jitter)).await;
-            pause = LAST_REDIAL.min(pause * 2);
+            dialled => return Ok(dialled?),
         }
     }
 }
@@ -142,7 +139,7 @@ impl Replica {
         invitation: &Invitation,
         options: CloneOptions,
     ) -> Result<Replica> {
-        let connect = async |key: SecretKey| Ok(dial(address, &key).await?);
+        let connect = async |key: SecretKey| dial_patiently(address, &key).await;
         block_on(clone_over(Environment::default(), &absolute(dir)?, invitation, options, connect))
     }
 }

@@ -1,0 +1,81 @@
+//! When a van tries another depot, and whether it stays there.
+//!
+//! A van cannot tell a slow depot from a busy fleet by waiting, so it asks a second depot for a few seconds.
+//! It leaves its own only for one that is clearly better, and each trial that fails doubles the wait for the next.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use super::Node;
+use super::peer::Peer;
+use super::pulse::{Pulse, total};
+use super::view::View;
+
+/// Longer than a depot holds back a small step.
+const FIRST_PATIENCE: u32 = 12;
+const LAST_PATIENCE: u32 = 300;
+/// How many idle beats one counts as, if the depot says that others are ahead of it.
+const BEHIND_WEIGHT: u32 = 4;
+/// A van that has lacked nothing for this long starts afresh.
+const CONTENT_AFTER: Duration = Duration::from_secs(60);
+const TRIAL_ROUNDS: u32 = 3;
+const TRIAL_ROUND: Duration = Duration::from_secs(3);
+/// More than the news and the offers of a link that does nothing else.
+const TELLING_BYTES: u64 = 32_000;
+
+/// How many idle beats, beyond the busy ones, a van puts up with.
+pub struct Patience(u32);
+
+impl Default for Patience {
+    fn default() -> Patience {
+        Patience(FIRST_PATIENCE)
+    }
+}
+
+impl Node {
+    pub(super) async fn until_neglected_by(&self, depot: &Peer, patience: &mut Patience) {
+        let (mut pulse, mut idle) = (Pulse::of(&depot.caller), 0u32);
+        while idle < patience.0 {
+            let waiting = || self.until(Some(depot), |view| self.is_waiting_on(depot, view).then_some(()));
+            if timeout(CONTENT_AFTER, waiting()).await.is_err() {
+                (*patience, idle) = Default::default();
+                continue;
+            }
+            idle = match pulse.beat().await {
+                false if pulse.is_silent() => idle + FIRST_PATIENCE,
+                false if depot.state().is_behind => idle + BEHIND_WEIGHT,
+                false => idle + 1,
+                true => idle.saturating_sub(1),
+            };
+            if !self.is_waiting_on(depot, &self.view()) {
+                idle = 0;
+            }
+        }
+        patience.0 = LAST_PATIENCE.min(patience.0 * 2);
+    }
+
+    fn is_waiting_on(&self, depot: &Peer, view: &View) -> bool {
+        let (done, wanted) = self.swarm.progress();
+        let state = depot.state();
+        let has_more_to_come = state.is_behind || view.inbox_of(self.replica.name()).next().is_some();
+        // With steps in hand and nothing to download, the van waits only for itself.
+        let has_all = state.commits() <= view.commits || view.reached.contains(&state.mainline());
+        done < wanted || (has_more_to_come && has_all)
+    }
+}
+
+/// Whether `rival` is a round ahead of the van's own depot, or does far more for it.
+pub async fn outdoes(rival: &Peer, own: &Peer) -> bool {
+    let carried = || [rival, own].map(|peer| total(peer.caller.traffic()));
+    for _ in 0..TRIAL_ROUNDS {
+        let (commits, before) = (rival.state().commits(), carried());
+        sleep(TRIAL_ROUND).await;
+        let after = carried();
+        let does_more = after[0] - before[0] > 3 * (after[1] - before[1]) + TELLING_BYTES;
+        if does_more || own.state().commits() < commits {
+            return rival.is_depot();
+        }
+    }
+    false
+}

@@ -1,0 +1,45 @@
+//! Telling, second by second, whether a link is doing any good.
+
+use std::time::Duration;
+
+use larch_net::{Caller, Traffic};
+use tokio::time::sleep;
+
+pub const BEAT: Duration = Duration::from_secs(1);
+/// Bytes in a beat. The thinnest link that Larch is made for carries more than twice this.
+const BUSY_BYTES: u64 = 100_000;
+/// The first is not pinged, and the rest allow for a lost packet at a long round trip.
+const SILENT_BEATS: u32 = 4;
+
+/// It counts beats that it was awake for, so a process that was paused does not blame its peer.
+pub struct Pulse {
+    caller: Caller,
+    silent_beats: u32,
+}
+
+impl Pulse {
+    pub fn of(caller: &Caller) -> Pulse {
+        Pulse { caller: caller.clone(), silent_beats: 0 }
+    }
+
+    /// Waits for one beat, and says whether the link was busy in it.
+    pub async fn beat(&mut self) -> bool {
+        if self.silent_beats > 0 {
+            self.caller.ping();
+        }
+        let before = self.caller.traffic();
+        sleep(BEAT).await;
+        let after = self.caller.traffic();
+        self.silent_beats = if after.received == before.received { self.silent_beats + 1 } else { 0 };
+        total(after) - total(before) >= BUSY_BYTES
+    }
+
+    /// Whether the peer has stopped answering. Its link stays open for much longer.
+    pub fn is_silent(&self) -> bool {
+        self.silent_beats >= SILENT_BEATS
+    }
+}
+
+pub fn total(traffic: Traffic) -> u64 {
+    traffic.sent + traffic.received
+}
