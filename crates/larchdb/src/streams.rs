@@ -42,6 +42,20 @@ pub fn map_if_shared<T: Send, U: Send, E: Send>(
     }
 }
 
+/// Maps a stream of heavy tasks in order, a few at a time on all cores.
+pub fn map_in_windows<T: Send, U: Send, E: Send>(
+    mut tasks: impl Iterator<Item = Result<T, E>>,
+    work: impl Fn(T) -> Result<U, E> + Sync,
+) -> impl Iterator<Item = Result<U, E>> {
+    const AT_ONCE: usize = 8;
+    let windows =
+        std::iter::from_fn(move || match tasks.by_ref().take(AT_ONCE).collect::<Result<Vec<T>, E>>() {
+            Ok(window) if window.is_empty() => None,
+            window => Some(window.and_then(|window| map_if_shared(true, window, &work))),
+        });
+    windows.flatten_ok()
+}
+
 /// Pairs up the items of two ascending streams. An error in either comes out at once.
 pub fn join<L, R, E>(
     left: impl Iterator<Item = Result<L, E>>,

@@ -113,7 +113,8 @@ fn the_unused_invitation_and_the_whole_bundle_make_a_new_van() {
 fn a_newer_disk_format_is_refused_and_left_alone() {
     let dir = tempfile::tempdir().unwrap();
     let mut head = fs::read(fixture("van-1/head")).unwrap();
-    head.truncate(head.len() - 8);
+    // The magic bytes, the format, and a few bytes that only that format could read.
+    head.truncate(15);
     head[8] = 2;
     head.extend(xxhash_rust::xxh3::xxh3_64(&head).to_le_bytes());
     fs::write(dir.path().join("head"), head).unwrap();

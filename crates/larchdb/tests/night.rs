@@ -168,10 +168,12 @@ fn the_sides_of_conflicts_do_not_travel_whole() {
     fleet.depot.integrate().unwrap();
     let vans = ["van-1", "van-2", "van-3", "van-4"].map(|name| fleet.van(name));
     vans[..3].iter().for_each(|van| drop(write(van, van.name())));
-    vans.iter().for_each(|van| drop(fleet.sync(van)));
+    vans[..3].iter().for_each(|van| drop(fleet.sync(van)));
+    // One side of each conflict would take 50 KB.
+    let learning = fleet.sync(&vans[3]).traffic;
+    assert!(learning.received < 20_000, "{learning:?}");
     assert_eq!(main_of(&vans[3]).conflicts(KeyRange::ALL).count(), 100);
 
-    // One side of each conflict would take 50 KB.
     write(&vans[3], "the last");
     let overwriting = fleet.sync(&vans[3]).traffic;
     assert!(overwriting.sent < 15_000, "{overwriting:?}");

@@ -190,5 +190,5 @@ fn write_leg(writer: &mut Writer<impl Write>, node: &Node, session: &Session, le
     let (old, new) = (trees(leg.from)?, trees(claim.to)?);
     let edits =
         if old.version.is_empty() { u64::MAX } else { old.ledger.edits_until(session, new.ledger)? };
-    writer.blocks(blocks_between(session, edits, old.trees(), new.trees()))
+    writer.blocks(sections::step_blocks(session, edits, old, new))
 }

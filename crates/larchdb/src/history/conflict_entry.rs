@@ -10,18 +10,24 @@ use super::{Side, State};
 use crate::encoding::{decode, digest, encode};
 use crate::{Error, Result};
 
-const LONGEST_INLINE: usize = 4096;
+pub const LONGEST_INLINE: usize = 4096;
 /// Starts an entry that holds only the names of its parts. No conflict has that few sides.
 const IN_PARTS: u8 = 0;
 
-#[derive(Serialize, Deserialize)]
-enum SideValue {
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SideValue {
     Absent,
     Inline(Bytes),
     Long(Hash),
 }
 
-type Entry = Vec<(Vec<String>, SideValue)>;
+/// Each side, after its authors.
+pub type Entry = Vec<(Vec<String>, SideValue)>;
+
+/// The sides that `entry` lists, unless it is in parts. Encoding them gives its bytes back.
+pub fn sides_in(entry: &[u8]) -> Option<Entry> {
+    decode(entry).ok().filter(|sides: &Entry| !sides.is_empty() && encode(sides) == entry)
+}
 
 /// The entry for `sides`. Each long value goes to `put_long`, with its name in the tree of long sides.
 pub fn write(key: &[u8], sides: &[Side], mut put_long: impl FnMut(Bytes, Bytes)) -> Bytes {

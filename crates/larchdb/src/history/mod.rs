@@ -3,7 +3,7 @@
 mod branch;
 mod change;
 mod commit;
-mod conflict_entry;
+pub mod conflict_entry;
 mod fields;
 mod index;
 mod integrate;

@@ -34,7 +34,10 @@ pub fn current(session: &Session) -> Result<Retained> {
 
 /// The commits of the inbox that the next mainline should take: enough to make `wanted` edits.
 pub fn next_step(session: &Session, mainline: Mainline, wanted: u64) -> Result<Vec<HeldCommit>> {
-    let mut ready = Inbox::read(session, mainline.ledger)?.ready;
+    Ok(first_step(Inbox::read(session, mainline.ledger)?.ready, wanted))
+}
+
+fn first_step(mut ready: Vec<HeldCommit>, wanted: u64) -> Vec<HeldCommit> {
     let mut taken = 0u64;
     let fitting = ready.iter().take_while(|held| {
         let is_needed = taken < wanted;
@@ -42,7 +45,7 @@ pub fn next_step(session: &Session, mainline: Mainline, wanted: u64) -> Result<V
         is_needed && taken <= LARGEST_STEP && !held.commit.bulk
     });
     ready.truncate(fitting.count().max(1));
-    Ok(ready)
+    ready
 }
 
 impl Replica {
@@ -60,9 +63,10 @@ impl Replica {
             all.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add)
         };
         let mut choose = |session: &Session, mainline: Mainline| {
-            let step = next_step(session, mainline, LARGEST_STEP)?;
+            let ready = Inbox::read(session, mainline.ledger)?.ready;
+            let total = done.saturating_add(edits(&ready));
+            let step = first_step(ready, LARGEST_STEP);
             if let Some(tell) = on_progress {
-                let total = done.saturating_add(edits(&Inbox::read(session, mainline.ledger)?.ready));
                 tell(Progress { stage: Stage::Merging, done, total });
                 done = done.saturating_add(edits(&step));
             }

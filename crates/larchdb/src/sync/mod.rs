@@ -14,6 +14,7 @@ mod arrive;
 mod budget;
 mod claims;
 mod clone;
+mod conflict_blocks;
 mod conversation;
 mod dialling;
 mod errands;

@@ -7,7 +7,7 @@ use larch_tree::KeyRange;
 use tokio::time::Instant;
 
 use super::Node;
-use super::sections::blocks_between;
+use super::sections::step_blocks;
 use super::step::{Claim, HEAD, KeptStep, STEPS, Step};
 use super::view::View;
 use crate::Result;
@@ -111,7 +111,7 @@ impl Node {
         to: Mainline,
         edits: u64,
     ) -> Result<Parcel> {
-        Ok(self.shelf.put(blocks_between(session, edits, base.trees(), to.trees()))?)
+        Ok(self.shelf.put(step_blocks(session, edits, base, to))?)
     }
 
     /// Steps to the head from the first of `starts` that has any.

@@ -7,6 +7,7 @@ use larch_delta::Effort;
 
 use larch_tree::{Difference, KeyRange, Nodes, Tree};
 
+use super::conflict_blocks;
 use crate::history::{Mainline, MainlineId};
 use crate::replica::LARGEST_STEP;
 use crate::{Error, Result};
@@ -21,6 +22,16 @@ impl<'a> Section<'a> {
     pub fn between(nodes: &'a dyn Nodes, base: Tree, new: Tree) -> Section<'a> {
         Section { base, changes: Box::new(base.diff(nodes, new, KeyRange::ALL)) }
     }
+
+    fn blocks(
+        self,
+        nodes: &'a dyn Nodes,
+        number: u8,
+        effort: Effort,
+    ) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
+        let blocks = larch_delta::encode(nodes, self.base, self.changes, effort);
+        blocks.map(move |block| numbered(number, block.map_err(Error::from)))
+    }
 }
 
 /// The blocks of `sections`, which hold about this many `edits`.
@@ -29,14 +40,32 @@ pub fn blocks<'a>(
     edits: u64,
     sections: impl IntoIterator<Item = Section<'a>>,
 ) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
-    // A bulk load goes by LAN, where the strong codec would be the bottleneck.
-    let effort = if edits <= LARGEST_STEP { Effort::Strong } else { Effort::Fast };
-    (0u8..).zip(sections).flat_map(move |(number, Section { base, changes })| {
-        larch_delta::encode(nodes, base, changes, effort).map(move |block| match block {
-            Ok(block) => Ok(Bytes::from([&[number], &block[..]].concat())),
-            Err(error) => Err(larch_transfer::Error::Other(Box::new(crate::Error::from(error)))),
-        })
-    })
+    (0..).zip(sections).flat_map(move |(number, section)| section.blocks(nodes, number, effort(edits)))
+}
+
+/// The blocks of a step, which have a section for each of a mainline's trees.
+pub fn step_blocks(
+    nodes: &dyn Nodes,
+    edits: u64,
+    old: Mainline,
+    new: Mainline,
+) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
+    let (from, to, effort) = (old.version, new.version, effort(edits));
+    let plain = |number, old, new| Section::between(nodes, old, new).blocks(nodes, number, effort);
+    plain(0, old.ledger.0, new.ledger.0)
+        .chain(plain(1, from.contents, to.contents))
+        .chain(conflict_blocks::blocks(nodes, from, to, effort).map(|block| numbered(2, block)))
+        .chain(plain(3, from.long_sides, to.long_sides))
+}
+
+/// A bulk load goes by LAN, where the strong codec would be the bottleneck.
+fn effort(edits: u64) -> Effort {
+    if edits <= LARGEST_STEP { Effort::Strong } else { Effort::Fast }
+}
+
+fn numbered(number: u8, block: Result<Bytes>) -> larch_transfer::Result<Bytes> {
+    let block = block.map_err(|error| larch_transfer::Error::Other(Box::new(error)))?;
+    Ok([&[number], &block[..]].concat().into())
 }
 
 /// The blocks that take each of the `old` trees to the one at its place in `new`.
@@ -67,15 +96,19 @@ impl<'b> Reader<'b> {
         nodes: &'a dyn Nodes,
         base: Tree,
     ) -> impl Iterator<Item = Result<Difference>> {
+        larch_delta::decode(nodes, base, self.section()).map(|difference| Ok(difference?))
+    }
+
+    /// The blocks of the next section.
+    fn section(&mut self) -> impl Iterator<Item = larch_delta::Result<Bytes>> {
         let number = self.next_section;
         self.next_section += 1;
         let belongs = move |block: &larch_transfer::Result<Bytes>| {
             block.as_ref().map_or(true, |it| it.first() == Some(&number))
         };
-        let blocks = std::iter::from_fn(move || self.blocks.next_if(belongs)).map(|block| {
+        std::iter::from_fn(move || self.blocks.next_if(belongs)).map(|block| {
             block.map(|it| it.slice(1..)).map_err(|error| larch_delta::Error::Other(Box::new(error)))
-        });
-        larch_delta::decode(nodes, base, blocks).map(|difference| Ok(difference?))
+        })
     }
 
     /// The mainline that a step's sections make of `base`, which must be `to`.
@@ -84,11 +117,14 @@ impl<'b> Reader<'b> {
     }
 
     /// Applies a run of a step's blocks to `so_far`, which the blocks before them made of `base`.
-    pub fn apply_part(mut self, nodes: &dyn Nodes, base: Mainline, mut so_far: Mainline) -> Result<Mainline> {
-        for (tree, base) in so_far.trees_mut().zip(base.trees()) {
-            *tree = self.apply_to(nodes, base, *tree)?;
-        }
-        Ok(so_far)
+    pub fn apply_part(mut self, nodes: &dyn Nodes, base: Mainline, so_far: Mainline) -> Result<Mainline> {
+        let [ledger, contents, conflicts, long_sides] = so_far.trees();
+        let ledger = self.apply_to(nodes, base.ledger.0, ledger)?;
+        let contents = self.apply_to(nodes, base.version.contents, contents)?;
+        let edits = conflict_blocks::edits(nodes, base.version, contents, self.section().map(|it| Ok(it?)));
+        let conflicts = conflicts.apply(nodes, edits.map(|edit| Ok(edit?)))?;
+        let long_sides = self.apply_to(nodes, base.version.long_sides, long_sides)?;
+        Ok(Mainline::from_trees([ledger, contents, conflicts, long_sides]))
     }
 
     /// `base` with the next section applied.
