@@ -7,7 +7,7 @@ use itertools::Itertools;
 use larch_store::{Batch, Collected, OnProgress, Usage};
 
 use super::{NEXT, Replica, Settings, commit_if_any, current, held, undo};
-use crate::history::{HeldCommit, KeptLedger, Retained, Table, tables};
+use crate::history::{HeldCommit, KeptLedger, Mainline, Retained, Table, tables};
 use crate::sync::step::HEAD;
 use crate::{Error, Result};
 
@@ -21,6 +21,8 @@ const SMALL_VAN: u64 = 64 << 20;
 const SMALL_DEPOT: u64 = 1 << 30;
 /// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
 const MOST_VAN_MAINLINES: usize = 64;
+/// A van keeps one edit of its own for so many keys. With its old value, that is a thirtieth of the data.
+const KEYS_PER_OWN_EDIT: u64 = 64;
 /// A depot that has not published a step after this many seconds is not serving.
 const PUBLISHED_WITHIN: u64 = 3600;
 
@@ -61,7 +63,7 @@ impl Replica {
             since(if is_tight { 0 } else { change_days }),
             since(version_days.min(change_days)),
         )?;
-        self.drop_commits(since(change_days))?;
+        self.drop_commits(since(change_days), usage.disk_bytes < SMALL_VAN)?;
         crate::sync::drop_old_parcels(self, since(change_days), &usage)
     }
 
@@ -104,10 +106,11 @@ impl Replica {
         commit_if_any(&session, batch)
     }
 
-    fn drop_commits(&self, oldest: u64) -> Result<()> {
+    fn drop_commits(&self, oldest: u64, is_small: bool) -> Result<()> {
         let _commits = self.lock_commits()?;
         let (session, mut batch) = (self.session()?, Batch::default());
-        let ledger = current(&session)?.mainline.ledger;
+        let Mainline { ledger, version, .. } = current(&session)?.mainline;
+        let most_own_edits = if is_small { u64::MAX } else { version.contents.len() / KEYS_PER_OWN_EDIT };
         let mirrored = MIRRORED.get(&session, &())?.map(|kept| kept.ledger).unwrap_or_default();
         let roster = self.roster(&session)?;
         // No depot will take what a van is carrying for a van that has since been revoked.
@@ -137,12 +140,16 @@ impl Replica {
                 droppable.push((id, held));
             }
         }
+        let mut newer_own_edits = 0u64;
         // Highest first, so that a commit of a deleted branch keeps its ancestors for as long as it stays.
         for (id, held) in droppable.into_iter().rev() {
             let is_own = held.author() == self.name();
             let is_merged = ledger.lists(&session, id)?;
             let is_safe_elsewhere = !self.is_depot() && mirrored.has_merged(&session, id)?;
-            let is_expired = held.arrived < oldest || !is_own;
+            let is_expired = held.arrived < oldest || !is_own || (is_merged && newer_own_edits > most_own_edits);
+            if is_own && is_merged {
+                newer_own_edits = newer_own_edits.saturating_add(held.commit.summary.edits);
+            }
             if !needed.contains(&id)
                 && is_expired
                 && if is_merged { is_safe_elsewhere } else { is_own || is_shut_out(&held) }

@@ -39,10 +39,10 @@ impl Branch {
     pub fn undo(&self) -> Result<Snapshot> {
         self.update(|edit| {
             let key = (self.name.clone(), edit.head.moves.wrapping_sub(1));
+            release(edit, &key)?;
             let last = MOVES.get(&edit.session, &key)?;
             let last =
                 last.ok_or_else(|| Error::Invalid(format!("nothing is left to undo on {}", self.name)))?;
-            release(edit, &key)?;
             edit.head.working = if edit.head.working == last.change.after && !last.is_trimmed {
                 last.change.before
             } else {
@@ -103,14 +103,25 @@ pub fn forget(batch: &mut Batch, session: &Session, branch: &str) -> Result<()> 
     Ok(())
 }
 
-/// Drops moves from before `oldest`, and makes the rest keep only the keys that they changed.
-/// A bulk move cannot be cut down, so it goes if it is from before `oldest_bulk`.
+/// The newest move that mainline has. Undo cannot reach it, nor any below it.
+fn newest_in_mainline(session: &Session) -> Result<Option<(String, u64)>> {
+    let ledger = current(session)?.mainline.ledger;
+    for (key, commit) in HELD_BY.all(session).collect::<Result<Vec<_>>>()?.into_iter().rev() {
+        if ledger.lists(session, commit)? {
+            return Ok(Some(key));
+        }
+    }
+    Ok(None)
+}
+
+/// Drops moves that are out of reach or from before `oldest`, and makes the rest keep only the keys
+/// that they changed. A bulk move cannot be cut down, so it goes if it is from before `oldest_bulk`.
 pub fn trim(replica: &Replica, oldest: u64, oldest_bulk: u64) -> Result<()> {
     let session = replica.session()?;
-    let mut trimmed = Vec::new();
+    let (mut trimmed, barrier) = (Vec::new(), newest_in_mainline(&session)?);
     for item in MOVES.all(&session) {
         let (key, found) = item?;
-        if found.time < oldest {
+        if found.time < oldest || barrier.as_ref().is_some_and(|last| last.0 == key.0 && last.1 >= key.1) {
             trimmed.push((key, found.change, None));
         } else if !found.is_trimmed {
             let cut = Change::between(&session, found.change.before, found.change.after)?;

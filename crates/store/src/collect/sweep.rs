@@ -8,8 +8,10 @@ use crate::store::Core;
 use crate::walk::{Marks, Ordinals};
 use crate::{OnProgress, Progress, Result, Stage};
 
-/// A segment is rewritten once this share of it is dead, which keeps a store within 4/3 of its live data.
-const MIN_GAIN_PERCENT: u64 = 25;
+/// A collection leaves at most one dead byte for so many live ones.
+const LIVE_PER_DEAD: u64 = 6;
+/// A segment is rewritten once this share of it is dead, however little that is of the store.
+const MIN_GAIN_PERCENT: u64 = 33;
 /// Rewriting a segment that other stores share takes more room, until the last of them does it too.
 const MIN_SHARED_GAIN_PERCENT: u64 = 75;
 
@@ -22,7 +24,7 @@ pub(super) fn sweep(
 ) -> Result<Collected> {
     let directory = &core.log.directory;
     let mut collected = Collected::default();
-    let mut sparse = Vec::new();
+    let mut plans = Vec::new();
     for id in segments {
         let Some(live) = marks.0.get(&id) else {
             collected.freed_bytes += directory.size(&id.name())?.unwrap_or(0);
@@ -31,7 +33,7 @@ pub(super) fn sweep(
             continue;
         };
         match unless_damaged(plan(directory, id, live))? {
-            Some(plan) => sparse.extend(plan.map(|(kept, freed)| (kept, freed, id, live))),
+            Some(plan) => plans.push(plan),
             None => collected.damaged_segments += 1,
         }
     }
@@ -40,10 +42,11 @@ pub(super) fn sweep(
         directory.sync_segments()?;
     }
     // Smallest copies first, so that on a full disk each rewrite makes room for the next.
-    sparse.sort_by_key(|(kept, ..)| *kept);
-    let total = sparse.iter().map(|(kept, ..)| kept).sum();
+    let mut sparse = worth_doing(plans);
+    sparse.sort_by_key(|plan| plan.kept);
+    let total = sparse.iter().map(|plan| plan.kept).sum();
     let mut progress = Progress { stage: Stage::Compacting, done: 0, total };
-    for (kept, freed, id, live) in sparse {
+    for Plan { id, live, kept, freed, .. } in sparse {
         on_progress.inspect(|tell| tell(progress));
         progress.done += kept;
         if unless_damaged(room.run(|| copy_live(core, directory, id, live)))?.is_some() {
@@ -57,19 +60,44 @@ pub(super) fn sweep(
     Ok(collected)
 }
 
-/// The bytes that a rewrite would keep and free, if it is worth doing.
-fn plan(directory: &Directory, id: SegmentId, live: &Ordinals) -> Result<Option<(u64, u64)>> {
+/// The bytes that rewriting a segment would keep and free.
+struct Plan<'a> {
+    id: SegmentId,
+    live: &'a Ordinals,
+    kept: u64,
+    freed: u64,
+    is_shared: bool,
+}
+
+impl Plan<'_> {
+    fn gain_percent(&self) -> u64 {
+        self.freed * 100 / (self.kept + self.freed)
+    }
+}
+
+fn plan<'a>(directory: &Directory, id: SegmentId, live: &'a Ordinals) -> Result<Plan<'a>> {
     let segment = Segment::open(directory, id)?;
-    if segment.trailer.frames_end == 0 && live.count() == segment.trailer.count {
-        return Ok(None);
+    let mut kept = segment.size;
+    if segment.trailer.frames_end != 0 || live.count() != segment.trailer.count {
+        kept = footer_bytes(live.iter().last().map_or(0, |last| last + 1));
+        for ordinal in live.iter() {
+            kept += u64::from(segment.row(ordinal)?.len);
+        }
     }
-    let mut kept = footer_bytes(live.iter().last().map_or(0, |last| last + 1));
-    for ordinal in live.iter() {
-        kept += u64::from(segment.row(ordinal)?.len);
-    }
-    let freed = segment.size.saturating_sub(kept);
-    let min_gain = if segment.file.links()? > 1 { MIN_SHARED_GAIN_PERCENT } else { MIN_GAIN_PERCENT };
-    Ok((freed * 100 >= segment.size * min_gain).then_some((kept, freed)))
+    Ok(Plan { id, live, kept, freed: segment.size.saturating_sub(kept), is_shared: segment.file.links()? > 1 })
+}
+
+/// The emptiest segments, until the rest hold little enough that is dead. One threshold for each segment would
+/// leave more, and in waves: scattered edits take all the segments of an import there on the same night.
+fn worth_doing(mut plans: Vec<Plan>) -> Vec<Plan> {
+    plans.retain(|plan| !plan.is_shared || plan.gain_percent() >= MIN_SHARED_GAIN_PERCENT);
+    plans.sort_by_key(Plan::gain_percent);
+    let (allowed, mut left) = (plans.iter().map(|plan| plan.kept).sum::<u64>() / LIVE_PER_DEAD, 0);
+    plans.retain(|plan| {
+        left += plan.freed;
+        left > allowed || plan.gain_percent() >= MIN_GAIN_PERCENT
+    });
+    plans
 }
 
 /// Writes segment `id` in `to`, with only the `live` nodes that it has in `from`. Bytes are copied as they
