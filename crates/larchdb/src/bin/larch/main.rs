@@ -3,6 +3,7 @@
 mod commands;
 mod context;
 mod exit;
+mod memory;
 mod options;
 mod output;
 mod selection;
@@ -15,9 +16,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use commands::Command;
 use context::Context;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = "\
 To begin:

@@ -1,7 +1,6 @@
 //! `serve`: runs a node until a signal stops it.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
 use clap::{ArgGroup, Args};
@@ -10,6 +9,7 @@ use larchdb::sync::{Node, ServeOptions};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::Context;
+use crate::memory::{THREAD_KEEP_ALIVE, return_freed_memory};
 use crate::output::events::{self, EventLog};
 
 #[derive(Args)]
@@ -35,25 +35,13 @@ pub struct Serve {
     log: tracing::Level,
 }
 
-/// The allocator gives pages back only while their own thread allocates, so idle threads would keep
-/// a whole night's memory.
-async fn return_freed_memory() {
-    // SAFETY: it has no preconditions, and works on the calling thread's heap.
-    let collect = || unsafe { libmimalloc_sys::mi_collect(true) };
-    loop {
-        tokio::time::sleep(Duration::from_secs(5)).await;
-        rayon::spawn_broadcast(move |_| collect());
-        collect();
-    }
-}
-
 pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let Serve { listen, peers, http, http_cert, http_key, log } = serve;
     events::log_to_stderr(log, context.out.json);
     let (replica, events) = (context.replica()?, EventLog::start(context.out.json));
     // The workers only move bytes. Whatever takes time runs on other threads.
     let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).thread_keep_alive(THREAD_KEEP_ALIVE).enable_all().build()?;
     let _inside = runtime.enter();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let (node, options) = (Node::new(&replica, events.observer())?, ServeOptions { listen, peers });
