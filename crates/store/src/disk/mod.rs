@@ -60,6 +60,11 @@ pub trait Disk: Send + Sync {
         0
     }
 
+    /// Closes files, perhaps later. The last close of a removed file takes milliseconds, to free its room.
+    fn close_soon(&self, files: Box<dyn Send>) {
+        drop(files);
+    }
+
     /// Reads a whole file. Fails with `FileTooLarge` if it is longer than `limit`.
     fn read(&self, path: &Path, limit: u64) -> io::Result<Vec<u8>> {
         let file = self.open(path, Access::Read)?;

@@ -66,6 +66,11 @@ impl Disk for OsDisk {
         Ok(status.f_bavail.saturating_mul(status.f_frsize))
     }
 
+    fn close_soon(&self, files: Box<dyn Send>) {
+        // With no thread to be had, they are closed here.
+        let _ = std::thread::Builder::new().spawn(move || drop(files));
+    }
+
     fn files_to_spare(&self) -> usize {
         // The other half is for sockets, and for the program that Larch is part of.
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;

@@ -108,12 +108,17 @@ impl Segments {
         if self.rewrites_seen.load(SeqCst) != rewrites
             && self.rewrites_seen.swap(rewrites, SeqCst) != rewrites
         {
-            self.close_all();
+            let closed = std::mem::take(&mut *self.open.write());
+            if !closed.segments.is_empty() {
+                self.directory.disk.close_soon(Box::new(closed));
+            }
         }
     }
 
     /// Tells every process that a segment was replaced or removed.
     pub fn announce_rewrite(&self) {
+        // Here and now, because on a full disk the next rewrite needs the room.
+        self.close_all();
         self.shared.increment(Word::Rewrites);
         self.close_if_rewritten();
     }
