@@ -57,3 +57,19 @@ fn a_merge_into_mainline_stays_and_the_local_branch_is_free() {
     assert_refused(&main, &commit);
     assert!(side.undo().unwrap().is_empty());
 }
+
+#[test]
+fn collection_frees_the_moves_that_undo_cannot_reach() {
+    let (_dir, depot, main) = depot();
+    let side = depot.create_branch("side", "main").unwrap();
+    side.put("kept", "1").unwrap();
+    (0..100).for_each(|n| drop(main.put("a", n.to_string()).unwrap()));
+    let commit = main.commit("").unwrap().unwrap().short();
+    let with_undo = depot.gc().unwrap().live_nodes;
+    depot.integrate().unwrap();
+    main.put("b", "1").unwrap();
+    assert!(depot.gc().unwrap().live_nodes + 100 < with_undo);
+    main.undo().unwrap();
+    assert_refused(&main, &commit);
+    assert!(side.undo().unwrap().is_empty());
+}

@@ -146,7 +146,8 @@ impl Replica {
             let is_own = held.author() == self.name();
             let is_merged = ledger.lists(&session, id)?;
             let is_safe_elsewhere = !self.is_depot() && mirrored.has_merged(&session, id)?;
-            let is_expired = held.arrived < oldest || !is_own || (is_merged && newer_own_edits > most_own_edits);
+            let is_expired =
+                held.arrived < oldest || !is_own || (is_merged && newer_own_edits > most_own_edits);
             if is_own && is_merged {
                 newer_own_edits = newer_own_edits.saturating_add(held.commit.summary.edits);
             }

@@ -6,8 +6,8 @@ use std::time::Duration;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RETURN_EVERY: Duration = Duration::from_secs(2);
-/// A thread keeps its part-used pages until it ends. Jobs go to idle threads in turn, so with a long
-/// wait an idle server's few jobs would keep all of the night's threads alive.
+/// A thread keeps its part-used pages until it ends, and an idle server's few jobs would keep some of
+/// the night's threads alive through a longer wait.
 pub const THREAD_KEEP_ALIVE: Duration = Duration::from_millis(500);
 
 /// The allocator gives pages back only while their own thread allocates, so idle threads would keep

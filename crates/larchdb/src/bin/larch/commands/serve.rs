@@ -41,7 +41,11 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let (replica, events) = (context.replica()?, EventLog::start(context.out.json));
     // The workers only move bytes. Whatever takes time runs on other threads.
     let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).thread_keep_alive(THREAD_KEEP_ALIVE).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(workers)
+        .thread_keep_alive(THREAD_KEEP_ALIVE)
+        .enable_all()
+        .build()?;
     let _inside = runtime.enter();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let (node, options) = (Node::new(&replica, events.observer())?, ServeOptions { listen, peers });
