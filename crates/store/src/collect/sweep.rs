@@ -9,7 +9,7 @@ use crate::walk::{Marks, Ordinals};
 use crate::{OnProgress, Progress, Result, Stage};
 
 /// A collection leaves at most one dead byte for so many live ones.
-const LIVE_PER_DEAD: u64 = 6;
+const LIVE_PER_DEAD: u64 = 8;
 /// A segment is rewritten once this share of it is dead, however little that is of the store.
 const MIN_GAIN_PERCENT: u64 = 33;
 /// Rewriting a segment that other stores share takes more room, until the last of them does it too.
@@ -79,12 +79,18 @@ fn plan<'a>(directory: &Directory, id: SegmentId, live: &'a Ordinals) -> Result<
     let segment = Segment::open(directory, id)?;
     let mut kept = segment.size;
     if segment.trailer.frames_end != 0 || live.count() != segment.trailer.count {
-        kept = footer_bytes(live.iter().last().map_or(0, |last| last + 1));
+        kept = footer_bytes(live.count(), live.iter().last().map_or(0, |last| last + 1));
         for ordinal in live.iter() {
             kept += u64::from(segment.row(ordinal)?.len);
         }
     }
-    Ok(Plan { id, live, kept, freed: segment.size.saturating_sub(kept), is_shared: segment.file.links()? > 1 })
+    Ok(Plan {
+        id,
+        live,
+        kept,
+        freed: segment.size.saturating_sub(kept),
+        is_shared: segment.file.links()? > 1,
+    })
 }
 
 /// The emptiest segments, until the rest hold little enough that is dead. One threshold for each segment would

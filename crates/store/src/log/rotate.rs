@@ -90,7 +90,7 @@ impl Appender<'_> {
         let (file, end, rows) = (self.log.file(), self.end(), self.log.rows().1);
         // The footer takes the last of the zeros, since cutting them off would cost the file system more.
         let size = self.log.tail.lock().size_from(&self.log.directory, end.offset)?;
-        let offset = size.saturating_sub(footer_bytes(rows.len()) as u32).max(end.offset);
+        let offset = size.saturating_sub(footer_bytes(rows.len(), rows.len()) as u32).max(end.offset);
         self.log.shared.set(Word::Appending, 1);
         self.sync_by(|| write_footer(&*file, end.log, offset, &rows, end.offset))
     }

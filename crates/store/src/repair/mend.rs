@@ -106,7 +106,7 @@ impl Store {
                 let bytes = unless_damaged(read_range(&*old.file, offset, len))?;
                 rewrite.append(&bytes.unwrap_or_else(|| vec![0; len as usize]))?;
             }
-            for ordinal in 0..old.trailer.count {
+            for ordinal in 0..old.ordinal_limit() {
                 rewrite.rows.push(unless_damaged(old.row(ordinal))?.unwrap_or_default());
             }
             frames_end = old.trailer.frames_end;

@@ -15,6 +15,8 @@ pub(crate) struct Segment {
     pub file: Arc<dyn DiskFile>,
     pub size: u64,
     pub trailer: Trailer,
+    /// In a thin segment, the ordinal of each row.
+    ordinals: Option<Box<[u32]>>,
     /// The blocks of rows that have been read. Empty if they are not to be kept.
     blocks: Box<[OnceLock<Box<[u8]>>]>,
 }
@@ -31,12 +33,25 @@ impl Segment {
         let trailer =
             Trailer::read(&*file, id, size)?.ok_or_else(|| directory.corrupt(&id.name(), "no footer"))?;
         let kept = if trailer.count * ROW <= room { trailer.count.div_ceil(BLOCK_ROWS) } else { 0 };
-        Ok(Segment { file, size, trailer, blocks: (0..kept).map(|_| OnceLock::new()).collect() })
+        let ordinals = trailer.read_ordinals(&*file)?;
+        Ok(Segment { file, size, trailer, ordinals, blocks: (0..kept).map(|_| OnceLock::new()).collect() })
     }
 
     /// The most memory that its rows may come to take.
     pub(super) fn room_for_rows(&self) -> usize {
         if self.blocks.is_empty() { 0 } else { self.trailer.count * ROW }
+    }
+
+    /// One more than the highest ordinal that has a row.
+    pub fn ordinal_limit(&self) -> usize {
+        let highest = self.ordinals.iter().flatten().max();
+        highest.map_or(self.trailer.count, |highest| *highest as usize + 1)
+    }
+
+    /// Which row is that of `ordinal`, or else the count of rows.
+    fn index_of(&self, ordinal: usize) -> usize {
+        let Some(ordinals) = &self.ordinals else { return ordinal };
+        ordinals.binary_search(&(ordinal as u32)).unwrap_or(self.trailer.count)
     }
 
     /// An empty row if there is no such node.
@@ -50,33 +65,35 @@ impl Segment {
 
     /// The row, if that takes no read.
     pub fn known_row(&self, ordinal: usize) -> Option<Row> {
-        if ordinal >= self.trailer.count {
+        let index = self.index_of(ordinal);
+        if index >= self.trailer.count {
             return Some(Row::default());
         }
-        Some(row_in(self.blocks.get(ordinal / BLOCK_ROWS)?.get()?, ordinal))
+        Some(row_in(self.blocks.get(index / BLOCK_ROWS)?.get()?, index))
     }
 
     /// The bytes of the file to read for a row that is not known.
     pub fn block_of(&self, ordinal: usize) -> Range<u32> {
-        let first = ordinal - ordinal % BLOCK_ROWS;
+        let first = self.index_of(ordinal) / BLOCK_ROWS * BLOCK_ROWS;
         let offset = |row: usize| self.trailer.rows_start + (row.min(self.trailer.count) * ROW) as u32;
         offset(first)..offset(first + BLOCK_ROWS)
     }
 
     /// The row, given the bytes that [`Segment::block_of`] named.
     pub fn learn_row(&self, ordinal: usize, block: &[u8]) -> Row {
-        if let Some(slot) = self.blocks.get(ordinal / BLOCK_ROWS) {
+        let index = self.index_of(ordinal);
+        if let Some(slot) = self.blocks.get(index / BLOCK_ROWS) {
             slot.get_or_init(|| block.into());
         }
-        row_in(block, ordinal)
+        row_in(block, index)
     }
 
+    /// A row for each ordinal.
     pub fn rows(&self) -> Result<Vec<Row>> {
-        let bytes = read_range(&*self.file, self.trailer.rows_start, (self.trailer.count * ROW) as u32)?;
-        Ok(bytes.as_chunks().0.iter().map(Row::decode).collect())
+        (0..self.ordinal_limit()).map(|ordinal| self.row(ordinal)).collect()
     }
 }
 
-fn row_in(block: &[u8], ordinal: usize) -> Row {
-    Row::decode(&block.as_chunks().0[ordinal % BLOCK_ROWS])
+fn row_in(block: &[u8], index: usize) -> Row {
+    Row::decode(&block.as_chunks().0[index % BLOCK_ROWS])
 }

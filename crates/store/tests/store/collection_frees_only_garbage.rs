@@ -116,3 +116,17 @@ fn an_error_while_marking_removes_nothing() {
     assert!(store.collect().unwrap_err().is_damage());
     assert!(before.iter().all(|segment| segments(&disk).contains(segment)));
 }
+
+#[test]
+fn the_size_after_each_night_levels_off() {
+    let (_, store) = new_store();
+    save(&store, "head", &entries(0..10_000, 0)).unwrap();
+    store.collect().unwrap();
+    let live = store.usage().unwrap().disk_bytes;
+    for night in 1..=100 {
+        let keys = (0..40).map(|n| (n * 7919 + night * 104_729) % 10_000);
+        save(&store, "head", &entries(keys, night.into())).unwrap();
+        store.collect().unwrap();
+        assert!(store.usage().unwrap().disk_bytes < live * 7 / 6, "night {night}");
+    }
+}

@@ -140,3 +140,34 @@ fn a_session_that_holds_the_node_from_before_a_mend_keeps_its_children() {
     store.release_memory();
     assert!(root.children().all(|child| session.read(&child).is_ok()));
 }
+
+/// Collection leaves a few nodes of a segment, whose footer then lists their ordinals.
+#[test]
+fn a_thin_segment_stays_small_and_any_byte_of_its_footer_is_mended() {
+    let (disk, store) = new_store();
+    let session = store.session().unwrap();
+    let small = |key: u32| write(&session, Tree::EMPTY, &entries([key], 0)).unwrap();
+    let trees: Vec<Tree> = (0..150).map(small).collect();
+    let kept = [7, 80, 149].map(|key| (key, format!("tag/{key}")));
+    kept.iter().for_each(|(key, name)| set(&session, name, holding(trees[*key as usize])).unwrap());
+    drop(session);
+    store.collect().unwrap();
+    drop(store);
+    let path = &segments(&disk)[0];
+    let size = disk.file_len(path).unwrap();
+    assert!(size < 1000, "{size} bytes");
+
+    for offset in size - 100..size {
+        let disk = disk.copy();
+        disk.flip(path, offset).unwrap();
+        let store = open(&disk).unwrap();
+        for (key, name) in &kept {
+            let is_named = |damage: &Damage| damage.record == name.as_bytes();
+            if let Some(damage) = store.verify().unwrap().damaged.into_iter().find(is_named) {
+                assert!(load(&store, name).unwrap_err().is_damage());
+                store.mend(&damage, Peer::new(&entries([*key], 0)).node(&damage)).unwrap();
+            }
+        }
+        kept.iter().for_each(|(key, name)| assert_eq!(load(&store, name).unwrap(), entries([*key], 0)));
+    }
+}
