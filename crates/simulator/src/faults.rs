@@ -61,10 +61,8 @@ impl World {
             }
             Fault::Split => self.split(),
             Fault::Pause => {
-                let until = Instant::now() + self.some_time(30_000);
-                trace::note("fault: a machine pauses", format_args!("{:?}", until - Instant::now()));
-                self.machines[index].paused_until = until;
-                self.connections_of(index).for_each(|connection| connection.wire.hold_until(until));
+                let duration = self.some_time(30_000);
+                self.pause(index, duration);
             }
             Fault::Slow => {
                 let duration = self.some_time(120_000);
@@ -105,6 +103,13 @@ impl World {
             Fault::Retire => self.revoke(Role::Depot)?,
         }
         Some(())
+    }
+
+    pub fn pause(&mut self, index: usize, duration: Duration) {
+        let until = Instant::now() + duration;
+        trace::note("fault: a machine pauses", format_args!("{duration:?}"));
+        self.machines[index].paused_until = until;
+        self.connections_of(index).for_each(|connection| connection.wire.hold_until(until));
     }
 
     /// Every blocking job on the machine takes seconds, while its links stay lively.

@@ -16,12 +16,12 @@ use crate::world::{Shared, World};
 use crate::{Verbosity, simulate};
 
 /// Machines are numbered from the founder, depots first.
-fn fleet(depots: u64, vans: u64, serving_vans_in_four: u64) -> Plan {
+pub fn fleet(depots: u64, vans: u64, serving_vans_in_four: u64) -> Plan {
     Plan { depots, vans, serving_vans_in_four, imported_keys: 3, ..Plan::default() }
 }
 
 /// Runs `script` once for each variation, and requires that `event` happened in at least one.
-fn rehearse(
+pub fn rehearse(
     plan: impl Fn() -> Plan,
     variations: Range<u64>,
     event: &str,
@@ -37,7 +37,7 @@ fn rehearse(
     assert!(has_happened, "the script no longer leads to {event:?}");
 }
 
-async fn then<T>(world: &Shared, seconds: f64, action: impl FnOnce(&mut World) -> T) {
+pub async fn then<T>(world: &Shared, seconds: f64, action: impl FnOnce(&mut World) -> T) {
     action(&mut world.borrow_mut());
     sleep(Duration::from_secs_f64(seconds)).await;
 }

@@ -4,7 +4,10 @@
 //! the crews' work and the faults, and replays exactly. `docs/simulator.md` lists the checks.
 
 mod audit;
+mod bundles;
 mod crew;
+#[cfg(test)]
+mod deadlines;
 mod faults;
 mod jobs;
 #[cfg(test)]

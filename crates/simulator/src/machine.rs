@@ -92,6 +92,10 @@ impl Machine {
         self.replica.is_some() && self.paused_until <= Instant::now()
     }
 
+    pub fn has_wrong_clock(&self) -> bool {
+        self.clock_error.load(Relaxed) != 0
+    }
+
     fn has_lost_power(&self) -> bool {
         self.disk.free_bytes(Path::new(DIR)).is_err()
     }

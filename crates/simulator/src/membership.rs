@@ -149,7 +149,8 @@ async fn clone(world: &Shared, index: usize, depot: usize, invitation: &Invitati
         world.machines[index].key = key.public();
         world.dial(index, key.public(), depot).ok_or_else(|| Error::Peer("the depot is out of reach".into()))
     };
-    let options = CloneOptions { observer: Some(observer()), ..CloneOptions::default() };
+    let seed = world.borrow_mut().some_seed();
+    let options = CloneOptions { observer: Some(observer()), seed: seed.as_ref().map(|it| it.path().into()) };
     let replica = clone_over(environment, Path::new(DIR), invitation, options, connect).await?;
     let world = &mut *world.borrow_mut();
     world.start_replica(index, replica).map(|()| world.verify(index))

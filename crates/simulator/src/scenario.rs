@@ -64,6 +64,7 @@ pub struct Plan {
     pub hot_keys: u64,
     pub has_large_values: bool,
     pub merges_fields: bool,
+    pub carries_bundles: bool,
     pub slow_jobs_in_sixteen: u64,
     pub actions: u64,
     pub longest_gap_ms: u64,
@@ -89,6 +90,7 @@ impl Plan {
             hot_keys: 1 + random.below(5),
             has_large_values: random.below(8) == 0,
             merges_fields: random.below(5) == 0,
+            carries_bundles: random.below(3) == 0,
             slow_jobs_in_sixteen: random.pick(&[0, 1, 2, 6]),
             actions: 20 + random.below(60),
             longest_gap_ms: random.pick(&[300, 2000, 2000, 6000]),
@@ -169,6 +171,7 @@ impl World {
                 let peer = self.neighbour(index)?;
                 self.sync(index, peer);
             }
+            75.. if self.plan.carries_bundles => self.carry_bundles(index)?,
             _ => {
                 let task = self.choose(self.plan.tasks.clone())?;
                 let index = self.place_for(task)?;

@@ -19,6 +19,8 @@ pub enum Check {
     ChangesAreKept,
     /// A sync that succeeds has delivered the replica's commits.
     SyncDelivers,
+    /// A bundle brings its maker's commits, a fresh reply fits, and one that is refused changes nothing.
+    BundlesDeliver,
     /// Once the faults end, everyone reaches one mainline that holds all surviving work.
     Converges,
     /// After that nothing is written, sent or retried, and no task ever spins.

@@ -12,6 +12,7 @@ use larchdb::Role;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::bundles::Carried;
 use crate::links::Connection;
 use crate::machine::Machine;
 use crate::model::History;
@@ -29,6 +30,7 @@ pub struct World {
     pub random: Random,
     pub machines: Vec<Machine>,
     pub connections: Vec<Connection>,
+    pub bundles: Vec<Rc<Carried>>,
     pub history: History,
     pub started: Instant,
     /// When a head last moved anywhere.
@@ -51,6 +53,7 @@ impl World {
                 random,
                 machines: Vec::new(),
                 connections: Vec::new(),
+                bundles: Vec::new(),
                 history: History::default(),
                 started: now,
                 progressed: now,

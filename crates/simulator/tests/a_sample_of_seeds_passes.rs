@@ -6,7 +6,7 @@ use std::ops::Range;
 use larch_simulator::{Verbosity, run};
 
 /// A sample that missed any of these would say little.
-const MUST_HAPPEN: [&str; 12] = [
+const MUST_HAPPEN: [&str; 16] = [
     "fault: power is lost while recovering",
     "fault: power is lost while collecting",
     "fault: a write or fsync fails while syncing",
@@ -15,6 +15,10 @@ const MUST_HAPPEN: [&str; 12] = [
     "fault: a depot is restored from a copy",
     "fault: a depot is revoked",
     "fault: a van alters a message",
+    "fault: power is lost while applying a bundle",
+    "bundle: does not fit",
+    "bundle: seeds a clone",
+    "path: a van moves to a better depot",
     "crew: MergeCrew",
     "path: another depot's step is replayed",
     "path: no steps lead to the mainline, so trees are compared",

@@ -1,0 +1,196 @@
+//! Work that travels in files: to the right replica or the wrong one, at once or long after, whole or damaged.
+
+use std::io::Write;
+use std::rc::Rc;
+
+use larchdb::bundle::{Bundle, Scope};
+use larchdb::{CommitId, Error, MainlineId, Replica, Role};
+use tempfile::NamedTempFile;
+
+use crate::audit::holds;
+use crate::machine::Machine;
+use crate::violation::Problem;
+use crate::world::World;
+use crate::{Check, trace};
+
+/// A bundle that somebody has made.
+pub struct Carried {
+    bytes: Vec<u8>,
+    bundle: Bundle,
+    is_whole: bool,
+    maker: usize,
+    /// The maker's own commits that no depot had merged.
+    unmerged: Vec<CommitId>,
+}
+
+impl World {
+    pub fn carry_bundles(&mut self, index: usize) -> Option<()> {
+        let other = self.any(Machine::is_running)?;
+        match self.random.below(4) {
+            0 => self.exchange_bundles(index, other),
+            1 => {
+                let earlier = self.choose(self.history.mainlines.keys().copied().collect::<Vec<_>>())?;
+                let answered = self.choose(self.bundles.clone()).map(|it| reply_to(&it));
+                let scopes = [Scope::Commits, Scope::Whole, Scope::Whole, Scope::Since(earlier)];
+                let scope = self.choose(scopes.into_iter().chain(answered))?;
+                self.make_bundle(index, &scope).map(drop)
+            }
+            _ => {
+                let carried = self.choose(self.bundles.clone())?;
+                if self.one_in(4) {
+                    self.apply_damaged(index, &carried)
+                } else {
+                    self.apply(index, &carried, false)
+                }
+            }
+        }
+    }
+
+    /// The four commands of the manual. A fresh reply always fits, and brings a van the maker's mainline.
+    fn exchange_bundles(&mut self, near: usize, far: usize) -> Option<()> {
+        let out = self.make_bundle(near, &Scope::Commits)?;
+        self.apply(far, &out, true)?;
+        let back = self.make_bundle(far, &reply_to(&out))?;
+        self.apply(near, &back, true)?;
+        trace::note("bundle: goes there and back", "");
+        let (near_machine, far_machine) = (&self.machines[near], &self.machines[far]);
+        let (ours, theirs) = (&near_machine.known.commits, &far_machine.known.commits);
+        let is_plain = !near_machine.is_ailing && !far_machine.is_ailing && !self.has_lost_a_depot;
+        let is_due = is_plain && far_machine.role == Role::Depot && self.history.written_off.is_empty();
+        let is_behind = ours.is_subset(theirs) && ours != theirs;
+        let detail = || format!("a reply left it at {ours:?}, behind {theirs:?}");
+        self.judge(near, Check::BundlesDeliver.require(!(is_due && is_behind), detail))
+    }
+
+    fn make_bundle(&mut self, maker: usize, scope: &Scope) -> Option<Rc<Carried>> {
+        let mut bytes = Vec::new();
+        let made =
+            self.command(maker, "writing a bundle", |replica| replica.write_bundle(scope, &mut bytes))?;
+        let bundle = match made {
+            Err(Error::NotRetained(_)) if matches!(scope, Scope::Since(_)) => return None,
+            Err(Error::Refused(_)) if self.may_refuse_members() => return None,
+            made => self.judge(maker, made.map_err(Problem::from))?,
+        };
+        trace::note(
+            "bundle: is made",
+            format_args!("{} {:?} {:?}", bundle.commits, bundle.base, bundle.mainline),
+        );
+        let (machine, is_whole) = (&self.machines[maker], matches!(scope, Scope::Whole));
+        let branch = machine.known.branches.get(machine.replica.as_ref()?.default_branch())?;
+        let is_unmerged = |id: &&CommitId| {
+            self.history.commits[id].author == machine.name && !self.history.merged_at.contains_key(id)
+        };
+        let is_sender = !is_whole && machine.role == Role::Van;
+        let unmerged =
+            branch.sealed.commits.iter().filter(|_| is_sender).filter(is_unmerged).copied().collect();
+        self.bundles.push(Rc::new(Carried { bytes, bundle, is_whole, maker, unmerged }));
+        self.bundles.last().cloned()
+    }
+
+    fn apply(&mut self, index: usize, carried: &Carried, must_fit: bool) -> Option<()> {
+        let before = self.standing(index);
+        let applied =
+            self.command(index, "applying a bundle", |replica| replica.apply_bundle(&carried.bytes[..]))?;
+        let kind = match &applied {
+            Err(Error::Invalid(_)) if !must_fit => "bundle: does not fit",
+            Err(Error::Refused(_)) if self.may_refuse_members() => "bundle: is refused",
+            _ => {
+                trace::note(
+                    "bundle: is applied",
+                    format_args!("{:?}", applied.as_ref().map(|it| it.mainline)),
+                );
+                self.judge(index, applied.map_err(Problem::from))?;
+                return self.check_taken(index, carried);
+            }
+        };
+        trace::note(kind, applied.err()?);
+        self.check_unmoved(index, before, |before, after| before == after);
+        None
+    }
+
+    fn apply_damaged(&mut self, index: usize, carried: &Carried) -> Option<()> {
+        let mut bytes = carried.bytes.clone();
+        let at = self.random.below(bytes.len() as u64) as usize;
+        match self.random.below(3) {
+            0 => bytes.truncate(at),
+            1 => bytes[at] ^= 1 << self.random.below(8),
+            _ => bytes.push(0),
+        }
+        let before = self.standing(index);
+        let applied = self.command(index, "applying a bundle", |replica| replica.apply_bundle(&bytes[..]))?;
+        trace::note("bundle: is damaged", format_args!("{:?}", applied.as_ref().err().map(Error::to_string)));
+        self.judge(
+            index,
+            Check::BundlesDeliver.require(applied.is_err(), || "it took a damaged bundle".into()),
+        )?;
+        // Whole steps before the damage may be kept, but never the last.
+        let last = carried.bundle.mainline;
+        self.check_unmoved(index, before, |before, after| {
+            before == after || last.is_some_and(|it| it != after.0)
+        })
+    }
+
+    fn check_taken(&self, index: usize, carried: &Carried) -> Option<()> {
+        let machine = &self.machines[index];
+        let replica = machine.replica.as_ref().filter(|_| !machine.is_ailing)?;
+        let is_here = |id: &&CommitId| machine.known.commits.contains(id) || holds(replica, **id);
+        let lacking =
+            carried.unmerged.iter().find(|id| !is_here(id) && !self.machines[carried.maker].has_left);
+        self.judge(
+            index,
+            Check::BundlesDeliver.require(lacking.is_none(), || format!("it lacks {lacking:?}")),
+        )
+    }
+
+    fn check_unmoved(
+        &self,
+        index: usize,
+        before: Option<Standing>,
+        is_allowed: impl Fn(&Standing, &Standing) -> bool,
+    ) -> Option<()> {
+        let (before, after) = (before?, self.standing(index)?);
+        let detail = || format!("a refused bundle took it from {before:?} to {after:?}");
+        self.judge(index, Check::BundlesDeliver.require(is_allowed(&before, &after), detail))
+    }
+
+    /// `None` if the disk may yet complete a write that failed.
+    fn standing(&self, index: usize) -> Option<Standing> {
+        let machine = &self.machines[index];
+        let status = machine.replica.as_ref().filter(|_| !machine.is_ailing)?.status().ok()?;
+        Some((status.mainline.origin().mainline, status.inbox.iter().map(|entry| entry.id).collect()))
+    }
+
+    /// Whether somebody may have been shut out, or a certificate may seem to have lapsed.
+    fn may_refuse_members(&self) -> bool {
+        self.machines.iter().any(|it| it.has_left || it.role == Role::Depot && it.has_wrong_clock())
+    }
+
+    /// Runs a command, perhaps into a fault of the disk. `None` if the machine is down.
+    fn command<T>(&mut self, index: usize, activity: &str, run: impl FnOnce(&Replica) -> T) -> Option<T> {
+        trace::speak_as(&self.machines[index].name);
+        self.audit(index);
+        let replica = self.machines[index].replica.clone()?;
+        self.maybe_plan_disk_fault(index);
+        let outcome = run(&replica);
+        self.audit(index);
+        self.end_turn(index, activity);
+        self.machines[index].is_on.then_some(outcome)
+    }
+
+    /// Now and then, a whole bundle for a clone to start from. A clone reads it from a real file.
+    pub fn some_seed(&mut self) -> Option<NamedTempFile> {
+        let whole = Vec::from_iter(self.bundles.iter().filter(|it| it.is_whole).cloned());
+        let carried = self.choose(whole).filter(|_| !self.one_in(4))?;
+        trace::note("bundle: seeds a clone", format_args!("{:?}", carried.bundle.mainline));
+        let mut file = NamedTempFile::new().expect("the temporary directory can be written");
+        file.write_all(&carried.bytes).expect("the temporary directory has room");
+        Some(file)
+    }
+}
+
+/// A replica's mainline and inbox.
+type Standing = (MainlineId, Vec<CommitId>);
+
+fn reply_to(carried: &Carried) -> Scope {
+    Scope::Reply(Box::new(carried.bundle.clone()))
+}

@@ -1,0 +1,69 @@
+//! Scripts in which a depot is slow or silent, and the fleet must get its work done in time anyway.
+
+use std::time::Duration;
+
+use larchdb::{Edit, Role};
+use tokio::time::Instant;
+
+use crate::crew::Task;
+use crate::lessons::{fleet, rehearse, then};
+use crate::scenario::Plan;
+use crate::trace;
+use crate::world::{Shared, World};
+
+const VANS: u64 = 4;
+const EDITS: u64 = 800;
+
+/// Two depots, and vans that all prefer the first, which leads.
+fn two_depots() -> Plan {
+    Plan { first_depots_first: true, ..fleet(2, VANS, 4) }
+}
+
+/// Every van commits. Returns how many seconds pass until all of them have all of it.
+async fn night(world: &Shared) -> u64 {
+    let vans = world.borrow().all(|it| it.role == Role::Van);
+    let (started, before) = (Instant::now(), world.borrow().machines[vans[0]].known.commits.len());
+    for &van in &vans {
+        let world = &mut *world.borrow_mut();
+        let edits = (0..EDITS).map(|number| Edit::put(format!("{van}-{number:04}"), "day")).collect();
+        world.save(van, &format!("crew/{}", world.machines[van].name), edits).unwrap();
+        world.work(van, Task::Commit);
+    }
+    let has_all =
+        |it: &World| vans.iter().all(|&van| it.machines[van].known.commits.len() >= before + vans.len());
+    while !has_all(&world.borrow()) && started.elapsed() < Duration::from_secs(600) {
+        then(world, 0.5, |_| ()).await;
+    }
+    trace::note("phase: the night ends", format_args!("{:?}", started.elapsed()));
+    started.elapsed().as_secs()
+}
+
+#[test]
+fn vans_leave_a_depot_that_is_slow() {
+    rehearse(two_depots, 0..8, "a van moves to a better depot", async |world, _| {
+        then(world, 30.0, |_| ()).await;
+        then(world, 0.0, |it| it.slow_down(0, Duration::from_secs(600))).await;
+        // The vans' patience, then the second depot's with its leader, and a few round trips.
+        assert!(night(world).await <= 12 + 6 + 8);
+    });
+}
+
+#[test]
+fn a_fleet_that_is_slow_everywhere_gets_few_more_links() {
+    rehearse(two_depots, 0..8, "it tries another depot", async |world, _| {
+        then(world, 30.0, |_| ()).await;
+        then(world, 0.0, |it| (0..2).for_each(|depot| it.slow_down(depot, Duration::from_secs(600)))).await;
+        let seconds = night(world).await;
+        let trials = trace::count("path: a van is kept waiting");
+        assert!(trials <= VANS * (1 + seconds / 24), "{trials} trials in {seconds} s");
+    });
+}
+
+#[test]
+fn a_leader_that_freezes_costs_less_than_its_links_take_to_close() {
+    rehearse(two_depots, 0..8, "leader is passed over", async |world, _| {
+        then(world, 30.0, |_| ()).await;
+        then(world, 0.0, |it| it.pause(0, Duration::from_secs(60))).await;
+        assert!(night(world).await < 15);
+    });
+}
