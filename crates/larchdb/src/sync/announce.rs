@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use larch_trust::Fact;
+use futures::FutureExt;
+use larch_trust::{Fact, Roster};
 use tokio::time::{Instant, timeout};
 
 use super::Node;
@@ -24,16 +25,37 @@ const MIRRORED_EVERY: Duration = Duration::from_secs(300);
 impl Node {
     /// Ends only if the peer is revoked.
     pub(super) async fn keep_announcing(&self, peer: &Peer) -> Result<Infallible> {
+        let announce = |view: &View| {
+            let revoked = view.roster.standing(&peer.certificate).err();
+            revoked.is_none().then(|| self.announce(peer, view));
+            revoked
+        };
         loop {
-            let announcing = self.until(Some(peer), |view| {
-                let revoked = view.roster.standing(&peer.certificate).err();
-                revoked.is_none().then(|| self.announce(peer, view));
-                revoked
-            });
+            let announcing = if self.replica.is_depot() && !self.is_brief && !peer.is_depot() {
+                peer.until(|| announce(&self.view())).left_future()
+            } else {
+                self.until(Some(peer), announce).right_future()
+            };
             // Some of what a peer is told depends on time alone.
             if let Ok(refusal) = timeout(DEPOT_GRACE, announcing).await {
                 return Err(refusal.into());
             }
+        }
+    }
+
+    /// Wakes a depot's links to vans when there is news for all of them, and not for every commit that arrives.
+    pub(super) async fn wake_vans(&self) -> Result<()> {
+        let mut last: Option<(Arc<Roster>, _)> = None;
+        loop {
+            let fresh = self.until(None, |view| {
+                let word = (view.head, view.policy, self.is_behind.load(Relaxed), self.search.lock().clone());
+                let is_stale = last
+                    .as_ref()
+                    .is_some_and(|(roster, old)| Arc::ptr_eq(roster, &view.roster) && *old == word);
+                (!is_stale).then(|| (view.roster.clone(), word))
+            });
+            last = Some(fresh.await);
+            self.peers().iter().for_each(|peer| peer.changed.notify_waiters());
         }
     }
 

@@ -68,8 +68,12 @@ impl Node {
 /// Whether `rival` is a round ahead of the van's own depot, or does far more for it.
 pub async fn outdoes(rival: &Peer, own: &Peer) -> bool {
     let carried = || [rival, own].map(|peer| total(peer.caller.traffic()));
-    for _ in 0..TRIAL_ROUNDS {
+    for round in 0..2 * TRIAL_ROUNDS {
         let (commits, before) = (rival.state().commits(), carried());
+        // A rival that has just got ahead is given the time to stay there.
+        if round >= TRIAL_ROUNDS && commits <= own.state().commits() {
+            break;
+        }
         sleep(TRIAL_ROUND).await;
         let after = carried();
         let does_more = after[0] - before[0] > 3 * (after[1] - before[1]) + TELLING_BYTES;

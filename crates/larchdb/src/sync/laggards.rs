@@ -48,15 +48,15 @@ impl Node {
         self.depots().into_iter().min_by_key(standing).filter(|depot| standing(depot) < own)
     }
 
-    /// Whether no merge is under way here, though there is enough for a step that no leader would hold back.
+    /// Whether this depot has time on its hands and no merge under way, though there is work that no leader would hold back.
     fn could_be_merging(&self) -> Result<bool> {
-        if self.replica.store().try_lock("mainline")?.is_none() {
+        if self.coders.available_permits() == 0 || self.replica.store().try_lock("mainline")?.is_none() {
             return Ok(false);
         }
         let session = self.replica.session()?;
         let ready = Inbox::read(&session, current(&session)?.mainline.ledger)?.ready;
-        Ok(ready.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add)
-            >= self.pacing.lock().affordable())
+        let backlog = ready.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add);
+        Ok(!ready.is_empty() && !self.pacing.lock().may_hold_back(backlog))
     }
 
     /// Lets the vans know while this depot lacks what another had a few beats ago.

@@ -9,7 +9,6 @@ use larch_store::Session;
 use tokio::time::{Instant, timeout_at};
 
 use super::Node;
-use super::budget::Budget;
 use super::pacing::SMALLEST_STEP;
 use super::peer::Peer;
 use super::replay::Replay;
@@ -21,10 +20,6 @@ use crate::replica::next_step;
 /// A small step waits for this long a lull in arrivals, but no longer than `GATHER` in all.
 const LULL: Duration = Duration::from_millis(100);
 const GATHER: Duration = Duration::from_millis(1000);
-/// Small steps beyond a night's worth come no closer than this, so that a trickle of commits all
-/// day does not make a mainline a second.
-const SMALL_STEP_EVERY: Duration = Duration::from_secs(10);
-const SMALL_STEP_BURST: u32 = 40;
 /// A depot merges for itself when the leader has done nothing about its commits for this long.
 /// Each further depot waits a little longer, so that one takes over and not all.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -33,11 +28,10 @@ const LINKS_OPEN: Duration = Duration::from_secs(3);
 
 impl Node {
     pub(super) async fn lead_or_replay(&self) -> Result<()> {
-        let mut small_steps = Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY);
         self.wait_for_other_depots().await;
         loop {
             self.until(None, |view| (!view.inbox.is_empty()).then_some(())).await;
-            let replay = self.wait_for_turn(&small_steps).await;
+            let replay = self.wait_for_turn().await;
             let view = self.view();
             let merged = match replay {
                 Some(step) => self.replay(step).await?,
@@ -53,7 +47,7 @@ impl Node {
                     |now: &View| now.mainline == view.mainline && now.inbox.keys().eq(view.inbox.keys());
                 self.until(None, |now| (!is_same(now)).then_some(())).await;
             } else if backlog(&view) < SMALLEST_STEP {
-                small_steps.spend();
+                self.pacing.lock().small_steps.spend();
             }
         }
     }
@@ -71,7 +65,7 @@ impl Node {
     }
 
     /// Returns another depot's step that can be replayed, or `None` when it is time to make our own.
-    async fn wait_for_turn(&self, small_steps: &Budget) -> Option<Replay> {
+    async fn wait_for_turn(&self) -> Option<Replay> {
         let started = Instant::now();
         let (mut arrivals, mut last_arrival, mut last_busy) = (0, started, started);
         let (mut lead, mut last_lead) = (0, started);
@@ -98,7 +92,7 @@ impl Node {
                 0 if is_hurried => started + GATHER,
                 // The links have enough to carry, so the step may as well grow while commits keep coming.
                 0 if backlog >= SMALLEST_STEP => (last_busy + LULL).min(last_arrival + GATHER),
-                0 => (last_busy + LULL).min(started + GATHER).max(small_steps.ready_at()),
+                0 => (last_busy + LULL).min(started + GATHER).max(self.pacing.lock().small_steps.ready_at()),
                 rank => last_lead + PATIENCE + PATIENCE_PER_RANK * rank,
             };
             if due <= Instant::now() || view.inbox.is_empty() {

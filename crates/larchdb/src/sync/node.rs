@@ -155,6 +155,7 @@ impl Node {
             tasks.push(self.retrying("seeking commits", || self.list_missing()).boxed());
             tasks.push(self.retrying("watching depots", || self.watch_leader()).boxed());
             tasks.push(self.retrying("watching depots", || self.admit_lag()).boxed());
+            tasks.push(self.retrying("announcing", || self.wake_vans()).boxed());
         } else {
             tasks.push(self.retrying("seeking commits", || self.help_search()).boxed());
             tasks.push(self.retrying("seeking commits", || self.speak_up_if_stranded()).boxed());

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::budget::Budget;
+
 /// A smaller step spends too many of its bytes on teaching the codec.
 pub const SMALLEST_STEP: u64 = 3_000;
 /// A depot that cannot get ahead of the links still grows its steps to this size, for its own efficiency.
@@ -15,8 +17,13 @@ const STEADY_STEP: u64 = 250_000;
 const VAN_RATE: f64 = 720e3;
 /// After links have been idle this long, steps start small again.
 const IDLE: Duration = Duration::from_secs(10);
+/// Small steps beyond a night's worth come no closer than this, so that a trickle of commits all
+/// day does not make a mainline a second.
+const SMALL_STEP_EVERY: Duration = Duration::from_secs(10);
+const SMALL_STEP_BURST: u32 = 40;
 
 pub struct Pacing {
+    pub small_steps: Budget,
     last_step: u64,
     /// What an edit has lately cost.
     merging_seconds: f64,
@@ -31,7 +38,15 @@ impl Pacing {
     pub fn new() -> Pacing {
         let now = Instant::now();
         let (merging_seconds, encoding_seconds, bytes) = Default::default();
-        Pacing { last_step: 0, merging_seconds, encoding_seconds, bytes, encoded_at: now, downloaded_at: now }
+        Pacing {
+            small_steps: Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY),
+            last_step: 0,
+            merging_seconds,
+            encoding_seconds,
+            bytes,
+            encoded_at: now,
+            downloaded_at: now,
+        }
     }
 
     /// How many edits the next step should have, when `backlog` are waiting.
@@ -47,6 +62,15 @@ impl Pacing {
         let fitting = |from: Instant, cost: f64| (self.downloaded_at - from).as_secs_f64() / cost;
         let whole = fitting(Instant::now(), self.merging_seconds + self.encoding_seconds) as u64;
         whole.min(fitting(self.encoded_at, self.encoding_seconds) as u64).max(SMALLEST_STEP)
+    }
+
+    /// Whether a leader may have a reason to leave `backlog` edits waiting for seconds.
+    pub fn may_hold_back(&self, backlog: u64) -> bool {
+        if backlog < SMALLEST_STEP {
+            self.small_steps.ready_at() > Instant::now()
+        } else {
+            backlog < self.affordable()
+        }
     }
 
     pub fn merged(&mut self, edits: u64, took: Duration) {

@@ -159,6 +159,18 @@ impl Peer {
         self.state.lock()
     }
 
+    /// Waits until `check` gives something. Unlike [`Node::until`](super::Node::until), it is tried only
+    /// when this peer changes, which matters in a task that each of a depot's hundreds of links has.
+    pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(found) = check() {
+                return found;
+            }
+            changed.await;
+        }
+    }
+
     pub fn status(&self) -> PeerStatus {
         let state = self.state();
         PeerStatus {

@@ -28,7 +28,7 @@ impl Node {
         let mut pulls = FuturesUnordered::new();
         loop {
             let has_room = pulls.len() < AT_ONCE;
-            let next = self.until(Some(peer), |_| {
+            let next = peer.until(|| {
                 let mut state = peer.state();
                 let id = state.wanted.pop_first()?;
                 Some(state.pulling.insert(id).then_some(id))
