@@ -16,7 +16,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use larch_delta::Effort;
 use larch_workload::Kind;
-use support::{Case, Entries, held_out, ranges, records};
+use support::{Case, Entries, assorted, formats, held_out, ranges, records};
 
 const EDITS: usize = 10_000;
 
@@ -72,10 +72,13 @@ fn rows() -> Vec<Row> {
     add("wipe", Box::new(|| ranges::wipe(50_000)));
     add("restore, or an empty base", Box::new(|| ranges::restore(50_000)));
     add("small edit in a 64 MiB value", Box::new(|| ranges::large_value(64 << 20)));
+    for (name, records) in assorted::SHAPES.into_iter().chain(formats::SHAPES) {
+        add(name, Box::new(move || records.case(EDITS)));
+    }
     for (name, records) in held_out::SHAPES {
         add(&format!("held out: {name}"), Box::new(move || records.case(EDITS)));
     }
-    add("held out: blobs from a pool, empty base", Box::new(|| held_out::POOLED.import(50_000)));
+    add("blobs from a pool, empty base", Box::new(|| assorted::POOLED.import(50_000)));
     rows
 }
 

@@ -12,6 +12,7 @@ use crate::{Effort, Error, Result, model};
 pub const BLOCK_WEIGHT: usize = 8 << 20;
 /// What an edit weighs beyond its bytes. It bounds the number of edits in a block.
 const EDIT_WEIGHT: usize = 128;
+const LONG_EDIT: usize = 2048;
 const LARGEST_SCALE: u32 = (2 * MAX_VALUE).ilog2() + 1;
 
 pub fn weight_of(change: &Difference) -> usize {
@@ -86,7 +87,8 @@ pub fn encode(
     steps: &[Step],
     effort: Effort,
 ) -> Result<Bytes> {
-    let scale = changes.iter().map(weight_of).sum::<usize>().next_power_of_two().ilog2();
+    let weight: usize = changes.iter().map(weight_of).sum();
+    let scale = weight.next_power_of_two().ilog2();
     let sites = sites::read(nodes, base, steps, &mut Budget::new(1 << scale))
         .map_err(|error| if matches!(error, Error::Malformed(_)) { Error::WrongBase } else { error })?;
     if !sites.iter().zip(changes).all(|(site, change)| site.suits(change)) {
@@ -96,19 +98,22 @@ pub fn encode(
         let mut block = Header { method, scale }.start_block();
         streams.pack(effort, &mut block).map(|()| block)
     };
-    let columns = streams::write(steps, &sites, changes, Layout::Columns);
-    let mut rival = (pack(Method::Columns, &columns, Effort::Fast)?, Method::Columns, columns);
+    let try_layout = |method, layout| {
+        let streams = streams::write(steps, &sites, changes, layout);
+        pack(method, &streams, Effort::Fast).map(|block| (block, method, streams))
+    };
     if effort == Effort::Fast {
-        return Ok(rival.0.into());
-    }
-    let rows = streams::write(steps, &sites, changes, Layout::Rows);
-    let packed_rows = pack(Method::Rows, &rows, Effort::Fast)?;
-    if packed_rows.len() < rival.0.len() {
-        rival = (packed_rows, Method::Rows, rows);
+        return Ok(try_layout(Method::Columns, Layout::Columns)?.0.into());
     }
 
     let (aside, coded) = model::write(steps, &sites, changes, scale)?;
     let modelled = [pack(Method::Model, &aside, Effort::Strong)?, coded].concat();
+    let mut rival = try_layout(Method::Rows, Layout::Rows)?;
+    // Patches can beat the model only on long values, or where it has found little to learn.
+    if weight > changes.len() * LONG_EDIT || 2 * modelled.len() > rival.0.len() {
+        let columns = try_layout(Method::Columns, Layout::Columns)?;
+        rival = std::cmp::min_by_key(columns, rival, |(block, ..)| block.len());
+    }
     let (quick, method, streams) = rival;
     // zstd's strong level is slower than the model, so it runs only where it might win.
     if quick.len() * 2 / 3 >= modelled.len() {

@@ -5,7 +5,7 @@ mod support;
 use anyhow::Result;
 use larch_delta::Effort;
 use larch_workload::Kind;
-use support::{Case, held_out, ranges, records};
+use support::{Case, assorted, formats, ranges, records};
 
 fn ratio(case: &Case, effort: Effort) -> Result<f64> {
     Ok(case.round_trip(effort)? as f64 / case.raw().len() as f64)
@@ -26,7 +26,8 @@ fn a_day_costs_about_its_information() -> Result<()> {
 #[test]
 fn no_shape_of_records_is_larger_than_under_zstd() -> Result<()> {
     let shapes = [records::JSON, records::CSV, records::PACKED, records::RANDOM, records::KEYS_IN_VALUES];
-    for (index, shape) in shapes.into_iter().chain(held_out::SHAPES.map(|(_, shape)| shape)).enumerate() {
+    let named = assorted::SHAPES.into_iter().chain(formats::SHAPES).map(|(_, shape)| shape);
+    for (index, shape) in shapes.into_iter().chain(named).enumerate() {
         for case in [shape.case(3)?, shape.case(200)?, shape.import(200)?] {
             let zstd = zstd::bulk::compress(&case.raw(), 19)?.len();
             assert!(case.round_trip(Effort::Strong)? <= zstd + zstd * 3 / 100, "shape {index}");

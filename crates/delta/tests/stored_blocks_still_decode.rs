@@ -11,7 +11,7 @@ use std::io::Write;
 use anyhow::Result;
 use bytes::Bytes;
 use larch_delta::Effort;
-use support::{Case, awkward, held_out, records};
+use support::{Case, assorted, awkward, formats, records};
 
 const FIXTURE: &str = "tests/golden/methods-0-to-2.postcard";
 
@@ -21,7 +21,8 @@ fn cases() -> Result<Vec<(Case, Effort)>> {
     for shape in [records::JSON_RANDOM_KEYS, records::PACKED] {
         cases.push((shape.case(1000)?, Effort::Strong));
     }
-    for shape in held_out::SHAPES.map(|(_, shape)| shape).into_iter().chain([records::CSV_LONG_KEYS]) {
+    let named = assorted::SHAPES.into_iter().chain(formats::SHAPES).map(|(_, shape)| shape);
+    for shape in named.chain([records::CSV_LONG_KEYS]) {
         cases.push((shape.case(15)?, Effort::Strong));
     }
     for seed in 0..24 {

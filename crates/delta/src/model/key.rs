@@ -3,7 +3,7 @@
 use larch_tree::MAX_KEY;
 
 use super::Aside;
-use super::predictor::{Predictor, Topic, context};
+use super::predictor::{Predictor, Topic, context, contexts};
 use crate::Result;
 use crate::block::Budget;
 use crate::error::require;
@@ -23,7 +23,7 @@ pub fn code(
     key: &[u8],
 ) -> Result<Vec<u8>> {
     if let Some(renamed) = trail.renamed(site)
-        && predictor.flag(Topic::Form.given(1u8, [context!(1u8)]), renamed == key)
+        && predictor.flag(Topic::Form.given(1u8, contexts![context!(1u8)]), renamed == key)
     {
         return Ok(renamed);
     }
@@ -32,7 +32,7 @@ pub fn code(
     let implied = common_prefix(floor, ceiling);
     let kept = code_kept(predictor, floor, ceiling, implied, common_prefix(floor, key))?;
     let mut found = floor[..kept].to_vec();
-    if predictor.flag(Topic::Form.given(2u8, [context!(2u8)]), key.len() > kept + LONGEST_SPELLED) {
+    if predictor.flag(Topic::Form.given(2u8, contexts![context!(2u8)]), key.len() > kept + LONGEST_SPELLED) {
         found.extend(aside.patch(
             &floor[kept..],
             key.get(kept..).unwrap_or(&[]),
@@ -44,7 +44,7 @@ pub fn code(
         let high = ceiling.get(kept).filter(|_| kept == implied);
         let room = high.map_or(0, |high| high.wrapping_sub(low));
         let from_end = (floor.len() - kept) as u32;
-        let contexts = [context!(room, from_end.min(2)), context!(room, low), context!(from_end)];
+        let contexts = contexts![context!(room, from_end.min(2)), context!(room, low), context!(from_end)];
         let step = key.get(kept).map_or(0, |byte| byte.wrapping_sub(low).wrapping_sub(1));
         let step = predictor.number(Topic::KeyStep.given(0u8, contexts), step.into());
         found.push(low.wrapping_add(1).wrapping_add(step as u8));
@@ -64,8 +64,11 @@ fn code_kept(
     for length in (stop + 1..=floor.len()).rev() {
         let (dropped, slack) = ((floor.len() - length) as u32, (length - implied).min(4) as u32);
         let (next, above) = (byte_at(floor, length), byte_at(ceiling, length));
-        let contexts =
-            [context!(dropped, slack), context!(dropped, next), context!(dropped, slack, next, above)];
+        let contexts = contexts![
+            context!(dropped, slack),
+            context!(dropped, next),
+            context!(dropped, slack, next, above)
+        ];
         if predictor.flag(Topic::KeyCut.given(0u8, contexts), kept == length) {
             return Ok(length);
         }
@@ -74,8 +77,11 @@ fn code_kept(
         return Ok(implied);
     }
     let (low, high) = (byte_at(floor, implied), byte_at(ceiling, implied));
-    let contexts =
-        [context!(9u8, ceiling.is_empty()), context!(high.wrapping_sub(low)), context!(implied as u32)];
+    let contexts = contexts![
+        context!(9u8, ceiling.is_empty()),
+        context!(high.wrapping_sub(low)),
+        context!(implied as u32)
+    ];
     let beyond = predictor.number(Topic::KeyCut.given(1u8, contexts), kept.saturating_sub(implied) as u64);
     require(beyond <= (stop - implied) as u64, "a key cannot be rebuilt")?;
     Ok(implied + beyond as usize)
@@ -95,7 +101,7 @@ fn spell_tail(
         let at = found.len();
         let left = floor.len().wrapping_sub(at) as u32;
         let (low, high) = (byte_at(floor, at), if follows_ceiling { byte_at(ceiling, at) } else { 257 });
-        let contexts = [
+        let contexts = contexts![
             context!(left, follows_ceiling),
             context!(left == 0),
             context!(low, run.min(2)),

@@ -1,12 +1,12 @@
 //! The strong method: every part of an edit under a model that learns from the block and the base.
 //!
-//! All of it is integer arithmetic, and all of it is the format: a change to any context, table or
-//! constant here needs a new method number.
+//! All of it is the format: a change to any context, table or constant here needs a new method number.
 
 mod binary;
 mod key;
 mod outline;
 mod predictor;
+mod sightings;
 mod text;
 mod value;
 

@@ -1,16 +1,16 @@
 //! Codes which entries a block edits, and how.
 
-use super::predictor::{Alphabet, Predictor, Topic, context};
+use super::predictor::{Predictor, Topic, context, contexts};
 use crate::Result;
 use crate::block::Budget;
 use crate::sites::{Action, Step};
 use crate::streams::{unzigzag, zigzag};
 
-static ACTIONS: Alphabet = Alphabet::asking(&[1, 2, 3, 4]);
+const ACTIONS: usize = Action::Overwrite as usize + 1;
 
 /// Writes `given`, or reads if it is empty.
 pub fn code(predictor: &mut Predictor, given: &[Step], budget: &mut Budget) -> Result<Vec<Step>> {
-    let count = predictor.number(Topic::Size.given(0u8, [0]), given.len() as u64);
+    let count = predictor.number(Topic::Size.given(0u8, contexts![0]), given.len() as u64);
     let count = usize::try_from(count).unwrap_or(usize::MAX);
     budget.spend_on_edits(count)?;
     let mut steps = Vec::with_capacity(count);
@@ -19,7 +19,7 @@ pub fn code(predictor: &mut Predictor, given: &[Step], budget: &mut Budget) -> R
     let (mut actions, mut lengths, mut mean_length, mut last_gap) = (0u32, 0u32, 0u32, 0u64);
     for index in 0..count {
         let given = given.get(index).copied().unwrap_or_default();
-        let contexts = [
+        let contexts = contexts![
             context!(lengths as u16 == 0, actions as u8 == (actions >> 8) as u8),
             context!(mean_length >> 4),
             context!(lengths as u8, actions as u8),
@@ -29,14 +29,15 @@ pub fn code(predictor: &mut Predictor, given: &[Step], budget: &mut Budget) -> R
         let length = u64::BITS - gap.leading_zeros();
         (lengths, mean_length, last_gap) = (lengths << 8 | length, (3 * mean_length + 16 * length) / 4, gap);
 
-        let contexts = [context!(gap == 0, actions as u8), context!(), context!(gap == 0, actions)];
-        let code = predictor.symbol(Topic::Action.given(0u8, contexts), &ACTIONS, given.action as usize);
+        let contexts = contexts![context!(gap == 0, actions as u8), 0, context!(gap == 0, actions)];
+        let code = predictor.symbol(Topic::Action.given(0u8, contexts), ACTIONS, given.action as usize);
         let action = Action::from_code(code)?;
         actions = actions << 8 | code as u32;
         if action.has_source() {
             let distance = zigzag(given.source.wrapping_sub(source) as i64);
-            source =
-                source.wrapping_add_signed(unzigzag(predictor.number(Topic::Size.given(1u8, [1]), distance)));
+            source = source.wrapping_add_signed(unzigzag(
+                predictor.number(Topic::Size.given(1u8, contexts![1]), distance),
+            ));
         }
         let step = Step { rank: next_rank.saturating_add(gap), action, source };
         next_rank = step.next_rank();

@@ -1,7 +1,7 @@
 //! Sends each value to the model for its form, and primes those models on the base.
 
 use super::binary::BinaryModel;
-use super::predictor::{Predictor, Topic, context};
+use super::predictor::{Predictor, Topic, context, contexts};
 use super::text::TextModel;
 use super::{Aside, LONGEST_MODELLED, Relation};
 use crate::Result;
@@ -26,7 +26,7 @@ pub struct Values {
 
 impl Values {
     pub fn new(scale: u32) -> Values {
-        Values { text: TextModel::new(scale), binary: BinaryModel::default() }
+        Values { text: TextModel::new(scale), binary: BinaryModel::new(scale) }
     }
 
     /// Teaches the models each old value as if it were inserted beside the one before. That costs
@@ -38,8 +38,8 @@ impl Values {
         new: impl Iterator<Item = &'a [u8]>,
     ) -> Result<()> {
         let bytes: usize = new.map(<[u8]>::len).sum();
-        let kibibytes = (2 * bytes).min((16 << 10) + bytes / 16).div_ceil(1024);
-        let kibibytes = predictor.number(Topic::Size.given(3u8, [3]), kibibytes as u64);
+        let kibibytes = bytes.min((16 << 10) + bytes / 16).div_ceil(1024);
+        let kibibytes = predictor.number(Topic::Size.given(3u8, contexts![3]), kibibytes as u64);
         let mut room = kibibytes.saturating_mul(1024).min(MOST_PRIMING) as usize;
         predictor.coder.is_priming = true;
         let mut last: &[u8] = &[];
@@ -66,8 +66,9 @@ impl Values {
         budget: &mut Budget,
     ) -> Result<Vec<u8>> {
         let form = form_of(reference, value);
-        let mut is =
-            |question: u8, answer| predictor.flag(Topic::Form.given(0u8, [context!(0u8, question)]), answer);
+        let mut is = |question: u8, answer| {
+            predictor.flag(Topic::Form.given(0u8, contexts![context!(0u8, question)]), answer)
+        };
         let found = if reference.len() > LONGEST_MODELLED || is(0, form == Form::Patched) {
             return aside.patch(reference, value, budget);
         } else if is(1, form == Form::Text) {

@@ -1,7 +1,9 @@
 //! Bases and changes of many shapes, for the tests and the `table` example.
 #![allow(dead_code, reason = "each test uses a part")]
 
+pub mod assorted;
 pub mod awkward;
+pub mod formats;
 pub mod held_out;
 pub mod ranges;
 pub mod records;

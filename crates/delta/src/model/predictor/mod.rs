@@ -6,17 +6,21 @@
 mod alphabet;
 mod audit;
 mod coder;
-mod counters;
-mod logistic;
+mod counts;
+mod lanes;
 mod mixer;
+mod tally;
+#[cfg(test)]
+mod tests;
 
-pub use alphabet::Alphabet;
 pub use coder::Coder;
 
-use alphabet::{BITS, FIRST_GROUP, GROUPS, LENGTHS, LETTERS, OTHER_BYTE, SPELLING};
-use counters::{Counter, Table};
-use logistic::cost;
-use mixer::{Mix, Weights};
+use fearless_simd::Level;
+
+use alphabet::{FIRST_GROUP, GROUPS, OTHER_BYTE, SPELLING};
+use counts::Counts;
+use mixer::{Mix, Shared, Weights};
+use tally::Tallies;
 
 /// What a symbol tells. Topics share nothing that they learn.
 #[derive(Clone, Copy, Debug)]
@@ -36,60 +40,86 @@ pub enum Topic {
     SameSeparator,
     Separator,
     SameByte,
+    Move,
+    Landing,
+    TextByte,
     Byte,
 }
 
+/// Later parts of a symbol share the last stage.
+const STAGES: usize = 4;
 const TOPICS: usize = Topic::Byte as usize + 1;
 
 /// Combines two contexts into one.
 #[inline(always)]
 pub fn join(a: u64, b: u64) -> u64 {
-    (a.rotate_left(23) ^ b).wrapping_add(0x2545_f491).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    let product = u128::from((a.rotate_left(32) ^ b).wrapping_add(0x2545_f491)) * 0x9e37_79b9_7f4a_7c15;
+    product as u64 ^ (product >> 64) as u64
 }
 
 /// The context made of the given integers.
 macro_rules! context {
-    ($($part:expr),*) => {{
-        let context = 0;
+    ($first:expr $(, $part:expr)*) => {{
+        let context = u64::from($first);
         $(let context = $crate::model::predictor::join(context, u64::from($part));)*
         context
     }};
 }
 pub(crate) use context;
 
+/// Makes the contexts of a symbol. The first should be common and telling: where it does as well
+/// alone, the others are not worked out.
+pub trait Contexts<const N: usize>: Fn() -> [u64; N] + Copy {}
+
+impl<const N: usize, F: Fn() -> [u64; N] + Copy> Contexts<N> for F {}
+
+/// The `Contexts` that gives this list.
+macro_rules! contexts {
+    ($($context:expr),* $(,)?) => {
+        std::convert::identity(#[inline(always)] || [$($context),*])
+    };
+}
+pub(crate) use contexts;
+
 /// What is known when a symbol is coded.
 #[derive(Clone, Copy)]
-pub struct Known<const N: usize> {
-    pub topic: Topic,
+pub struct Known<C> {
+    topic: Topic,
     /// Symbols of one family learn together which contexts to trust.
-    pub family: u64,
-    /// The first should be common and telling: if it is sure, the others are not asked.
-    pub contexts: [u64; N],
+    family: u64,
+    /// Which part of a number or a letter this is, and a hash of the parts before.
+    stage: usize,
+    so_far: u64,
+    contexts: C,
 }
 
 impl Topic {
-    pub fn given<const N: usize>(self, family: impl Into<u64>, contexts: [u64; N]) -> Known<N> {
-        Known { topic: self, family: family.into(), contexts }
+    #[inline(always)]
+    pub fn given<C>(self, family: impl Into<u64>, contexts: C) -> Known<C> {
+        Known { topic: self, family: family.into(), stage: 0, so_far: join(self as u64, 0), contexts }
     }
 }
 
-impl<const N: usize> Known<N> {
+impl<C> Known<C> {
     #[inline(always)]
-    fn key(&self, index: usize) -> u64 {
-        join(self.contexts[index], (self.topic as usize * 8 + index) as u64)
+    fn key(&self, context: u64, index: usize) -> u64 {
+        join(context, self.so_far.wrapping_add(index as u64))
     }
 
-    /// For the next part of a symbol, whose earlier parts were `so_far`.
+    /// For the next part of a symbol, whose last part was `found`.
     #[inline(always)]
-    fn then(self, stage: u64, so_far: u64) -> Self {
-        Known { family: join(self.family, stage), contexts: self.contexts.map(|c| join(c, so_far)), ..self }
+    fn then(self, stage: u64, found: u64) -> Self {
+        let (family, so_far) = (join(self.family, stage), join(self.so_far, found));
+        Known { family, stage: (self.stage + stage as usize).min(STAGES - 1), so_far, ..self }
     }
 }
 
 pub struct Predictor<'a> {
     pub coder: Coder<'a>,
-    table: Table,
-    by_topic: [Weights; TOPICS],
+    level: Level,
+    tallies: Tallies,
+    counts: Counts,
+    by_topic: Vec<Shared>,
     by_family: Vec<Weights>,
 }
 
@@ -98,92 +128,62 @@ impl<'a> Predictor<'a> {
     pub fn new(coder: Coder<'a>, scale: u32) -> Self {
         Predictor {
             coder,
-            table: Table::new((scale + 1).clamp(9, 14).max(scale.saturating_sub(6)).min(17)),
-            by_topic: [Weights::initial(); TOPICS],
-            by_family: vec![Weights::default(); 1 << scale.saturating_sub(4).clamp(6, 11)],
+            level: Level::new(),
+            tallies: Tallies::new((scale * 2 / 3 + 1).clamp(8, 13)),
+            counts: Counts::new(scale.saturating_sub(4).clamp(8, 15)),
+            by_topic: vec![Shared::default(); TOPICS * STAGES],
+            by_family: vec![Weights::default(); 1 << scale.saturating_sub(6).clamp(5, 8)],
         }
     }
 
+    #[inline(always)]
     pub fn is_reading(&self) -> bool {
         self.coder.is_reading()
     }
 
+    /// A symbol below `size`, which is from 2 to 16.
     #[inline(always)]
-    pub fn symbol<const N: usize>(&mut self, known: Known<N>, alphabet: &Alphabet, symbol: usize) -> usize {
-        let first = self.table.find(known.key(0));
-        if self.table.audit(first).is_due() {
-            return self.mixed_symbol(&known, first, alphabet, symbol);
-        }
-        self.plain_symbol(first, alphabet, symbol)
-    }
-
-    /// By the first context alone, which is several times quicker.
-    fn plain_symbol(&mut self, slot: usize, alphabet: &Alphabet, symbol: usize) -> usize {
-        let counters = self.table.slot(slot);
-        alphabet.walk(|fork| {
-            let bit = self.coder.bit(counters.0[fork].chance_of_one(), symbol >= fork);
-            counters.0[fork].observe(bit);
-            bit
-        })
-    }
-
-    #[inline(never)]
-    fn mixed_symbol<const N: usize>(
+    pub fn symbol<const N: usize>(
         &mut self,
-        known: &Known<N>,
-        first: usize,
-        alphabet: &Alphabet,
+        known: Known<impl Contexts<N>>,
+        size: usize,
         symbol: usize,
     ) -> usize {
-        let mut slots = [first; N];
-        let keys: [u64; N] = std::array::from_fn(|index| known.key(index));
-        self.table.fetch(&keys);
-        (1..N).for_each(|index| slots[index] = self.table.find(keys[index]));
+        let tally = self.tallies.find(known.key((known.contexts)()[0], 0), size);
+        if !tally.audit.is_due() {
+            return tally.code(&mut self.coder, size, symbol);
+        }
         let family = (join(known.family, known.topic as u64) >> 40) as usize & (self.by_family.len() - 1);
-        let shared = &mut self.by_topic[known.topic as usize];
-        let (shared_rate, mut gain) = (shared.next_rate(), 0);
-        let found = alphabet.walk(|fork| {
-            let counters: [Counter; N] = std::array::from_fn(|index| self.table.slot(slots[index]).0[fork]);
-            if counters[0].is_sure() {
-                let bit = self.coder.bit(counters[0].chance_of_one(), symbol >= fork);
-                self.table.slot(first).0[fork].observe(bit);
-                return bit;
-            }
-            // The first question is often of another nature than the rest: whether a word ends, say.
-            let own = &mut self.by_family[family ^ usize::from(fork == alphabet.root)];
-            let mix = Mix::new(counters, shared, own);
-            let bit = self.coder.bit(mix.chance_of_one, symbol >= fork);
-            gain += cost(counters[0].chance_of_one(), bit) - cost(mix.chance_of_one, bit);
-            mix.teach(bit, shared, shared_rate, own);
-            slots.iter().for_each(|&slot| self.table.slot(slot).0[fork].observe(bit));
-            bit
-        });
-        self.table.audit(first).record(gain);
-        found
+        let (shared, own) =
+            (&mut self.by_topic[known.topic as usize * STAGES + known.stage], &mut self.by_family[family]);
+        let mix = Mix { tally, counts: &mut self.counts, shared, own };
+        let contexts = (known.contexts)();
+        let keys: [u64; N] = std::array::from_fn(|index| known.key(contexts[index], index));
+        mix.code(self.level, &mut self.coder, &keys, symbol)
     }
 
     #[inline(always)]
-    pub fn flag<const N: usize>(&mut self, known: Known<N>, flag: bool) -> bool {
-        self.symbol(known, &BITS[0], flag.into()) == 1
+    pub fn flag<const N: usize>(&mut self, known: Known<impl Contexts<N>>, flag: bool) -> bool {
+        self.symbol(known, 2, flag.into()) == 1
     }
 
     /// The low `count` bits of `bits`, highest first, each in the context of those above it.
-    pub fn bits<const N: usize>(&mut self, known: Known<N>, count: u32, bits: u64) -> u64 {
+    pub fn bits<const N: usize>(&mut self, known: Known<impl Contexts<N>>, count: u32, bits: u64) -> u64 {
         let (mut left, mut found) = (count, 0);
         while left > 0 {
             let (now, known) =
                 (left.min(4), known.then((count - left).min(8).into(), found << 6 | u64::from(left)));
             left -= now;
             let part = (bits >> left) as usize & ((1 << now) - 1);
-            found = found << now | self.symbol(known, &BITS[now as usize - 1], part) as u64;
+            found = found << now | self.symbol(known, 1 << now, part) as u64;
         }
         found
     }
 
     /// Any number: its bit length, and then the bits below the highest.
-    pub fn number<const N: usize>(&mut self, known: Known<N>, number: u64) -> u64 {
+    pub fn number<const N: usize>(&mut self, known: Known<impl Contexts<N>>, number: u64) -> u64 {
         let true_length = u64::from(u64::BITS - number.leading_zeros());
-        let mut length = self.symbol(known, &LENGTHS, true_length.min(15) as usize) as u64;
+        let mut length = self.symbol(known, 16, true_length.min(15) as usize) as u64;
         if length == 15 {
             length = (15 + self.bits(known.then(1, 0), 6, true_length.saturating_sub(15))).min(64);
         }
@@ -195,14 +195,18 @@ impl<'a> Predictor<'a> {
 
     /// A byte of text, or `None` at its end. Digits take the fewest steps.
     #[inline(always)]
-    pub fn letter<const N: usize>(&mut self, known: Known<N>, letter: Option<u8>) -> Option<u8> {
+    pub fn letter<const N: usize>(
+        &mut self,
+        known: Known<impl Contexts<N>>,
+        letter: Option<u8>,
+    ) -> Option<u8> {
         let (first, second) = letter.map_or((0, 0), |byte| SPELLING[usize::from(byte)]);
-        match self.symbol(known, &LETTERS, first.into()) {
+        match self.symbol(known, 16, first.into()) {
             0 => None,
             digit @ ..FIRST_GROUP => Some(b'0' - 1 + digit as u8),
             OTHER_BYTE => Some(self.bits(known.then(1, 0), 8, letter.unwrap_or(0).into()) as u8),
             group => {
-                let place = self.symbol(known.then(2, group as u64), &BITS[3], second.into());
+                let place = self.symbol(known.then(2, group as u64), 16, second.into());
                 Some(GROUPS[group - FIRST_GROUP][place])
             }
         }

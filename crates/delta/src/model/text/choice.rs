@@ -4,16 +4,20 @@
 
 use super::decimal::Decimal;
 use super::origin::{Choice, Origin};
-use super::sightings::Sightings;
 use super::tokens::{Piece, Token, Tokens};
 use super::{TextModel, Walk};
 use crate::model::predictor::context;
+use crate::model::sightings::Sightings;
 
 /// How far from the cursor every token is looked at. Beyond, only runs of three are found.
 const REACH: usize = 128;
 /// How far back in its own value a word is looked for, and a number that it is near.
 const REACH_BACK: usize = 64;
 const REACH_BACK_FOR_NUMBERS: usize = 6;
+/// After this many new words in a row, a field is searched only now and then.
+const HOPELESS: u16 = 60;
+/// What has not been paying is tried on one value in this many.
+const TRIAL_PERIOD: u32 = 16;
 
 /// What is worked out about a reference when a search first needs it.
 #[derive(Default)]
@@ -89,19 +93,31 @@ fn price_of(number: i64) -> i32 {
 
 impl TextModel {
     /// The source of token `index` of the target.
+    #[inline(always)]
     pub(super) fn choose(&mut self, walk: &Walk, index: usize) -> Choice {
-        let Some(wanted) = self.target.get(index) else { return Choice::default() };
-        let is_wanted =
-            |piece: &Piece| piece.token.word_hash == wanted.token.word_hash && piece.word == wanted.word;
-        if let Some(expected) = self.reference.get(walk.cursor).filter(is_wanted) {
+        let wanted = self.target.get(index).unwrap_or_default();
+        let expected = self.reference.get(walk.cursor).unwrap_or_default();
+        if expected.token.word_hash == wanted.token.word_hash && expected.word == wanted.word {
             let origin = if expected.separator == wanted.separator { Origin::Kept } else { Origin::Cursor };
             return Choice { origin, ..Choice::default() };
         }
+        let failures = self.memory_of(walk).failures;
+        if failures >= HOPELESS && !walk.serial.is_multiple_of(TRIAL_PERIOD) {
+            return Choice::default();
+        }
+        let choice = self.search(walk, index);
+        self.memory_of_mut(walk).failures =
+            if choice.origin == Origin::Spelled { (failures + 1).min(HOPELESS) } else { failures / 2 };
+        choice
+    }
+
+    fn search(&mut self, walk: &Walk, index: usize) -> Choice {
+        let wanted = self.target.get(index).unwrap_or_default();
         let number = Decimal::parse(wanted.word);
         let spelling = wanted.word.len() as i32 * if number.is_some() { 3 } else { 4 };
-        let nearness = self.memory_of(walk).nearness;
+        let nearness = i32::from(self.memory_of(walk).nearness);
         // Where differences have not paid, they are tried only now and then.
-        let number = number.filter(|_| nearness > -32 || walk.serial.is_multiple_of(16));
+        let number = number.filter(|_| nearness > -32 || walk.serial.is_multiple_of(TRIAL_PERIOD));
         self.lookout.prepare(&self.reference, number.is_some());
         let mut search = Search {
             wanted,
@@ -116,7 +132,7 @@ impl TextModel {
         // Among enough random numbers one is always near. Only a field where that is the rule gains.
         if number.is_some() && exact.0 == spelling {
             let saving = (spelling - 1).saturating_sub(near.0).clamp(-8, 8);
-            self.memory_of_mut(walk).nearness = (nearness + saving).clamp(-64, 64);
+            self.memory_of_mut(walk).nearness = (nearness + saving).clamp(-64, 64) as i16;
         }
         let margin = if nearness > 0 { -8 } else { 14 };
         let rival = if exact.0 < spelling { exact.0 } else { spelling - margin };

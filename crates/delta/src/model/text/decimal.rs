@@ -2,7 +2,7 @@
 
 use crate::Result;
 use crate::error::require;
-use crate::model::predictor::{Predictor, Topic, context};
+use crate::model::predictor::{Predictor, Topic, context, contexts};
 use crate::streams::{unzigzag, zigzag};
 
 /// With this many digits, and as many again from scaling, a difference fits 128 bits with ease.
@@ -64,7 +64,7 @@ impl Decimal {
 }
 
 /// Remembers the last differences, which often predict the next.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Differences {
     latest: [u64; 2],
 }
@@ -79,22 +79,23 @@ impl Differences {
         target: Decimal,
         word: &mut Vec<u8>,
     ) -> Result<()> {
-        let format = |part: u8, detail: u32| {
-            Topic::Format.given(part, [context!(part, family, detail), context!(part, detail)])
+        let format = |predictor: &mut Predictor, part: u8, detail: u32, bits: u32, answer: u32| {
+            let contexts = contexts![context!(part, family, detail), context!(part, detail)];
+            predictor.bits(Topic::Format.given(part, contexts), bits, answer.into()) as u32
         };
         let mut found = Decimal { scale: origin.scale, ..Decimal::default() };
         let finer = target.scale.saturating_sub(origin.scale);
-        if predictor.flag(format(0, origin.scale), finer > 0 || target.padded_width > 0) {
-            found.scale += predictor.bits(format(1, origin.scale), 5, finer.into()) as u32;
-            found.padded_width = predictor.bits(format(2, 0), 5, target.padded_width.into()) as u32;
+        if format(predictor, 0, origin.scale, 1, (finer > 0 || target.padded_width > 0).into()) == 1 {
+            found.scale += format(predictor, 1, origin.scale, 5, finer);
+            found.padded_width = format(predictor, 2, 0, 5, target.padded_width);
         }
         let start = origin.at_scale(found.scale);
         let lengths = self.latest.map(u64::leading_zeros);
-        let contexts = [
+        let contexts = contexts![
             context!(family, found.scale),
             context!(family, start.unwrap_or(0) as u64),
+            context!(start.unwrap_or(0) as u64),
             context!(family, self.latest[0]),
-            context!(family, self.latest[1]),
             context!(family, lengths[0], lengths[1]),
         ];
         let difference = zigzag(target.minus(origin).unwrap_or(0));
@@ -105,7 +106,7 @@ impl Differences {
         found.digits = digits.unwrap_or(0);
         while found.scale > 0
             && found.digits % 10 == 0
-            && predictor.flag(format(3, found.scale), target.scale < found.scale)
+            && format(predictor, 3, found.scale, 1, (target.scale < found.scale).into()) == 1
         {
             (found.digits, found.scale) = (found.digits / 10, found.scale - 1);
         }

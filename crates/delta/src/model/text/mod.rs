@@ -6,18 +6,20 @@
 mod choice;
 mod decimal;
 mod origin;
-mod sightings;
+mod place;
 mod spelling;
 mod tokens;
 
 use choice::Lookout;
 use decimal::{Decimal, Differences};
 use origin::{Choice, Origin};
-use sightings::Sightings;
+use place::Place;
+
 use spelling::Setting;
-use tokens::{Place, Tokens};
+use tokens::Tokens;
 
 use super::predictor::{Predictor, context};
+use super::sightings::Sightings;
 use super::{LONGEST_MODELLED, Relation};
 use crate::error::require;
 use crate::{Error, Result};
@@ -25,7 +27,7 @@ use crate::{Error, Result};
 /// Only this much of the end of a key is a source of words.
 const KEY_TAIL: usize = 128;
 /// Beyond this many tokens the history starts afresh, which bounds its memory.
-const LONGEST_HISTORY: usize = 1_000_000;
+const LONGEST_HISTORY: usize = 490_000;
 /// How far from the cursor a field is looked for.
 const FIELD_REACH: usize = 48;
 
@@ -34,13 +36,17 @@ struct FieldMemory {
     /// The index in the history of its last token.
     last: u32,
     /// Positive while its numbers are near others.
-    nearness: i32,
+    nearness: i16,
+    /// How many of its words in a row have had no source.
+    failures: u16,
 }
 
 pub struct TextModel {
     /// Every value so far.
     history: Tokens,
     reference: Tokens,
+    /// The place of each token of the reference.
+    places: Vec<Place>,
     key: Tokens,
     /// The value being written. Unused when reading.
     target: Tokens,
@@ -48,6 +54,8 @@ pub struct TextModel {
     /// By the hash of two tokens, the index in the history of the token after them.
     followers: Sightings,
     lookout: Lookout,
+    /// The text of the token being coded.
+    token: Vec<u8>,
     differences: Differences,
     values: u32,
     scale: u32,
@@ -68,9 +76,8 @@ struct Walk {
     jumps: [i64; 2],
     /// The latest symbols of `SOURCES`, four bits each.
     sources: u16,
-    /// A hash of which fields have changed, and how many have.
+    /// A hash of which fields have changed.
     changed: u64,
-    change_count: u8,
 }
 
 impl TextModel {
@@ -80,12 +87,14 @@ impl TextModel {
         TextModel {
             history,
             reference: Tokens::default(),
+            places: Vec::new(),
             key: Tokens::default(),
             target: Tokens::default(),
             fields: vec![FieldMemory::default(); 1 << scale.clamp(9, 13)],
             followers: Sightings::new(scale.saturating_sub(3).clamp(8, 16)),
             lookout: Lookout::default(),
             differences: Differences::default(),
+            token: Vec::new(),
             values: 0,
             scale,
         }
@@ -103,50 +112,55 @@ impl TextModel {
         if self.history.list.len() > LONGEST_HISTORY {
             *self = TextModel::new(self.scale);
         }
-        self.reference.split(reference);
+        self.split_reference(reference);
         self.key.split(&key[key.len().saturating_sub(KEY_TAIL)..]);
         self.target.split(value);
         self.lookout.forget();
         self.values += 1;
         let mut walk =
             Walk { relation, serial: self.values, start: self.history.list.len(), ..Walk::default() };
-        let (mut word, mut separator) = (Vec::new(), Vec::new());
+        let mut room = LONGEST_MODELLED;
         for index in 0.. {
             let choice = if predictor.is_reading() { Choice::default() } else { self.choose(&walk, index) };
             let choice = self.code_choice(predictor, &mut walk, choice);
-            if choice.origin == Origin::Kept {
-                self.history.push_from(&self.reference, walk.cursor, walk.place.field);
+            let length = if choice.origin == Origin::Kept {
+                self.history.push_from(&self.reference, walk.cursor);
+                self.reference.list[walk.cursor].length()
             } else {
-                word.clear();
-                separator.clear();
-                self.code_token(predictor, &walk, choice, index, &mut word, &mut separator)?;
-                require(
-                    word.len() + separator.len() <= LONGEST_MODELLED,
-                    "a token is too long for the model",
-                )?;
-                self.history.push(&word, &separator, walk.place.field);
-            }
-            require(
-                self.history.text_from(walk.start).len() <= LONGEST_MODELLED,
-                "a value is too long for the model",
-            )?;
-            if !self.advance(&mut walk, choice) {
+                self.code_token(predictor, &walk, choice, index)?
+            };
+            require(length <= room, "a value is too long for the model")?;
+            room -= length;
+            self.memory_of_mut(&walk).last = (walk.start + index) as u32;
+            if length == 0 {
                 break;
             }
+            self.advance(&mut walk, choice);
         }
         Ok(self.history.text_from(walk.start).to_vec())
     }
 
+    fn split_reference(&mut self, reference: &[u8]) {
+        self.reference.split(reference);
+        self.places.clear();
+        let mut place = Place::default();
+        self.places.extend(self.reference.pieces().map(|piece| {
+            let before = place;
+            place.pass(piece);
+            before
+        }));
+    }
+
+    /// Adds a token that is not kept to the history, and returns its length.
     fn code_token(
         &mut self,
         predictor: &mut Predictor,
         walk: &Walk,
         choice: Choice,
         index: usize,
-        word: &mut Vec<u8>,
-        separator: &mut Vec<u8>,
-    ) -> Result<()> {
-        let mut differences = std::mem::take(&mut self.differences);
+    ) -> Result<usize> {
+        let (mut differences, mut text) = (self.differences, std::mem::take(&mut self.token));
+        text.clear();
         let wanted = self.target.get(index).unwrap_or_default();
         let source = self
             .source(walk, choice.origin, choice.distance)
@@ -155,69 +169,68 @@ impl TextModel {
             let previous_word = self.history.list.last().map_or(0, |token| token.word_hash);
             let setting =
                 Setting { place: walk.place, relation: walk.relation, replaced: source.word, previous_word };
-            spelling::word(predictor, setting, wanted.word, word)?;
+            spelling::word(predictor, setting, wanted.word, &mut text)?;
         } else if choice.is_near {
             let origin =
                 Decimal::parse(source.word).ok_or(Error::Malformed("a difference from no number"))?;
             // A jump only finds the old self of a number, so it differs as one at the cursor does.
             let from = if choice.origin == Origin::Jump { Origin::Cursor } else { choice.origin };
             let family = context!(walk.place.kin, from as u8, walk.relation as u8);
-            differences.code(
-                predictor,
-                family,
-                origin,
-                Decimal::parse(wanted.word).unwrap_or_default(),
-                word,
-            )?;
+            let target = Decimal::parse(wanted.word).unwrap_or_default();
+            differences.code(predictor, family, origin, target, &mut text)?;
         } else {
-            word.extend_from_slice(source.word);
+            text.extend_from_slice(source.word);
         }
+        let (word_length, word_hash) = (text.len(), tokens::hash(&text));
+        let last_source = walk.sources as u8 & 15;
         spelling::separator(
             predictor,
             walk.place,
             source,
-            walk.sources as u8 & 15,
-            tokens::hash(word),
+            last_source,
+            word_hash,
             wanted.separator,
-            separator,
+            &mut text,
         )?;
-        self.differences = differences;
-        Ok(())
+        let length = text.len();
+        require(length <= LONGEST_MODELLED, "a token is too long for the model")?;
+        self.history.push(&text, word_length, word_hash);
+        (self.differences, self.token) = (differences, text);
+        Ok(length)
     }
 
-    /// Learns from the token just added to the history, and returns whether more follow.
-    fn advance(&mut self, walk: &mut Walk, choice: Choice) -> bool {
+    /// Learns from the token just added to the history, and moves on to the next.
+    #[inline(always)]
+    fn advance(&mut self, walk: &mut Walk, choice: Choice) {
         let newest = self.history.list.len() - 1;
-        self.memory_of_mut(walk).last = newest as u32;
-        let Some(piece) = self.history.get(newest).filter(|piece| !piece.token.is_end()) else {
-            return false;
-        };
         if choice.origin != Origin::Kept {
-            (walk.changed, walk.change_count) =
-                (context!(walk.changed, walk.place.field), (walk.change_count + 1).min(8));
+            walk.changed = context!(walk.changed, walk.place.field);
         }
-        walk.place.pass(piece);
+        if choice.origin == Origin::Kept && walk.place == self.places[walk.cursor] {
+            walk.place = self.places[walk.cursor + 1];
+        } else {
+            walk.place.pass(self.history.get(newest).unwrap_or_default());
+        }
 
-        let follower = self
-            .followers
-            .exchange(context!(self.history.list[newest - 1].hash(), piece.token.hash()), newest + 1);
-        let echo_goes_on = walk.echo > 0 && self.history.list[walk.echo].hash() == piece.token.hash();
+        let hash = self.history.list[newest].hash();
+        let follower =
+            self.followers.exchange(context!(self.history.list[newest - 1].hash(), hash), newest + 1);
+        let echo_goes_on = walk.echo > 0 && self.history.list[walk.echo].hash() == hash;
         (walk.echo, walk.echo_length) =
             if echo_goes_on { (walk.echo + 1, (walk.echo_length + 1).min(4)) } else { (follower, 0) };
 
-        let list = &self.reference.list;
+        let places = &self.places;
         if choice.origin == Origin::Jump {
             walk.cursor = walk.cursor.wrapping_add_signed(choice.distance as isize);
             walk.jumps = [choice.distance, walk.jumps[0]];
         }
-        walk.cursor = (walk.cursor + 1).min(list.len() - 1);
-        if list[walk.cursor].field != walk.place.field && walk.place.starts_field() {
-            let ahead = walk.cursor..list.len().min(walk.cursor + FIELD_REACH);
+        walk.cursor = (walk.cursor + 1).min(places.len() - 1);
+        if places[walk.cursor].field != walk.place.field && walk.place.starts_field() {
+            let ahead = walk.cursor..places.len().min(walk.cursor + FIELD_REACH);
             let behind = (walk.cursor.saturating_sub(FIELD_REACH)..walk.cursor).rev();
             walk.cursor =
-                ahead.chain(behind).find(|&at| list[at].field == walk.place.field).unwrap_or(walk.cursor);
+                ahead.chain(behind).find(|&at| places[at].field == walk.place.field).unwrap_or(walk.cursor);
         }
-        true
     }
 
     fn memory_of(&self, walk: &Walk) -> &FieldMemory {

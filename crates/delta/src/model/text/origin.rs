@@ -1,8 +1,9 @@
 //! Where a word can come from, and how that is coded.
 
-use super::tokens::{Piece, Place};
+use super::place::Place;
+use super::tokens::Piece;
 use super::{TextModel, Walk};
-use crate::model::predictor::{Alphabet, Predictor, Topic, context};
+use crate::model::predictor::{Predictor, Topic, context, contexts};
 use crate::streams::{unzigzag, zigzag};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -31,7 +32,7 @@ const ORIGINS: [Origin; 8] = {
 };
 
 /// `Kept`, `Spelled`, and then each other origin twice: exact and near.
-static SOURCES: Alphabet = Alphabet::asking(&[1, 2, 6, 4, 3, 5, 8, 7, 10, 9, 12, 11, 13]);
+const SOURCES: usize = 14;
 
 /// A source for a word: itself, or a number that it is near.
 #[derive(Clone, Copy, Default)]
@@ -43,6 +44,7 @@ pub struct Choice {
 }
 
 impl TextModel {
+    #[inline(always)]
     pub(super) fn code_choice(&self, predictor: &mut Predictor, walk: &mut Walk, given: Choice) -> Choice {
         let Place { field, kin, .. } = walk.place;
         let expected = self.reference.list[walk.cursor];
@@ -50,19 +52,18 @@ impl TextModel {
             Some(token) if index > 0 => 1 + u8::from(token.hash() == expected.hash()),
             _ => 0,
         };
-        let votes = verdict(walk.echo) * 3 + verdict(self.memory_of(walk).last as usize);
-        let is_aligned = expected.field == field;
-        let state = context!(
-            walk.relation as u8 * 4 + u8::from(is_aligned) * 2 + u8::from(expected.is_end()),
-            walk.sources & 15
-        );
-        let contexts = [
+        let votes = || verdict(walk.echo) * 3 + verdict(self.memory_of(walk).last as usize);
+        let expected_field = self.places[walk.cursor].field;
+        let is_aligned = expected_field == field;
+        let state = walk.relation as u8 * 4 + u8::from(is_aligned) * 2 + u8::from(expected.is_end());
+        let state = u64::from(state << 4 | walk.sources as u8 & 15);
+        let contexts = contexts![
             context!(state, field),
             context!(state, field, walk.changed),
-            context!(state, field, walk.change_count),
+            state,
             context!(state, kin, walk.sources, walk.jumps[0] as u64, expected.separator_hash),
             context!(state, expected.hash()),
-            context!(state, kin, votes, walk.echo_length),
+            context!(state, kin, votes(), walk.echo_length),
         ];
         let symbol = match given.origin {
             Origin::Kept | Origin::Spelled => given.origin as usize,
@@ -70,7 +71,7 @@ impl TextModel {
         };
         let symbol = predictor.symbol(
             Topic::Source.given(context!(kin, walk.relation as u8), contexts),
-            &SOURCES,
+            SOURCES,
             symbol,
         );
         let origin = ORIGINS[if symbol < 2 { symbol } else { symbol / 2 + 1 }];
@@ -78,11 +79,11 @@ impl TextModel {
         if matches!(origin, Origin::Jump | Origin::Back | Origin::Key) {
             let kind = context!(symbol as u8 / 2, walk.relation as u8);
             let left = (self.reference.list.len() - walk.cursor) as u32;
-            let contexts = [
+            let contexts = contexts![
                 context!(kind, kin, symbol as u8, walk.sources as u8),
-                context!(kind, kin, walk.jumps[0] as u64),
+                context!(kind, walk.jumps[0] as u64),
                 context!(kind, field, left),
-                context!(kind, kin, expected.field, left),
+                context!(kind, kin, expected_field, left),
                 context!(kind, field, symbol as u8, (self.history.list.len() - walk.start) as u32),
             ];
             found.distance =

@@ -1,10 +1,11 @@
 //! Codes words and separators letter by letter.
 
-use super::tokens::{Piece, Place};
+use super::place::Place;
+use super::tokens::Piece;
 use crate::Result;
 use crate::error::require;
 use crate::model::key::byte_at;
-use crate::model::predictor::{Predictor, Topic, context};
+use crate::model::predictor::{Predictor, Topic, context, contexts};
 use crate::model::{LONGEST_MODELLED, Relation};
 
 const VOWEL: u8 = 1;
@@ -83,7 +84,7 @@ pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mu
     let (mut prefix, mut shape, mut recent, mut classes, mut switches) = (0u64, 0u64, 0u32, 0u8, 0u32);
     loop {
         let (old, last_class) = (byte_at(replaced, shadow.at), classes & 7);
-        let contexts = [
+        let contexts = contexts![
             context!(kin, shape),
             context!(kin, prefix),
             match last_class {
@@ -102,13 +103,13 @@ pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mu
         let foretold = replaced.get(shadow.at).copied().filter(|_| shadow.is_trusted());
         let trust = Topic::SameByte.given(
             3u8,
-            [
+            contexts![
                 context!(3u8, relation as u8, kin, shadow.run.leading_zeros()),
                 context!(3u8, kin, shadow.at as u32),
                 context!(3u8, old),
             ],
         );
-        let letter = match foretold.is_some() && predictor.flag(trust, letter == foretold) {
+        let letter = match foretold.is_some() && !predictor.flag(trust, letter != foretold) {
             true => foretold,
             false => predictor.letter(Topic::Letter.given(kin, contexts), letter),
         };
@@ -131,7 +132,7 @@ pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mu
     }
 }
 
-/// `guess` is the token that the word came from or replaces, and `source` says which.
+/// Appends a separator to `found`. `guess` is the token that the word came from or replaces, and `source` says which.
 pub fn separator(
     predictor: &mut Predictor,
     place: Place,
@@ -142,29 +143,29 @@ pub fn separator(
     found: &mut Vec<u8>,
 ) -> Result<()> {
     let guessed = guess.token.separator_hash;
-    let contexts = [
+    let contexts = contexts![
         context!(place.field, source, guessed),
         context!(place.kin, source, guessed),
         context!(word_hash, guessed),
     ];
-    if predictor.flag(Topic::SameSeparator.given(0u8, contexts), separator == guess.separator) {
+    if !predictor.flag(Topic::SameSeparator.given(0u8, contexts), separator != guess.separator) {
         found.extend_from_slice(guess.separator);
         return Ok(());
     }
-    let mut prefix = 0u64;
+    let (mut prefix, start) = (0u64, found.len());
     loop {
-        let contexts = [
+        let contexts = contexts![
             context!(prefix, place.kin, guessed),
             context!(prefix, place.field),
             context!(prefix, word_hash),
             prefix,
         ];
-        let Some(byte) =
-            predictor.letter(Topic::Separator.given(0u8, contexts), separator.get(found.len()).copied())
+        let Some(byte) = predictor
+            .letter(Topic::Separator.given(0u8, contexts), separator.get(found.len() - start).copied())
         else {
             return Ok(());
         };
-        require(found.len() < LONGEST_MODELLED, "a separator is too long for the model")?;
+        require(found.len() < LONGEST_MODELLED, "a token is too long for the model")?;
         prefix = context!(prefix, byte);
         found.push(byte);
     }

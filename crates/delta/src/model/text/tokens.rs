@@ -1,6 +1,7 @@
-//! Text as words with their separators, and the field that each word is in.
+//! Text as words with their separators.
 
-use crate::model::predictor::context;
+/// A token up to this long is copied as a block of this size, which needs no call.
+const SHORT: usize = 16;
 
 /// A word and the separator after it. A token with neither ends a value.
 #[derive(Clone, Copy, Default)]
@@ -10,7 +11,6 @@ pub struct Token {
     length: u16,
     pub word_hash: u32,
     pub separator_hash: u32,
-    pub field: u32,
 }
 
 impl Token {
@@ -18,8 +18,8 @@ impl Token {
         self.length == 0
     }
 
-    pub fn word_length(self) -> usize {
-        self.word_length.into()
+    pub fn length(self) -> usize {
+        self.length.into()
     }
 
     /// Equal for equal tokens, and seldom for others.
@@ -48,55 +48,55 @@ impl Tokens {
         self.text.clear();
         self.list.clear();
         self.text.extend_from_slice(text);
-        let (mut place, mut at) = (Place::default(), 0);
+        let mut at = 0;
         loop {
             let start = at;
             let word_hash = hash_while(text, &mut at, |byte| IS_IN_WORD[usize::from(byte)]);
             let middle = at;
             let separator_hash = hash_while(text, &mut at, |byte| !IS_IN_WORD[usize::from(byte)]);
             let (word_length, length) = ((middle - start) as u16, (at - start) as u16);
-            let token = Token {
-                start: start as u32,
-                word_length,
-                length,
-                word_hash,
-                separator_hash,
-                field: place.field,
-            };
-            self.list.push(token);
-            if token.is_end() {
+            self.list.push(Token { start: start as u32, word_length, length, word_hash, separator_hash });
+            if length == 0 {
                 return;
             }
-            place.pass(Piece { token, word: &text[start..middle], separator: &text[middle..at] });
         }
     }
 
-    pub fn push(&mut self, word: &[u8], separator: &[u8], field: u32) {
+    /// Appends the token that is `text`.
+    pub fn push(&mut self, text: &[u8], word_length: usize, word_hash: u32) {
         self.list.push(Token {
             start: self.text.len() as u32,
-            word_length: word.len() as u16,
-            length: (word.len() + separator.len()) as u16,
-            word_hash: hash(word),
-            separator_hash: hash(separator),
-            field,
+            word_length: word_length as u16,
+            length: text.len() as u16,
+            word_hash,
+            separator_hash: hash(&text[word_length..]),
         });
-        self.text.extend_from_slice(word);
-        self.text.extend_from_slice(separator);
+        self.text.extend_from_slice(text);
     }
 
     /// Appends a token of `other`, which is quicker than `push`.
-    pub fn push_from(&mut self, other: &Tokens, index: usize, field: u32) {
-        let token = other.list[index];
-        self.list.push(Token { start: self.text.len() as u32, field, ..token });
-        self.text.extend_from_slice(&other.text[token.start as usize..][..token.length.into()]);
+    #[inline(always)]
+    pub fn push_from(&mut self, other: &Tokens, index: usize) {
+        let (token, start) = (other.list[index], self.text.len());
+        self.list.push(Token { start: start as u32, ..token });
+        let (text, length) = (&other.text[token.start as usize..], usize::from(token.length));
+        match text.first_chunk::<SHORT>() {
+            Some(short) if length <= SHORT => self.text.extend_from_slice(short),
+            _ => self.text.extend_from_slice(&text[..length]),
+        }
+        self.text.truncate(start + length);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, index: usize) -> Option<Piece<'_>> {
         let token = *self.list.get(index)?;
         let text = &self.text[token.start as usize..][..token.length.into()];
-        let (word, separator) = text.split_at(token.word_length());
+        let (word, separator) = text.split_at(token.word_length.into());
         Some(Piece { token, word, separator })
+    }
+
+    pub fn pieces(&self) -> impl Iterator<Item = Piece<'_>> {
+        (0..self.list.len()).map(|index| self.get(index).unwrap_or_default())
     }
 
     /// The text of the tokens from `first` on.
@@ -126,47 +126,4 @@ fn hash_while(text: &[u8], at: &mut usize, belongs: impl Fn(u8) -> bool) -> u32 
         *at += 1;
     }
     hash
-}
-
-/// Where a word stands, judged by punctuation alone: after which `name:` or `name=`, after how many
-/// commas since, and after how many other separators since those. A wrong guess costs only bytes.
-#[derive(Clone, Copy, Default)]
-pub struct Place {
-    pub name: u32,
-    column: u16,
-    word: u16,
-    /// All of the above, and the last separator.
-    pub field: u32,
-    /// Like `field`, but the same for the later elements of a list and the later words of a phrase.
-    pub kin: u32,
-}
-
-impl Place {
-    #[inline]
-    pub fn pass(&mut self, piece: Piece) {
-        let (mut names, mut commas) = (false, 0u16);
-        for byte in piece.separator {
-            names |= matches!(byte, b':' | b'=');
-            commas += u16::from(matches!(byte, b',' | b'\t' | b';' | b'|' | b'\n'));
-        }
-        if names && piece.word.first().is_some_and(u8::is_ascii_alphabetic) {
-            (self.name, self.column, self.word) = (piece.token.word_hash | 1, commas, 0);
-        } else if commas > 0 {
-            (self.column, self.word) = (self.column.saturating_add(commas), 0);
-        } else {
-            self.word = (self.word + 1).min(12);
-        }
-        let (column, kin_column) = match self.name {
-            0 => (self.column.min(255), self.column.min(255)),
-            _ => (self.column.min(16), self.column.min(2)),
-        };
-        let both = context!(self.name, piece.token.separator_hash);
-        self.field = (context!(both, u32::from(column) << 8 | u32::from(self.word)) >> 32) as u32;
-        self.kin = (context!(both, kin_column) >> 32) as u32;
-    }
-
-    /// Whether a field of the record starts here, as opposed to an element of a list or a later word.
-    pub fn starts_field(self) -> bool {
-        self.word == 0 && (self.name == 0 || self.column == 0)
-    }
 }

@@ -1,4 +1,4 @@
-//! Where each run of tokens was last seen.
+//! Where each run of tokens or bytes was last seen.
 
 /// A lossy map from hashes to indexes below 2 to the 24. A byte of the hash is kept with each,
 /// which spares most misses a visit to the token itself.
