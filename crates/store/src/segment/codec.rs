@@ -10,7 +10,7 @@ use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::CParameter;
 
 use super::numbers::{self, Parts};
-use super::template;
+use super::{branches, template};
 
 /// A batch smaller than this is a small save, which is better quick than small.
 const WORTH_A_TRIAL: usize = 4;
@@ -44,6 +44,7 @@ pub(super) enum Packed<'a> {
         digits: Field<'a>,
     },
     Template(Field<'a>),
+    Branches(Field<'a>),
 }
 
 fn compress(bytes: &[u8]) -> io::Result<Field<'static>> {
@@ -81,7 +82,10 @@ impl Packed<'_> {
 
     pub fn size(&self) -> usize {
         match self {
-            Packed::Plain(field) | Packed::Zstd(field) | Packed::Template(field) => field.0.len(),
+            Packed::Plain(field)
+            | Packed::Zstd(field)
+            | Packed::Template(field)
+            | Packed::Branches(field) => field.0.len(),
             Packed::Numbers { skeleton, shapes, digits, .. } => {
                 skeleton.0.len() + shapes.0.len() + digits.0.len()
             }
@@ -94,6 +98,7 @@ impl Packed<'_> {
             Packed::Plain(field) => Some(field.0.to_vec()),
             Packed::Zstd(frame) => decompress(frame),
             Packed::Template(field) => template::unpack(&field.0),
+            Packed::Branches(field) => branches::unpack(&field.0),
             Packed::Numbers { len, skeleton, shapes, digits } => {
                 let (skeleton, shapes) = (decompress(skeleton)?, decompress(shapes)?);
                 numbers::join(
@@ -115,7 +120,7 @@ enum Method {
     Zstd,
 }
 
-/// No method suits all data, so the first node of a batch is packed in several ways, and the rest as the
+/// No method suits all data, so the first leaf of a batch is packed in several ways, and the rest as the
 /// winner was. A template is several times quicker both ways, so it wins even when it is a little larger.
 pub(super) struct Chooser {
     method: Option<Method>,
@@ -133,6 +138,7 @@ impl Chooser {
             packed.map(|packed| Packed::Template(Field(packed.into())))
         };
         let packed = match self.method {
+            _ if node.level() > 0 => Packed::Branches(Field(branches::pack(node).into())),
             Some(Method::Template { limit }) => template(limit).map_or_else(|| Packed::zstd(bytes), Ok)?,
             Some(Method::Numbers) => Packed::numbers(bytes)?,
             Some(Method::Zstd) => Packed::zstd(bytes)?,

@@ -35,11 +35,7 @@ impl Entry {
     pub fn encode_all(nodes: &[Arc<Node>]) -> Result<Vec<Entry>> {
         let mut chooser = Chooser::for_batch(nodes.len());
         let encode = |node: &Arc<Node>| {
-            // Inner nodes are mostly hashes, and are the ones that every save rewrites.
-            let packed = match node.level() {
-                0 => chooser.pack(node)?,
-                _ => Packed::Plain(node.canonical()[..].into()),
-            };
+            let packed = chooser.pack(node)?;
             let room = Vec::with_capacity(16 + node.places().len() * 6 + packed.size());
             let body = postcard::to_extend(&(node.places(), packed), room)?;
             let fingerprint = fingerprint(node.hash());

@@ -1,5 +1,6 @@
 //! Segments: files of compressed nodes, which never change once they are sealed.
 
+mod branches;
 mod bulk;
 mod codec;
 mod entry;

@@ -25,10 +25,11 @@ fn links(replica: &Replica) -> Vec<Link> {
     links
 }
 
-/// A copy in which `link` is damaged. Its bytes are random, so they are stored as they are.
+/// A copy in which `link` is damaged. A leaf's bytes and a child's hash are random, so they are stored as they are.
 fn damaged(sound: &Replica, link: &Link) -> (Replica, Vec<Damage>) {
     let (disk, node) = (sound.disk.copy(), sound.store.session().unwrap().read(link).unwrap());
-    let tail = &node.canonical()[node.canonical().len() - 24..];
+    let after_hash = if node.level() > 0 { 8 } else { 0 };
+    let tail = &node.canonical()[node.canonical().len() - after_hash - 24..][..24];
     for file in disk.files() {
         let bytes = disk.read(&file, u64::MAX).unwrap();
         for (at, _) in bytes.windows(tail.len()).enumerate().filter(|(_, window)| *window == tail) {

@@ -21,7 +21,7 @@ const FIRST_NUMERIC: u8 = b',';
 const IS_NUMERIC: u8 = 4;
 const MOST_GAPS: usize = 64;
 /// The level, the kind and the first offset of a node.
-const NODE_HEADER: usize = 4;
+pub(super) const NODE_HEADER: usize = 4;
 
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,144 @@
+//! An inner node, less what its entries share. Hashes do not compress, but nearly all else in it does.
+//!
+//! Scattered edits rewrite more bytes of inner nodes than of leaves once they are sparser than one in a thousand keys.
+//!
+//! ```text
+//! level: u8 | kind: u8 | entries: u16 | length of the keys' common start: u16 | that start
+//! three columns: the lengths of the keys' ends, the links' counts, and their last bytes
+//! the hashes | the ends of the keys
+//! ```
+//!
+//! A column is `least: u64 | width: u8`, then what each number adds to the least, in that many planes of bytes.
+
+use larch_tree::{MAX_NODE, Node};
+
+use super::template::NODE_HEADER;
+
+/// A link is a hash, a count, a level and a byte of flags.
+const HASH: usize = 32;
+const COUNT: usize = 6;
+const LINK: usize = HASH + COUNT + 2;
+/// Set in the offset at which a link ends.
+const IS_LINK: u16 = 0x8000;
+
+pub(super) fn pack(node: &Node) -> Vec<u8> {
+    let (bytes, entries) = (&node.canonical()[..], node.entry_count());
+    let links = bytes[bytes.len() - entries * LINK..].as_chunks::<LINK>().0;
+    let keys = Vec::from_iter((0..entries).map(|index| node.key(index)));
+    let shared = keys.iter().rfold(keys[0].len(), |shared, key| match key.starts_with(&keys[0][..shared]) {
+        true => shared,
+        false => keys[0].iter().zip(*key).take_while(|(a, b)| a == b).count(),
+    });
+
+    let mut out = Vec::with_capacity(bytes.len());
+    out.extend_from_slice(&bytes[..2]);
+    out.extend([entries, shared].into_iter().flat_map(|number| (number as u16).to_le_bytes()));
+    out.extend_from_slice(&keys[0][..shared]);
+    append_column(&mut out, keys.iter().map(|key| (key.len() - shared) as u64));
+    append_column(&mut out, links.iter().map(|link| number(&link[HASH..][..COUNT])));
+    append_column(&mut out, links.iter().map(|link| link[LINK - 1].into()));
+    links.iter().for_each(|link| out.extend_from_slice(&link[..HASH]));
+    keys.iter().for_each(|key| out.extend_from_slice(&key[shared..]));
+    out
+}
+
+/// The node's canonical bytes. Any bytes give a bounded result or `None`.
+pub(super) fn unpack(mut packed: &[u8]) -> Option<Vec<u8>> {
+    let &[level, kind, a, b, c, d] = packed.split_off(..6)? else { return None };
+    let (entries, shared) = (number(&[a, b]) as usize, packed.split_off(..number(&[c, d]) as usize)?);
+    (entries * LINK <= MAX_NODE).then_some(())?;
+    let [lengths, counts, flags] = [(); 3].map(|()| take_column(&mut packed, entries));
+    let (lengths, counts, flags) = (lengths?, counts?, flags?);
+    let hashes = packed.split_off(..entries * HASH)?.as_chunks::<HASH>().0;
+    let first = NODE_HEADER + 4 * entries;
+    let size =
+        Some(first + entries * (shared.len() + LINK) + packed.len()).filter(|size| *size <= MAX_NODE)?;
+
+    let mut node = Vec::with_capacity(size);
+    node.extend([[level, kind], (first as u16).to_le_bytes()].as_flattened());
+    node.resize(first, 0);
+    for (index, length) in lengths.into_iter().enumerate() {
+        node.extend_from_slice(shared);
+        node.extend_from_slice(packed.split_off(..usize::try_from(length).ok()?)?);
+        set_offset(&mut node, index, 0);
+    }
+    for (index, ((hash, count), flags)) in hashes.iter().zip(counts).zip(flags).enumerate() {
+        node.extend_from_slice(hash);
+        node.extend((count | u64::from(level.checked_sub(1)?) << (8 * COUNT) | flags << 56).to_le_bytes());
+        set_offset(&mut node, entries + index, IS_LINK);
+    }
+    packed.is_empty().then_some(node)
+}
+
+/// Records that string `index` ends where `node` now does.
+fn set_offset(node: &mut [u8], index: usize, flag: u16) {
+    let end = node.len() as u16 | flag;
+    node[NODE_HEADER + 2 * index..][..2].copy_from_slice(&end.to_le_bytes());
+}
+
+#[inline]
+fn number(little_endian: &[u8]) -> u64 {
+    little_endian.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte))
+}
+
+fn append_column(out: &mut Vec<u8>, numbers: impl Iterator<Item = u64> + Clone) {
+    let (least, most) =
+        numbers.clone().fold((u64::MAX, 0), |(least, most), it| (it.min(least), it.max(most)));
+    let width = (u64::BITS - (most - least).leading_zeros()).div_ceil(8);
+    out.extend(least.to_le_bytes());
+    out.push(width as u8);
+    for plane in 0..width {
+        out.extend(numbers.clone().map(|number| ((number - least) >> (8 * plane)) as u8));
+    }
+}
+
+fn take_column(packed: &mut &[u8], entries: usize) -> Option<Vec<u64>> {
+    let (least, width) = (number(packed.split_off(..8)?), *packed.split_off_first()?);
+    let mut numbers = vec![least; entries];
+    for plane in 0..u32::from(width) {
+        let unit = 1u64.checked_shl(8 * plane)?;
+        for (number, &byte) in numbers.iter_mut().zip(packed.split_off(..entries)?) {
+            *number = number.wrapping_add(u64::from(byte) * unit);
+        }
+    }
+    Some(numbers)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use larch_tree::{Edit, MemoryNodes, Tree};
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn any_inner_node_comes_back_and_any_damage_is_survived() {
+        let (rng, nodes) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(0), MemoryNodes::new());
+        for (start, longest_end, longest_value) in
+            [(0, 3, 9), (9, 8, 300), (700, 324, 9), (0, 900, 9), (2, 6, 30_000)]
+        {
+            let mut text =
+                |longest| Vec::from_iter((0..rng.random_range(0..=longest)).map(|_| rng.random::<u8>()));
+            let count = 4_000_000 / (100 + start + longest_end + longest_value);
+            let records =
+                (0..count).map(|_| ([vec![7; start], text(longest_end)].concat(), text(longest_value)));
+            let edits =
+                BTreeMap::from_iter(records).into_iter().map(|(key, value)| Ok(Edit::put(key, value)));
+            Tree::EMPTY.apply(&nodes, edits).unwrap();
+        }
+        let inner = Vec::from_iter(nodes.written_since(0).into_iter().filter(|node| node.level() > 0));
+        assert!(inner.len() > 300);
+        for node in inner {
+            let mut packed = pack(&node);
+            assert_eq!(unpack(&packed).unwrap(), node.canonical()[..]);
+            for reach in [6, 6, 40, 200, packed.len()] {
+                let at = rng.random_range(0..reach.min(packed.len()));
+                let sound = std::mem::replace(&mut packed[at], rng.random());
+                assert!(unpack(&packed).is_none_or(|bytes| bytes.len() <= MAX_NODE));
+                packed[at] = sound;
+            }
+        }
+    }
+}
