@@ -161,7 +161,8 @@ impl Session {
             }
             places
         };
-        for (node, place) in nodes.iter().zip(&places).filter(|(node, _)| !is_large || node.level() > 0) {
+        // A large job's lowest two levels would flush the cache, and are seldom read again soon.
+        for (node, place) in nodes.iter().zip(&places).filter(|(node, _)| !is_large || node.level() > 1) {
             core.cache.insert(*place, node.clone());
         }
         Ok(places)
