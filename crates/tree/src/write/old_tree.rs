@@ -13,7 +13,7 @@ use crate::{
     threads::Threads,
 };
 
-const READS_PER_TASK: usize = 48;
+const READS_PER_TASK: usize = 64;
 
 /// A node in which some changes fall.
 pub(super) struct Touched {

@@ -9,7 +9,7 @@ use crate::{
     threads::Threads,
 };
 
-const WRITES_PER_TASK: usize = 48;
+const WRITES_PER_TASK: usize = 64;
 
 /// A link in the form that its parent will hold.
 pub(super) struct Child {

@@ -7,30 +7,45 @@ use super::{
 };
 use crate::Result;
 
-/// A task takes at least this many touched nodes, and reads them as one batch.
-const NODES_PER_TASK: usize = 40;
+/// A task takes about this many touched nodes, and reads them as one batch.
+const NODES_PER_TASK: usize = 48;
+const SEARCHES_PER_TASK: usize = 8;
+/// Testing whether a cut survives reads the nodes on both sides of it. If this many fail, most will.
+const MOST_TESTS: usize = 3;
 
 pub(super) fn independent_tasks<'a>(
     old: &OldTree,
     level: u8,
-    mut touched: &'a [Touched],
+    touched: &'a [Touched],
     changes: &[Change],
 ) -> Result<Vec<&'a [Touched]>> {
-    let mut tasks = Vec::new();
-    let mut length = NODES_PER_TASK;
-    while let Some([left, right]) = touched.get(length - 1..=length) {
-        // Inner nodes are nearly all touched, but they are at hand. A leaf would have to be read twice.
-        if has_untouched_cut(old, left, right)?
-            || level > 0 && cut_survives(old, level, left, right, changes)?
-        {
-            tasks.extend(touched.split_off(..length));
-            length = NODES_PER_TASK;
-        } else {
-            length += 1;
+    let wishes = Vec::from_iter((NODES_PER_TASK..touched.len()).step_by(NODES_PER_TASK));
+    let ends = old.threads.flat_map(&wishes, SEARCHES_PER_TASK, |wishes| {
+        let ends = wishes.iter().map(|&wish| {
+            let nearby = &touched[wish - 1..touched.len().min(wish + NODES_PER_TASK / 2)];
+            Ok(division(old, level, nearby, changes)?.map(|pair| wish + pair))
+        });
+        ends.filter_map(Result::transpose).collect()
+    })?;
+    let mut start = 0;
+    let ends = ends.into_iter().chain([touched.len()]);
+    Ok(ends.map(|end| &touched[std::mem::replace(&mut start, end)..end]).collect())
+}
+
+/// The index of a pair of neighbours in `touched` that may go to different tasks.
+fn division(old: &OldTree, level: u8, touched: &[Touched], changes: &[Change]) -> Result<Option<usize>> {
+    let pairs = || touched.array_windows().enumerate();
+    for (index, [left, right]) in pairs() {
+        if has_untouched_cut(old, left, right)? {
+            return Ok(Some(index));
         }
     }
-    tasks.push(touched);
-    Ok(tasks)
+    for (index, [left, right]) in pairs().filter(|(_, [left, _])| left.spot.firm).take(MOST_TESTS) {
+        if cut_survives(old, level, left, right, changes)? {
+            return Ok(Some(index));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether a firm cut between `left` and `right` has untouched nodes on both sides.
