@@ -74,18 +74,6 @@ impl Directory {
         Error::Corrupt { path: self.path(name), reason }
     }
 
-    /// Durably writes the next contents of a small file, which [`Directory::install`] puts in place.
-    pub fn prepare(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        let file = self.create_afresh(&format!("{name}.new"))?;
-        file.write_at(&encode(value)?, 0)?;
-        Ok(file.sync()?)
-    }
-
-    pub fn install(&self, name: &str) -> Result<()> {
-        self.rename(&format!("{name}.new"), name)?;
-        self.sync_root()
-    }
-
     /// Durably writes two copies of `value` over those in a small file. A crash may leave one of each.
     pub fn overwrite(&self, name: &str, access: Access, value: &impl Serialize) -> Result<()> {
         let (file, mut bytes) = (self.open(name, access)?, encode(value)?);

@@ -3,7 +3,7 @@
 use crate::directory::Directory;
 use crate::error::unless_damaged;
 use crate::reserve::RESERVE;
-use crate::{Result, Store};
+use crate::{Access, Result, Store};
 
 /// Holds the size of all segments after the last collection.
 const BASELINE: &str = "collected";
@@ -26,8 +26,7 @@ fn segment_bytes(directory: &Directory) -> Result<u64> {
 }
 
 pub(crate) fn record_baseline(directory: &Directory) -> Result<()> {
-    directory.prepare(BASELINE, &segment_bytes(directory)?)?;
-    directory.install(BASELINE)
+    directory.overwrite(BASELINE, Access::Create, &segment_bytes(directory)?)
 }
 
 impl Store {

@@ -111,7 +111,7 @@ impl Appender<'_> {
         }
         let end = start.at(start.offset + frames.len() as u32);
         if end.offset + slack > known_size {
-            let size = self.grow(&*file, end.offset + slack)?;
+            let size = self.grow(&*file, end.offset + slack, frames.len() as u32)?;
             tail.lock().known_size = size;
         }
         shared.set(Word::Appending, 1);
@@ -138,8 +138,8 @@ impl Appender<'_> {
         write_zeros(&*file, old, needed, step)
     }
 
-    /// Makes the file at least `needed` bytes long, and returns its size.
-    fn grow(&self, file: &dyn DiskFile, needed: u32) -> Result<u32> {
+    /// Makes the file at least `needed` bytes long for an append of `appended`, and returns its size.
+    fn grow(&self, file: &dyn DiskFile, needed: u32, appended: u32) -> Result<u32> {
         let size = || Ok::<_, Error>(file.size()?.min(MAX_FILE.into()) as u32);
         let (old, options) = (size()?, &self.log.options);
         if old >= needed {
@@ -147,8 +147,9 @@ impl Appender<'_> {
         }
         self.log.reserve.provide_for(0)?;
         let step = options.log_step();
-        // The save that grows the log waits for the zeros, so they come a few at a time.
-        let generous = (old + old.min(4 * step)).max(needed).next_multiple_of(step);
+        // Zeros pay only for small appends. The one that grows the log waits for them, so they are few.
+        let ahead = if appended < step / 4 { old.min(4 * step) } else { 0 };
+        let generous = (old + ahead).max(needed).next_multiple_of(step);
         match write_zeros(file, old, generous, step) {
             Err(Error::Full) if size()? >= needed => size(),
             outcome => outcome.map(|()| generous),

@@ -14,7 +14,7 @@ const MAX_CHANGES: usize = 8192;
 
 pub(super) struct Tail {
     pub file: Arc<dyn DiskFile>,
-    /// The file is at least this long.
+    /// The file is at least this long, unless a rotation was cut short.
     pub known_size: u32,
     pub cursor: Cursor,
     pub rows: Vec<Row>,
