@@ -171,7 +171,7 @@ impl Table {
     }
 
     /// Also asks memory for the node's fields and, if it is to be searched, for its keys.
-    #[inline]
+    #[inline(always)]
     pub fn get<'a>(&'a self, place: Place, will_search: bool, guard: &'a Guard) -> Option<Hit<'a>> {
         let slots = self.slots(guard)?;
         let (index, found) = slots.probe(place);
@@ -185,7 +185,8 @@ impl Table {
         let (node, search_bytes) = unsafe {
             (ManuallyDrop::new(Arc::from_raw(node)), std::slice::from_raw_parts(start, length.into()))
         };
-        prefetch_index(std::slice::from_ref(&**node), 0);
+        // Its fields span three cache lines.
+        [0, 1].into_iter().for_each(|end| prefetch_index(std::slice::from_ref(&**node), end));
         if will_search {
             (0..search_bytes.len() + CACHE_LINE - 1)
                 .step_by(CACHE_LINE)

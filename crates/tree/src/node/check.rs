@@ -37,7 +37,7 @@ impl Node {
             kind,
             count,
             places: Box::default(),
-            heads: Box::default(),
+            guide: Box::default(),
             hash,
         };
         if !is_piece {

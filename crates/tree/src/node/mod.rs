@@ -46,8 +46,8 @@ pub struct Node {
     kind: Kind,
     count: u64,
     places: Box<[Place]>,
-    /// In an inner node, eight bytes of each key after the shared ones, as a number.
-    heads: Box<[[u8; 8]]>,
+    /// What a search of an inner node needs, in few cache lines: each key's head, then the shared bytes.
+    guide: Box<[u8]>,
     hash: Hash,
 }
 
@@ -105,7 +105,7 @@ impl Node {
 
     /// The memory that it holds, apart from its own fields.
     pub fn heap_size(&self) -> usize {
-        self.bytes.len() + size_of_val(&*self.places) + size_of_val(&*self.heads)
+        self.bytes.len() + size_of_val(&*self.places) + self.guide.len()
     }
 
     /// Its height: 0 for a leaf, or for a piece of a large value.

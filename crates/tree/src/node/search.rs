@@ -30,7 +30,11 @@ impl Node {
         self.keys_end = self.offset(self.entry_count()) as u16;
         self.shared = self.key(0).iter().zip(self.last_key()).take_while(|(a, b)| a == b).count() as u16;
         if self.level > 0 {
-            self.heads = (0..self.entry_count()).map(|index| self.head(index).to_ne_bytes()).collect();
+            let count = self.entry_count();
+            let mut guide = Vec::with_capacity(count * size_of::<Head>() + usize::from(self.shared));
+            (0..count).for_each(|index| guide.extend(self.head(index).to_ne_bytes()));
+            guide.extend_from_slice(&self.key(0)[..self.shared.into()]);
+            self.guide = guide.into();
         }
     }
 
@@ -45,21 +49,26 @@ impl Node {
     #[inline]
     pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
         let (count, shared) = (self.entry_count(), usize::from(self.shared));
-        let prefix = &self.bytes[HEADER + ENTRY_OVERHEAD * count..][..shared];
-        if !key.starts_with(prefix) {
-            return if key < prefix { 0 } else { count };
-        }
-        let sought = head_of(key, shared, key.len());
         if self.level == 0 {
-            self.lower_bound_by(key, sought, |index| self.head(index))
-        } else {
-            self.lower_bound_by(key, sought, |index| Head::from_ne_bytes(self.heads[index]))
+            let prefix = &self.bytes[HEADER + ENTRY_OVERHEAD * count..][..shared];
+            return self.lower_bound_by(
+                key,
+                prefix,
+                #[inline(always)]
+                |index| self.head(index),
+            );
         }
+        let (heads, prefix) = self.guide.split_at(count * size_of::<Head>());
+        self.lower_bound_by(key, prefix, |index| Head::from_ne_bytes(heads.as_chunks().0[index]))
     }
 
     #[inline(always)]
-    fn lower_bound_by(&self, key: &[u8], sought: Head, head: impl Fn(usize) -> Head) -> usize {
+    fn lower_bound_by(&self, key: &[u8], prefix: &[u8], head: impl Fn(usize) -> Head) -> usize {
         let count = self.entry_count();
+        if !key.starts_with(prefix) {
+            return if key < prefix { 0 } else { count };
+        }
+        let sought = head_of(key, prefix.len(), key.len());
         let first = partition(
             0..count,
             #[inline(always)]
@@ -72,7 +81,7 @@ impl Node {
     }
 
     /// One step of the search for `key`: on to a child, or to an end with the key's value.
-    #[inline]
+    #[inline(always)]
     pub fn step(&self, key: &[u8]) -> ControlFlow<Option<Value>, Link> {
         if self.level == 0 {
             return Break(self.find(key).map(|index| Value::copied_from(self, index)));
@@ -84,7 +93,7 @@ impl Node {
     /// What a search reads first. One that asks memory for it all at once need not wait for each line in turn.
     #[inline]
     pub fn search_bytes(&self) -> &[u8] {
-        if self.level > 0 { self.heads.as_flattened() } else { &self.bytes[..usize::from(self.keys_end)] }
+        if self.level > 0 { &self.guide } else { &self.bytes[..usize::from(self.keys_end)] }
     }
 
     /// Asks memory for the whole node, without waiting for it.
@@ -129,6 +138,10 @@ impl Node {
 fn head_of(bytes: &[u8], start: usize, end: usize) -> Head {
     let word = match bytes.get(start..start + size_of::<Head>()).and_then(<[u8]>::first_chunk) {
         Some(word) => Head::from_be_bytes(*word),
+        // Near the end, the last word holds what there is.
+        None if let Some(last) = bytes.last_chunk() => {
+            Head::from_be_bytes(*last).unbounded_shl(8 * (start + size_of::<Head>() - bytes.len()) as u32)
+        }
         None => bytes.iter().skip(start).rfold(0, |word, &byte| word >> 8 | Head::from(byte) << 56),
     };
     word & !Head::MAX.unbounded_shr(8 * end.saturating_sub(start) as u32)
