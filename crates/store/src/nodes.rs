@@ -73,20 +73,22 @@ impl Core {
     }
 
     /// The value of `key` below `root`.
-    #[inline]
-    pub fn find(&self, root: &Link, key: &[u8]) -> Result<Option<Value>> {
-        let mut step = self.cache.descend(*root, key);
-        loop {
-            match step {
-                Break(value) => return Ok(value),
-                Continue(missing) => match self.find_without_keeping(&missing, key) {
-                    Some(value) => return Ok(value),
-                    None => step = self.load_and_keep(&missing)?.step(key),
-                },
-            }
-            if let Continue(child) = step {
-                step = self.cache.descend(child, key);
-            }
+    #[inline(always)]
+    pub fn find(&self, root: &Link, key: &[u8]) -> larch_tree::Result<Option<Value>> {
+        match self.cache.descend(root, key) {
+            Break(value) => Ok(value),
+            Continue(missing) => self.find_from_disk(&missing, key),
+        }
+    }
+
+    #[inline(never)]
+    fn find_from_disk(&self, link: &Link, key: &[u8]) -> larch_tree::Result<Option<Value>> {
+        if let Some(value) = self.find_without_keeping(link, key) {
+            return Ok(value);
+        }
+        match self.load_and_keep(link)?.step(key) {
+            Break(value) => Ok(value),
+            Continue(child) => self.find(&child, key),
         }
     }
 

@@ -175,7 +175,7 @@ impl Nodes for Session {
     }
 
     fn find(&self, root: &Link, key: &[u8]) -> larch_tree::Result<Option<larch_tree::Value>> {
-        Ok(self.0.core.find(root, key)?)
+        self.0.core.find(root, key)
     }
 
     fn read_many(&self, links: &[Link]) -> larch_tree::Result<Vec<Arc<Node>>> {

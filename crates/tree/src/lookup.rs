@@ -13,6 +13,7 @@ const LOOKUPS_PER_TASK: usize = 128;
 
 impl Tree {
     /// The value of `key`.
+    #[inline]
     pub fn get(self, nodes: &dyn Nodes, key: &[u8]) -> Result<Option<Bytes>> {
         self.get_unloaded(nodes, key)?.map(|value| value.load(nodes)).transpose()
     }

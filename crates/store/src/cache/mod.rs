@@ -62,7 +62,7 @@ impl NodeCache {
     pub fn get(&self, link: &Link) -> Option<Arc<Node>> {
         let guard = &pin();
         let hit = self.shard(link.place).table.get(link.place, true, guard)?;
-        hit.is_named_by(link).then(|| hit.clone())
+        hit.node().is_named_by(link).then(|| hit.share())
     }
 
     /// Works in passes, so that the waits for memory overlap.
@@ -71,21 +71,21 @@ impl NodeCache {
         let table = |link: &Link| &self.shard(link.place).table;
         links.iter().for_each(|link| table(link).prefetch(link.place, guard));
         let hits = Vec::from_iter(links.iter().map(|link| table(link).get(link.place, false, guard)));
-        let named = hits.into_iter().zip(links).map(|(hit, link)| hit.filter(|hit| hit.is_named_by(link)));
-        named.map(|hit| hit.as_deref().cloned()).collect()
+        let named =
+            hits.into_iter().zip(links).map(|(hit, link)| hit.filter(|hit| hit.node().is_named_by(link)));
+        named.map(|hit| Some(hit?.share())).collect()
     }
 
     /// Follows `key` down from `link`, to its value or else to the first node that is not here.
-    #[inline]
-    pub fn descend(&self, mut link: Link, key: &[u8]) -> ControlFlow<Option<Value>, Link> {
+    #[inline(always)]
+    pub fn descend(&self, link: &Link, key: &[u8]) -> ControlFlow<Option<Value>, Link> {
         let guard = &pin();
         // Higher nodes are few, and so are in the processor's own cache.
-        while let Some(hit) = self.shard(link.place).table.get(link.place, link.level <= 1, guard)
-            && hit.is_named_by(&link)
-        {
-            link = hit.step(key)?;
+        let node_at = |place, level| Some(self.shard(place).table.get(place, level <= 1, guard)?.node());
+        match node_at(link.place, link.level).filter(|node| node.is_named_by(link)) {
+            Some(node) => node.descend(key, node_at),
+            None => Continue(*link),
         }
-        Continue(link)
     }
 
     /// Whether a leaf that one key was sought in is worth keeping: if that evicts nothing, or if it was

@@ -5,7 +5,6 @@
 
 use std::marker::PhantomData;
 use std::mem::ManuallyDrop;
-use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicU8, AtomicU16, AtomicU32, AtomicU64, fence};
@@ -129,12 +128,15 @@ pub(crate) struct Hit<'a> {
     pinned: PhantomData<&'a Guard>,
 }
 
-impl Deref for Hit<'_> {
-    type Target = Arc<Node>;
-
+impl<'a> Hit<'a> {
     #[inline]
-    fn deref(&self) -> &Arc<Node> {
-        &self.node
+    pub fn node(&self) -> &'a Node {
+        // SAFETY: the table's count on the node lasts for `'a`.
+        unsafe { &*Arc::as_ptr(&self.node) }
+    }
+
+    pub fn share(&self) -> Arc<Node> {
+        Arc::clone(&self.node)
     }
 }
 

@@ -46,7 +46,8 @@ pub struct Node {
     kind: Kind,
     count: u64,
     places: Box<[Place]>,
-    /// What a search of an inner node needs, in few cache lines: each key's head, then the shared bytes.
+    /// What a search of an inner node needs, in few cache lines: the shared bytes, each key's head, and
+    /// the route to each child.
     guide: Box<[u8]>,
     hash: Hash,
 }
@@ -62,6 +63,7 @@ impl Node {
         let bytes = canonical.into();
         let mut node = Node::frame(Hash::of(&bytes), bytes)?;
         node.places = vec![Place::default(); node.child_count()].into();
+        node.prepare_guide();
         node.check_entries()?;
         Ok(node)
     }
@@ -82,6 +84,7 @@ impl Node {
         if self.places.len() != self.child_count() {
             return Err(self.damaged("it needs one place for each child"));
         }
+        self.prepare_guide();
         Ok(self)
     }
 

@@ -12,11 +12,13 @@ use std::{
 use prefetch_index::prefetch_index;
 
 use super::{ENTRY_OVERHEAD, HEADER, Node};
-use crate::{KeyRange, Link, Value};
+use crate::{KeyRange, Kind, Link, Place, Value, link::LINK_BYTES};
 
 const CACHE_LINE: usize = 64;
 
 type Head = u64;
+/// A child's place, and the start of its hash.
+const ROUTE: usize = 16;
 
 impl Node {
     /// How many of the keys come before some point, given a test for that.
@@ -29,13 +31,28 @@ impl Node {
     pub(super) fn prepare_search(&mut self) {
         self.keys_end = self.offset(self.entry_count()) as u16;
         self.shared = self.key(0).iter().zip(self.last_key()).take_while(|(a, b)| a == b).count() as u16;
-        if self.level > 0 {
-            let count = self.entry_count();
-            let mut guide = Vec::with_capacity(count * size_of::<Head>() + usize::from(self.shared));
-            (0..count).for_each(|index| guide.extend(self.head(index).to_ne_bytes()));
-            guide.extend_from_slice(&self.key(0)[..self.shared.into()]);
-            self.guide = guide.into();
+    }
+
+    /// Works out the guide of an inner node, once its links and places are known to be sound.
+    pub(super) fn prepare_guide(&mut self) {
+        if self.level == 0 {
+            return;
         }
+        let (count, prefix) = (self.entry_count(), &self.key(0)[..self.shared.into()]);
+        let mut guide = vec![0; prefix.len() + count * (size_of::<Head>() + ROUTE)];
+        let (searched, routes) = guide.split_at_mut(prefix.len() + count * size_of::<Head>());
+        searched[..prefix.len()].copy_from_slice(prefix);
+        for (index, head) in searched[prefix.len()..].as_chunks_mut().0.iter_mut().enumerate() {
+            *head = self.head(index).to_ne_bytes();
+        }
+        let links = self.bytes[self.keys_end.into()..].as_chunks::<LINK_BYTES>().0;
+        for ((route, place), link) in
+            routes.as_chunks_mut::<ROUTE>().0.iter_mut().zip(&self.places).zip(links)
+        {
+            route[..8].copy_from_slice(&place.0.to_ne_bytes());
+            route[8..].copy_from_slice(&link[..ROUTE - 8]);
+        }
+        self.guide = guide.into();
     }
 
     /// The word of a key that follows what all keys here share. It nearly always decides a comparison.
@@ -46,7 +63,7 @@ impl Node {
     }
 
     /// The first entry whose key is not below `key`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
         let (count, shared) = (self.entry_count(), usize::from(self.shared));
         if self.level == 0 {
@@ -58,7 +75,7 @@ impl Node {
                 |index| self.head(index),
             );
         }
-        let (heads, prefix) = self.guide.split_at(count * size_of::<Head>());
+        let (prefix, heads) = self.guide.split_at(shared);
         self.lower_bound_by(key, prefix, |index| Head::from_ne_bytes(heads.as_chunks().0[index]))
     }
 
@@ -80,20 +97,46 @@ impl Node {
         partition(first..count, |index| precedes(self.key(index), key))
     }
 
-    /// One step of the search for `key`: on to a child, or to an end with the key's value.
+    /// Follows `key` down for as long as `child_at` has the nodes at hand, by their places and levels.
+    /// It ends with the key's value, or goes on at the link of the first node that is lacking.
     #[inline(always)]
-    pub fn step(&self, key: &[u8]) -> ControlFlow<Option<Value>, Link> {
-        if self.level == 0 {
-            return Break(self.find(key).map(|index| Value::copied_from(self, index)));
+    pub fn descend<'a>(
+        &'a self,
+        key: &[u8],
+        child_at: impl Fn(Place, u8) -> Option<&'a Node>,
+    ) -> ControlFlow<Option<Value>, Link> {
+        let mut node = self;
+        while node.level > 0 {
+            let index = node.lower_bound(key);
+            let routes = node.guide[node.search_bytes().len()..].as_chunks::<ROUTE>().0;
+            let Some((place, hash)) = routes.get(index).and_then(|route| route.split_first_chunk()) else {
+                return Break(None);
+            };
+            // The whole link is in other pages of memory. This much is what a store's checksum goes by too.
+            let is_right = |child: &&Node| {
+                child.hash.0.starts_with(hash) && child.level + 1 == node.level && child.kind != Kind::Value
+            };
+            match child_at(Place(u64::from_ne_bytes(*place)), node.level - 1).filter(is_right) {
+                Some(child) => node = child,
+                None => return Continue(node.branch(index).0),
+            }
         }
-        let index = self.lower_bound(key);
-        if index < self.entry_count() { Continue(self.branch(index).0) } else { Break(None) }
+        Break(node.find(key).map(|index| Value::copied_from(node, index)))
+    }
+
+    /// One step of the search for `key`: on to a child, or to an end with the key's value.
+    pub fn step(&self, key: &[u8]) -> ControlFlow<Option<Value>, Link> {
+        self.descend(key, |_, _| None)
     }
 
     /// What a search reads first. One that asks memory for it all at once need not wait for each line in turn.
     #[inline]
     pub fn search_bytes(&self) -> &[u8] {
-        if self.level > 0 { &self.guide } else { &self.bytes[..usize::from(self.keys_end)] }
+        if self.level > 0 {
+            &self.guide[..self.guide.len() - self.entry_count() * ROUTE]
+        } else {
+            &self.bytes[..usize::from(self.keys_end)]
+        }
     }
 
     /// Asks memory for the whole node, without waiting for it.
@@ -127,7 +170,7 @@ impl Node {
     }
 
     /// The entry with this key.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find(&self, key: &[u8]) -> Option<usize> {
         Some(self.lower_bound(key)).filter(|&index| index < self.entry_count() && self.key(index) == key)
     }
