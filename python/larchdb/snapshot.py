@@ -47,7 +47,7 @@ class Version(Ordered):
         return self.scan_keys(reverse=reverse)
 
     def _values(self, reverse: bool) -> Iterator[bytes]:
-        return chain.from_iterable(self._now().values(_ALL, reverse))
+        return self._now().values(_ALL, reverse)
 
     def __len__(self) -> int:
         return self._now().len()
@@ -67,7 +67,7 @@ class Version(Ordered):
         reverse: bool = False,
     ) -> Iterator[tuple[bytes, bytes]]:
         """The items whose keys begin with `prefix` and have `start <= key < stop`, where those are given."""
-        return chain.from_iterable(self._now().items((prefix, start, stop), reverse))
+        return self._now().items((prefix, start, stop), reverse)
 
     def scan_keys(
         self,
@@ -78,7 +78,7 @@ class Version(Ordered):
         reverse: bool = False,
     ) -> Iterator[bytes]:
         """The keys that `scan` would give."""
-        return chain.from_iterable(self._now().keys((prefix, start, stop), reverse))
+        return self._now().keys((prefix, start, stop), reverse)
 
     def count(
         self, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None

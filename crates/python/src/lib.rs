@@ -7,6 +7,7 @@ mod errors;
 mod fork;
 mod records;
 mod replica;
+mod scan;
 mod server;
 mod snapshot;
 mod stream;
@@ -20,6 +21,7 @@ mod _native {
         arguments::to_bytes,
         branch::Branch,
         replica::{Replica, Watch},
+        scan::Scan,
         server::Server,
         snapshot::{Snapshot, check_proof},
         stream::Stream,

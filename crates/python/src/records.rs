@@ -3,7 +3,6 @@
 use larchdb::sync::Synced;
 use larchdb::{Bytes, Collected, Conflict, KeyHistory, KeyWrite, LogEntry, Member, Side, State, Status};
 use larchdb::{Update, Verified};
-use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyTuple, PyType};
@@ -41,18 +40,13 @@ impl<T: Record> Record for Vec<T> {
     }
 }
 
-impl Record for (Bytes, State) {
-    fn to_python(self, py: Python<'_>) -> Made<'_> {
-        (self.0.to_python(py)?, self.1.to_python(py)?).into_bound_py_any(py)
-    }
-}
-
 impl Record for State {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        let value = self.value().cloned().to_python(py);
         match self {
-            State::Settled(_) => value,
-            State::Conflict(sides) => record!(py, Conflicted(value?, sides.to_python(py)?)),
+            State::Settled(value) => value.to_python(py),
+            State::Conflict(ref sides) => {
+                record!(py, Conflicted(self.value().cloned().to_python(py)?, sides.clone().to_python(py)?))
+            }
         }
     }
 }

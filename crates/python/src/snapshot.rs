@@ -1,13 +1,14 @@
 //! Reading one version.
 
-use larchdb::{Bytes, KeyRange, Proof, State};
+use larchdb::Proof;
 use pyo3::prelude::*;
 
 use crate::arguments::{Data, Keys, parse};
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
 use crate::records::Record;
-use crate::stream::{Item, Stream};
+use crate::scan::{Parts, Scan};
+use crate::stream::Stream;
 use crate::waiting::interruptibly;
 
 #[pyclass(frozen, module = "larchdb._native")]
@@ -20,14 +21,8 @@ impl From<larchdb::Snapshot> for Snapshot {
 }
 
 impl Snapshot {
-    fn scan<T: Item>(&self, keys: Keys, reverse: bool, keep: fn(Bytes, State) -> T) -> Result<Stream> {
-        Stream::new(self.0.get()?.clone(), |snapshot| {
-            Ok(Box::new(snapshot.marked_range(keys.0, reverse).map(move |entry| {
-                let (key, value, in_conflict) = entry?;
-                let state = if in_conflict { snapshot.state(&key)? } else { State::Settled(Some(value)) };
-                Ok(keep(key, state))
-            })))
-        })
+    fn scan(&self, keys: Keys, reverse: bool, parts: Parts) -> Result<Scan> {
+        Ok(Scan::new(self.0.get()?.clone(), keys.0, reverse, parts))
     }
 }
 
@@ -55,8 +50,8 @@ impl Snapshot {
     }
 
     fn has(&self, py: Python, key: Data) -> Result<bool> {
-        let bound = std::ops::Bound::Included(key.0);
-        Ok(self.count(py, Keys(KeyRange { start: bound.clone(), end: bound }))? > 0)
+        let snapshot = self.0.get()?;
+        Ok(py.detach(|| snapshot.contains(key.0))?)
     }
 
     fn count(&self, py: Python, keys: Keys) -> Result<u64> {
@@ -64,16 +59,16 @@ impl Snapshot {
         Ok(py.detach(|| snapshot.count(keys.0))?)
     }
 
-    fn keys(&self, keys: Keys, reverse: bool) -> Result<Stream> {
-        self.scan(keys, reverse, |key, _| key)
+    fn keys(&self, keys: Keys, reverse: bool) -> Result<Scan> {
+        self.scan(keys, reverse, Parts::Keys)
     }
 
-    fn values(&self, keys: Keys, reverse: bool) -> Result<Stream> {
-        self.scan(keys, reverse, |_, state| state)
+    fn values(&self, keys: Keys, reverse: bool) -> Result<Scan> {
+        self.scan(keys, reverse, Parts::Values)
     }
 
-    fn items(&self, keys: Keys, reverse: bool) -> Result<Stream> {
-        self.scan(keys, reverse, |key, state| (key, state))
+    fn items(&self, keys: Keys, reverse: bool) -> Result<Scan> {
+        self.scan(keys, reverse, Parts::Items)
     }
 
     fn conflicts(&self, keys: Keys) -> Result<Stream> {

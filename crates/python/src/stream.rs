@@ -10,37 +10,57 @@ use crate::errors::Result;
 use crate::fork::Unforked;
 use crate::records::{Made, Record};
 
-/// Chunks double from the first size, so that taking a few items reads few. The largest stays under the
-/// 700 new objects that start a pass of Python's cycle collector.
-const FIRST_ITEMS: usize = 12;
-const MOST_ITEMS: usize = 512;
-const MOST_BYTES: usize = 4 << 20;
+/// How much to read at once. It doubles, so that taking a few items reads few.
+#[derive(Clone, Copy)]
+pub struct ChunkSize(usize);
+
+impl ChunkSize {
+    pub const FIRST: ChunkSize = ChunkSize(12);
+    /// This stays under the 700 new objects that start a pass of Python's cycle collector.
+    const MOST_ITEMS: usize = 512;
+    const MOST_BYTES: usize = 4 << 20;
+
+    pub fn items(self) -> usize {
+        self.0
+    }
+
+    pub fn has_room(self, items: usize, bytes: usize) -> bool {
+        items < self.0 && bytes < ChunkSize::MOST_BYTES
+    }
+
+    pub fn grow(&mut self) {
+        self.0 = ChunkSize::MOST_ITEMS.min(self.0 * 2);
+    }
+}
+
+/// An iterator's state, which is dropped at its end so that it no longer keeps its version on disk.
+pub struct Ending<S>(Unforked<Mutex<Option<S>>>);
+
+impl<S> Ending<S> {
+    pub fn new(state: S) -> Ending<S> {
+        Ending(Unforked::new(Mutex::new(Some(state))))
+    }
+
+    /// An error ends it too, as it would a generator.
+    #[inline]
+    pub fn step<T>(&self, next: impl FnOnce(&mut S) -> Result<Option<T>>) -> Result<Option<T>> {
+        let busy = || crate::errors::invalid("another thread is reading from this iterator");
+        let mut state = self.0.get()?.try_lock().ok_or_else(busy)?;
+        let outcome = state.as_mut().map_or(Ok(None), next);
+        if !matches!(outcome, Ok(Some(_))) {
+            *state = None;
+        }
+        outcome
+    }
+}
 
 pub trait Item: Record + Send + 'static {
     fn bytes(&self) -> usize;
 }
 
-impl Item for Bytes {
-    fn bytes(&self) -> usize {
-        self.len()
-    }
-}
-
-impl Item for State {
-    fn bytes(&self) -> usize {
-        self.value().map_or(0, Bytes::len)
-    }
-}
-
-impl Item for (Bytes, State) {
-    fn bytes(&self) -> usize {
-        self.1.bytes()
-    }
-}
-
 impl Item for Update {
     fn bytes(&self) -> usize {
-        self.old.bytes() + self.new.bytes()
+        [&self.old, &self.new].into_iter().filter_map(State::value).map(Bytes::len).sum()
     }
 }
 
@@ -64,15 +84,14 @@ trait Chunks: Send {
 
 struct Chunked<'a, T> {
     items: std::iter::Fuse<Items<'a, T>>,
-    size: usize,
+    size: ChunkSize,
 }
 
 impl<T: Item> Chunks for Chunked<'_, T> {
     fn next_chunk<'py>(&mut self, py: Python<'py>) -> Result<Option<Made<'py>>> {
         let chunk = py.detach(|| {
-            let (mut chunk, mut bytes) = (Vec::with_capacity(self.size), 0);
-            while chunk.len() < self.size
-                && bytes < MOST_BYTES
+            let (mut chunk, mut bytes) = (Vec::with_capacity(self.size.items()), 0);
+            while self.size.has_room(chunk.len(), bytes)
                 && let Some(item) = self.items.next().transpose()?
             {
                 bytes += item.bytes();
@@ -80,7 +99,7 @@ impl<T: Item> Chunks for Chunked<'_, T> {
             }
             Ok::<_, larchdb::Error>(chunk)
         })?;
-        self.size = MOST_ITEMS.min(self.size * 2);
+        self.size.grow();
         Ok((!chunk.is_empty()).then(|| chunk.to_python(py)))
     }
 }
@@ -95,9 +114,8 @@ self_cell::self_cell!(
     }
 );
 
-/// Holds `None` once it has ended, so that it no longer keeps its version on disk.
 #[pyclass(frozen, generic, module = "larchdb._native")]
-pub struct Stream(Unforked<Mutex<Option<Reading>>>);
+pub struct Stream(Ending<Reading>);
 
 impl Stream {
     /// The items that `read` takes from `source`.
@@ -107,9 +125,9 @@ impl Stream {
     ) -> Result<Stream> {
         let reading = Reading::try_new(Box::new(source), |source| {
             let items = read(source.downcast_ref().expect("it was boxed just above"))?.fuse();
-            larchdb::Result::<Reader>::Ok(Box::new(Chunked { items, size: FIRST_ITEMS }))
+            larchdb::Result::<Reader>::Ok(Box::new(Chunked { items, size: ChunkSize::FIRST }))
         })?;
-        Ok(Stream(Unforked::new(Mutex::new(Some(reading)))))
+        Ok(Stream(Ending::new(reading)))
     }
 }
 
@@ -122,13 +140,7 @@ impl Stream {
     fn __next__<'py>(&self, py: Python<'py>) -> Result<Option<Bound<'py, PyAny>>> {
         // `list(items)` runs no Python code, so nothing else would notice Ctrl-C.
         py.check_signals()?;
-        let busy = || crate::errors::invalid("another thread is reading from this iterator");
-        let mut state = self.0.get()?.try_lock().ok_or_else(busy)?;
-        let Some(reading) = state.as_mut() else { return Ok(None) };
-        let chunk = reading.with_dependent_mut(|_, chunks| chunks.next_chunk(py))?.transpose()?;
-        if chunk.is_none() {
-            *state = None;
-        }
-        Ok(chunk)
+        self.0
+            .step(|reading| Ok(reading.with_dependent_mut(|_, chunks| chunks.next_chunk(py))?.transpose()?))
     }
 }

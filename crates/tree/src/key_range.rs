@@ -13,6 +13,23 @@ pub struct KeyRange {
     pub end: Bound<Bytes>,
 }
 
+/// A point between keys: just before one key, or just after it.
+#[derive(Clone, Copy)]
+pub(crate) struct Edge<'a> {
+    pub key: &'a [u8],
+    pub is_after_key: bool,
+}
+
+impl Edge<'_> {
+    fn of(bound: &Bound<Bytes>, is_end: bool) -> Option<Edge<'_>> {
+        match bound {
+            Bound::Included(key) => Some(Edge { key, is_after_key: is_end }),
+            Bound::Excluded(key) => Some(Edge { key, is_after_key: !is_end }),
+            Bound::Unbounded => None,
+        }
+    }
+}
+
 impl KeyRange {
     /// Every key.
     pub const ALL: KeyRange = KeyRange { start: Bound::Unbounded, end: Bound::Unbounded };
@@ -37,6 +54,14 @@ impl KeyRange {
             range.end = Bound::Excluded(to);
         }
         range
+    }
+
+    pub(crate) fn start_edge(&self) -> Option<Edge<'_>> {
+        Edge::of(&self.start, false)
+    }
+
+    pub(crate) fn end_edge(&self) -> Option<Edge<'_>> {
+        Edge::of(&self.end, true)
     }
 
     /// Whether `key` is in the range.

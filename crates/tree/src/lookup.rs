@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use crate::{
     Error, KeyRange, Link, Node, Nodes, Result, Tree, Value,
+    key_range::Edge,
     nodes::{read_all, read_one},
     threads::Threads,
 };
@@ -64,19 +65,20 @@ impl Tree {
 
     /// How many keys are in `range`. It reads at most two paths.
     pub fn count(self, nodes: &dyn Nodes, range: KeyRange) -> Result<u64> {
-        let before_end = self.count_while(nodes, |key| !range.ends_before(key))?;
-        Ok(before_end.saturating_sub(self.count_while(nodes, |key| range.starts_after(key))?))
+        let before_end = range.end_edge().map_or(Ok(self.len()), |edge| self.count_before(nodes, edge))?;
+        let before_start = range.start_edge().map_or(Ok(0), |edge| self.count_before(nodes, edge))?;
+        Ok(before_end.saturating_sub(before_start))
     }
 
-    fn count_while(self, nodes: &dyn Nodes, is_before: impl Fn(&[u8]) -> bool) -> Result<u64> {
+    fn count_before(self, nodes: &dyn Nodes, edge: Edge<'_>) -> Result<u64> {
         let (mut next, mut count) = (self.top()?, 0);
         while let Some(link) = next {
             let node = read_one(nodes, &link)?;
-            let index = node.partition_point(&is_before);
+            let index = node.keys_before(edge);
             if node.level() == 0 {
                 return Ok(count + index as u64);
             }
-            count += node.children().take(index).map(|child| child.count).sum::<u64>();
+            count += (0..index).map(|child| node.branch(child).0.count).sum::<u64>();
             next = (index < node.entry_count()).then(|| node.branch(index).0);
         }
         Ok(count)

@@ -4,7 +4,11 @@ use std::{collections::VecDeque, ops, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{KeyRange, Kind, Link, Node, Nodes, Result, Tree, nodes::read_all, value::load_large};
+use crate::{
+    KeyRange, Kind, Link, Node, Nodes, Result, Tree,
+    nodes::{read_all, read_one},
+    value::load_large,
+};
 
 /// The most leaves that a scan reads at once. It starts with one, so a short scan reads no more than it needs.
 const MAX_READ_AHEAD: usize = 64;
@@ -43,11 +47,25 @@ impl Range<'_> {
     /// Like `next`, but lends the key and the value, which is quicker.
     #[inline]
     pub fn next_borrowed(&mut self) -> Option<Result<(&[u8], &[u8])>> {
-        self.step::<true>().transpose().map(|index| {
-            let index = index?;
-            let leaf = &self.open[0].0;
-            Ok((leaf.key(index), if leaf.is_link(index) { &self.large_value } else { leaf.payload(index) }))
-        })
+        self.lend::<true>()
+    }
+
+    /// Like `next_back`, but lends the key and the value.
+    #[inline]
+    pub fn next_back_borrowed(&mut self) -> Option<Result<(&[u8], &[u8])>> {
+        self.lend::<false>()
+    }
+
+    #[inline]
+    fn lend<const FORWARD: bool>(&mut self) -> Option<Result<(&[u8], &[u8])>> {
+        self.step::<FORWARD>().transpose().map(|index| Ok(self.lent::<FORWARD>(index?)))
+    }
+
+    /// The entry that [`step`](Self::step) just moved to.
+    #[inline]
+    fn lent<const FORWARD: bool>(&self, index: usize) -> (&[u8], &[u8]) {
+        let leaf = &self.open[if FORWARD { 0 } else { self.open.len() - 1 }].0;
+        (leaf.key(index), if leaf.is_link(index) { &self.large_value } else { leaf.payload(index) })
     }
 
     /// Lends each key and value that is left to `visit`, which is quicker than taking them.
@@ -58,10 +76,8 @@ impl Range<'_> {
             if leaf.kind() == Kind::Keys {
                 leaf.pairs(index..std::mem::take(rest).end).for_each(|(key, value)| visit(key, value));
             } else {
-                visit(
-                    leaf.key(index),
-                    if leaf.is_link(index) { &self.large_value } else { leaf.payload(index) },
-                );
+                let (key, value) = self.lent::<true>(index);
+                visit(key, value);
             }
         }
         Ok(())
@@ -95,7 +111,7 @@ impl Range<'_> {
 
     fn step_slowly(&mut self, forward: bool) -> Result<Option<usize>> {
         if let Some(root) = std::mem::take(&mut self.unopened).top()? {
-            self.push(&[root], forward)?;
+            self.push(read_one(self.nodes, &root)?, forward);
         }
         while let Some((node, entries)) = if forward { self.open.front_mut() } else { self.open.back_mut() } {
             let mut entries =
@@ -125,14 +141,19 @@ impl Range<'_> {
                 2 => (affordable / MAX_READ_AHEAD).min(MAX_PARENTS_AHEAD).saturating_sub(1),
                 _ => 0,
             };
+            if more == 0 {
+                let child = read_one(self.nodes, &node.branch(index).0)?;
+                self.leaves_read += usize::from(level == 1);
+                self.push(child, forward);
+                continue;
+            }
             let mut links: Vec<Link> =
                 [index].into_iter().chain(entries.take(more)).map(|i| node.branch(i).0).collect();
-            let skips_parents = level == 2 && more > 0;
-            if skips_parents {
+            if level == 2 {
                 links = self.children_in_range(&links, forward)?;
             }
-            self.leaves_read += if level == 1 || skips_parents { links.len() } else { 0 };
-            self.push(&links, forward)?;
+            self.leaves_read += links.len();
+            read_all(self.nodes, &links)?.into_iter().rev().for_each(|leaf| self.push(leaf, forward));
         }
         Ok(None)
     }
@@ -147,13 +168,10 @@ impl Range<'_> {
         Ok(links)
     }
 
-    /// Opens `links`, which are in the order that they will be visited.
-    fn push(&mut self, links: &[Link], forward: bool) -> Result<()> {
-        for node in read_all(self.nodes, links)?.into_iter().rev() {
-            let entries = node.entries_in(&self.range);
-            if forward { self.open.push_front((node, entries)) } else { self.open.push_back((node, entries)) }
-        }
-        Ok(())
+    /// Makes `node` the next to be visited.
+    fn push(&mut self, node: Arc<Node>, forward: bool) {
+        let entries = node.entries_in(&self.range);
+        if forward { self.open.push_front((node, entries)) } else { self.open.push_back((node, entries)) }
     }
 }
 

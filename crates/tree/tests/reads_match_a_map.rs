@@ -55,7 +55,14 @@ fn ranges_from_both_ends_and_their_counts() {
             let (mut scan, forwards) = (tree.range(nodes, range), [0.0, 0.5, 1.0][random.random_range(0..3)]);
             for _ in 0..expected.len() + 2 {
                 if !random.random_bool(forwards) {
-                    assert!(scan.next_back().transpose().unwrap() == expected.pop_back());
+                    let last = if random.random() {
+                        scan.next_back()
+                    } else {
+                        let copy = Bytes::copy_from_slice;
+                        scan.next_back_borrowed()
+                            .map(|entry| entry.map(|(key, value)| (copy(key), copy(value))))
+                    };
+                    assert!(last.transpose().unwrap() == expected.pop_back());
                 } else if random.random() {
                     assert!(scan.next().transpose().unwrap() == expected.pop_front());
                 } else {

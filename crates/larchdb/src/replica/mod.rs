@@ -1,6 +1,7 @@
 //! The public API: every interface is a thin layer on [`Replica`].
 
 mod branch;
+mod cursor;
 mod group;
 mod head_edit;
 mod log;
@@ -21,6 +22,7 @@ use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 
 pub use branch::{Branch, Choice};
+pub use cursor::{Cursor, Lent};
 pub(crate) use head_edit::HeadEdit;
 use larch_store::{Batch, OnProgress, Options, Session, Store, Verified};
 use larch_trust::{FleetId, Identity, Role, SecretKey};

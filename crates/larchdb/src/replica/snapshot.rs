@@ -4,10 +4,11 @@ use std::fmt;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::{Hash, KeyRange, Proof, Tree};
 
+use super::Cursor;
 use crate::Result;
 use crate::history::{BranchHead, CommitId, MainlineId, Side, State, Update};
 
@@ -89,6 +90,11 @@ impl Snapshot {
         Ok(self.contents().get(&self.session, key.as_ref())?)
     }
 
+    /// Whether the key has a value. A large value is not read.
+    pub fn contains(&self, key: impl AsRef<[u8]>) -> Result<bool> {
+        Ok(self.contents().get_unloaded(&self.session, key.as_ref())?.is_some())
+    }
+
     /// The key's value, or the sides of its conflict.
     pub fn state(&self, key: impl AsRef<[u8]>) -> Result<State> {
         self.head.working.state(&self.session, key.as_ref())
@@ -113,23 +119,22 @@ impl Snapshot {
         self.contents().range(&self.session, range).map(|entry| Ok(entry?))
     }
 
-    /// The entries in `range`, either way, each with whether its key is in conflict.
-    pub fn marked_range(
-        &self,
-        range: KeyRange,
-        reverse: bool,
-    ) -> impl Iterator<Item = Result<(Bytes, Bytes, bool)>> + Send {
-        let directed = |tree: Tree| {
-            let entries = tree.range(&self.session, range.clone());
-            if reverse { Either::Left(entries.rev()) } else { Either::Right(entries) }
-        };
-        let mut conflicts = directed(self.head.working.conflicts).peekable();
-        directed(self.contents()).map(move |entry| {
-            let (key, value) = entry?;
-            // A key in conflict always has a provisional value, so the scan meets every one.
-            let conflict = conflicts.next_if(|next| next.as_ref().map_or(true, |(next, _)| *next == key));
-            Ok((key, value, conflict.transpose()?.is_some()))
-        })
+    /// Lends the entries in `range` one at a time, either way, each with whether its key is in conflict.
+    ///
+    /// ```
+    /// use larchdb::{Edit, KeyRange};
+    ///
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let version = main.save(["a/1", "a/2", "b/1"].map(|key| Edit::put(key, "value")))?;
+    /// let mut descending = version.cursor(KeyRange::prefix(b"a/"), true);
+    /// let last = descending.advance()?.unwrap();
+    /// assert_eq!((last.key, last.in_conflict), (&b"a/2"[..], false));
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn cursor(&self, range: KeyRange, reverse: bool) -> Cursor<'_> {
+        Cursor::new(&self.session, self.head.working, range, reverse)
     }
 
     /// Lends each entry in `range` to `visit`, ascending. This is quicker than [`range`](Snapshot::range).

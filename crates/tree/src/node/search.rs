@@ -3,7 +3,6 @@
 use std::{
     hint::select_unpredictable,
     ops::{
-        Bound::Unbounded,
         ControlFlow::{self, Break, Continue},
         Range,
     },
@@ -12,7 +11,7 @@ use std::{
 use prefetch_index::prefetch_index;
 
 use super::{ENTRY_OVERHEAD, HEADER, Node};
-use crate::{KeyRange, Kind, Link, Place, Value, link::LINK_BYTES};
+use crate::{KeyRange, Kind, Link, Place, Value, key_range::Edge, link::LINK_BYTES};
 
 const CACHE_LINE: usize = 64;
 
@@ -21,12 +20,6 @@ type Head = u64;
 const ROUTE: usize = 16;
 
 impl Node {
-    /// How many of the keys come before some point, given a test for that.
-    #[inline]
-    pub(crate) fn partition_point(&self, is_before: impl Fn(&[u8]) -> bool) -> usize {
-        partition(0..self.entry_count(), |index| is_before(self.key(index)))
-    }
-
     /// Works out what searches need, once the offsets are known to be sound.
     pub(super) fn prepare_search(&mut self) {
         self.keys_end = self.offset(self.entry_count()) as u16;
@@ -148,20 +141,16 @@ impl Node {
     /// The entries that may hold keys of `range`.
     pub(crate) fn entries_in(&self, range: &KeyRange) -> Range<usize> {
         let count = self.entry_count();
-        // This way a whole scan does not wait for the node's bytes before it has asked for them.
-        if matches!(range, KeyRange { start: Unbounded, end: Unbounded }) {
-            return 0..count;
-        }
-        let start = if range.starts_after(self.key(0)) {
-            self.partition_point(|key| range.starts_after(key))
-        } else {
-            0
-        };
-        if !range.ends_before(self.last_key()) {
-            return start..count;
-        }
+        let end = range.end_edge().map_or(count, |edge| self.keys_before(edge));
         // The first child that ends beyond the range may begin inside it.
-        start..self.partition_point(|key| !range.ends_before(key)) + usize::from(self.level > 0)
+        let start = range.start_edge().map_or(0, |edge| self.keys_before(edge));
+        start..count.min(end + usize::from(self.level > 0))
+    }
+
+    /// How many of the keys lie before `edge`.
+    pub(crate) fn keys_before(&self, edge: Edge<'_>) -> usize {
+        let below = self.lower_bound(edge.key);
+        below + usize::from(edge.is_after_key && below < self.entry_count() && self.key(below) == edge.key)
     }
 
     #[inline]

@@ -32,11 +32,12 @@ pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
         fold_parts(&Selection(&version, range), line, |text| Ok(lines.send(text)?))?;
         return Ok(());
     }
-    let entries = version.marked_range(range, reverse).take(limit);
-    lines.rows(
-        entries
-            .map_ok(|(key, value, in_conflict)| entry_row(&key, has_values.then_some(&value), in_conflict)),
-    )
+    let mut cursor = version.cursor(range, reverse);
+    for _ in 0..limit {
+        let Some(entry) = cursor.advance()? else { break };
+        lines.row(entry_row(entry.key, has_values.then_some(entry.value), entry.in_conflict))?;
+    }
+    Ok(())
 }
 
 struct Selection<'a>(&'a Snapshot, KeyRange);

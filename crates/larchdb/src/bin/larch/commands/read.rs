@@ -76,9 +76,10 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
             |text: &mut Vec<u8>, key: &[u8], value: &[u8]| Ok(scan.line(text, json, key, value, false)?);
         return fold_parts(&source, line, |text| Ok(out.write_all(&text)?)).map(drop).map_err(from_formats);
     }
-    for entry in snapshot.marked_range(range, scan.reverse).take(scan.limit.unwrap_or(usize::MAX)) {
-        let (key, value, in_conflict) = entry?;
-        scan.line(out, json, &key, &value, in_conflict)?;
+    let mut cursor = snapshot.cursor(range, scan.reverse);
+    for _ in 0..scan.limit.unwrap_or(usize::MAX) {
+        let Some(entry) = cursor.advance()? else { break };
+        scan.line(out, json, entry.key, entry.value, entry.in_conflict)?;
     }
     Ok(())
 }
