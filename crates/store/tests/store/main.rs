@@ -12,6 +12,7 @@ mod hooked_disk;
 mod hostile_files_give_errors;
 mod killed_processes_leave_a_sound_store;
 mod old_stores_still_open;
+mod point_reads_are_right_or_fail;
 mod records_match_a_model;
 mod rotation_is_spread_and_safe;
 mod script;
