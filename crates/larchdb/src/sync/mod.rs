@@ -46,6 +46,7 @@ mod replay;
 pub(crate) mod sections;
 mod server;
 mod settle;
+mod shortcuts;
 mod sightings;
 mod sockets;
 pub(crate) mod step;

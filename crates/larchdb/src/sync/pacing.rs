@@ -73,6 +73,10 @@ impl Pacing {
         }
     }
 
+    pub fn downloaded_at(&self) -> Instant {
+        self.downloaded_at
+    }
+
     pub fn merged(&mut self, edits: u64, took: Duration) {
         self.last_step = edits;
         self.merging_seconds = took.as_secs_f64() / edits.max(1) as f64;

@@ -81,7 +81,7 @@ impl Node {
     }
 
     /// Signs a step. With a `base` it is also encoded and kept.
-    fn make_step(
+    pub(super) fn make_step(
         &self,
         session: &Session,
         batch: &mut Batch,
