@@ -6,7 +6,7 @@ use std::ops::Range;
 use larch_simulator::{Verbosity, run};
 
 /// A sample that missed any of these would say little.
-const MUST_HAPPEN: [&str; 16] = [
+const MUST_HAPPEN: [&str; 19] = [
     "fault: power is lost while recovering",
     "fault: power is lost while collecting",
     "fault: a write or fsync fails while syncing",
@@ -21,6 +21,9 @@ const MUST_HAPPEN: [&str; 16] = [
     "path: a van moves to a better depot",
     "crew: MergeCrew",
     "path: another depot's step is replayed",
+    "path: part of a step is applied",
+    "path: small steps are joined",
+    "path: a step is taken from a van that is still downloading it",
     "path: no steps lead to the mainline, so trees are compared",
     "work: a mainline is made with conflicts",
 ];

@@ -30,9 +30,9 @@ const LONGEST_RUN: u64 = 8 << 20;
 pub struct Applying {
     claim: Claim,
     /// Where in the parcel the next block starts.
-    position: u64,
+    pub position: u64,
     #[serde(skip)]
-    so_far: Mainline,
+    pub so_far: Mainline,
 }
 
 impl Stored for Applying {
@@ -112,6 +112,7 @@ impl Node {
         if position == start {
             return Ok(Outcome::NeedsBytes);
         }
+        tracing::debug!(to = ?claim.to, position, "part of a step is applied");
         let mut batch = Batch::default();
         APPLYING.set(&mut batch, &(), &Applying { claim, position, so_far });
         session.commit(batch)?;

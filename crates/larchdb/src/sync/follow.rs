@@ -67,6 +67,10 @@ impl Node {
             });
             let Ok(((peer, head), is_coming)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
             if is_coming {
+                tracing::debug!(
+                    peer = peer.name(),
+                    "a step is taken from a van that is still downloading it"
+                );
                 self.enqueue(&queue, &peer, head).await;
                 continue;
             }

@@ -9,7 +9,7 @@
 
 mod announce;
 mod answer;
-mod apply;
+pub(crate) mod apply;
 mod arrive;
 mod budget;
 mod claims;

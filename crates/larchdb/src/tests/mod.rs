@@ -8,5 +8,6 @@ mod messages_keep_their_bytes;
 mod mutated_input_gives_errors;
 mod rogue;
 mod rogue_vans_hold_nobody_up;
+mod steps_apply_as_they_arrive;
 #[path = "../../tests/support/mod.rs"]
 mod support;
