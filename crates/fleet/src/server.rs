@@ -49,6 +49,7 @@ pub struct Mainline {
 pub struct Usage {
     pub cpu_seconds: f64,
     pub peak_bytes: u64,
+    pub written_bytes: u64,
 }
 
 /// How much of the host's processor a server gets.
@@ -139,8 +140,10 @@ impl Server {
         // See proc_pid_stat(5): utime and stime are the 12th and 13th fields after the name.
         let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
         let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
-        let peak_kib: u64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+        let field =
+            |text: &str, name| text.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok();
+        let (peak_kib, written_bytes) = (field(&status, "VmHWM:")?, field(&read("io")?, "\nwrite_bytes:")?);
         let cpu_seconds = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
-        Some(Usage { cpu_seconds, peak_bytes: peak_kib << 10 })
+        Some(Usage { cpu_seconds, peak_bytes: peak_kib << 10, written_bytes })
     }
 }

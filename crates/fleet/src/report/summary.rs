@@ -66,6 +66,7 @@ pub(super) struct Ratios {
 pub(super) struct Cost {
     pub cpu_seconds: Spread,
     pub peak_memory_bytes: Spread,
+    pub written_bytes: Spread,
 }
 
 impl Summary {
@@ -184,6 +185,7 @@ fn cost(accounts: &Accounts) -> Cost {
     let usages = || accounts.values().map(|account| account.usage.values());
     Cost {
         cpu_seconds: spread(usages().map(|usages| usages.map(|usage| usage.cpu_seconds).sum())),
+        written_bytes: spread(usages().map(|usages| usages.map(|usage| usage.written_bytes as f64).sum())),
         peak_memory_bytes: spread(
             usages().map(|usages| usages.map(|usage| usage.peak_bytes).max().unwrap_or(0) as f64),
         ),

@@ -6,7 +6,7 @@ use super::Summary;
 
 type Cell = fn(&Summary) -> String;
 
-const ROWS: [(&str, Cell); 20] = [
+const ROWS: [(&str, Cell); 21] = [
     ("night", |s| s.night.to_string()),
     ("vans present", |s| s.vans.to_string()),
     ("fault", |s| s.fault.to_possible_value().map(|fault| fault.get_name().to_owned()).unwrap_or_default()),
@@ -23,6 +23,7 @@ const ROWS: [(&str, Cell); 20] = [
     ("van peak MB, median / worst", |s| {
         pair(s.van.peak_memory_bytes.median / 1e6, s.van.peak_memory_bytes.worst / 1e6, 0)
     }),
+    ("median van's MB written to disk", |s| figure(s.van.written_bytes.median / 1e6, 0)),
     ("busiest depot's CPU (s)", |s| figure(s.depot.cpu_seconds.worst, 2)),
     ("largest depot's peak MB", |s| figure(s.depot.peak_memory_bytes.worst / 1e6, 0)),
     ("runner's own lag (s)", |s| figure(s.runner_lag_seconds, 2)),
