@@ -41,8 +41,9 @@ impl Contest {
     }
 
     pub fn update_by(&self, sight: &Sight, writer: CommitId) -> Result<Update> {
-        if let Some(write) = self.writes.iter().find(|write| write.commit == writer) {
-            return Ok(write.update.clone());
+        // Commits nearly always come in the order of their ids, and a miss only costs a read.
+        if let Ok(index) = self.writes.binary_search_by_key(&writer, |write| write.commit) {
+            return Ok(self.writes[index].update.clone());
         }
         let (change, key) = (sight.commit(writer)?.change, self.key().clone());
         let (old, new) =

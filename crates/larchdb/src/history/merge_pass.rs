@@ -9,11 +9,11 @@ use super::latest_writes::Contest;
 use super::writes::{Part, batches_of_writes};
 use super::{HeldCommit, Run, Sight, State, Version, Writers};
 use crate::Result;
-use crate::streams::map_if_shared;
+use crate::streams::{BATCH_WEIGHT, map_if_shared};
 
-/// A conflict can hold far more than the writes that were read for it. What is left of a part beyond this
-/// weight is settled only as the writer takes it.
-const SETTLED_AHEAD: usize = 1 << 20;
+/// A conflict can hold far more than the writes that were read for it. A batch's parts share this weight,
+/// and whatever is left of one is settled only as the writer takes it.
+const SETTLED_AHEAD: usize = 4 * BATCH_WEIGHT;
 const PAGES_PER_WRITE: usize = 4096;
 
 /// `version` with the keys that `commits` wrote as `settle` decides, given their contests in ascending
@@ -27,7 +27,7 @@ pub fn merge_writes<States: Iterator<Item = Result<(Bytes, State)>> + Send>(
     settle: impl Fn(&[Bytes], Vec<Contest>) -> Result<States> + Sync,
 ) -> Result<Version> {
     let session = sight.session;
-    let settle_part = |part: Part, run: Option<&Run>| -> Result<_> {
+    let settle_part = |part: Part, run: Option<&Run>, room: usize| -> Result<_> {
         let pages = run.map(|run| run.pages_of(&part)).unwrap_or_default();
         let mut contests = Contest::among(part);
         let keys = contests.iter().map(|contest| contest.key().clone()).collect_vec();
@@ -39,7 +39,7 @@ pub fn merge_writes<States: Iterator<Item = Result<(Bytes, State)>> + Send>(
             .zip(were_open)
             .map(|(settled, was_open)| settled.map(|(key, state)| (key, state, was_open.is_some())));
         let (mut ahead, mut weight) = (Vec::with_capacity(keys.len()), 0);
-        while weight < SETTLED_AHEAD
+        while weight < room
             && let Some(settled) = rest.next().transpose()?
         {
             weight += settled.1.weight();
@@ -51,7 +51,8 @@ pub fn merge_writes<States: Iterator<Item = Result<(Bytes, State)>> + Send>(
     let mut pages: Vec<Edit> = Vec::new();
     let batches = batches_of_writes(session, commits).map(|parts| {
         let (parts, index) = (parts?, run.as_deref());
-        let settled = map_if_shared(true, parts, |part| settle_part(part, index))?;
+        let room = SETTLED_AHEAD / parts.len().max(1);
+        let settled = map_if_shared(true, parts, |part| settle_part(part, index, room))?;
         let (new_pages, states): (Vec<_>, Vec<_>) = settled.into_iter().unzip();
         pages.extend(new_pages.into_iter().flatten());
         if let Some(run) = run.as_mut().filter(|_| pages.len() >= PAGES_PER_WRITE) {

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{State, conflict_entry};
 use crate::Result;
-use crate::streams::{BATCH_WEIGHT, join};
+use crate::streams::join;
+
+/// Conflicts are written whenever this much has gathered, while the contents' writer has work in hand.
+const CONFLICTS_PER_WRITE: usize = 4 << 20;
 
 /// Contents with their open conflicts. A conflicted key holds its provisional value in `contents`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -214,7 +217,7 @@ impl ConflictWriter {
             self.weight += key.len() + state.weight();
             self.entries.push(Edit { key: key.clone(), value: new });
         }
-        if self.weight > BATCH_WEIGHT { self.flush(nodes) } else { Ok(()) }
+        if self.weight > CONFLICTS_PER_WRITE { self.flush(nodes) } else { Ok(()) }
     }
 
     fn flush(&mut self, nodes: &dyn Nodes) -> Result<()> {

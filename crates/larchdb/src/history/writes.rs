@@ -13,7 +13,7 @@ use crate::Result;
 use crate::streams::{BATCH_WEIGHT, map_if_shared};
 
 /// A part is one thread's task. Less work than one part stays on the caller's thread.
-const WRITES_PER_PART: usize = 1024;
+const WRITES_PER_PART: usize = 256;
 /// Each read of a change starts at its roots, so it should cover several leaves.
 const LEAST_QUOTA: usize = 32 << 10;
 
@@ -58,6 +58,7 @@ fn next_batch(nodes: &dyn Nodes, cursors: &mut Vec<Cursor>, is_shared: bool) -> 
         map_if_shared(is_shared, low, |cursor| cursor.read_ahead(nodes))?;
         // Every commit has been read up to here.
         let end = cursors.iter().filter_map(Cursor::read_up_to).min().cloned();
+        writes.reserve(cursors.iter().map(|cursor| cursor.ahead.len()).sum());
         weight += cursors.iter_mut().map(|cursor| cursor.take(end.as_ref(), &mut writes)).sum::<usize>();
         cursors.retain(|cursor| cursor.unread.is_some() || !cursor.ahead.is_empty());
     }
@@ -119,7 +120,8 @@ impl Cursor<'_> {
     /// Moves the writes up to `end` into `writes`, and returns their weight.
     fn take(&mut self, end: Option<&Bytes>, writes: &mut Vec<Write>) -> usize {
         let before = self.weight;
-        while let Some(update) = self.ahead.pop_front_if(|update| end.is_none_or(|end| update.key <= *end)) {
+        let count = self.ahead.partition_point(|update| end.is_none_or(|end| update.key <= *end));
+        for update in self.ahead.drain(..count) {
             self.weight -= update.weight();
             writes.push(Write { position: self.position, commit: self.held.id, update });
         }
