@@ -39,7 +39,7 @@ mean 640,000 questions.
 A single tree from key to writers would take as many scattered updates as mainline itself, and double a depot's
 work. Instead each step writes one immutable run, in the same sorted pass that merges it. A commit probes only
 the runs that hold commits it had not seen: at most a night's worth for a van that syncs nightly. The price is
-a key's history, which probes every run.
+a key's history, which probes every run. [merging-on-all-cores.md](merging-on-all-cores.md) gives the form of a run.
 
 ## Changes as two sparse versions
 
@@ -58,7 +58,11 @@ free when both ends hold the base.
   everything the crew did later, so old values come back as conflicts. A depot now indexes commits by author and
   point in history, and tells the van of the twin before it seals. Telling a save made before the copy from one
   made after the restore, in general, takes information for each save, which is what folding exists to avoid.
-  That case is left as a reported conflict.
+  That case is left as a reported conflict, and no rule on what is stored can do better. Take a key that the original
+  committed as `b`, and that the restored van holds as an unsealed `a`. If `a` was saved before the copy, `b` replaced it.
+  If it was saved after the restore, the two are concurrent. The commit and the van's trees are the same in both cases, and
+  only clocks differ, which may be wrong. Noticing the restore, by a file's identity say, is not enough either: a moved
+  directory looks the same, and a twin made from an older copy has not seen its saves. A wrong guess would drop a save silently.
 - **Write-off lost a commit that was not lost.** A van that held the commit in its own mainline moved to the
   depot's, where it was written off, and never offered it again. The first test of write-off caught it. A van now
   puts such a commit back in its inbox.
