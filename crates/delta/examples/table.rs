@@ -16,7 +16,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use larch_delta::Effort;
 use larch_workload::Kind;
-use support::{Case, Entries, assorted, formats, held_out, ranges, records};
+use support::{Case, Entries, assorted, formats, held_out, ranges, records, repeats};
 
 const EDITS: usize = 10_000;
 
@@ -78,7 +78,9 @@ fn rows() -> Vec<Row> {
     for (name, records) in held_out::SHAPES {
         add(&format!("held out: {name}"), Box::new(move || records.case(EDITS)));
     }
-    add("blobs from a pool, empty base", Box::new(|| assorted::POOLED.import(50_000)));
+    for (name, records, count) in repeats::SHAPES {
+        add(&format!("imported: {name}"), Box::new(move || records.import(count)));
+    }
     rows
 }
 

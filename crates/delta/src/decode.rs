@@ -4,7 +4,8 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::{Difference, Nodes, Tree};
 
-use crate::block::{self, BLOCK_WEIGHT, Header};
+use crate::block::{self, BLOCK_WEIGHT, Header, Method};
+use crate::chain::{self, Part, REACH};
 use crate::error::require;
 use crate::{Result, by_windows, each_block};
 
@@ -20,27 +21,38 @@ pub fn decode<'a>(
     base: Tree,
     blocks: impl Iterator<Item = Result<Bytes>> + 'a,
 ) -> impl Iterator<Item = Result<Difference>> + 'a {
-    let mut blocks = blocks.fuse();
-    let mut last_key: Option<Bytes> = None;
+    let mut parts = blocks.map_ok(chain::parts).flatten_ok().map(Result::flatten).fuse();
+    let (mut last_key, mut earlier): (Option<Bytes>, _) = (None, Vec::new());
     by_windows(move || {
-        let decoded = each_block(&window(&mut blocks)?, |block| block::decode(nodes, base, block));
-        let decoded: Vec<Vec<Difference>> = decoded.into_iter().try_collect()?;
-        for changes in &decoded {
+        let window = window(&mut parts)?;
+        let is_linked =
+            |part: &Part| matches!(Header::of(&part.bytes), Ok(Header { method: Method::LinkedRows, .. }));
+        let alone = each_block(&window, |part| {
+            (!is_linked(part)).then(|| block::decode(nodes, base, &part.bytes, &[]))
+        });
+        let mut decoded = Vec::new();
+        for (part, changes) in window.iter().zip(alone) {
+            let changes = changes.unwrap_or_else(|| block::decode(nodes, base, &part.bytes, &earlier))?;
             let first_key = changes.first().map(|change| &change.key);
             require(last_key.as_ref() < first_key, "blocks are out of order")?;
             last_key = changes.last().map(|change| change.key.clone());
+            earlier = match part.is_followed {
+                true => chain::recent_text(&earlier, std::slice::from_ref(&changes), REACH),
+                false => Vec::new(),
+            };
+            decoded.push(changes);
         }
         Ok(decoded)
     })
     .flatten_ok()
 }
 
-fn window(blocks: &mut impl Iterator<Item = Result<Bytes>>) -> Result<Vec<Bytes>> {
+fn window(parts: &mut impl Iterator<Item = Result<Part>>) -> Result<Vec<Part>> {
     let (mut window, mut weight) = (Vec::new(), 0);
-    for block in blocks {
-        let block = block?;
-        weight += Header::of(&block)?.weight_limit().max(BLOCK_WEIGHT);
-        window.push(block);
+    for part in parts {
+        let part = part?;
+        weight += Header::of(&part.bytes)?.weight_limit().max(BLOCK_WEIGHT);
+        window.push(part);
         // Asking rayon anything starts its threads, which a lone block must not do.
         if window.len() > 1 && weight >= rayon::current_num_threads().min(MOST_AT_ONCE) * BLOCK_WEIGHT {
             break;

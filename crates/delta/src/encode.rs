@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
-use larch_tree::{Difference, Edit, Nodes, Tree};
+use larch_tree::{Difference, Edit, Nodes, Tree, Value};
 
-use crate::block::{self, BLOCK_WEIGHT, weight_of};
-use crate::sites::{Action, Step};
+use crate::block::{BLOCK_WEIGHT, Budget, weight_of};
+use crate::chain::{Chainer, REACH, recent_text};
+use crate::contest::Contest;
+use crate::sites::{self, Action, Step};
 use crate::sources::{Fingerprints, Sources};
-use crate::{Effort, Result, by_windows, each_block};
+use crate::{Effort, Error, Result, by_windows, each_block};
 
 /// Sources are found within a window, so it is fixed: the bytes must not depend on the core count.
 const WINDOW_WEIGHT: usize = 16 * BLOCK_WEIGHT;
@@ -24,35 +26,61 @@ pub fn encode<'a>(
 ) -> impl Iterator<Item = Result<Bytes>> + 'a {
     let mut cutter = Cutter { changes: changes.fuse(), held: None, last_key: None };
     let mut sources = Sources::default();
+    let (mut chainer, mut earlier) = (Chainer::default(), Vec::new());
     by_windows(move || {
-        let window = cutter.window()?;
-        let outlines = each_block(&window, |changes| outline(nodes, base, changes));
-        let mut outlines: Vec<Vec<_>> = outlines.into_iter().try_collect()?;
-        sources.bound_memory();
-        outlines.iter().flatten().for_each(|(step, fingerprints)| sources.remember(*step, fingerprints));
-        for ((step, fingerprints), change) in izip!(outlines.iter_mut().flatten(), window.iter().flatten()) {
-            sources.assign(step, change, fingerprints);
+        loop {
+            let window = cutter.window()?;
+            let steps = plan(nodes, base, &window, &mut sources)?;
+            let encoded = each_block(&steps.iter().enumerate().collect_vec(), |&(index, steps)| {
+                let changes = &window[index];
+                let scale = changes.iter().map(weight_of).sum::<usize>().next_power_of_two().ilog2();
+                let sites = sites::read(nodes, base, steps, changes, &mut Budget::new(1 << scale))?;
+                Contest { steps, sites: &sites, changes, scale }
+                    .run(effort, |most| recent_text(&earlier, &window[..index], most))
+            });
+            encoded.into_iter().try_for_each(|encodings| encodings.map(|it| chainer.push(it)))?;
+            let may_link = effort == Effort::Strong && cutter.held.is_some();
+            earlier = recent_text(&earlier, &window, if may_link { REACH } else { 0 });
+            let blocks = chainer.take(!may_link);
+            if !blocks.is_empty() || !may_link {
+                return Ok(blocks);
+            }
         }
-        let steps =
-            outlines.into_iter().map(|outline| outline.into_iter().map(|(step, _)| step).collect_vec());
-        let blocks = izip!(window, steps).collect_vec();
-        let encoded =
-            each_block(&blocks, |(changes, steps)| block::encode(nodes, base, changes, steps, effort));
-        encoded.into_iter().collect()
     })
 }
 
+/// The steps of each block of a window.
+fn plan(
+    nodes: &dyn Nodes,
+    base: Tree,
+    window: &[Vec<Difference>],
+    sources: &mut Sources,
+) -> Result<Vec<Vec<Step>>> {
+    let outlines = each_block(window, |changes| outline(nodes, base, changes));
+    let mut outlines: Vec<Vec<_>> = outlines.into_iter().try_collect()?;
+    sources.bound_memory();
+    outlines.iter().flatten().for_each(|(step, fingerprints)| sources.remember(*step, fingerprints));
+    for ((step, fingerprints), change) in izip!(outlines.iter_mut().flatten(), window.iter().flatten()) {
+        sources.assign(step, change, fingerprints);
+    }
+    Ok(outlines.into_iter().map(|outline| outline.into_iter().map(|(step, _)| step).collect()).collect())
+}
+
+/// Finds each change in the base, and checks that it was made there.
 fn outline(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<(Step, Fingerprints)>> {
     let keys: Vec<Bytes> = changes.iter().map(|change| change.key.clone()).collect();
-    let step = |(rank, change): (u64, &Difference)| {
+    let step = |((rank, stored), change): ((u64, Option<Value>), &Difference)| {
+        if stored.map(|value| value.load(nodes)).transpose()? != change.old {
+            return Err(Error::WrongBase);
+        }
         let action = match (&change.old, &change.new) {
             (None, _) => Action::Insert,
             (_, None) => Action::Delete,
             _ => Action::Update,
         };
-        (Step { rank, action, source: rank }, Fingerprints::of(change))
+        Ok((Step { rank, action, source: rank }, Fingerprints::of(change)))
     };
-    Ok(base.ranks(nodes, &keys)?.into_iter().zip(changes).map(step).collect())
+    base.ranks_and_values(nodes, &keys)?.into_iter().zip(changes).map(step).collect()
 }
 
 struct Cutter<I> {

@@ -8,6 +8,8 @@
 //! decoded change gives.
 
 mod block;
+mod chain;
+mod contest;
 mod decode;
 mod encode;
 mod error;

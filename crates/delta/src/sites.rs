@@ -1,7 +1,7 @@
 //! Where edits fall in the base, and what both ends can read there.
 
 use bytes::Bytes;
-use larch_tree::{Difference, Nodes, Tree};
+use larch_tree::{Difference, Nodes, Tree, Value};
 
 use crate::block::{BLOCK_WEIGHT, Budget};
 use crate::error::require;
@@ -98,14 +98,6 @@ impl Site {
             (self.key, self.value) = (key.clone(), value.clone());
         }
     }
-
-    /// Whether the base bears out what `change` says was there.
-    pub fn suits(&self, change: &Difference) -> bool {
-        match self.action.adds_key() {
-            true => self.above.as_ref() != Some(&change.key),
-            false => self.key == change.key && Some(&self.value) == change.old.as_ref(),
-        }
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -133,16 +125,31 @@ fn needs(steps: &[Step], base_length: u64) -> Vec<(u64, usize, Need)> {
 }
 
 /// Reads the site of each step. The values that the edits will hold are charged to `budget`.
-pub fn read(nodes: &dyn Nodes, base: Tree, steps: &[Step], budget: &mut Budget) -> Result<Vec<Site>> {
+///
+/// An encoder gives its checked `changes`, whose entries then need not be read again.
+pub fn read(
+    nodes: &dyn Nodes,
+    base: Tree,
+    steps: &[Step],
+    changes: &[Difference],
+    budget: &mut Budget,
+) -> Result<Vec<Site>> {
     let needs = needs(steps, base.len());
     require(needs.last().is_none_or(|need| need.0 < base.len()), "a rank is beyond the base")?;
     let mut sites: Vec<Site> =
         steps.iter().map(|step| Site { action: step.action, ..Site::default() }).collect();
     let by_rank: Vec<_> = needs.chunk_by(|a, b| a.0 == b.0).collect();
+    let known = |needs: &[(u64, usize, Need)]| {
+        let change = changes.get(needs.iter().find(|need| need.2 == Need::Edited)?.1)?;
+        Some((change.key.clone(), Value::Small(change.old.clone()?)))
+    };
     let mut room_for_neighbours = BLOCK_WEIGHT;
     for by_rank in by_rank.chunks(RANKS_AT_ONCE) {
-        let ranks: Vec<u64> = by_rank.iter().map(|needs| needs[0].0).collect();
-        for (needs, (key, stored)) in by_rank.iter().zip(base.select_entries(nodes, &ranks)?) {
+        let unknown = by_rank.iter().filter(|needs| known(needs).is_none());
+        let ranks: Vec<u64> = unknown.map(|needs| needs[0].0).collect();
+        let mut entries = base.select_entries(nodes, &ranks)?.into_iter();
+        for needs in by_rank {
+            let Some((key, stored)) = known(needs).or_else(|| entries.next()) else { break };
             let holders = needs.iter().filter(|need| matches!(need.2, Need::Edited | Need::Source)).count();
             budget.spend(stored.len().saturating_mul(holders))?;
             let is_example =

@@ -5,7 +5,7 @@ mod support;
 use anyhow::Result;
 use larch_delta::Effort;
 use larch_workload::Kind;
-use support::{Case, assorted, formats, ranges, records};
+use support::{Case, assorted, formats, ranges, records, repeats};
 
 fn ratio(case: &Case, effort: Effort) -> Result<f64> {
     Ok(case.round_trip(effort)? as f64 / case.raw().len() as f64)
@@ -33,6 +33,15 @@ fn no_shape_of_records_is_larger_than_under_zstd() -> Result<()> {
             assert!(case.round_trip(Effort::Strong)? <= zstd + zstd * 3 / 100, "shape {index}");
         }
     }
+    Ok(())
+}
+
+#[test]
+fn what_repeats_across_blocks_is_sent_once() -> Result<()> {
+    // 160 MB is more than the encoder holds at once.
+    let case = repeats::ONE_BLOB.import(4000)?;
+    let size = case.round_trip(Effort::Strong)?;
+    assert!(size < 2 * 40_000, "{size} bytes");
     Ok(())
 }
 

@@ -8,11 +8,15 @@ use larch_delta::{Effort, Error};
 use larch_tree::{Edit, MAX_VALUE};
 use larch_workload::Random;
 use support::records::random_bytes;
-use support::{Case, awkward, ranges, records};
+use support::{Case, awkward, ranges, records, repeats};
+
+const CHAIN: u8 = 3;
 
 /// Returns whether the block decoded.
 fn check(case: &Case, block: Vec<u8>) -> Result<bool> {
-    let scale = block.first().map_or(0, |header| header & 31);
+    let header = block.first().copied().unwrap_or(0);
+    // A chain states no size: its parts do.
+    let most = if header >> 5 == CHAIN { usize::MAX } else { 1 << (header & 31) };
     let changes = match case.decode(&[block.into()]) {
         Err(Error::Malformed(_) | Error::UnknownMethod(_)) => return Ok(false),
         other => other?,
@@ -24,7 +28,7 @@ fn check(case: &Case, block: Vec<u8>) -> Result<bool> {
         size += change.key.len() + change.old.iter().chain(&change.new).map(Bytes::len).sum::<usize>();
         Edit::from(change).check()?;
     }
-    assert!(size <= 1 << scale);
+    assert!(size <= most);
     Ok(true)
 }
 
@@ -63,12 +67,30 @@ fn mutated_blocks() -> Result<()> {
 }
 
 #[test]
+fn damaged_chains() -> Result<()> {
+    let case = repeats::ONE_BLOB.import(250)?;
+    let chain = case.encode(Effort::Strong)?.remove(0).to_vec();
+    assert!(chain[0] >> 5 == CHAIN && check(&case, chain.clone())?);
+    let random = &mut Random::new(1);
+    for _ in 0..support::seeds(30) {
+        // The linked part is the last few hundred bytes.
+        let (head, tail) = chain.split_at(chain.len() - 400);
+        check(&case, [head, &damage(random, tail)].concat())?;
+    }
+    let (empty, nested) = (vec![CHAIN << 5], vec![CHAIN << 5, 1, CHAIN << 5]);
+    for block in [empty, nested, chain[..chain.len() - 1].to_vec(), [&chain[..], &chain[1..]].concat()] {
+        assert!(!check(&case, block)?);
+    }
+    Ok(())
+}
+
+#[test]
 fn random_blocks() -> Result<()> {
     let case = records::CSV.case(100)?;
     let random = &mut Random::new(1);
     for _ in 0..support::seeds(3000) {
         let (method, scale, length) =
-            (random.below(3) << 5, random.pick(&[7, 12, 12, 16, 16, 28]), random.below(300));
+            (random.below(5) << 5, random.pick(&[7, 12, 12, 16, 16, 28]), random.below(300));
         let streams = random.pick(&[0, 0, 0xff, 0x33]);
         check(
             &case,

@@ -11,9 +11,9 @@ use std::io::Write;
 use anyhow::Result;
 use bytes::Bytes;
 use larch_delta::Effort;
-use support::{Case, assorted, awkward, formats, records};
+use support::{Case, assorted, awkward, formats, records, repeats};
 
-const FIXTURE: &str = "tests/golden/methods-0-to-2.postcard";
+const FIXTURE: &str = "tests/golden/methods-0-to-4.postcard";
 
 fn cases() -> Result<Vec<(Case, Effort)>> {
     let mut cases =
@@ -29,6 +29,7 @@ fn cases() -> Result<Vec<(Case, Effort)>> {
         cases.push((awkward::case(seed)?, if seed % 4 == 0 { Effort::Fast } else { Effort::Strong }));
     }
     cases.push((records::KEYS_IN_VALUES.import(40)?, Effort::Strong));
+    cases.push((repeats::ONE_BLOB.import(250)?, Effort::Strong));
     Ok(cases)
 }
 
@@ -39,7 +40,8 @@ fn every_method() -> Result<()> {
         assert!(case.decode(blocks)? == case.changes, "case {index}");
     }
     let methods: BTreeSet<u8> = stored.iter().flatten().map(|block| block[0] >> 5).collect();
-    assert_eq!(methods, [0, 1, 2].into());
+    // Method 4 occurs only inside method 3.
+    assert_eq!(methods, [0, 1, 2, 3].into());
     Ok(())
 }
 

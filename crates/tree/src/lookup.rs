@@ -45,6 +45,20 @@ impl Tree {
         look_up(nodes, root, sorted_keys, |leaf, first_rank, key| first_rank + leaf.lower_bound(key) as u64)
     }
 
+    /// [`ranks`](Self::ranks) and [`get_many_unloaded`](Self::get_many_unloaded) in one pass.
+    pub fn ranks_and_values(
+        self,
+        nodes: &dyn Nodes,
+        sorted_keys: &[Bytes],
+    ) -> Result<Vec<(u64, Option<Value>)>> {
+        let Some(root) = self.top()? else { return Ok(vec![(0, None); sorted_keys.len()]) };
+        look_up(nodes, root, sorted_keys, |leaf, first_rank, key| {
+            let index = leaf.lower_bound(key);
+            let is_found = index < leaf.entry_count() && leaf.key(index) == key;
+            (first_rank + index as u64, is_found.then(|| Value::copied_from(leaf, index)))
+        })
+    }
+
     /// The keys and values at ascending ranks, which count from 0.
     pub fn select_many(self, nodes: &dyn Nodes, sorted_ranks: &[u64]) -> Result<Vec<(Bytes, Bytes)>> {
         let entries = self.select_entries(nodes, sorted_ranks)?;

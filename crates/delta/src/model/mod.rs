@@ -76,7 +76,7 @@ pub fn read(
         (Predictor::new(Coder::reading(coded), scale), Aside::Reading(streams.reader()));
     let budget = &mut Budget::new(1 << scale);
     let steps = outline::code(&mut predictor, &[], budget)?;
-    let sites = sites::read(nodes, base, &steps, budget)?;
+    let sites = sites::read(nodes, base, &steps, &[], budget)?;
     let changes = code_edits(&mut predictor, &mut aside, &sites, &[], scale, budget)?;
     require(matches!(aside, Aside::Reading(reader) if reader.is_finished()), "a stream has bytes left over")?;
     Ok(changes)

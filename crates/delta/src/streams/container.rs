@@ -3,17 +3,10 @@
 //! A byte says which streams are present. Each then has its length and whether it is compressed,
 //! its compressed length if so, and its bytes.
 
-use zstd::zstd_safe::CParameter;
-
+use super::frames::{Search, compress, decompress};
 use crate::error::require;
-use crate::{Effort, Error, Result};
+use crate::{Error, Result};
 
-/// Every zstd frame starts with this, so it is left out.
-const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
-const SHORTEST_TO_COMPRESS: usize = 24;
-const SHORTEST_FOR_STRONG_LEVEL: usize = 200;
-const FAST_LEVEL: i32 = 3;
-const STRONG_LEVEL: i32 = 19;
 const COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
@@ -40,10 +33,11 @@ impl Streams {
         put_varint(&mut self.0[stream as usize], number);
     }
 
-    pub fn pack(&self, effort: Effort, block: &mut Vec<u8>) -> Result<()> {
+    pub fn pack(&self, search: Search, earlier: &[u8], block: &mut Vec<u8>) -> Result<()> {
         block.push(self.0.iter().rev().fold(0, |present, bytes| present << 1 | u8::from(!bytes.is_empty())));
-        for bytes in self.0.iter().filter(|bytes| !bytes.is_empty()) {
-            let frame = compress(bytes, effort).map_err(|error| Error::Other(error.into()))?;
+        for (index, bytes) in self.0.iter().enumerate().filter(|(_, bytes)| !bytes.is_empty()) {
+            let frame = compress(bytes, earlier_for(index, earlier), search)
+                .map_err(|error| Error::Other(error.into()))?;
             put_varint(block, (bytes.len() as u64) << 1 | u64::from(frame.is_some()));
             if let Some(frame) = &frame {
                 put_varint(block, frame.len() as u64);
@@ -54,10 +48,11 @@ impl Streams {
     }
 
     /// Returns the streams, which may hold `room` bytes in all, and what follows them.
-    pub fn unpack(mut block: &[u8], mut room: usize) -> Result<(Streams, &[u8])> {
+    pub fn unpack<'a>(mut block: &'a [u8], earlier: &[u8], mut room: usize) -> Result<(Streams, &'a [u8])> {
         let mut streams = Streams::default();
         let present = take(&mut block, 1)?[0];
-        for (_, bytes) in streams.0.iter_mut().enumerate().filter(|(index, _)| present >> index & 1 == 1) {
+        for (index, bytes) in streams.0.iter_mut().enumerate().filter(|(index, _)| present >> index & 1 == 1)
+        {
             let tagged = take_size(&mut block)?;
             let length = tagged >> 1;
             room = room.checked_sub(length).ok_or(Error::Malformed("a stream is too long"))?;
@@ -65,10 +60,8 @@ impl Streams {
                 *bytes = take(&mut block, length)?.to_vec();
                 continue;
             }
-            let packed = take_size(&mut block)?;
-            let frame = [&ZSTD_MAGIC, take(&mut block, packed)?].concat();
-            *bytes = zstd::bulk::decompress(&frame, length).unwrap_or_default();
-            require(bytes.len() == length, "a stream does not decompress")?;
+            *bytes = decompress(take_sized(&mut block)?, earlier_for(index, earlier), length)
+                .ok_or(Error::Malformed("a stream does not decompress"))?;
         }
         Ok((streams, block))
     }
@@ -78,26 +71,9 @@ impl Streams {
     }
 }
 
-/// The frame for `bytes`, if it is shorter than they are.
-fn compress(bytes: &[u8], effort: Effort) -> std::io::Result<Option<Vec<u8>>> {
-    if bytes.len() < SHORTEST_TO_COMPRESS {
-        return Ok(None);
-    }
-    let mut frame = frame_at(FAST_LEVEL, bytes)?;
-    let is_noise = frame.len() > bytes.len() - bytes.len() / 128;
-    if effort == Effort::Strong && bytes.len() >= SHORTEST_FOR_STRONG_LEVEL && !is_noise {
-        frame = std::cmp::min_by_key(frame, frame_at(STRONG_LEVEL, bytes)?, Vec::len);
-    }
-    Ok((frame.len() + 2 < bytes.len()).then_some(frame))
-}
-
-fn frame_at(level: i32, bytes: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut compressor = zstd::bulk::Compressor::new(level)?;
-    compressor.set_parameter(CParameter::ContentSizeFlag(false))?;
-    compressor.set_parameter(CParameter::WindowLog(23))?;
-    let mut frame = compressor.compress(bytes)?;
-    frame.drain(..ZSTD_MAGIC.len());
-    Ok(frame)
+/// Only whole values refer to the text of earlier blocks.
+fn earlier_for(stream: usize, earlier: &[u8]) -> &[u8] {
+    if stream == Stream::Wholes as usize { earlier } else { &[] }
 }
 
 /// The unread part of each stream.
@@ -125,7 +101,7 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn put_varint(bytes: &mut Vec<u8>, mut number: u64) {
+pub fn put_varint(bytes: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         bytes.push(number as u8 | 0x80);
         number >>= 7;
@@ -135,6 +111,12 @@ fn put_varint(bytes: &mut Vec<u8>, mut number: u64) {
 
 fn take<'a>(bytes: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {
     bytes.split_off(..length).ok_or(Error::Malformed("a block is cut short"))
+}
+
+/// The bytes that follow their length.
+pub fn take_sized<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
+    let length = take_size(bytes)?;
+    take(bytes, length)
 }
 
 fn take_varint(bytes: &mut &[u8]) -> Result<u64> {

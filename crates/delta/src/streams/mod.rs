@@ -2,12 +2,14 @@
 
 mod container;
 pub mod copies;
+mod frames;
 mod patch;
 
 use bytes::Bytes;
 use larch_tree::{Difference, Nodes, Tree};
 
-pub use container::{Reader, Stream, Streams};
+pub use container::{Reader, Stream, Streams, put_varint, take_sized};
+pub use frames::Search;
 
 use crate::block::Budget;
 use crate::error::require;
@@ -71,7 +73,7 @@ pub fn read(
     let steps = read_steps(&mut reader, budget)?;
     let mut trail = KeyTrail::default();
     let mut changes = Vec::with_capacity(steps.len());
-    for site in &sites::read(nodes, base, &steps, budget)? {
+    for site in &sites::read(nodes, base, &steps, &[], budget)? {
         let key = match site.action.adds_key() {
             true => read_key(&mut reader, &trail, site, layout)?.into(),
             false => site.key.clone(),

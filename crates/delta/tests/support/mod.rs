@@ -7,6 +7,7 @@ pub mod formats;
 pub mod held_out;
 pub mod ranges;
 pub mod records;
+pub mod repeats;
 
 use std::collections::BTreeMap;
 

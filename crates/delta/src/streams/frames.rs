@@ -1,0 +1,68 @@
+//! One stream under zstd, which may refer to earlier bytes that both ends hold.
+
+use std::cmp::min_by_key;
+use std::io;
+
+use zstd::zstd_safe::{self, CCtx, CParameter, DCtx};
+
+/// Every zstd frame starts with this, so it is left out.
+const MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+const SHORTEST_TO_COMPRESS: usize = 24;
+const SHORTEST_FOR_BEST_SEARCH: usize = 200;
+/// In less than this, the near search misses little.
+const SHORTEST_FOR_FAR_SEARCH: usize = 16 << 10;
+
+/// How hard to look for repeats. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Search {
+    /// Level 3, which forgets quickly and hurries over noise.
+    Near,
+    /// Level 3 with an index of the whole window.
+    Far,
+    /// Level 19, unless the others found only noise.
+    Best,
+}
+
+/// The frame for `bytes`, if it is shorter than they are.
+pub fn compress(bytes: &[u8], earlier: &[u8], search: Search) -> io::Result<Option<Vec<u8>>> {
+    if bytes.len() < SHORTEST_TO_COMPRESS {
+        return Ok(None);
+    }
+    let mut frame = frame_by(Search::Near, bytes, earlier)?;
+    if search >= Search::Far && earlier.len() + bytes.len() >= SHORTEST_FOR_FAR_SEARCH {
+        frame = min_by_key(frame, frame_by(Search::Far, bytes, earlier)?, Vec::len);
+    }
+    let is_noise = frame.len() > bytes.len() - bytes.len() / 128;
+    if search == Search::Best && bytes.len() >= SHORTEST_FOR_BEST_SEARCH && !is_noise {
+        frame = min_by_key(frame, frame_by(Search::Best, bytes, earlier)?, Vec::len);
+    }
+    Ok((frame.len() + 2 < bytes.len()).then_some(frame))
+}
+
+fn frame_by(search: Search, bytes: &[u8], earlier: &[u8]) -> io::Result<Vec<u8>> {
+    use CParameter::*;
+    let settings: &[CParameter] = match search {
+        Search::Near => &[CompressionLevel(3)],
+        Search::Far => {
+            &[CompressionLevel(3), EnableLongDistanceMatching(true), LdmMinMatch(16), LdmHashRateLog(5)]
+        }
+        Search::Best => &[CompressionLevel(19)],
+    };
+    let failure = |code| io::Error::other(zstd_safe::get_error_name(code));
+    let mut context = CCtx::create();
+    for &setting in [ContentSizeFlag(false), WindowLog(23)].iter().chain(settings) {
+        context.set_parameter(setting).map_err(failure)?;
+    }
+    context.ref_prefix(earlier).map_err(failure)?;
+    let mut frame = Vec::with_capacity(zstd_safe::compress_bound(bytes.len()));
+    context.compress2(&mut frame, bytes).map_err(failure)?;
+    frame.drain(..MAGIC.len());
+    Ok(frame)
+}
+
+/// What `frame` holds, if that is `length` bytes. `earlier` must end as it did for `compress`.
+pub fn decompress(frame: &[u8], earlier: &[u8], length: usize) -> Option<Vec<u8>> {
+    let (mut context, mut bytes) = (DCtx::create(), Vec::with_capacity(length));
+    context.ref_prefix(earlier).ok()?;
+    (context.decompress(&mut bytes, &[&MAGIC, frame].concat()) == Ok(length)).then_some(bytes)
+}
