@@ -20,6 +20,7 @@ const RETIRED_BATCH: usize = 16;
 /// How many visits of the evicting hand a node can survive without a read.
 const MOST_CREDIT: u8 = 3;
 const CACHE_LINE: usize = 64;
+const PREFETCH_LINES: usize = 14;
 /// 2^64 over the golden ratio. Its multiples spread evenly.
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -190,9 +191,10 @@ impl Table {
         // Its fields span three cache lines.
         [0, 1].into_iter().for_each(|end| prefetch_index(std::slice::from_ref(&**node), end));
         if will_search {
-            (0..search_bytes.len() + CACHE_LINE - 1)
-                .step_by(CACHE_LINE)
-                .for_each(|at| prefetch_index(search_bytes, at));
+            // Rounds of one length, and mostly one round, leave no branch to mispredict.
+            for round in search_bytes.chunks(PREFETCH_LINES * CACHE_LINE) {
+                (0..PREFETCH_LINES).for_each(|line| prefetch_index(round, line * CACHE_LINE));
+            }
         }
         Some(Hit { node, pinned: PhantomData })
     }

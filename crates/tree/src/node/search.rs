@@ -184,11 +184,14 @@ fn head_of(bytes: &[u8], start: usize, end: usize) -> Head {
 fn partition(indexes: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
     // The outcome of each step is a coin toss, so a conditional move beats a branch.
     let (mut low, mut width) = (indexes.start, indexes.len());
-    while width > 1 {
+    let mut halve = || {
         let half = width / 2;
-        low = select_unpredictable(is_before(low + half - 1), low + half, low);
+        low = select_unpredictable(is_before(low + half), low + half, low);
         width -= half;
-    }
+        width > 1
+    };
+    (0..4).for_each(|_| _ = halve());
+    while halve() {}
     low + usize::from(is_before(low))
 }
 
