@@ -113,8 +113,8 @@ impl NodeCache {
             weight -= weigh(evicted);
         }
         shard.weight.0.store(weight + weigh(&node), Relaxed);
-        // A higher node lies on the way to more keys.
-        let credit = node.level() + 1;
+        // Bulk work floods the cache with the parents of leaves, which must not push out the few nodes above.
+        let credit = if node.level() > 1 { u8::MAX } else { 1 };
         table.insert(place, node, credit);
     }
 
