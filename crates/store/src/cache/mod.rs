@@ -1,5 +1,6 @@
 //! The nodes that are kept in memory, unpacked.
 
+mod slots;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,8 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use crossbeam_epoch::pin;
 use larch_tree::{Link, MAX_NODE, Node, Place, Value};
-use table::{Apart, Table, spread};
+use slots::spread;
+use table::{Apart, Table};
 
 /// Each has its own lock for writers, and an equal part of the room.
 const SHARDS: usize = 16;
