@@ -70,9 +70,14 @@ Each guard was taken out in turn, and a run of seeds from 0 was repeated.
 | A van never moves to a mainline that lacks its commits | 136 of 1,000 | `CommitsStay` |
 | History in the merge: a write passes if mainline holds its old value | 146 of 1,000 | `LatestWrites` 145, `OrderIsIrrelevant` 1 |
 | The log's fsync | 543 of 1,000 | `HeadsAreWhole` 516, `SavesSurvive` 15, `CommitsStay` 12 |
+| A bundle's last step waits for the end of the file | 3 of 2,000 | `BundlesDeliver` |
+| The check that a bundle ends where it should | 195 of 2,000 | `BundlesDeliver` |
+| A reply brings mainline to a van that is one commit behind | 30 of 2,000 | `BundlesDeliver` |
 | A van waits for two depots before it drops a change | 3 of 3,000 | `ChangesAreKept` |
 
-The last is a weak spot: few seeds get as far as a van dropping its own change while depots disagree.
+Bundles were added later, and their first 18,000 seeds found no bug.
+
+The last row is a weak spot: few seeds get as far as a van dropping its own change while depots disagree.
 
 ## Where the model was wrong
 

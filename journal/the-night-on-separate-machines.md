@@ -49,8 +49,7 @@ lacked, so it fetched the import as a commit, against an empty tree, and then ag
 
 ## Left as it is
 
-- **A slow depot holds its vans.** Failover goes by silence, and a depot with a slow disk still sends heartbeats. A van could dial its second depot
-  when its commit has not been taken for some time; that needs care not to double the load on a fleet that is merely busy.
 - **Three links gave 0.70 of the one-link night at best,** not 0.4. The first 25 s run at one link or less, while depots are still decoding uploads and
   steps are small; after that a van gets 2.3 to 2.8 links. On a whole day that would come to about 0.42, but we did not run one.
-- **A split costs 20 s or more beyond its end.** We suspect dials that were waiting on lost packets, and did not confirm it.
+
+Slow depots and the end of a split were taken up later: see `slow-depots-and-splits.md`.
