@@ -55,7 +55,7 @@ Three depots in network namespaces, each with commits of its own, were parted by
 
 The back-off of SYNs was real, and worth up to 8 s. Fresh attempts beside the first removed it. The other cause we had not suspected: **the depots waited
 for each other.** One with a low name gave way to one with more commits, and that one counted the first as its equal for having as many commits as it had
-had 8 s before, though they were other commits. That rule went when depots began to announce their steps before merging them. The two causes add up to 16 s.
+had 8 s before, though they were other commits. That rule went when depots began to announce their steps before merging them. The two causes can add up to 16 s.
 We did not reproduce 36 s, and the night on separate machines has not been run again.
 
 A van also gave a dead first address 20 s before it tried the second. It now dials the next after 4 s, and keeps the first dial going.
