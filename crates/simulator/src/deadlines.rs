@@ -67,3 +67,27 @@ fn a_leader_that_freezes_costs_less_than_its_links_take_to_close() {
         assert!(night(world).await < 15);
     });
 }
+
+/// The depot with the lower name has fewer commits, so each has a reason to let the other lead.
+#[test]
+fn depots_do_not_wait_for_each_other_after_a_split() {
+    rehearse(
+        || fleet(2, 0, 0),
+        0..8,
+        "ledgers are compared",
+        async |world, _| {
+            then(world, 30.0, |it| it.machines[1].side = true).await;
+            then(world, 19.0, |it| it.split(Duration::from_secs(20))).await;
+            for (depot, key) in [(0, "one"), (1, "two"), (1, "three")] {
+                then(world, 0.0, |it| it.commit(depot, key, "value")).await;
+            }
+            let connected = trace::count("node: connects");
+            while trace::count("node: connects") < connected + 2 {
+                then(world, 0.1, |_| ()).await;
+            }
+            // Up to eight round trips of 600 ms.
+            then(world, 5.0, |_| ()).await;
+            assert!(world.borrow().machines.iter().all(|it| it.known.commits.len() == 4));
+        },
+    );
+}

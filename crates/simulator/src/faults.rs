@@ -59,7 +59,11 @@ impl World {
                     side.inspect(|&side| wire.alter(side, Some(self.random.clone())));
                 }
             }
-            Fault::Split => self.split(),
+            Fault::Split => {
+                let duration = self.some_time(60_000);
+                self.machines.iter_mut().for_each(|machine| machine.side = self.random.below(2) == 0);
+                self.split(duration);
+            }
             Fault::Pause => {
                 let duration = self.some_time(30_000);
                 self.pause(index, duration);
@@ -181,11 +185,9 @@ impl World {
         }
     }
 
-    fn split(&mut self) {
-        self.split_until = Instant::now() + self.some_time(60_000);
-        for machine in &mut self.machines {
-            machine.side = self.random.below(2) == 0;
-        }
+    /// Parts the machines by their sides.
+    pub fn split(&mut self, duration: Duration) {
+        self.split_until = Instant::now() + duration;
         let apart: Vec<_> = self.machines.iter().filter(|it| it.side).map(|it| &it.name).collect();
         trace::note(
             "fault: the network splits",

@@ -43,7 +43,7 @@ pub async fn then<T>(world: &Shared, seconds: f64, action: impl FnOnce(&mut Worl
 }
 
 impl World {
-    fn commit(&mut self, index: usize, key: &str, value: impl ToString) {
+    pub fn commit(&mut self, index: usize, key: &str, value: impl ToString) {
         let replica = self.machines[index].replica.clone().unwrap();
         let edit = Edit::put(key.to_owned(), value.to_string());
         self.save(index, replica.default_branch(), vec![edit]).unwrap();
