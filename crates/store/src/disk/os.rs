@@ -66,9 +66,8 @@ impl Disk for OsDisk {
         Ok(status.f_bavail.saturating_mul(status.f_frsize))
     }
 
-    fn close_soon(&self, files: Box<dyn Send>) {
-        // With no thread to be had, they are closed here.
-        let _ = std::thread::Builder::new().spawn(move || drop(files));
+    fn run_soon(&self, job: Box<dyn FnOnce() + Send>) {
+        let _ = std::thread::Builder::new().spawn(job);
     }
 
     fn files_to_spare(&self) -> usize {

@@ -110,7 +110,8 @@ impl Segments {
         {
             let closed = std::mem::take(&mut *self.open.write());
             if !closed.segments.is_empty() {
-                self.directory.disk.close_soon(Box::new(closed));
+                // The last close of a removed file takes milliseconds, to free its room.
+                self.directory.disk.run_soon(Box::new(move || drop(closed)));
             }
         }
     }
