@@ -10,6 +10,7 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -32,9 +33,9 @@ fn main() -> Result<()> {
     let filters = arguments.first().map_or("", String::as_str);
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     println!(
-        "| Change | Edits | Raw bytes | zstd -19 | Fast | Strong | Strong, bytes | Fast, µs | Strong, µs |"
+        "| Change | Edits | Raw bytes | zstd -19 | With old values | Fast | Strong | Strong, bytes | Fast, µs | Strong, µs |"
     );
-    println!("|---|--:|--:|--:|--:|--:|--:|--:|--:|");
+    println!("|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|");
     for (name, make) in rows.iter().filter(|(name, _)| filters.split('|').any(|words| name.contains(words))) {
         let case = make()?;
         one_thread.install(|| print_row(name, &case))?;
@@ -88,10 +89,11 @@ fn print_row(name: &str, case: &Case) -> Result<()> {
     let (raw, edits) = (case.raw(), case.changes.len());
     let ratio = |bytes: usize| bytes as f64 / raw.len() as f64;
     let zstd = ratio(zstd::bulk::compress(&raw, 19)?.len());
+    let patched = ratio(zstd_after_old_values(case, &raw)?);
     let ((fast, fast_time), (strong, strong_time)) =
         (measure(case, Effort::Fast)?, measure(case, Effort::Strong)?);
     println!(
-        "| {name} | {edits} | {} | {zstd:.4} | {:.4} | {:.4} | {strong} | {fast_time} | {strong_time} |",
+        "| {name} | {edits} | {} | {zstd:.4} | {patched:.4} | {:.4} | {:.4} | {strong} | {fast_time} | {strong_time} |",
         raw.len(),
         ratio(fast),
         ratio(strong)
@@ -99,11 +101,25 @@ fn print_row(name: &str, case: &Case) -> Result<()> {
     Ok(())
 }
 
-/// The encoded size, and the microseconds an edit to encode and to decode: the best of three runs.
+/// The size under zstd -19 with the edited keys and their old values as a prefix, which flatters it:
+/// a receiver would not know those keys.
+fn zstd_after_old_values(case: &Case, raw: &[u8]) -> Result<usize> {
+    let old = case.changes.iter().filter_map(|change| Some([&change.key[..], change.old.as_ref()?]));
+    let old = old.flatten().collect::<Vec<_>>().concat();
+    let mut encoder = zstd::Encoder::with_ref_prefix(Vec::new(), 19, &old)?;
+    encoder.set_pledged_src_size(Some(raw.len() as u64))?;
+    encoder.window_log(27)?;
+    encoder.write_all(raw)?;
+    Ok(encoder.finish()?.len())
+}
+
+/// The encoded size, and the microseconds an edit to encode and to decode: the best of three runs,
+/// or of fewer if they are slow.
 fn measure(case: &Case, effort: Effort) -> Result<(usize, String)> {
     let (mut size, mut encoding, mut decoding) = (0, f64::MAX, f64::MAX);
     let per_edit = |start: Instant| start.elapsed().as_secs_f64() * 1e6 / case.changes.len() as f64;
-    for _ in 0..3 {
+    let first_start = Instant::now();
+    for _ in (0..3).take_while(|_| first_start.elapsed().as_secs() < 10) {
         let start = Instant::now();
         let blocks = case.encode(effort)?;
         encoding = encoding.min(per_edit(start));
