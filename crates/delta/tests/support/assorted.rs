@@ -2,6 +2,7 @@
 
 use larch_workload::Random;
 
+use super::formats::varint;
 use super::records::{Fields, Records, binary_key, ordered_key, random_bytes, random_key, word, words};
 
 pub const SHAPES: [(&str, Records); 9] = [
@@ -87,13 +88,9 @@ fn varints(fields: &mut Fields, _: &[u8], row: u64) -> Vec<u8> {
             value.extend([tag << 3 | 2, text.len() as u8].into_iter().chain(text.bytes()));
             continue;
         }
-        let mut number = if tag == 1 { row } else { random.bits() >> (40 + random.below(24)) };
+        let number = if tag == 1 { row } else { random.bits() >> (40 + random.below(24)) };
         value.push(tag << 3);
-        while number >= 0x80 {
-            value.push(number as u8 | 0x80);
-            number >>= 7;
-        }
-        value.push(number as u8);
+        value.extend(varint(number));
     }
     value
 }

@@ -88,7 +88,7 @@ fn message_pack(fields: &mut Fields, _: &[u8], _: u64) -> Vec<u8> {
     value
 }
 
-fn varint(mut number: u64) -> Vec<u8> {
+pub fn varint(mut number: u64) -> Vec<u8> {
     let mut bytes = Vec::new();
     while number >= 0x80 {
         bytes.push(number as u8 | 0x80);

@@ -5,6 +5,7 @@
 
 mod choice;
 mod decimal;
+mod long_words;
 mod origin;
 mod place;
 mod spelling;
@@ -12,6 +13,7 @@ mod tokens;
 
 use choice::Lookout;
 use decimal::{Decimal, Differences};
+use long_words::LongWords;
 use origin::{Choice, Origin};
 use place::Place;
 
@@ -53,6 +55,7 @@ pub struct TextModel {
     fields: Vec<FieldMemory>,
     /// By the hash of two tokens, the index in the history of the token after them.
     followers: Sightings,
+    long_words: LongWords,
     lookout: Lookout,
     /// The text of the token being coded.
     token: Vec<u8>,
@@ -92,6 +95,7 @@ impl TextModel {
             target: Tokens::default(),
             fields: vec![FieldMemory::default(); 1 << scale.clamp(9, 13)],
             followers: Sightings::new(scale.saturating_sub(3).clamp(8, 16)),
+            long_words: LongWords::new(scale),
             lookout: Lookout::default(),
             differences: Differences::default(),
             token: Vec::new(),
@@ -167,8 +171,14 @@ impl TextModel {
             .ok_or(Error::Malformed("a word has no source"))?;
         if choice.origin == Origin::Spelled {
             let previous_word = self.history.list.last().map_or(0, |token| token.word_hash);
-            let setting =
-                Setting { place: walk.place, relation: walk.relation, replaced: source.word, previous_word };
+            let setting = Setting {
+                place: walk.place,
+                relation: walk.relation,
+                replaced: source.word,
+                previous_word,
+                history: &self.history,
+                long_words: &self.long_words,
+            };
             spelling::word(predictor, setting, wanted.word, &mut text)?;
         } else if choice.is_near {
             let origin =
@@ -194,6 +204,7 @@ impl TextModel {
         )?;
         let length = text.len();
         require(length <= LONGEST_MODELLED, "a token is too long for the model")?;
+        self.long_words.remember(&text[..word_length], walk.place.name, self.history.list.len());
         self.history.push(&text, word_length, word_hash);
         (self.differences, self.token) = (differences, text);
         Ok(length)

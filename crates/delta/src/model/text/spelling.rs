@@ -1,7 +1,8 @@
 //! Codes words and separators letter by letter.
 
+use super::long_words::{LONG_WORD, LongWords};
 use super::place::Place;
-use super::tokens::Piece;
+use super::tokens::{Piece, Tokens};
 use crate::Result;
 use crate::error::require;
 use crate::model::key::byte_at;
@@ -41,6 +42,8 @@ pub struct Setting<'a> {
     /// The word that it replaces.
     pub replaced: &'a [u8],
     pub previous_word: u32,
+    pub history: &'a Tokens,
+    pub long_words: &'a LongWords,
 }
 
 /// Follows the replaced word through the new one, and finds its place again after a difference.
@@ -52,20 +55,19 @@ struct Shadow<'a> {
 }
 
 impl Shadow<'_> {
-    /// In shorter words a lost place is not looked for.
-    const LONG_WORD: usize = 24;
+    const TRUSTED_RUN: u8 = 8;
     const REACH: usize = 48;
 
     /// Whether it is right so often that one question should replace the spelling of a letter.
     fn is_trusted(&self) -> bool {
-        self.run >= 8 && self.replaced.len() > Self::LONG_WORD
+        self.run >= Self::TRUSTED_RUN && self.replaced.len() > LONG_WORD
     }
 
     fn pass(&mut self, found: &[u8]) {
         self.run = if self.replaced.get(self.at) == found.last() { self.run.saturating_add(1) } else { 0 };
         self.at += 1;
         if self.run < 4
-            && self.replaced.len() > Self::LONG_WORD
+            && self.replaced.len() > LONG_WORD
             && let Some(last) = found.last_chunk::<4>()
         {
             let from = self.at.saturating_sub(Self::REACH).min(self.replaced.len());
@@ -79,11 +81,12 @@ impl Shadow<'_> {
 }
 
 pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mut Vec<u8>) -> Result<()> {
-    let Setting { place: Place { kin, name, .. }, relation, replaced, previous_word } = setting;
+    let Setting { place: Place { kin, name, .. }, relation, replaced, previous_word, history, long_words } =
+        setting;
     let mut shadow = Shadow { replaced, at: 0, run: 0 };
     let (mut prefix, mut shape, mut recent, mut classes, mut switches) = (0u64, 0u64, 0u32, 0u8, 0u32);
     loop {
-        let (old, last_class) = (byte_at(replaced, shadow.at), classes & 7);
+        let (old, last_class) = (byte_at(shadow.replaced, shadow.at), classes & 7);
         let contexts = contexts![
             context!(kin, shape),
             context!(kin, prefix),
@@ -100,7 +103,7 @@ pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mu
             context!(previous_word, prefix),
         ];
         let letter = word.get(found.len()).copied();
-        let foretold = replaced.get(shadow.at).copied().filter(|_| shadow.is_trusted());
+        let foretold = shadow.replaced.get(shadow.at).copied().filter(|_| shadow.is_trusted());
         let trust = Topic::SameByte.given(
             3u8,
             contexts![
@@ -117,6 +120,11 @@ pub fn word(predictor: &mut Predictor, setting: Setting, word: &[u8], found: &mu
         require(found.len() < LONGEST_MODELLED, "a word is too long for the model")?;
         found.push(byte);
         shadow.pass(found);
+        if usize::from(shadow.run) < found.len()
+            && let Some(replaced) = long_words.starting_with(found, name, history)
+        {
+            shadow = Shadow { replaced, at: found.len(), run: Shadow::TRUSTED_RUN };
+        }
         let class = CLASS[usize::from(byte)];
         (prefix, recent, classes) =
             (context!(prefix, byte), recent << 8 | u32::from(byte), classes << 3 | class);
