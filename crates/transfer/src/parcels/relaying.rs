@@ -21,6 +21,8 @@ const DOUBT_AFTER: Duration = Duration::from_secs(10);
 /// Vans are not dropped before they have sent what the depot sends in this many stalls.
 const HEARING: u32 = 4;
 const LEAST_MEASURE: Duration = Duration::from_millis(400);
+/// A shared radio stays full. If the links together carry less than this share of it, the depot itself slowed.
+const FULL: f64 = 0.75;
 /// The rates here rest on this many pieces at most.
 const MEMORY: usize = 64;
 /// Either verdict is tested again after a term, and each term is four times the one before.
@@ -34,11 +36,15 @@ pub struct Relaying {
     alone: Rate<MEMORY>,
     /// The depot's rate with vans sending, plus what their bytes are worth.
     together: Rate<MEMORY>,
+    /// The rate of all links lately, with vans sending.
+    all_links: Rate<8>,
     /// Bytes from vans since the depot's last piece.
     relayed: usize,
     relayed_in_trial: usize,
     last_relayed: Option<Instant>,
     terms_served: u32,
+    /// Only one trial is repeated at once for a depot that slowed, since each costs a shared radio its uploads.
+    was_excused: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,6 +79,11 @@ impl Relaying {
         !matches!(self.phase, Phase::Off { .. })
     }
 
+    /// A second depot came or went. It may share the first one's link, whose old rate then says nothing.
+    pub fn depots_changed(&mut self) {
+        self.stop_vans(Phase::Glancing);
+    }
+
     /// A piece came from a van while the depot was sending.
     pub fn van_sent(&mut self, bytes: usize) {
         self.relayed += bytes;
@@ -87,6 +98,7 @@ impl Relaying {
         let lately =
             self.is_on() && self.last_relayed.is_some_and(|at| at.elapsed() < round_trip * 2 + LEAST_MEASURE);
         if vans_sending || relayed > 0 || lately {
+            self.all_links.add((bytes + relayed) as f64, took);
             self.judge_vans(bytes as f64 + WORTH * relayed as f64, took, round_trip);
         } else if !self.is_on() {
             self.measure_depot(bytes as f64, took, round_trip);
@@ -120,7 +132,13 @@ impl Relaying {
         // One lost packet holds the depot's pieces back for a round trip or two, and a glance may have met none.
         let stall = doubt_at.map_or(Duration::ZERO, |_| round_trip).max(self.alone.jitter());
         let heard_out = self.relayed_in_trial as f64 >= alone * (stall * HEARING).as_secs_f64();
-        if heard_out && credit < -MAX_DEBT - alone * self.alone.jitter().as_secs_f64() {
+        let has_failed = heard_out && credit < -MAX_DEBT - alone * self.alone.jitter().as_secs_f64();
+        if has_failed
+            && self.all_links.per_second() < FULL * alone
+            && !std::mem::replace(&mut self.was_excused, true)
+        {
+            self.stop_vans(Phase::Measuring);
+        } else if has_failed {
             tracing::debug!("other vans add no speed; fetching from the depot alone");
             self.stop_vans(Phase::Off { until: self.end_of_term() });
         } else if doubt_at.is_some_and(|at| now >= at) {

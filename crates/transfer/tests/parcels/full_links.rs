@@ -70,3 +70,22 @@ async fn earlier_fetches_go_first_and_a_dropped_one_stops() {
     sleep(Duration::from_secs(20)).await;
     assert!(down.carried() < 2_200_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_depot_that_stalls_during_their_trial_is_not_blamed_on_relays() {
+    let (depot, neighbour, van) = (Replica::new("depot"), Replica::new("van-2"), Replica::new("van-1"));
+    let (parcel, _) = (depot.put(20 * MB, 1), neighbour.put(20 * MB, 1));
+    let down = Way::new(2.0, 50);
+    van.dial(&depot, Way::new(2.0, 50), down.clone()).await;
+    van.dial_at(&neighbour, 1.0, 50).await;
+    let start = Instant::now();
+    let stalling = async {
+        sleep(Duration::from_millis(1100)).await;
+        down.channels[0].set_rate(0.2);
+        sleep(Duration::from_secs(3)).await;
+        down.channels[0].set_rate(2.0);
+    };
+    tokio::join!(van.swarm.fetch(parcel, "depot"), stalling).0.unwrap();
+    // Both links need 53 s, and the depot's alone 80.
+    assert!(start.elapsed().as_secs() < 62, "{:?}", start.elapsed());
+}

@@ -91,12 +91,18 @@ impl Plan {
             want.offer(id, want.layout.pieces());
             peer.offering.insert(turn);
         }
+        if is_depot {
+            self.note_depot_change(id);
+        }
         self.announce_share();
         self.ask_more(id);
     }
 
     pub fn forget(&mut self, id: PeerId) {
         let Some(peer) = self.peers.remove(&id) else { return };
+        if peer.is_depot {
+            self.note_depot_change(id);
+        }
         for want in self.wants.values_mut() {
             want.offers.remove(&id);
             want.watched.remove(&id);
@@ -154,6 +160,12 @@ impl Plan {
     /// How many of a wanted parcel's first bytes are held.
     pub fn arrived(&self, parcel: Parcel) -> u64 {
         self.turns.get(&parcel).and_then(|turn| self.wants.get(turn)).map_or(0, Want::held_prefix)
+    }
+
+    fn note_depot_change(&mut self, changed: PeerId) {
+        if self.peers.iter().any(|(&id, peer)| peer.is_depot && id != changed) {
+            self.relaying.depots_changed();
+        }
     }
 
     fn end(&mut self, turn: Turn, outcome: impl Fn() -> Result<()>) {
