@@ -30,7 +30,7 @@ impl Node {
             Request::Roots => encode(&self.work(Node::lend_head).await?),
             Request::History { key } => {
                 // It reads every commit's summary.
-                let _turn = self.coders.acquire().await;
+                let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(|node| node.replica.snapshot(crate::names::MAIN)?.history(key)).await?)
             }
             Request::Settle => encode(&match self.settle(peer).await {

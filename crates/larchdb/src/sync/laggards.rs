@@ -50,7 +50,7 @@ impl Node {
 
     /// Whether this depot has time on its hands and no merge under way, though there is work that no leader would hold back.
     fn could_be_merging(&self) -> Result<bool> {
-        if self.coders.available_permits() == 0 || self.replica.store().try_lock("mainline")?.is_none() {
+        if self.coders.are_all_busy() || self.replica.store().try_lock("mainline")?.is_none() {
             return Ok(false);
         }
         let session = self.replica.session()?;

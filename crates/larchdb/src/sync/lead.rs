@@ -117,7 +117,7 @@ impl Node {
         &self,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
-        let (started, mut edits) = (Instant::now(), 0);
+        let (started, mut edits, _way) = (Instant::now(), 0, self.coders.make_way());
         let merged = self.replica.advance_mainline(|session, mainline| {
             let commits = choose(session, mainline)?;
             edits = commits.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add);

@@ -14,6 +14,7 @@ mod arrive;
 mod budget;
 mod claims;
 mod clone;
+mod coders;
 mod conflict_blocks;
 mod conversation;
 mod dialling;

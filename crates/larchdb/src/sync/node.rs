@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -11,10 +10,11 @@ use futures::future::{join_all, pending};
 use futures::{FutureExt, future::BoxFuture};
 use larch_transfer::{Shelf, Swarm, TreeServer};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::claims::Source;
+use super::coders::Coders;
 use super::health::Troubles;
 use super::message::Intent;
 use super::missing::Search;
@@ -50,11 +50,7 @@ pub struct Shared {
     pub(super) peers: Mutex<Vec<Arc<Peer>>>,
     /// Commits that are being fetched, and from whom, so that no second one is asked.
     pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
-    /// Limits how many changes are encoded or decoded at once. Waiters go in turn.
-    pub(super) coders: Semaphore,
-    /// The same for commits that a depot has asked for, or is merging already.
-    pub(super) urgent_coders: Semaphore,
-    pub(super) intent_heard: Notify,
+    pub(super) coders: Coders,
     /// The steps that this depot has begun, less some that it has published.
     pub(super) intents: Mutex<Vec<Intent>>,
     pub(super) pacing: Mutex<Pacing>,
@@ -100,7 +96,6 @@ impl Node {
     fn build(replica: &Replica, observer: Observer, is_brief: bool) -> Result<Node> {
         let shelf = parcels::open_shelf(replica)?;
         let seed = (replica.environment().random)().first_chunk().copied().unwrap_or_default();
-        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Ok(Node(Arc::new(Shared {
             replica: replica.clone(),
             is_brief,
@@ -109,9 +104,7 @@ impl Node {
             trees: TreeServer::new(replica.store().clone(), Arc::new(answer::find_tree)),
             peers: Mutex::default(),
             claims: Mutex::default(),
-            coders: Semaphore::new(cores),
-            urgent_coders: Semaphore::new(cores),
-            intent_heard: Notify::new(),
+            coders: Coders::new(),
             intents: Mutex::default(),
             pacing: Mutex::new(Pacing::new()),
             unapplied: Mutex::default(),

@@ -26,7 +26,7 @@ const LARGEST_INLINE: u64 = 32 << 10;
 impl Node {
     pub(super) async fn package(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<Option<Package>> {
         // What a depot asks for is nearly always encoded already, and its vans may be waiting for it.
-        let _turn = if peer.is_depot() { &self.urgent_coders } else { &self.coders }.acquire().await;
+        let _turn = self.coders.turn(0, || peer.is_depot()).await;
         // Depots keep the mainlines that they have passed. A van is likely to have only the one that it reported.
         let their_mainline = peer.state().mainline();
         let passed = if peer.is_depot() { peer.state().commits() } else { 0 };

@@ -27,7 +27,7 @@ const SMALL_COPY: u64 = 10_000;
 impl Node {
     pub(super) async fn publish_steps(&self) -> Result<()> {
         self.until(None, |view| (!view.is_published()).then_some(())).await;
-        let started = Instant::now();
+        let (started, _way) = (Instant::now(), self.coders.make_way());
         self.write(Node::publish_next).await?;
         if let Some(Claim { edits, parcel: Some(parcel), .. }) = self.view().head.map(|head| head.claim) {
             self.pacing.lock().published(edits, parcel.bytes, started.elapsed());

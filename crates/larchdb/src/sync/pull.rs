@@ -178,7 +178,7 @@ impl Node {
                 (is_patched, self.swarm.fetch(parcel, peer.name()).await.map(|()| parcel)?)
             }
         };
-        let _turn = self.turn_to_decode(id).await;
+        let _turn = self.coders.turn(held.commit.summary.edits, || self.is_intended(id)).await;
         // A second source may have brought it meanwhile.
         if self.view().inbox.contains_key(&id) {
             return Ok(true);

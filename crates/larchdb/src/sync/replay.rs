@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 
 use larch_store::Session;
-use tokio::sync::SemaphorePermit;
 
 use super::Node;
 use super::message::Intent;
@@ -76,25 +75,13 @@ impl Node {
             state.intents.retain(|it| it.commits_after > view.commits);
             state.intents.truncate(MOST_INTENTS);
         });
-        self.intent_heard.notify_waiters();
+        self.coders.reconsider();
     }
 
-    /// A turn to decode a commit. The night's first steps would otherwise wait behind hundreds that they do not need.
-    pub(super) async fn turn_to_decode(&self, id: CommitId) -> Option<SemaphorePermit<'_>> {
-        let is_awaited = || {
-            let names_it = |intent: &Intent| intent.commits.binary_search(&id).is_ok();
-            self.depots().iter().any(|depot| depot.state().intents.iter().any(names_it))
-        };
-        let urgently = async {
-            loop {
-                let heard = self.intent_heard.notified();
-                if is_awaited() {
-                    return self.urgent_coders.acquire().await;
-                }
-                heard.await;
-            }
-        };
-        tokio::select! { biased; turn = self.coders.acquire() => turn.ok(), turn = urgently => turn.ok() }
+    /// Whether another depot is merging the commit already.
+    pub(super) fn is_intended(&self, id: CommitId) -> bool {
+        let names_it = |intent: &Intent| intent.commits.binary_search(&id).is_ok();
+        self.depots().iter().any(|depot| depot.state().intents.iter().any(names_it))
     }
 
     /// The step that the furthest depot took from this mainline, among those whose commits are all here.
