@@ -2,18 +2,16 @@
 # Times one save of many edits, then vans that learn it as one step of mainline: on four cores, on one,
 # and on four from a cold cache. Usage: learn_a_step.sh LARCH LOAD_WORKLOAD SCRATCH_DIR KIND KEYS EDITS
 set -euo pipefail
-larch=$1 load=$2 dir=$3/learn-a-step address=127.0.0.1:7400
+larch=$1 load=$2 dir=$(mktemp -d -p "$3") address=127.0.0.1:7400
 
 measure() {
     local TIMEFORMAT="$1: %R s, user %U, system %S"
     time taskset -c "$2" "${@:3}" > /dev/null
 }
 
-mkdir "$dir"
+trap 'kill $(jobs -p) || true; wait; rm -r "$dir"' EXIT
 "$load" "$dir/depot" "${@:4}" > "$dir/day.jsonl"
 "$larch" -C "$dir/depot" serve --listen $address > "$dir/serve.log" 2>&1 &
-server=$!
-trap 'kill $server; wait; rm -r "$dir"' EXIT
 sleep 1
 for van in author four one cold; do
     "$larch" -C "$dir/depot" invite $van > "$dir/invite"

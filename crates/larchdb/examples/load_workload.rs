@@ -4,6 +4,7 @@
 
 use std::io::Write;
 
+use base64::prelude::*;
 use larch_workload::Workload;
 use larchdb::{Edit, Replica};
 use serde_json::json;
@@ -24,10 +25,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut out = std::io::stdout().lock();
     for change in workload.day(0, 0, edits.parse()?, |key| workload.base_value(key)) {
         let key = String::from_utf8(change.key)?;
-        match change.new {
-            Some(value) => writeln!(out, "{}", json!({"key": key, "value": String::from_utf8(value)?}))?,
-            None => writeln!(out, "{}", json!({"key": key, "delete": true}))?,
-        }
+        let row = match change.new.map(String::from_utf8) {
+            Some(Ok(text)) => json!({"key": key, "value": text}),
+            Some(Err(binary)) => {
+                json!({"key": key, "value_base64": BASE64_STANDARD.encode(binary.as_bytes())})
+            }
+            None => json!({"key": key, "delete": true}),
+        };
+        writeln!(out, "{row}")?;
     }
     Ok(())
 }
