@@ -35,11 +35,16 @@ pub enum Effort {
 }
 
 /// Runs `work` on every block of a window. A lone block stays on the calling thread.
+///
+/// A block takes long, and waits for the disk. In the shared pool it would hold up the tree's writer, whose
+/// threads take any other job while they wait for one another.
 fn each_block<T: Sync, R: Send>(blocks: &[T], work: impl Fn(&T) -> R + Sync + Send) -> Vec<R> {
-    match blocks {
-        [block] => vec![work(block)],
-        _ => blocks.par_iter().map(work).collect(),
+    if blocks.len() <= 1 {
+        return blocks.iter().map(work).collect();
     }
+    let run = || blocks.par_iter().with_max_len(1).map(&work).collect();
+    let own_pool = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads()).build();
+    own_pool.map_or_else(|_| run(), |pool| pool.install(run))
 }
 
 /// Yields the items of one window after another, until a window is empty or fails.
