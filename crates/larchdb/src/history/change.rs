@@ -3,15 +3,13 @@
 use bytes::Bytes;
 use larch_tree::{Hash, KeyRange, Nodes, Tree, Value};
 
-use super::{State, Update, Version};
+use super::{Update, Version};
 use crate::Result;
 use crate::encoding::digest;
-use crate::streams::{batches, map_if_shared};
+use crate::streams::batches;
 
 /// A change is bulk when it has more edits than this, and edits over a quarter of the keys.
 const FEWEST_BULK_EDITS: u64 = 100_000;
-/// Beyond this the two versions of a change are written at the same time.
-const FEWEST_SHARED_EDITS: usize = 1024;
 
 /// Usually `before` and `after` hold only the keys that changed. A bulk change keeps the whole
 /// versions instead, so that its data is not stored twice.
@@ -51,12 +49,10 @@ impl Change {
 
     /// This sparse change with more updates, whose keys ascend.
     pub fn with(self, nodes: &dyn Nodes, updates: &[Update]) -> Result<Change> {
-        let apply = |(version, state): (Version, fn(&Update) -> &State)| {
-            version.apply(nodes, updates.iter().map(|update| Ok((update.key.clone(), state(update).clone()))))
-        };
-        let halves = vec![(self.before, (|it| &it.old) as fn(&Update) -> &State), (self.after, |it| &it.new)];
-        let written = map_if_shared(updates.len() > FEWEST_SHARED_EDITS, halves, apply)?;
-        Ok(Change { before: written[0], after: written[1] })
+        Ok(Change {
+            before: self.before.apply(nodes, updates.iter().map(|u| Ok((u.key.clone(), u.old.clone()))))?,
+            after: self.after.apply(nodes, updates.iter().map(|u| Ok((u.key.clone(), u.new.clone()))))?,
+        })
     }
 
     pub fn updates(self, nodes: &dyn Nodes) -> impl Iterator<Item = Result<Update>> {
