@@ -1,0 +1,81 @@
+# Merging a step on all cores
+
+## The problem
+
+A depot gets the whole fleet's day within seconds, and merges it in steps of up to millions of edits. Profiles showed three costs
+outside the tree's writer:
+
+- One thread merged the commits' changes, probed the index and settled every key, and the writer waited for it between batches.
+  That was 4 µs an edit, so no number of cores could pass 250,000 edits a second.
+- A run of the index was a tree with an entry for every key, and each new key was looked up in every unseen run.
+- A step of one commit had no run, so later keys were looked up in that commit's own two trees. The night starts with small steps.
+
+## The pass
+
+Each commit has a cursor with a share of 48 MB. A round refills the cursors in parallel, and takes every write up to the lowest
+key that any of them has stopped at. The writes are sorted in parallel and cut into parts of 256, and each part is probed and
+settled as one task. The results stream into one run of the writer, which works on the batch before.
+
+| Option, not built | Why not |
+|---|---|
+| Split the keys by sampling, and give each range to a thread | Every range opens two trees of every commit, so with 800 commits a range must hold about 50,000 writes, on each of 32 threads. Counts also say nothing of large values |
+| Keep a diff open for each commit | A diff reads up to 2,048 leaves ahead, so memory would follow the number of commits. A cursor keeps only a key, and starts again from the roots |
+| Hand the merge's result to the encoder, in place of a diff | A diff is 4 of the 45 µs that a depot spends on an edit, and is parallel. The merge never reads mainline's old values, and a commit's own word for them may be false |
+
+## The index
+
+A run is now pages of 256 writes in key order: a 4-byte fingerprint of each key, and its commit's place in the run. A part of a
+step seeks the pages that its keys fall on, and tests every fingerprint there against a bit set of its own keys. A match is checked
+against the commit's change, so a false one costs a lookup and cannot change mainline. Steps of one commit have a run too.
+
+A Bloom filter over the night was considered. It says that some commit wrote the key but not which, so each real collision would
+still probe every run. Pages in the order of hashes would have every batch read every run whole.
+
+200 steps of one commit of 500 edits, then one of 600 such commits, on 5 million keys. CPU an edit in µs, three alternating runs
+on 4 cores of a busy machine. "Before" also has the serial pass.
+
+| | Before | After |
+|---|--:|--:|
+| The 200 small steps | 74 to 80 | 40 to 53 |
+| The large step | 118 to 137 | 10 to 13 |
+
+## Figures
+
+A driver put 161 commits of 10,000 edits, all made on one mainline of 20 million keys, in a depot's inbox, and timed steps of 1, 10,
+nine times 1, 140 and 1 commits. Both builds have the tree and store of 89ee212; "before" has the history layer of 6114644. Times are
+milliseconds, as the median and range of three alternating runs on an idle 32-core AMD EPYC, with the store in a memory file system.
+
+| Step | Workload, cores | Before | After |
+|---|---|--:|--:|
+| The first commit | scattered, 8 | 93 (92 to 173) | 101 (94 to 105) |
+| | scattered, 32 | 111 (103 to 190) | 120 (107 to 127) |
+| | clustered, 32 | 39 (36 to 89) | 39 (38 to 48) |
+| 10 commits | scattered, 8 | 597 (536 to 1,799) | 448 (439 to 462) |
+| | scattered, 32 | 718 (668 to 799) | 587 (584 to 618) |
+| | clustered, 32 | 289 (279 to 305) | 150 (143 to 175) |
+| 140 commits | scattered, 8 | 8,984 (8,635 to 14,791) | 2,813 (2,792 to 2,929) |
+| | scattered, 32 | 9,804 (8,878 to 10,362) | 3,460 (3,405 to 3,573) |
+| | clustered, 32 | 6,398 (6,233 to 7,157) | 1,940 (1,873 to 2,147) |
+| The last commit | scattered, 8 | 205 (204 to 363) | 135 (133 to 139) |
+| | scattered, 32 | 304 (235 to 324) | 177 (158 to 181) |
+| | clustered, 32 | 162 (158 to 163) | 71 (58 to 72) |
+
+The large step runs at 500,000 edits a second on 8 cores. The calling thread's share fell from 4 µs an edit to 0.4. Memory peaked
+at 660 MB on 8 cores and 840 MB on 32, with a cache of 256 MB. On a disk the large step took 11.9 s before and 4.1 s after, on 32 cores.
+
+## What is still slow, and wrong guesses
+
+- **32 cores are slower than 8.** They keep about 7 busy. The merge writes about 500 MB a second at any step size, so the disk was the
+  first guess, but a memory file system gave nearly the same times. The calling thread is busy for a sixth of the time, which leaves the
+  writer: it makes one round of 4,096 leaves at a time, and appends under one lock. That was not profiled on 32 cores.
+- **The night's first commit gained nothing.** It has nothing to be checked against, and over 90% of its time is in the writer.
+- **Sealing a commit did not get faster by writing its two versions at once** (7f5179e): 46 ms either way for 10,000 scattered edits on
+  32 cores. Most of a seal is the diff, which reads two leaves an edit. To skip it, a save would have to record the old values, at a cost to every save.
+- **A cloned depot has no runs** for the commits that it was cloned with, and looks keys up in each one's change.
+
+## A van's branch
+
+After each step a van moved its crew's branch onto the new mainline, which rewrites every unmerged edit: the cost of a one-commit step
+above, for each step that went by before a depot took the commit. Keeping the branch's leaves where the step left them alone would
+need a writer that joins subtrees. But once mainline has the commit, the move is free. So the branch rests a millisecond for each
+unmerged edit between moves, and follows at once when its commits or saves change.
