@@ -27,8 +27,9 @@ A new key lies between two known keys, and has whatever prefix they share. Parce
 gaps in a numbering, then cost under 0.2 bit an edit.
 
 The price is that a block is useless without its exact base, and that decoding reads a leaf for each
-edit. Patches need both anyway. The encoder reads the base through the same function as the decoder,
-which costs it a second read of each leaf and lets it refuse a change made on another base.
+edit. Patches need both anyway. The encoder at first read each leaf twice, for the rank and then for
+the entry. Now one pass gives both, and still refuses a change made on another base. Only the
+neighbours of inserts and the sources of copies are read again.
 
 ## Patches under zstd
 
@@ -40,8 +41,8 @@ bytes survive.
 
 To stay under zstd -19 on any data, `Strong` could run it on every block, but level 19 is slower than
 the model. It runs only where level 3 comes within 1.5 times of the model's size, and never on a
-stream that level 3 finds to be noise. That is a rule of thumb, not a proof: data on which level 19 beats
-level 3 by more than 1.5 times, with the model between them, would slip through. None was seen.
+stream that level 3 finds to be noise. That is a rule of thumb, and "Staying under zstd -19" below
+tells how it failed and was mended.
 
 ## Values that the base holds elsewhere
 
@@ -57,8 +58,34 @@ Short values match by chance, and a rank costs more than a small counter, so a c
 128 bytes, according to whether its source is deleted, overwritten or common. The thresholds are
 estimates and were not swept. The cost is a BLAKE3 hash of each old and new value when encoding.
 
-What remains: 50,000 such blobs into an *empty* base cost 0.104 against 0.029. Only references between
-blocks would mend that, and they would end independent, parallel decoding.
+## Staying under zstd -19
+
+50,000 such blobs into an *empty* base still cost 0.104 against 0.029, because each block paid for the pool.
+
+| Option | Verdict |
+|---|---|
+| References between blocks | Ends resuming, relaying and applying at any block |
+| A repeated value weighs nothing, so more fit a block | Misses a blob behind a header, and pays again every 65,536 edits. Not built |
+| **Such blocks become parts of one block** (commit fb662ee) | 0.0265. Blocks stay independent, and parts bound the memory |
+
+A part is compressed after the last 8 MiB of keys and new values, which is level 19's own window. The
+encoder knows that text beforehand, so parts are still encoded in parallel. A chain stops at 32 MiB, since a
+cut transfer repeats its block. The price is time: level 19 runs on a part alone and again linked.
+
+I then generated 73 changes, most of them meant to favour zstd: pools of blobs, ids, hex and prose, periodic values, keys
+repeated in values, tiny random records. I expected the chain to settle them all, and two failed.
+
+| Lists of 100 ids from a pool, imported | 16-byte ids | 8-byte ids |
+|---|--:|--:|
+| with chains, over zstd -19 | 1.56 | 1.21 |
+| linking also tried where level 19 has beaten the quick trials by 10% | 1.12 | 1.03 |
+| and level 19 also run on the rows there | 0.99 | 0.99 |
+
+Level 3 forgets quickly and hurries over noise, so it cannot see short repeats from afar. A trial with
+zstd's long-distance matcher sees longer ones. The second row's miss was within one block: the model set most
+values aside for zstd and kept a few, which parted the repeats. The worst of the 73 is now 1.007.
+
+None of this runs where the model is three times ahead of level 3, as on the reference records.
 
 ## The size of a block
 
@@ -71,7 +98,7 @@ Each block learns from nothing, so larger is smaller. To repeat this, change `BL
 | **8 MiB** | 161,655 | 85,985 | 93,646 |
 
 The reference records hardly care, since they have no vocabulary to learn. The other two gain 11 to 17%.
-At 8 MiB a block is about 18,000 edits and 0.2 s of one core, so a crew's day is one block and uses one
+At 8 MiB a block is about 18,000 edits and a tenth of a second of one core, so a crew's day is one block and uses one
 core. The fleet's day is over 400 blocks. Larger was not tried: 16 blocks are in memory at once.
 
 The encoder's window is 16 blocks on any machine. Copies are found within it, and two depots that

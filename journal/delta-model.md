@@ -3,6 +3,9 @@
 Figures are from a shared 32-core AMD EPYC virtual machine. Sizes are exact. The same binary's time
 varied by up to two times between runs, so only large differences in time mean anything.
 
+This page tells of the first model, which made yes-or-no decisions. Its tokens, priming and audit remain.
+[delta-symbols.md](delta-symbols.md) tells what replaced its coder, its tables and its binary values.
+
 ## The problem
 
 Patches under zstd cost 0.169 of a scattered day's raw bytes, and its information is 0.089 (see
@@ -110,7 +113,7 @@ Cache misses are much of what a mixed symbol costs. A full block gets 2^17 slots
 
 Nine shapes were written after step 4 and run once.
 
-| Shape | zstd -19 | Strong, first run | Now |
+| Shape | zstd -19 | Strong, first run | After |
 |---|--:|--:|--:|
 | log lines | 0.117 | 0.052 | 0.052 |
 | XML | 0.117 | 0.016 | 0.016 |
@@ -129,9 +132,3 @@ replaces each letter, which halved that. Those two shapes are no longer held out
 All nine are generated. As a check on real text, the sources of the `syn` crate from 2.0.119 to 3.0.16,
 keyed by path, cost 0.029 against 0.095 for zstd -19. `Fast` gives 0.031 there, so the model adds little
 on long files.
-
-## Misses
-
-- Changes of 100 edits or fewer decode at 40 to 90 µs an edit, since nothing is learnt yet and all is mixed.
-- Articles of 1.7 KB take 220 to 380 µs an edit, and vectors of 64 floats 50 to 100 µs. That is still about
-  as fast on one core as their bytes cross a 2 Mbit/s link, but not a LAN.
