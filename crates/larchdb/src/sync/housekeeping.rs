@@ -16,6 +16,8 @@ impl Node {
     pub(super) async fn keep_house(&self) -> Result<()> {
         let mut collected = Instant::now();
         let mut was_busy = false;
+        // What the last collection found written and still in use, and the mainline of that time.
+        let (mut unfreed, mut unfreed_at) = (0, self.view().mainline);
         loop {
             let before = self.view().mainline;
             sleep(LOOK_EVERY).await;
@@ -25,35 +27,41 @@ impl Node {
                 self.work(|node| node.replica.store().release_memory()).await;
             }
             let is_overdue = collected.elapsed() > COLLECT_AT_LEAST_EVERY;
-            if self.write(move |node| node.collect_if_due(is_overdue, is_busy)).await? {
-                collected = Instant::now();
+            // A crew's day turns to garbage only when mainline replaces it, which may write far less.
+            let now = self.view().mainline;
+            let replaced = if now == unfreed_at { 0 } else { unfreed };
+            if let Some(left) =
+                self.write(move |node| node.collect_if_due(is_overdue, is_busy, replaced)).await?
+            {
+                (collected, unfreed, unfreed_at) = (Instant::now(), left, now);
             }
         }
     }
 
-    fn collect_if_due(&self, is_overdue: bool, is_busy: bool) -> Result<bool> {
+    /// If it collects, returns by how much it failed to free as much as had been written.
+    fn collect_if_due(&self, is_overdue: bool, is_busy: bool, replaced: u64) -> Result<Option<u64>> {
         let replica = &self.replica;
         if let Some(renewed) = replica.renew(&replica.identity(&replica.session()?)?.certificate)? {
             replica.adopt_certificate(renewed)?;
         }
         let usage = replica.store().usage()?;
         // In the night a collection takes cores from applying, and much of what it copies dies soon after.
-        // Afterwards a van must not skip one: a night's garbage, on top of the third that a collection
-        // may leave, would take it past 1.5 times its live data.
+        // Afterwards a van must not skip one: a night's garbage, on top of what a collection
+        // leaves, would take it past 1.5 times its live data.
         let one_part_in = match (is_busy, replica.is_depot()) {
             (true, _) => 3,
             (false, true) => 8,
             (false, false) => 16,
         };
         let worthwhile = (usage.disk_bytes / one_part_in).max(LEAST_GARBAGE).min(usage.free_bytes / 2);
-        let is_due = is_overdue || usage.written_since_collection > worthwhile;
-        if is_due {
-            let collected = replica.gc()?;
-            tracing::info!(freed_bytes = collected.freed_bytes, "collected");
-            if !is_busy {
-                replica.store().release_memory();
-            }
+        if !is_overdue && usage.written_since_collection + replaced <= worthwhile {
+            return Ok(None);
         }
-        Ok(is_due)
+        let collected = replica.gc()?;
+        tracing::info!(freed_bytes = collected.freed_bytes, "collected");
+        if !is_busy {
+            replica.store().release_memory();
+        }
+        Ok(Some(usage.written_since_collection.saturating_sub(collected.freed_bytes)))
     }
 }
