@@ -26,6 +26,9 @@ amount each night. It was then tightened to a ninth, to leave a small van more r
 
 A thin footer could hold a bitmap, which is smaller than a list of ordinals. But one flipped bit would then shift every later row.
 
+In a month with 2 vans, one night in five ended with no collection. A large day had set one off before the night, which
+freed nothing but reset the count of written bytes. What a collection fails to free now counts again once mainline has moved.
+
 **Not solved.** Segments never merge, since a place names its segment. The count of files levels off only after about 120 nights,
 at 540 in the run above. A full-size van would have some hundreds of thousands, and `serve` looks at each one's size every 10 s.
 

@@ -53,4 +53,4 @@ A single save takes about 330 µs where a bare sync takes 120 to 170, so it runs
 Timers on a shared machine split one of 360 µs into: the sync 179, tree work and the benchmark's own checks 58,
 compressing and caching 39, rotation 29, the rest of the commit 20, reading leaves 19, appending 15. A save is 17 KB, of
 which three inner nodes are most. Zeroing the log in 4 KiB writes, to avoid large folios, made rotation slower (48 µs)
-and the sync no faster. Writing inner nodes as patches would cut both the bytes and the rotations, and was not tried.
+and the sync no faster. [Single saves](single-saves.md) has what became of rotation.
