@@ -98,3 +98,27 @@ The rule for imports changed nothing in the simulator, which imports no files.
 kept every promise, and none was skipped. `fleet` made 94,828 requests through 1,456 kills of clients, and `power` cut
 the power 76 times. Cuts cost a sync 1.05 times its bytes, and a clone 1.09 times.
 Beside it, `larch-sim --seeds 20000 --threads 10` had no failure, in 126 s.
+
+## Steps of several blocks
+
+No scenario had a step of more than 18,000 edits, so none reached a van that applies blocks as they arrive. `steps` saves
+*waves*, each of which replaces 66,000 keys. Ten keys from anywhere in the range then name the wave, and one root must
+show one wave wherever it is read. That is cheap enough to do thousands of times. The proxy holds the download at each
+fault's place, because faults dealt by the clock would miss the step on a fast machine or a slow one.
+
+Its first runs, on `298f625`, found two breaches of "reads go on" on a full disk. Both need a fourth process on the replica.
+
+| Breach | Account |
+|---|---|
+| A read fails with exit code 9 | Each process needs a file `run/pins-N`. Three are there already, and there is no room to make a fourth. |
+| Reads and `gc` die of SIGBUS | A power cut left `run/pins-3` with its size but no block. On a full disk, a process that takes that file dies. |
+
+The crash showed in one run of three, so `full-disk` now sets up both cases exactly. The first breach had been hidden
+by the rule itself, which let a full disk excuse a failed read. It no longer does.
+
+Two failures in those runs were the check's own:
+
+| Failure | Change |
+|---|---|
+| A van's Python client was refused on `main` | It used `branch("main")`, where the manual says `snapshot("main")`. |
+| Faults seemed to cost 2.6 times the bytes | The van used for comparison had written one of the two waves, and so never downloaded it. Another van writes it now. The limit is still 1.4, and the next run gave 1.28. |

@@ -1,5 +1,7 @@
 """Small file systems of the run's own, which fill up or lose power. Mounting them takes root."""
 
+import errno
+import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -49,6 +51,28 @@ def cached_disk(stage: Stage, name: str) -> Iterator[Path | None]:
     _run("/sbin/mkfs.ext4", "-q", "-E", "lazy_itable_init=0", _image(path), "1G")
     with _mounted(stage, path, "-o", "loop,commit=600", _image(path)) as mounted:
         yield path if mounted else None
+
+
+@contextmanager
+def filled(disk: Path) -> Iterator[None]:
+    """Takes all the free room for a while."""
+    ballast = disk / "ballast"
+    with ballast.open("wb") as file:
+        taken, bite = 0, 1 << 28
+        while bite >= 4096:
+            try:
+                os.posix_fallocate(file.fileno(), taken, bite)
+                taken += bite
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+                bite //= 2
+    try:
+        yield
+    finally:
+        ballast.unlink()
+        # The room is free for others only once the journal says so.
+        _run("sync", disk)
 
 
 def cut_power(disk: Path) -> None:

@@ -2,7 +2,10 @@
 
 import random
 import signal
+import threading
 import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 from checks.harness.replica import Process, Replica
 
@@ -26,8 +29,35 @@ def kill(replica: Replica, chance: random.Random) -> None:
 def pause(replica: Replica, chance: random.Random, seconds: float) -> None:
     victims = _victims(replica, chance)
     replica.record.note("fault", replica.name, fault="pause", processes=len(victims), seconds=seconds)
-    for process in victims:
+    with frozen(victims):
+        time.sleep(seconds)
+
+
+@contextmanager
+def slowed(processes: Sequence[Process]) -> Iterator[None]:
+    """Lets the processes run for a twentieth of each second."""
+    over = threading.Event()
+
+    def throttle() -> None:
+        while not over.wait(0.05):
+            with frozen(processes):
+                over.wait(0.95)
+
+    thread = threading.Thread(target=throttle, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+@contextmanager
+def frozen(processes: Sequence[Process]) -> Iterator[None]:
+    for process in processes:
         process.send_signal(signal.SIGSTOP)
-    time.sleep(seconds)
-    for process in victims:
-        process.send_signal(signal.SIGCONT)
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.send_signal(signal.SIGCONT)

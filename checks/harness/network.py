@@ -11,7 +11,11 @@ CHUNKS_IN_FLIGHT = 32
 
 
 class Link:
-    """A port that leads to `target`. `cut_every` counts a connection's bytes towards the dialler."""
+    """A port that leads to `target`.
+
+    `downloaded` counts the bytes towards the dialler, which wait once it reaches `hold_at`.
+    `cut_every` counts those of one connection.
+    """
 
     def __init__(
         self, ends: tuple[str, str], target: Callable[[], int | None], rate: float, delay: float
@@ -24,6 +28,8 @@ class Link:
         self.cut_every: int | None = None
         self.address = ""
         self.bytes = 0
+        self.downloaded = 0
+        self.hold_at: int | None = None
         self.open = 0
         self._target = target
 
@@ -37,8 +43,8 @@ class Link:
                 far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
                 writers.append(far_writer)
                 both = asyncio.gather(
-                    self._carry(reader, far_writer, None, tasks),
-                    self._carry(far_reader, writer, self.cut_every, tasks),
+                    self._carry(reader, far_writer, False, tasks),
+                    self._carry(far_reader, writer, True, tasks),
                 )
                 try:
                     while not both.done() and not self.cut:
@@ -59,11 +65,12 @@ class Link:
         self,
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
-        allowance: int | None,
+        to_dialler: bool,
         tasks: list[asyncio.Task[None]],
     ) -> None:
         queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(CHUNKS_IN_FLIGHT)
         tasks.extend([asyncio.create_task(self._take(reader, queue)), asyncio.current_task()])  # type: ignore[list-item]
+        allowance = self.cut_every if to_dialler else None
         free_at = 0.0
         while True:
             taken_at, chunk = await queue.get()
@@ -72,14 +79,19 @@ class Link:
                 return
             free_at = max(free_at, taken_at + self.delay) + len(chunk) / self.rate
             await asyncio.sleep(free_at - time.monotonic())
-            while self.silent:
+            while self.silent or (to_dialler and self._is_held() and not writer.is_closing()):
                 await asyncio.sleep(0.05)
             chunk = chunk[:allowance]
             self.bytes += len(chunk)
+            if to_dialler and not writer.is_closing():
+                self.downloaded += len(chunk)
             writer.write(chunk)
             await writer.drain()
             if allowance is not None and (allowance := allowance - len(chunk)) == 0:
                 raise ConnectionAbortedError
+
+    def _is_held(self) -> bool:
+        return self.hold_at is not None and self.downloaded >= self.hold_at
 
     @staticmethod
     async def _take(reader: asyncio.StreamReader, queue: asyncio.Queue[tuple[float, bytes]]) -> None:

@@ -26,12 +26,12 @@ def _row(value: bytes | None) -> dict[str, Any]:
 
 
 def _answer(replica: larchdb.Replica, request: dict[str, Any]) -> tuple[str, dict[str, Any]]:
-    branch = replica.branch(request["branch"]) if request["branch"] else replica.branch()
     if request["request"] == "save":
+        branch = replica.branch(request["branch"]) if request["branch"] else replica.branch()
         guarded = branch.expecting(request["root"]) if request["root"] else branch
         version = guarded.save({row["key"]: row.get("value") for row in request["rows"]})
     else:
-        version = branch.snapshot()
+        version = replica.snapshot(request["branch"]) if request["branch"] else replica.branch().snapshot()
     answer: dict[str, Any] = {"root": version.root, "origin": version.origin}
     if request["request"] == "get":
         value = version.get(request["key"])

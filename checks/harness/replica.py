@@ -109,7 +109,7 @@ class Replica:
         if process.returncode == 0:
             return "ok", parse_lines(output)
         outcome = ERRORS.get(process.returncode) or self.death(process)
-        return outcome, [{"message": errors.decode(errors="replace")[-600:]}]
+        return outcome, [{"message": errors.decode(errors="replace")[-600:], "status": process.returncode}]
 
     def event(self, kind: str, face: str = "cli", **sent: object) -> Event:
         return Event(kind, self.name, self.life, face, sent=sent)

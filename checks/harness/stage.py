@@ -149,6 +149,10 @@ class Stage:
                 with self.record.timing(replica.event("mainline", asked=[status.start, status.end])) as event:
                     event.got = mainline | {"ledger": sorted(commit["commit"][:20] for commit in commits)}
 
+    def agreed(self, replicas: Sequence[Replica]) -> bool:
+        statuses = for_each(lambda replica: replica.must("status")[0], replicas)
+        return len({status[part]["origin"] for status in statuses for part in ("mainline", "branch")}) == 1
+
     def conclude(self, replicas: Sequence[Replica]) -> None:
         """Records all that each replica holds at the end, and the root of a fresh import of the same rows."""
 

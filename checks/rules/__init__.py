@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from checks.rules import conflicts, durable, health, linearizable, versions
+from checks.rules import conflicts, durable, health, linearizable, versions, waves
 from checks.rules.common import Record
 
 RULES: list[Callable[[Record], Iterator[str]]] = [
@@ -10,6 +10,8 @@ RULES: list[Callable[[Record], Iterator[str]]] = [
     durable.saves_reach_the_final_mainline,
     durable.reads_show_only_what_was_saved,
     durable.no_read_mixes_saves,
+    waves.no_read_shows_part_of_a_step,
+    waves.no_step_is_taken_back,
     linearizable.registers_are_linearizable,
     versions.equal_contents_have_equal_roots,
     versions.equal_commits_give_equal_mainlines,

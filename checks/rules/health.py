@@ -14,6 +14,9 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
     excused: dict[str, list[str]] = {}
     for event in record:
         allowed = excused.get(event.replica, [])
+        if event.kind in ("get", "scan"):
+            # Reads go on when a disk is full.
+            allowed = [error for error in allowed if error != "disk"]
         if event.kind == "excuse":
             excused[event.replica] = event.got["errors"]
         elif event.outcome not in ORDINARY and event.outcome not in allowed:

@@ -3,11 +3,25 @@
 from collections.abc import Callable
 
 from checks.harness.stage import Stage
-from checks.scenarios import cuts, fleet, full_disk, manual, merges, power, restores, rot, transfers
+from checks.scenarios import (
+    cuts,
+    failover,
+    fleet,
+    full_disk,
+    manual,
+    merges,
+    power,
+    restores,
+    rot,
+    steps,
+    transfers,
+)
 
 SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "fleet": fleet.run,
     "transfers": transfers.run,
+    "steps": steps.run,
+    "failover": failover.run,
     "cuts": cuts.run,
     "full-disk": full_disk.run,
     "power": power.run,
@@ -17,5 +31,5 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "manual": manual.run,
 }
 
-CROWDED = ("fleet", "transfers")
+CROWDED = ("fleet", "transfers", "steps")
 """These run alone. Their load lasts as long as they do, so sharing the cores multiplies their work."""

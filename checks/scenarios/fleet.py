@@ -151,8 +151,7 @@ class Fleet:
             replica.serve()
 
     def agreed(self) -> bool:
-        statuses = for_each(lambda replica: replica.must("status")[0], self.replicas)
-        return len({status[part]["origin"] for status in statuses for part in ("mainline", "branch")}) == 1
+        return self.stage.agreed(self.replicas)
 
     def quiet(self) -> bool:
         links = self.stage.network.links

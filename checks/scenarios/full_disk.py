@@ -1,14 +1,16 @@
 """A van and a depot on small file systems that really fill up. Needs the right to mount a tmpfs."""
 
+import os
 import shutil
 
 from checks.harness.clients import Client, CommandLine
-from checks.harness.disks import enlarge, small_disk
+from checks.harness.disks import cached_disk, cut_power, enlarge, filled, small_disk
 from checks.harness.replica import Replica
 from checks.harness.stage import Stage, eventually
 
 SMALL_MB = 24
 LARGE_MB = 200
+READERS = 8
 
 
 def _fill(stage: Stage, client: Client, round_: int) -> None:
@@ -55,7 +57,36 @@ def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
         stage.sync(replica, depot)
 
 
+def _read_beside_more_and_more_watchers(replica: Replica) -> None:
+    for _ in range(READERS):
+        CommandLine(replica).get("once/base/000000")
+        watcher = replica.spawn(replica.command("watch"))
+        assert watcher.stderr
+        watcher.stderr.readline()
+    replica.kill(replica.processes())
+
+
+def _many_read_a_full_disk(stage: Stage) -> None:
+    """With more processes than the replica has ever had, and again after a power cut has lost their files."""
+    with cached_disk(stage, "readers-disk") as disk:
+        if not disk:
+            return
+        replica = stage.found("depot-read", disk)
+        stage.load(replica, "once/base/", 1)
+        with filled(disk):
+            _read_beside_more_and_more_watchers(replica)
+        _read_beside_more_and_more_watchers(replica)
+        # Syncing any new file commits the journal, with the sizes of files whose bytes are only cached.
+        with (disk / "synced").open("wb") as file:
+            os.fsync(file.fileno())
+        cut_power(disk)
+        stage.record.note("fault", replica.name, fault="power cut")
+        with filled(disk):
+            _read_beside_more_and_more_watchers(replica)
+
+
 def run(stage: Stage) -> None:
+    _many_read_a_full_disk(stage)
     with (
         small_disk(stage, "depot-disk", SMALL_MB) as depot_disk,
         small_disk(stage, "van-disk", SMALL_MB) as van_disk,

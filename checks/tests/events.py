@@ -2,6 +2,8 @@
 
 from dataclasses import replace
 
+from checks.harness.values import digest, expand
+from checks.harness.waves import VALUE_SIZE
 from checks.record import Event
 
 
@@ -35,6 +37,14 @@ def scan(start: float, rows: dict[str, str], replica: str = "van", life: int = 0
         "origin": "m+saves",
     }
     return Event("scan", replica, life, "http", start, start + 1, "ok", {"prefix": "", "branch": None}, got)
+
+
+def glimpse(start: float, prefix: str, wave: dict[str, str], root: str = "") -> Event:
+    rows = {key: stamp for key, stamp in wave.items() if key.startswith(prefix)}
+    event = scan(start, rows)
+    event.sent["prefix"] = prefix
+    values = ({"key": key, "value": expand(stamp, VALUE_SIZE)} for key, stamp in rows.items())
+    return doctored(event, root=root or next(iter(rows.values())), digest=digest(values))
 
 
 def note(kind: str, start: float, replica: str = "van", life: int = 0, **got: object) -> Event:

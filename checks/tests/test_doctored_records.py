@@ -5,7 +5,7 @@ import pytest
 from checks.harness.values import expand, stamp_of
 from checks.record import Event
 from checks.rules import RULES, judge
-from checks.tests.events import doctored, final, get, mainline, note, save, scan, swap
+from checks.tests.events import doctored, final, get, glimpse, mainline, note, save, scan, swap
 
 A, B = {"once/van.0/a": "a"}, {"once/van.0/b": "b"}
 OLD, NEW = {"group/g/0": "1", "group/g/1": "1"}, {"group/g/0": "2", "group/g/1": "2"}
@@ -15,10 +15,42 @@ SYNC = Event("sync", "van", 1, "cli", 8, 9, "ok", {"peer": "depot", "peer_life":
 COUNT = Event("count", "van", sent={"whole": 9}, got={"count": 9})
 RIVALS = [swap(0, S, [None], "a"), swap(0, S, [None], "b")]
 CONFLICT = doctored(get(2, S, "b"), sides=["a", "b"], conflict=True)
+WAVES = [{"wave/00000": stamp, "wave/00001": stamp, "wave/65000": stamp} for stamp in ("w0", "w1")]
+WAVE_SAVES = [save(0, WAVES[0]), save(2, WAVES[1])]
 
 # The rule, the events before, a sound last event, and a doctored one.
 CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
     "a save is lost in a crash": ("no_read_lacks_an_earlier_save", [save(0, A)], scan(2, A), scan(2, {})),
+    "a full disk refuses a read": (
+        "nothing_fails_without_a_cause",
+        [note("excuse", 0, errors=["disk"])],
+        save(1, A, "disk"),
+        doctored(scan(1, {}), "disk"),
+    ),
+    "a range shows two waves": (
+        "no_read_shows_part_of_a_step",
+        WAVE_SAVES,
+        glimpse(4, "wave/0000", WAVES[1]),
+        glimpse(4, "wave/0000", WAVES[1] | {"wave/00001": "w0"}),
+    ),
+    "a version has only the first blocks of a step": (
+        "no_read_shows_part_of_a_step",
+        [*WAVE_SAVES, glimpse(4, "wave/0000", WAVES[1])],
+        glimpse(4, "wave/6500", WAVES[1]),
+        glimpse(4, "wave/6500", WAVES[1] | {"wave/65000": "w0"}, root="w1"),
+    ),
+    "a whole scan mixes waves": (
+        "no_read_shows_part_of_a_step",
+        WAVE_SAVES,
+        glimpse(4, "wave/", WAVES[1]),
+        glimpse(4, "wave/", WAVES[1] | {"wave/65000": "w0"}),
+    ),
+    "a step is lost in a crash": (
+        "no_step_is_taken_back",
+        [*WAVE_SAVES, glimpse(4, "wave/0000", WAVES[1])],
+        glimpse(4.5, "wave/6500", WAVES[0]),
+        glimpse(6, "wave/6500", WAVES[0]),
+    ),
     "a key that was read goes away": (
         "no_read_lacks_an_earlier_save",
         [save(0, A, "unknown"), scan(2, A)],
