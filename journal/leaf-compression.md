@@ -29,7 +29,7 @@ Replacing a whole number with one `0`, and moving its sign and length to a strea
 nearly identical. Less goes through zstd, which pays for putting the numbers back.
 
 It loses on the real Cambridge parcels, whose coordinates share long prefixes that zstd can match. So the first leaf of
-every 16 is packed both ways and the rest follow the winner. Saves of a few nodes use plain zstd with no trial. The store
+each group (16 then, 64 now) is packed both ways and the rest follow the winner. Saves of a few nodes use plain zstd with no trial. The store
 came to 383 MB.
 
 Inner nodes are stored plain: they are mostly hashes, and every save rewrites one on each level.

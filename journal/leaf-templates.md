@@ -31,7 +31,8 @@ first with templates switched off.
 | Save and commit a clustered day, ms | 80 to 97 | 53 to 56 |
 | Import, million keys a second | 2.7 to 2.8 | 2.9 to 3.2 |
 
-Alone, a leaf packs in 6.5 to 9 µs and unpacks in 1.3 to 1.8, against 17 and 7.1 (on a shared machine).
+Alone, a leaf packs in 6.5 to 9 µs and unpacks in 1.3 to 1.8, against 17 and 7.1 (on a shared machine). Packing has
+[since fallen to 2.3](cost-of-an-edit.md).
 
 **What went wrong first.** An owner called "Furvel" holds `urve`, and so does `surveyed` in every other record, so the
 greedy search took it and lost three fields of the template. A seed is now passed over when it comes again in the first
@@ -44,5 +45,5 @@ time. The rest is waiting for memory: the cache's table, the parent, the segment
 leaf that is evicted.
 
 **Limits.** One odd record empties its leaf's template, and repeats inside a value are never found. The first leaf of
-every 16 is therefore packed with zstd too, and the template is used only while it is at most an eighth larger. Other
+every 64 is therefore packed with zstd too, and the template is used only while it is at most an eighth larger. Other
 data keeps the old costs.

@@ -26,10 +26,10 @@ of the same length could save part of that 3%, so there is none. Every edit, on 
 
 A stream is applied in rounds of at most 4,096 leaves or 32,768 edits, and each round makes a whole canonical tree. That
 bounds memory with no state between rounds. The cost is that the path where two rounds meet is written twice, a few
-nodes in every thousand or more. The caller's thread reads the next batch meanwhile.
+nodes in every thousand or more. The caller's thread queues the next batches meanwhile.
 
 A level is divided among threads at firm cuts between two untouched nodes, so results need no stitching. An import has no
-such cuts. There one thread merges and cuts, and all of them encode, hash and write, which levels off near 9 million keys a second.
+such cuts. There one thread merges and cuts, and all of them encode, hash and write, which levelled off near 9 million keys a second.
 
 I expected the levels above the leaves to cost nothing. But edits to 0.4% of the keys touch nearly every parent, so that
 level was one task, and on 16 threads it took longer than the leaves: 5 ms against 3 ms a round. Parents are already
@@ -45,8 +45,7 @@ These are three alternating runs on a machine that ran nothing else. Sixteen thr
 
 On the real store, 100,000 scattered edits to 25 million keys took 1.8 to 2.1 s on 4 cores with the files dropped from
 the page cache, and 1.2 to 1.5 s with them in it, on a very busy machine. Most of the processor's time was zstd's, and
-10% was BLAKE3's. Hashing many nodes at once in vector lanes could win back some of that 10%, but the library's documented
-interface hashes one input at a time, so I left it.
+10% was BLAKE3's. [What an edit costs a van](cost-of-an-edit.md) tells how both were cut.
 
 ## Testing it
 
