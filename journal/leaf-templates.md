@@ -42,7 +42,7 @@ from 0.392 of the leaf to 0.382, and unpacking from 2.2 µs to 1.4.
 
 **Wrong guess.** I expected a miss to fall to 3 µs, level with redb. It is about 7. Unpacking is now a tenth of a read's
 time. The rest is waiting for memory: the cache's table, the parent, the segment's row, the kernel's page tree, and the
-leaf that is evicted.
+leaf that is evicted. [Point reads](point-reads.md) went on from there.
 
 **Limits.** One odd record empties its leaf's template, and repeats inside a value are never found. The first leaf of
 every 64 is therefore packed with zstd too, and the template is used only while it is at most an eighth larger. Other

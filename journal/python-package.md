@@ -49,7 +49,17 @@ runs each):
 
 At 5 million keys neither change stood out from the noise. Ten keys also suit the new first chunk, which flatters that row.
 
-Importing 5 million rows takes 7 s against Rust's 3.7 with no Python in the loop. The allocator is the likely cause,
+A scan's own cost was still four atomic operations an entry to share it, and objects for a whole chunk before the first was
+taken. Since 26834fb a chunk is copied into one buffer through a lending cursor, and each object is made as it is taken.
+That commit also gave range bounds the quick search. CPU time on 10,000 keys, the best of 15 passes in each of two runs:
+
+| | Shared entries | Lent entries |
+|---|---|---|
+| The first item of a scan | 3.2 to 3.3 µs | 1.0 to 1.1 µs |
+| Ten items | 3.5 to 3.6 µs | 1.8 to 1.9 µs |
+| Each item of a whole scan | 162 to 164 ns | 75 to 77 ns |
+
+Importing 5 million rows took 7 s against Rust's 3.7 with no Python in the loop. The allocator is the likely cause,
 and that is untested. The program's mimalloc turns huge pages off with a `prctl` for the whole process, which a library
 must not do to its host, and with them on it used nearly three times the memory.
 

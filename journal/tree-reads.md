@@ -1,6 +1,6 @@
 # Reading nodes in place
 
-A lookup should cost its cache misses and nothing more, so a node has no parsed form. It is a table of 16-bit offsets,
+A lookup should cost its cache misses and nothing more, so a leaf has no parsed form. A node is a table of 16-bit offsets,
 then all keys, then all payloads. The keys of a reference leaf are then a few adjacent cache lines. One layout serves
 leaves, inner nodes and the indexes of large values, so there is one encoder, one checker and one chunker.
 
@@ -22,13 +22,13 @@ I tried to overlap some of them, twice each in one process, on the shared machin
 |---|---|
 | `memcmp`, no prefetch | 0.45, 0.41 |
 | Compare a word at a time | 0.48, 0.54 |
-| That, and touch all offsets and keys of the two lowest levels first (kept) | 0.54, 0.57 |
+| That, and touch all offsets and keys of the two lowest levels first | 0.54, 0.57 |
 | That for the leaf only | 0.53, 0.63 |
 | Touch the whole node | 0.42, 0.52 |
 | Prefetch instructions on the whole node (needs `unsafe`) | 0.52, 0.60 |
 
-The noise is as large as the gaps between the best three. The next step would be to put a node's header and bytes in one
-allocation, which saves a load on each level but makes `Node` unsized for every user.
+The noise is as large as the gaps between the best three. Inner nodes have since gained a small parsed form, and the
+store prefetches keys from its cache's table: see [Point reads](point-reads.md).
 
 ## Who keeps a leaf alive
 
