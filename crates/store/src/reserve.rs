@@ -6,6 +6,8 @@ use crate::directory::Directory;
 use crate::{Access, DiskFile, Error, Lock, Options, Result};
 
 pub(crate) const RESERVE: &str = "reserve";
+/// A page of shared memory.
+const OPENING_BYTES: u32 = 4096;
 
 #[derive(Clone)]
 pub(crate) struct Reserve {
@@ -42,6 +44,16 @@ impl Reserve {
         let file = self.directory.open(RESERVE, Access::Create)?;
         let left = file.size()?.checked_sub(bytes.into()).filter(|left| *left >= self.least() / 2);
         Ok(file.set_len(left.ok_or(Error::Full)?)?)
+    }
+
+    /// Does what a process must do to open the store, with a little of this room if there is no other.
+    pub fn for_opening<T>(&self, open: impl Fn() -> Result<T>) -> Result<T> {
+        loop {
+            match open() {
+                Err(Error::Full) => self.lend(OPENING_BYTES)?,
+                opened => return opened,
+            }
+        }
     }
 
     /// Frees the room until the result is dropped. Meanwhile no writer may take more.

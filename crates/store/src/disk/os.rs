@@ -175,6 +175,11 @@ impl DiskFile for OsFile {
     fn prefetch(&self, _offset: u64, _len: u64) {}
 
     fn share(&self) -> io::Result<Box<dyn SharedWords>> {
+        // A power cut can leave the length without the blocks, and touching a hole on a full disk is a signal.
+        let file = self.0.metadata()?;
+        if file.blocks() * 512 < file.len() {
+            self.allocate(file.len())?;
+        }
         Ok(Box::new(MmapRaw::map_raw(&self.0)?))
     }
 }

@@ -18,14 +18,15 @@ impl Log {
         // Nothing is created in a directory that is not a store.
         read_head(&directory)?;
         directory.disk.create_dir_all(&directory.path(RUN))?;
-        let shared = Arc::new(Shared::open(&directory)?);
+        let reserve = Reserve { directory: directory.clone(), options };
+        let shared = Arc::new(reserve.for_opening(|| Shared::open(&directory))?);
         let door = FairLock::open(&directory, &shared, "door")?;
 
         let entering = door.lock()?;
         // A process claims its slot only once the shared words are right, so they are if any slot is held.
         let is_first = Pinned::read(&directory)?.processes == 0;
         let recovered = is_first.then(|| recover(&directory, &options, &shared)).transpose()?;
-        let pins = Pins::claim(&directory)?;
+        let pins = reserve.for_opening(|| Pins::claim(&directory))?;
         drop(entering);
 
         let tail = match recovered {
@@ -39,7 +40,7 @@ impl Log {
         let log = Log {
             append_lock: FairLock::open(&directory, &shared, "append")?,
             sync_lock: FairLock::open(&directory, &shared, "sync")?,
-            reserve: Reserve { directory: directory.clone(), options },
+            reserve,
             tail: Mutex::new(tail),
             has_leader: Mutex::new(false),
             synced: Condvar::new(),

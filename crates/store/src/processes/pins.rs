@@ -18,7 +18,7 @@ use crate::segment::SegmentId;
 use crate::{Access, DiskFile, Lock, Result, SharedWords};
 
 const BITMAP_WORDS: usize = 511;
-/// Slots made ahead, so that a collector can join a running server on a full disk.
+/// Slots made ahead, since a full disk may refuse even an empty file.
 const READY_SLOTS: usize = 3;
 
 fn bit_of(segment: SegmentId) -> usize {
