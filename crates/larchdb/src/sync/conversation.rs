@@ -123,6 +123,9 @@ impl Node {
         });
         self.hear_intents(peer, intents);
         self.hear_coming(peer, coming);
+        // A depot's clone takes mainline first. A bulk commit would otherwise bring the same trees again.
+        let is_cloning = self.replica.is_depot() && self.view().branch.is_none();
+        let offers = if is_cloning { Vec::new() } else { offers };
         let twin = twin.filter(|_| !self.replica.is_depot());
         let backlog = self.update_peer(peer, |state| {
             state.news_heard += 1;
