@@ -27,10 +27,10 @@ The machine got busy during one pair, whose figures are in brackets.
 
 ## The changes
 
-**1. Hash many nodes at once.** The library fills vector lanes with the 1 KiB chunks of one input. A node has about four, and
+**1. Hash many nodes at once (540bf98, since taken out).** The library fills vector lanes with the 1 KiB chunks of one input. A node has about four, and
 the short last one goes alone. The library's `hash_many` is hidden and unstable, and takes neither short chunks nor a counter
-for each lane. So the tree has its own compression function, on `fearless_simd`, tested against the library at every length
-that a node can have. A lone node still goes to the library. In µs for a node of about 4.5 KB:
+for each lane. So the tree got its own compression function, on `fearless_simd`, tested against the library at every length
+that a node can have. A lone node still went to the library. In µs for a node of about 4.5 KB:
 
 | Nodes at once | Library | AVX-512 | AVX2 | SSE2 |
 |---|---|---|---|---|
@@ -38,6 +38,9 @@ that a node can have. A lone node still goes to the library. In µs for a node o
 | 44 | 2.6 | 0.6 | 1.2 | 2.3 |
 
 All four columns are from one processor, on which the library uses AVX-512. Arm was not run.
+
+We took it out again. It saved about 2 µs of an edit's 20, and the figures above include that. But the night waits for the link and not
+for a van's processor, and every root and proof rests on this hash. That is no place for 220 lines of our own, on processors that we cannot all test.
 
 **2. Find templates 32 bytes at a time.** Most of the search went on seeds from the first record's gaps, each sought through
 all of the second record. Vector compares brought packing to 3.1 µs a leaf, and a sieve of the second record's seeds, with

@@ -45,9 +45,8 @@ impl Draft {
         Draft { bytes: [&[0, Kind::Value as u8, HEADER as u8, 0], data].concat(), places: Vec::new() }
     }
 
-    pub fn finish_all(drafts: Vec<Draft>) -> impl Iterator<Item = Result<Node>> {
-        let hashes = Hash::of_many(&Vec::from_iter(drafts.iter().map(|draft| &draft.bytes[..])));
-        drafts.into_iter().zip(hashes).map(|(draft, hash)| Node::from_stored(hash, draft.bytes, draft.places))
+    pub fn finish(self) -> Result<Node> {
+        Node::from_stored(Hash::of(&self.bytes), self.bytes, self.places)
     }
 }
 

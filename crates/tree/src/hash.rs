@@ -1,7 +1,5 @@
 //! Content addresses.
 
-mod many;
-
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
