@@ -93,9 +93,8 @@ pub(crate) fn write_footer(
     let count = if is_thin { nodes as u32 | THIN } else { rows.len() as u32 };
     bytes.extend(trailer_bytes(id, count, frames_end, size).repeat(2));
     file.write_at(&bytes, offset.into())?;
-    if file.size()? > size {
-        file.set_len(size)?;
-    }
+    // Even if the size seems right: a sync that failed may have lost an earlier cut, and the footer must end the file.
+    file.set_len(size)?;
     Ok(file.sync()?)
 }
 

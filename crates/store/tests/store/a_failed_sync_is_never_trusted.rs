@@ -51,3 +51,23 @@ fn a_commit_may_be_retried_with_the_nodes_that_it_wrote() {
         }
     }
 }
+
+/// The failed sync may lose the cut that ends the log at its footer, and the second seal sees no need for one.
+#[test]
+fn a_log_that_is_sealed_at_the_second_try_keeps_its_footer() {
+    for keys in 1..20 {
+        for operation in 0..20 {
+            let (disk, store) = new_store();
+            disk.crash(keys.into());
+            drop(store);
+            let store = open(&disk).unwrap();
+            save(&store, "head", &entries(0..keys, 0)).unwrap();
+            disk.fail_after(operation);
+            if store.collect().is_err() {
+                store.collect().unwrap();
+                disk.crash(operation);
+                assert_eq!(load(&open(&disk).unwrap(), "head").unwrap(), entries(0..keys, 0));
+            }
+        }
+    }
+}
