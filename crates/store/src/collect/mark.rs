@@ -27,12 +27,12 @@ impl Roots {
         // No commit can happen while the pins are read, so nothing moves from a pin to a record unseen.
         let appender = core.log.appender()?;
         segments.insert(appender.end().log);
-        appender.forget_spare();
         match room.run(|| appender.catch_up().and_then(|()| appender.seal())) {
             // All that the log ever held then stays, but older garbage can still go.
             Err(Error::Full) => appender.catch_up()?,
             outcome => outcome?,
         }
+        appender.forget_spare();
         let (end, pinned) = (appender.end(), core.log.pinned()?);
         drop(appender);
         // Listed again, since a log that was sealed after the first listing may hold roots too.

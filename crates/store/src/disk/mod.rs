@@ -60,9 +60,9 @@ pub trait Disk: Send + Sync {
         0
     }
 
-    /// Does slow work on files that the caller need not wait for. It may be dropped undone.
-    fn run_soon(&self, job: Box<dyn FnOnce() + Send>) {
-        job();
+    /// Closes files, perhaps later. The last close of a removed file takes milliseconds, to free its room.
+    fn close_soon(&self, files: Box<dyn Send>) {
+        drop(files);
     }
 
     /// Reads a whole file. Fails with `FileTooLarge` if it is longer than `limit`.

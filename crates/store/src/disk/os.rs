@@ -66,8 +66,9 @@ impl Disk for OsDisk {
         Ok(status.f_bavail.saturating_mul(status.f_frsize))
     }
 
-    fn run_soon(&self, job: Box<dyn FnOnce() + Send>) {
-        let _ = std::thread::Builder::new().spawn(job);
+    fn close_soon(&self, files: Box<dyn Send>) {
+        // With no thread to be had, they are closed here.
+        let _ = std::thread::Builder::new().spawn(move || drop(files));
     }
 
     fn files_to_spare(&self) -> usize {

@@ -43,7 +43,7 @@ pub(crate) struct Log {
     /// Whether a thread of this process is syncing for the others.
     has_leader: Mutex<bool>,
     synced: Condvar,
-    /// How many this process has made since it last began a spare.
+    /// How many this process has made.
     commits: AtomicU64,
 }
 

@@ -31,7 +31,7 @@ pub(crate) enum Word {
     Waiters,
     /// The position after the last commit, durable or not.
     LastCommit,
-    /// The segment that is to be the next log, or zero. It is set and taken under the append lock.
+    /// The segment that is ready to be the next log, or zero. It changes under the append lock.
     Spare,
 }
 

@@ -110,8 +110,7 @@ impl Segments {
         {
             let closed = std::mem::take(&mut *self.open.write());
             if !closed.segments.is_empty() {
-                // The last close of a removed file takes milliseconds, to free its room.
-                self.directory.disk.run_soon(Box::new(move || drop(closed)));
+                self.directory.disk.close_soon(Box::new(closed));
             }
         }
     }

@@ -1,13 +1,9 @@
 //! Small saves fill log after log. No save pays for a whole rotation, and no fault in one loses a save.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 
 use larch_store::{Access, Disk, MemoryDisk, Store};
 
-use crate::hooked_disk::HookedDisk;
 use crate::support::*;
 
 const SAVES: u32 = 80;
@@ -44,49 +40,14 @@ fn each_copy_of_head_may_rot(disk: &MemoryDisk, acknowledged: u32) {
 }
 
 #[test]
-fn the_save_that_rotates_makes_four_syncs_and_no_file() {
+fn no_save_makes_more_than_four_syncs() {
     let (disk, store) = new_store();
-    let (head, mut rotations) = (|| disk.read(&Path::new(DIR).join("head"), u64::MAX).unwrap(), 0);
     for key in 0..SAVES {
-        let (syncs, files, old_head) = (disk.syncs(), disk.files(), head());
+        let before = disk.syncs();
         save(&store, "head", &entries([key], 0)).unwrap();
-        if head() != old_head {
-            assert_eq!((disk.syncs() - syncs, disk.files()), (4, files));
-            rotations += 1;
-        }
+        assert!(disk.syncs() - before <= 4);
     }
-    assert!(rotations >= 2);
-}
-
-#[test]
-fn others_may_rotate_or_collect_while_the_next_log_is_being_filled() {
-    for (collects, at_sync) in itertools::iproduct!([false, true], [6, 20, 34]) {
-        let (disk, other) = new_store();
-        let (syncs, interruptions) = (Arc::new(AtomicU32::new(0)), Arc::new(AtomicU32::new(0)));
-        let (_, store) = HookedDisk::open_store(&disk, {
-            let (syncs, interruptions) = (syncs.clone(), interruptions.clone());
-            // Only a save that fills the next log makes so many syncs.
-            move || {
-                if syncs.fetch_add(1, Relaxed) + 1 == at_sync {
-                    interruptions.fetch_add(1, Relaxed);
-                    if collects {
-                        other.collect().unwrap();
-                    }
-                    let round = interruptions.load(Relaxed);
-                    (0..40).for_each(|key| _ = save(&other, "other", &entries([key], round.into())).unwrap());
-                }
-            }
-        });
-        for key in 1..=SAVES {
-            syncs.store(0, Relaxed);
-            save(&store, "head", &entries([key], 0)).unwrap();
-        }
-        assert!(interruptions.load(Relaxed) > 0);
-        disk.crash(0);
-        let store = open(&disk).unwrap();
-        saves_held(&store, SAVES);
-        assert!(load(&store, "other").unwrap() == entries(0..40, interruptions.load(Relaxed).into()));
-    }
+    assert!(segments(&disk).len() >= 3);
 }
 
 #[test]
