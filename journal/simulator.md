@@ -49,6 +49,10 @@ marked "the sample" showed in about 1 seed in 100, so the 240 seeds of the tests
 
 The last was all that the first run of 100,000 seeds found. The second, after its fix, found nothing.
 
+A later run of 100,000 found one that did damage acknowledged saves. Sealing a log cuts the file at its footer, and a failed fsync lost that cut.
+The next seal saw the right size and did not cut again, so after a power loss the segment ended in zeros. The cut is now always made (`39c8e6f`),
+and a test of the store fails without it. It took one seed in 100,000, and the first two such runs had missed it.
+
 The order bug deserves a note. In a chain M, L, C with L written off, a depot that happened to hold L looked through it and
 saw that C had replaced M's write. A depot without L could not, and reported a conflict. Sight now stops at whatever the
 ledger has written off, held or not. When L turns up, the keys of its ancestors are settled again against all writers.
