@@ -57,7 +57,7 @@ impl Store {
             return check_rows(&*file, id, &rows);
         }
         let segment = Segment::open(&self.core.log.directory, id)?;
-        check_rows(&*segment.file, id, &segment.rows()?)
+        Ok(check_rows(&*segment.file, id, &segment.rows()?)?.filter(|_| !segment.hides_a_row()))
     }
 }
 

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use itertools::Itertools;
+
 use super::SegmentId;
 use super::footer::{ROW, Row, Trailer};
 use crate::directory::{Directory, read_range};
@@ -15,8 +17,9 @@ pub(crate) struct Segment {
     pub file: Arc<dyn DiskFile>,
     pub size: u64,
     pub trailer: Trailer,
-    /// In a thin segment, the ordinal of each row.
-    ordinals: Option<Box<[u32]>>,
+    /// In a thin segment, each ordinal with the index of its row. They are sorted here, because one that had
+    /// rotted would lead the search for others astray.
+    ordinals: Option<Box<[(u32, u32)]>>,
     /// The blocks of rows that have been read. Empty if they are not to be kept.
     blocks: Box<[OnceLock<Box<[u8]>>]>,
 }
@@ -33,7 +36,7 @@ impl Segment {
         let trailer =
             Trailer::read(&*file, id, size)?.ok_or_else(|| directory.corrupt(&id.name(), "no footer"))?;
         let kept = if trailer.count * ROW <= room { trailer.count.div_ceil(BLOCK_ROWS) } else { 0 };
-        let ordinals = trailer.read_ordinals(&*file)?;
+        let ordinals = trailer.read_ordinals(&*file)?.map(|all| all.into_iter().zip(0..).sorted().collect());
         Ok(Segment { file, size, trailer, ordinals, blocks: (0..kept).map(|_| OnceLock::new()).collect() })
     }
 
@@ -44,14 +47,20 @@ impl Segment {
 
     /// One more than the highest ordinal that has a row.
     pub fn ordinal_limit(&self) -> usize {
-        let highest = self.ordinals.iter().flatten().max();
-        highest.map_or(self.trailer.count, |highest| *highest as usize + 1)
+        let highest = self.ordinals.iter().flatten().next_back();
+        highest.map_or(self.trailer.count, |(highest, _)| *highest as usize + 1)
+    }
+
+    /// Whether rot has given two rows one ordinal, so that only one can be found.
+    pub fn hides_a_row(&self) -> bool {
+        self.ordinals.iter().flatten().tuple_windows().any(|(left, right)| left.0 == right.0)
     }
 
     /// Which row is that of `ordinal`, or else the count of rows.
     fn index_of(&self, ordinal: usize) -> usize {
         let Some(ordinals) = &self.ordinals else { return ordinal };
-        ordinals.binary_search(&(ordinal as u32)).unwrap_or(self.trailer.count)
+        let found = ordinals.binary_search_by_key(&(ordinal as u32), |(ordinal, _)| *ordinal);
+        found.map_or(self.trailer.count, |at| ordinals[at].1 as usize)
     }
 
     /// An empty row if there is no such node.

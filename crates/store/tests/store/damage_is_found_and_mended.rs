@@ -142,17 +142,38 @@ fn a_session_that_holds_the_node_from_before_a_mend_keeps_its_children() {
 }
 
 /// Collection leaves a few nodes of a segment, whose footer then lists their ordinals.
-#[test]
-fn a_thin_segment_stays_small_and_any_byte_of_its_footer_is_mended() {
+/// Each is the tree of one of `keys`, under the name that is returned with it.
+fn thinned<const N: usize>(keys: [u32; N]) -> (MemoryDisk, [(u32, String); N]) {
     let (disk, store) = new_store();
     let session = store.session().unwrap();
     let small = |key: u32| write(&session, Tree::EMPTY, &entries([key], 0)).unwrap();
     let trees: Vec<Tree> = (0..150).map(small).collect();
-    let kept = [7, 80, 149].map(|key| (key, format!("tag/{key}")));
+    let kept = keys.map(|key| (key, format!("tag/{key}")));
     kept.iter().for_each(|(key, name)| set(&session, name, holding(trees[*key as usize])).unwrap());
     drop(session);
     store.collect().unwrap();
-    drop(store);
+    (disk, kept)
+}
+
+#[test]
+fn a_wrong_ordinal_hides_at_most_its_namesake_and_scrub_finds_it() {
+    // A flip turns 7 into 82, and 82 into 7.
+    let (disk, kept) = thinned([7, 20, 41, 82, 99, 120, 149]);
+    let path = &segments(&disk)[0];
+    let trailers = disk.file_len(path).unwrap() - 32;
+    for offset in trailers - 4 * kept.len() as u64..trailers {
+        let disk = disk.copy();
+        disk.flip(path, offset).unwrap();
+        let store = open(&disk).unwrap();
+        let damaged = store.verify().unwrap().damaged;
+        assert!(damaged.len() <= 2, "{} nodes are lost to byte {offset}", damaged.len());
+        assert_eq!(store.scrub(&mut Scrub::default(), u64::MAX).unwrap(), damaged, "byte {offset}");
+    }
+}
+
+#[test]
+fn a_thin_segment_stays_small_and_any_byte_of_its_footer_is_mended() {
+    let (disk, kept) = thinned([7, 80, 149]);
     let path = &segments(&disk)[0];
     let size = disk.file_len(path).unwrap();
     assert!(size < 1000, "{size} bytes");
