@@ -21,6 +21,8 @@ const IDLE: Duration = Duration::from_secs(10);
 /// day does not make a mainline a second.
 const SMALL_STEP_EVERY: Duration = Duration::from_secs(10);
 const SMALL_STEP_BURST: u32 = 40;
+/// A forecast that proves later than the truth by more than this is cut back.
+pub const MOST_ERROR: Duration = Duration::from_secs(60);
 
 pub struct Pacing {
     pub small_steps: Budget,
@@ -32,6 +34,8 @@ pub struct Pacing {
     /// When the steps merged so far should all be encoded, and all be downloaded.
     encoded_at: Instant,
     downloaded_at: Instant,
+    /// When the published steps should be downloaded, by their true sizes.
+    published_downloaded_at: Instant,
 }
 
 impl Pacing {
@@ -46,6 +50,7 @@ impl Pacing {
             bytes,
             encoded_at: now,
             downloaded_at: now,
+            published_downloaded_at: now,
         }
     }
 
@@ -88,11 +93,19 @@ impl Pacing {
     }
 
     pub fn published(&mut self, edits: u64, bytes: u64, took: Duration) {
+        self.published_downloaded_at = self.published_downloaded_at.max(Instant::now())
+            + Duration::from_secs_f64(bytes as f64 / VAN_RATE);
         // A tiny step is nearly all overhead, and says nothing of what an edit costs.
         if edits >= SMALLEST_STEP {
             self.encoding_seconds = took.as_secs_f64() / edits as f64;
             self.bytes = bytes as f64 / edits as f64;
         }
+    }
+
+    /// Every step is published. Small edits that were priced like the large ones before them can be days out.
+    pub fn caught_up(&mut self) {
+        self.encoded_at = self.encoded_at.min(Instant::now() + MOST_ERROR);
+        self.downloaded_at = self.downloaded_at.min(self.published_downloaded_at + MOST_ERROR);
     }
 }
 
@@ -126,6 +139,19 @@ mod tests {
     async fn a_quick_depot_makes_few_steps_and_keeps_links_full() {
         let (steps, idle) = night(8_000_000, Duration::from_micros(3)).await;
         assert!(steps.len() <= 10 && idle < Duration::from_millis(100), "{steps:?} {idle:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_edits_after_large_ones_do_not_spoil_the_next_night() {
+        let mut pacing = Pacing::new();
+        for (edits, bytes) in [(3_000, 100_000), (1_000_000, 17)] {
+            pacing.merged(edits, Duration::from_secs(3));
+            pacing.published(edits, edits * bytes, Duration::from_secs(3));
+            pacing.caught_up();
+        }
+        tokio::time::advance(Duration::from_secs(3600)).await;
+        assert_eq!(pacing.next_step(8_000_000), SMALLEST_STEP);
+        assert!(!pacing.may_hold_back(1_000_000));
     }
 
     #[tokio::test(start_paused = true)]

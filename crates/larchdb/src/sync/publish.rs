@@ -29,8 +29,12 @@ impl Node {
         self.until(None, |view| (!view.is_published()).then_some(())).await;
         let (started, _way) = (Instant::now(), self.coders.make_way());
         self.write(Node::publish_next).await?;
-        if let Some(Claim { edits, parcel: Some(parcel), .. }) = self.view().head.map(|head| head.claim) {
-            self.pacing.lock().published(edits, parcel.bytes, started.elapsed());
+        let (view, mut pacing) = (self.view(), self.pacing.lock());
+        if let Some(Claim { edits, parcel: Some(parcel), .. }) = view.head.map(|head| head.claim) {
+            pacing.published(edits, parcel.bytes, started.elapsed());
+        }
+        if view.is_published() {
+            pacing.caught_up();
         }
         Ok(())
     }

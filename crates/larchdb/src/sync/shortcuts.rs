@@ -10,6 +10,7 @@ use larch_store::Batch;
 use tokio::time::{Instant, sleep_until};
 
 use super::Node;
+use super::pacing::MOST_ERROR;
 use super::step::{STEPS, Step};
 use crate::Result;
 use crate::replica::{LARGEST_STEP, retained};
@@ -47,7 +48,7 @@ impl Node {
                 // Vans that are linked now have the small steps, and need the depot's cores for the next ones.
                 let downloaded_at = || self.pacing.lock().downloaded_at();
                 while downloaded_at() > Instant::now() {
-                    sleep_until(downloaded_at()).await;
+                    sleep_until(downloaded_at().min(Instant::now() + MOST_ERROR)).await;
                 }
                 let steps = chain[run.clone()].iter().map(|(_, step)| *step).collect::<Vec<_>>();
                 match self.write(move |node| node.join_steps(&steps)).await? {
