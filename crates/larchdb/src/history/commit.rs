@@ -188,6 +188,11 @@ impl HeldCommit {
     pub fn author(&self) -> &str {
         &self.commit.summary.author
     }
+
+    /// How many edits `commits` say that they have.
+    pub fn edits_in(commits: &[HeldCommit]) -> u64 {
+        commits.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add)
+    }
 }
 
 impl Stored for HeldCommit {

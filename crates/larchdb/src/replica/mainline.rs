@@ -59,16 +59,13 @@ impl Replica {
         self.require_depot()?;
         self.seal_default_branch()?;
         let (mut commits, mut done) = (0, 0u64);
-        let edits = |all: &[HeldCommit]| {
-            all.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add)
-        };
         let mut choose = |session: &Session, mainline: Mainline| {
             let ready = Inbox::read(session, mainline.ledger)?.ready;
-            let total = done.saturating_add(edits(&ready));
+            let total = done.saturating_add(HeldCommit::edits_in(&ready));
             let step = first_step(ready, LARGEST_STEP);
             if let Some(tell) = on_progress {
                 tell(Progress { stage: Stage::Merging, done, total });
-                done = done.saturating_add(edits(&step));
+                done = done.saturating_add(HeldCommit::edits_in(&step));
             }
             Ok(step)
         };

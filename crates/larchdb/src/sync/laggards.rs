@@ -13,7 +13,7 @@ use super::peer::Peer;
 use super::pulse::{BEAT, Pulse};
 use super::view::View;
 use crate::Result;
-use crate::history::Inbox;
+use crate::history::{HeldCommit, Inbox};
 use crate::replica::current;
 
 /// Beats with work to merge and nothing to do, beyond the busy ones. So a leader must be twice as slow to lose by it.
@@ -55,8 +55,7 @@ impl Node {
         }
         let session = self.replica.session()?;
         let ready = Inbox::read(&session, current(&session)?.mainline.ledger)?.ready;
-        let backlog = ready.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add);
-        Ok(!ready.is_empty() && !self.pacing.lock().may_hold_back(backlog))
+        Ok(!ready.is_empty() && !self.pacing.lock().may_hold_back(HeldCommit::edits_in(&ready)))
     }
 
     /// Lets the vans know while this depot lacks what another had a few beats ago.

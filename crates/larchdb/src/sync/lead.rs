@@ -120,7 +120,7 @@ impl Node {
         let (started, mut edits, _way) = (Instant::now(), 0, self.coders.make_way());
         let merged = self.replica.advance_mainline(|session, mainline| {
             let commits = choose(session, mainline)?;
-            edits = commits.iter().map(|held| held.commit.summary.edits).fold(0, u64::saturating_add);
+            edits = HeldCommit::edits_in(&commits);
             self.declare_intent(session, mainline, &commits)?;
             Ok(commits)
         })?;
