@@ -12,11 +12,23 @@ use support::{Case, awkward, ranges, records, repeats};
 
 const CHAIN: u8 = 3;
 
+/// A chain states no size: its parts do.
+fn stated_size(block: &[u8]) -> usize {
+    let Some((header, mut rest)) = block.split_first() else { return 0 };
+    if header >> 5 != CHAIN {
+        return 1 << (header & 31);
+    }
+    let mut size = 0;
+    while let Ok((part, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
+        size += stated_size(part);
+        rest = after;
+    }
+    size
+}
+
 /// Returns whether the block decoded.
 fn check(case: &Case, block: Vec<u8>) -> Result<bool> {
-    let header = block.first().copied().unwrap_or(0);
-    // A chain states no size: its parts do.
-    let most = if header >> 5 == CHAIN { usize::MAX } else { 1 << (header & 31) };
+    let most = stated_size(&block);
     let changes = match case.decode(&[block.into()]) {
         Err(Error::Malformed(_) | Error::UnknownMethod(_)) => return Ok(false),
         other => other?,
@@ -86,11 +98,16 @@ fn damaged_chains() -> Result<()> {
 
 #[test]
 fn random_blocks() -> Result<()> {
+    // Most changes use the first three methods, so those get a round to themselves.
+    [3, 5].into_iter().try_for_each(check_random_blocks)
+}
+
+fn check_random_blocks(methods: u64) -> Result<()> {
     let case = records::CSV.case(100)?;
     let random = &mut Random::new(1);
     for _ in 0..support::seeds(3000) {
         let (method, scale, length) =
-            (random.below(5) << 5, random.pick(&[7, 12, 12, 16, 16, 28]), random.below(300));
+            (random.below(methods) << 5, random.pick(&[7, 12, 12, 16, 16, 28]), random.below(300));
         let streams = random.pick(&[0, 0, 0xff, 0x33]);
         check(
             &case,
