@@ -122,3 +122,48 @@ Two failures in those runs were the check's own:
 |---|---|
 | A van's Python client was refused on `main` | It used `branch("main")`, where the manual says `snapshot("main")`. |
 | Faults seemed to cost 2.6 times the bytes | The van used for comparison had written one of the two waves, and so never downloaded it. Another van writes it now. The limit is still 1.4, and the next run gave 1.28. |
+
+## The whole check, on `902b5fc`
+
+Every scenario ran once with `--seed 31 --seconds 120`. [The manual](../docs/promises.md#results) has the counts.
+Ten kept every promise, none was skipped, and `larch-sim --seeds 20000` had no failure. **`steps` was breached:** over
+six waves the troubled van downloaded 1.440 times the calm one's bytes, and the limit is 1.4. Every other rule held.
+
+To find the cause, the same scenario ran with one fault in each of four waves, of 1.5 MB each.
+
+| Fault | Extra KB in a wave |
+|---|---|
+| None, or a pause | under 10 |
+| A cut, a kill, or a stop and `gc` | under 30 |
+| A full disk | 295 once, and under 5 otherwise |
+| A power cut | 102 to 475 |
+| A power cut after 4 s with nothing arriving | 13 to 37 |
+| A kill, a restart, 3 s with nothing arriving, and a power cut | 105 to 777 |
+
+So most of the cost is in power cuts. Pieces are synced [every 2 s](parcels-and-the-swarm.md), and at 1 MB/s a whole step
+arrives in less. In two of four waves the cut cost nearly all that had arrived. The last row suggests that a restarted
+van does not sync the pieces that it inherits, so 2 s is not always the bound. Why a full disk once cost 295 KB is not known.
+Syncing by bytes as well as by time, and on resuming, should close the gap. Neither has been tried. The limit stays.
+
+Three more commits of code followed, so all ran once more on `02d84b1`, with `fleet` at `--seconds 45`. All eleven passed,
+in 110,970 requests, and so did 20,000 seeds. `steps` gave 1.397 over eight waves. That is no fix: the commits were for other things.
+
+## Were the tests changed since `6114644` as strict?
+
+No test that existed then was removed or ignored.
+
+| Test | Verdict | Now |
+|---|---|---|
+| Deltas: `random_blocks` | Looser: two new methods took two fifths of its 3,000 blocks | Restored, beside a round for all five |
+| Deltas: the size of a damaged block | Looser: a chain could decode to any size | A chain is held to the sizes that its parts state |
+| Deltas: golden blocks | Written again for the new codec, with all the old shapes | Unchanged |
+| `damage_is_repaired.rs` | As strict. The flip moved into a child's hash, and `verify` must still name that node | Unchanged |
+| `a_newer_disk_format_is_refused_and_left_alone` | As strict: it builds the same 23-byte form | Unchanged. The program also refused a real `head` with format 2 in either copy or both, and wrote nothing. |
+| The store's crash tests | Untouched. They count their operations afresh, so they reach the new ones | |
+| `rotation_is_spread_and_safe.rs`, which is new | Its tests of the thread for the next log went with that thread | As it was before the thread |
+| `reads_match_a_map.rs` | Same cases, with more assertions. Half of the backward steps use the lending form | Unchanged |
+| Simulator: the operator | Stricter: it no longer sends vans to a depot | Unchanged |
+| Simulator: deadlines | Those for settling and quiet are the same. The scripts' are new, and were never raised | Unchanged |
+| Simulator: the workload | Wider: slow machines, unanswered dials and bundles. In a third of seeds, bundles replace some crew work | Unchanged |
+| `steps`: `snapshot("main")` | The check was wrong, as [Python](../docs/python.md) shows | Unchanged |
+| `steps`: the calm van | The check was wrong. With no fault the two vans now differ by under 1% | Unchanged |
