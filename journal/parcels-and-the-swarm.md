@@ -28,7 +28,8 @@ node, and its nodes are fetched, checked, resumed and relayed like any other pie
 bytes has no manifest. The root and the first pieces are asked for together, so the manifest costs no round trip.
 
 A partial file has no record of what it holds. Opening it hashes it, so no resume point can run ahead of its data.
-Pieces are synced every 2 s, which bounds what a power loss costs and is not needed for correctness.
+Syncing pieces bounds what a power loss costs, and is not needed for correctness. We first synced every 2 s, and the check of
+promises then found power cuts costing 100 to 475 KB each, more than a block. It is now every 150 ms, except for parcels of about one block.
 
 | Piece, bytes | All overhead, one link | Download, three links |
 |---|---|---|

@@ -86,6 +86,8 @@ impl Plan {
             Ok(Holding::Partial(held)) => {
                 want.settling = false;
                 want.last_offered = Instant::now();
+                // A process that was killed may have left them unsynced.
+                want.unflushed_since = (!held.is_empty()).then(Instant::now);
                 want.held.clear();
                 want.open.insert_range(want.layout.pieces());
                 let sources: Vec<PeerId> = want.offers.keys().copied().collect();
