@@ -1,6 +1,5 @@
 //! Noticing that one depot holds the others up: a leader that is silent or slow, or this depot itself.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +8,6 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::Node;
-use super::peer::Peer;
 use super::pulse::{BEAT, Pulse};
 use super::view::View;
 use crate::Result;
@@ -25,7 +23,8 @@ const USUAL_LAG_BEATS: usize = 3;
 impl Node {
     /// Passes over a leader that keeps this depot's commits waiting. Its link stays, and so do its steps.
     pub(super) async fn watch_leader(&self) -> Result<()> {
-        let awaited = |view: &View| self.leader(view).filter(|_| !view.inbox.is_empty());
+        let awaited =
+            |view: &View| self.depots_before(view).into_iter().next().filter(|_| !view.inbox.is_empty());
         let leader = self.until(None, awaited).await;
         let (mut pulse, mut idle) = (Pulse::of(&leader.caller), 0u32);
         while awaited(&self.view()).is_some_and(|now| Arc::ptr_eq(&now, &leader)) {
@@ -40,12 +39,6 @@ impl Node {
             idle = if is_idle { idle + 1 } else { idle.saturating_sub(1) };
         }
         Ok(())
-    }
-
-    fn leader(&self, view: &View) -> Option<Arc<Peer>> {
-        let standing = |depot: &Arc<Peer>| (Reverse(depot.state().commits_soon()), depot.name().to_owned());
-        let own = (Reverse(view.commits), self.replica.name().to_owned());
-        self.depots().into_iter().min_by_key(standing).filter(|depot| standing(depot) < own)
     }
 
     /// Whether this depot has time on its hands and no merge under way, though there is work that no leader would hold back.

@@ -5,10 +5,12 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use larch_store::Session;
 use tokio::time::{Instant, timeout_at};
 
 use super::Node;
+use super::coders::Way;
 use super::pacing::SMALLEST_STEP;
 use super::peer::Peer;
 use super::replay::Replay;
@@ -87,7 +89,7 @@ impl Node {
                 (lead, last_lead) = (furthest, now);
             }
             let (is_hurried, backlog) = (self.is_hurried(), backlog(&view));
-            let due = match self.rank(&view) {
+            let due = match self.depots_before(&view).len() as u32 {
                 0 if backlog >= self.pacing.lock().affordable() || (is_hurried && !is_fetching) => now,
                 0 if is_hurried => started + GATHER,
                 // The links have enough to carry, so the step may as well grow while commits keep coming.
@@ -102,14 +104,23 @@ impl Node {
         }
     }
 
-    /// How many connected depots come before this one. The furthest leads, so that one that has just
-    /// come back catches up first; among equals, the lowest name.
-    fn rank(&self, view: &View) -> u32 {
-        let own = (Reverse(view.commits), self.replica.name(), self.replica.key());
-        let is_before = |depot: &&Arc<Peer>| {
-            (Reverse(depot.state().commits_soon()), depot.name(), depot.certificate.key()) < own
+    /// The connected depots that come before this one, the leader first. The furthest leads, so that one that
+    /// has just come back catches up first; among equals, the lowest name.
+    pub(super) fn depots_before(&self, view: &View) -> Vec<Arc<Peer>> {
+        let own = (Reverse(view.commits), self.replica.name().to_owned(), self.replica.key());
+        let standing = |depot: &Arc<Peer>| {
+            (Reverse(depot.state().commits_soon()), depot.name().to_owned(), depot.certificate.key())
         };
-        self.depots().iter().filter(is_before).count() as u32
+        self.depots()
+            .into_iter()
+            .filter(|depot| standing(depot) < own)
+            .sorted_by_cached_key(standing)
+            .collect()
+    }
+
+    /// Holds back the decoding of commits, unless the next step needs more of them in order to grow.
+    pub(super) fn make_way_for_a_step(&self) -> Option<Way<'_>> {
+        self.pacing.lock().can_grow_from(backlog(&self.view())).then(|| self.coders.make_way())
     }
 
     /// Merges the commits that `choose` picks as one step, and says how many there were.
@@ -117,7 +128,7 @@ impl Node {
         &self,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
-        let (started, mut edits, _way) = (Instant::now(), 0, self.coders.make_way());
+        let (started, mut edits, _way) = (Instant::now(), 0, self.make_way_for_a_step());
         let merged = self.replica.advance_mainline(|session, mainline| {
             let commits = choose(session, mainline)?;
             edits = HeldCommit::edits_in(&commits);

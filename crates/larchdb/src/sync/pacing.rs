@@ -56,10 +56,18 @@ impl Pacing {
 
     /// How many edits the next step should have, when `backlog` are waiting.
     pub fn next_step(&self, backlog: u64) -> u64 {
-        let last = if self.downloaded_at.elapsed() > IDLE { 0 } else { self.last_step };
         // Half, so that the last steps are small, and quick to apply after their last byte.
-        let steady = (backlog / 2).min(last.saturating_add(last / 2)).min(STEADY_STEP);
-        steady.max(self.affordable())
+        (backlog / 2).min(self.steady_step()).max(self.affordable())
+    }
+
+    /// Whether `backlog` is enough for the next step and a larger one after it.
+    pub fn can_grow_from(&self, backlog: u64) -> bool {
+        backlog / 3 >= self.steady_step()
+    }
+
+    fn steady_step(&self) -> u64 {
+        let last = if self.downloaded_at.elapsed() > IDLE { 0 } else { self.last_step };
+        last.saturating_add(last / 2).min(STEADY_STEP)
     }
 
     /// The most edits that can be merged and encoded before links run dry, or else the smallest step.

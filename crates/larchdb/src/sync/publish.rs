@@ -27,7 +27,7 @@ const SMALL_COPY: u64 = 10_000;
 impl Node {
     pub(super) async fn publish_steps(&self) -> Result<()> {
         self.until(None, |view| (!view.is_published()).then_some(())).await;
-        let (started, _way) = (Instant::now(), self.coders.make_way());
+        let (started, _way) = (Instant::now(), self.make_way_for_a_step());
         self.write(Node::publish_next).await?;
         let (view, mut pacing) = (self.view(), self.pacing.lock());
         if let Some(Claim { edits, parcel: Some(parcel), .. }) = view.head.map(|head| head.claim) {
