@@ -69,10 +69,13 @@ impl Node {
             let arrived = fetch.arrived().min(parcel.bytes.saturating_sub(1));
             pause = LOOK_EVERY;
             if arrived > looked_at {
-                match self.apply_run(step, parcel, arrived).await? {
-                    Outcome::Advanced => pause = Duration::ZERO,
-                    Outcome::NeedsBytes => looked_at = arrived,
-                    Outcome::Finished => return Ok(()),
+                match self.apply_run(step, parcel, arrived).await {
+                    Ok(Outcome::Advanced) => pause = Duration::ZERO,
+                    Ok(Outcome::NeedsBytes) => looked_at = arrived,
+                    Ok(Outcome::Finished) => return Ok(()),
+                    // Ending the fetch would waste what is in flight, and there may be room when it is done.
+                    Err(Error::Store(larch_store::Error::Full)) => looked_at = parcel.bytes,
+                    Err(error) => return Err(error),
                 }
             }
         }

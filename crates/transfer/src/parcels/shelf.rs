@@ -20,6 +20,8 @@ use crate::{Error, Result};
 const WHOLE: &str = "whole";
 const PARTIAL: &str = "partial";
 const DRAFTS: &str = "drafts";
+/// More than the largest step of a night takes. A peer's mere word on a size must not fill the disk.
+const LARGEST_RESERVED: u64 = 128 << 20;
 
 /// The parcels of one replica.
 #[derive(Clone)]
@@ -123,6 +125,10 @@ impl Shelf {
         let file = self.open_partial(parcel, Access::Create)?;
         if !file.matches(piece, bytes)? {
             return Ok(if file.vouches_for(piece)? { Stored::Altered } else { Stored::FileChanged });
+        }
+        // With the room taken at the start, a disk that fills meanwhile wastes none of the download.
+        if piece == 0 && file.layout.file_len() <= LARGEST_RESERVED {
+            file.file.allocate(file.layout.file_len())?;
         }
         file.file.write_at(bytes, file.layout.place(piece).0)?;
         let mut kept = RoaringBitmap::from([piece]);
