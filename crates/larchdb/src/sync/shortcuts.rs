@@ -17,8 +17,9 @@ use crate::replica::{LARGEST_STEP, retained};
 
 const FAN_IN: u64 = 4;
 const SHORTEST_RUN: usize = 3;
-/// Steps that are larger than this on average gain too little to pay for encoding them again.
-const SMALL_STEP: u64 = 50_000;
+/// About one block, in bytes. A larger step gains little from joining, and a van that had been cut off in
+/// the middle of it would have to start again.
+const SMALL_STEP: u64 = 300_000;
 const MOST_REMEMBERED: usize = 1024;
 
 /// The newest steps to the head, each with the number of commits that it starts from.
@@ -86,8 +87,10 @@ fn joinable(chain: &Chain) -> Option<Range<usize>> {
         chain.chunk_by(|left, right| left.0 / width == right.0 / width).find_map(|run| {
             end += run.len();
             let edits = run.iter().map(|(_, step)| step.claim.edits).fold(0, u64::saturating_add);
+            let is_small =
+                |(_, step): &(u64, Step)| step.claim.parcel.is_some_and(|it| it.bytes <= SMALL_STEP);
             let is_worthwhile =
-                run.len() >= SHORTEST_RUN && edits <= LARGEST_STEP.min(SMALL_STEP * run.len() as u64);
+                run.len() >= SHORTEST_RUN && edits <= LARGEST_STEP && run.iter().all(is_small);
             (is_worthwhile && run[0].0 / width < commits / width).then(|| end - run.len()..end)
         })
     })
