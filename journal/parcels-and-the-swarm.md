@@ -29,7 +29,7 @@ bytes has no manifest. The root and the first pieces are asked for together, so 
 
 A partial file has no record of what it holds. Opening it hashes it, so no resume point can run ahead of its data.
 Syncing pieces bounds what a power loss costs, and is not needed for correctness. We first synced every 2 s, and the check of
-promises then found power cuts costing 100 to 475 KB each, more than a block. It is now every 150 ms, except for parcels of about one block.
+promises then found power cuts costing 100 to 475 KB each, more than a block. Every 150 ms meant a sync for each piece, which a test forbids. It is now every 0.7 s, and the folder is synced only once.
 
 | Piece, bytes | All overhead, one link | Download, three links |
 |---|---|---|

@@ -136,11 +136,11 @@ impl Shelf {
         Ok(Stored::Kept(kept))
     }
 
-    /// Makes the pieces stored so far durable.
-    pub(super) fn flush(&self, parcel: Parcel) -> io::Result<()> {
+    /// Makes the pieces stored so far durable, and the first time also the file's name.
+    pub(super) fn flush(&self, parcel: Parcel, is_first: bool) -> io::Result<()> {
         let Some(file) = if_found(self.open_partial(parcel, Access::Write))? else { return Ok(()) };
         self.sync_or_discard(&*file.file, &self.partial_path(parcel))?;
-        self.disk.sync_dir(&self.dir.join(PARTIAL))
+        if is_first { self.disk.sync_dir(&self.dir.join(PARTIAL)) } else { Ok(()) }
     }
 
     /// Finds by hashing which pieces are here. If all are, the parcel becomes whole and durable.

@@ -154,9 +154,9 @@ impl Swarm {
                 let outcome = self.on_shelf(writes, move |shelf| shelf.settle(parcel)).await;
                 self.step(|plan| plan.settled(turn, outcome));
             }
-            Job::Flush(parcel) => {
+            Job::Flush { parcel, is_first } => {
                 // A failure discards the file, which the next piece or the final check notices.
-                if let Err(error) = self.on_shelf(writes, move |shelf| shelf.flush(parcel)).await {
+                if let Err(error) = self.on_shelf(writes, move |shelf| shelf.flush(parcel, is_first)).await {
                     tracing::warn!("cannot save part of parcel {}: {error}", parcel.id);
                 }
             }

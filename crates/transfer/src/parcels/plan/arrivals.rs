@@ -119,7 +119,7 @@ impl Plan {
     fn settle(&mut self, turn: Turn) {
         self.cancel_asks(turn);
         let Some(want) = self.wants.get_mut(&turn) else { return };
-        (want.settling, want.unflushed_since) = (true, None);
+        (want.settling, want.unflushed_since, want.has_flushed) = (true, None, false);
         want.round += 1;
         want.open.clear();
         want.checking.clear();

@@ -45,7 +45,10 @@ pub enum Job {
     Store(Parcel, Arrival),
     /// See what is on the shelf, and report to [`Plan::settled`].
     Settle(Turn, Parcel),
-    Flush(Parcel),
+    Flush {
+        parcel: Parcel,
+        is_first: bool,
+    },
     /// Call [`Plan::review`] at intervals until it returns false.
     StartReviews,
 }

@@ -9,11 +9,8 @@ use super::peer::Peer;
 use super::{Job, PeerId, Plan, Turn};
 use crate::Error;
 
-/// A power loss costs the pieces of about this long.
-const FLUSH_AFTER: Duration = Duration::from_millis(150);
-/// A parcel of about one block waits longer. Depots take hundreds at once, and most are whole by then.
-const SMALL_PARCEL: u64 = 300_000;
-const FLUSH_SMALL_AFTER: Duration = Duration::from_secs(2);
+/// A power loss costs the pieces of about this long, which on a van's link is less than a block.
+const FLUSH_AFTER: Duration = Duration::from_millis(700);
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(20);
 /// The offers of a peer that has delivered nothing for this long no longer count.
 const FRUITLESS_AFTER: Duration = Duration::from_secs(60);
@@ -70,9 +67,9 @@ impl Plan {
 
     fn flush(&mut self) {
         for want in self.wants.values_mut() {
-            let patience = if want.parcel.bytes > SMALL_PARCEL { FLUSH_AFTER } else { FLUSH_SMALL_AFTER };
-            if want.unflushed_since.take_if(|since| since.elapsed() >= patience).is_some() {
-                self.jobs.push(Job::Flush(want.parcel));
+            if want.unflushed_since.take_if(|since| since.elapsed() >= FLUSH_AFTER).is_some() {
+                let is_first = !std::mem::replace(&mut want.has_flushed, true);
+                self.jobs.push(Job::Flush { parcel: want.parcel, is_first });
             }
         }
     }

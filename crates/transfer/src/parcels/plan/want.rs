@@ -36,6 +36,8 @@ pub struct Want {
     pub round: u32,
     pub last_offered: Instant,
     pub unflushed_since: Option<Instant>,
+    /// Since the latest look at the shelf, after which the file may be a new one.
+    pub has_flushed: bool,
 }
 
 /// A piece on its way from the link to the disk.
@@ -65,6 +67,7 @@ impl Want {
             round: 0,
             last_offered: Instant::now(),
             unflushed_since: None,
+            has_flushed: false,
         }
     }
 
