@@ -52,9 +52,13 @@ pub fn run(Options { dir, keys }: &Options) -> Result<()> {
     single_saves(&larch, &mut model, 5000)?;
     cold(dir, || days(&larch, &mut model, Kind::Scattered, DAY, "cold_scattered"))?;
     // A fleet's day edits 0.4% of the keys.
-    let fleet_day = model.day(Kind::Scattered, (keys / 250) as usize);
-    let larch = open()?;
-    report("cold_apply_per_s", fleet_day.len() as f64 / cold(dir, || seconds(|| larch.save(&fleet_day)))?);
+    let edits = (keys / 250) as usize;
+    let (first, larch) = (model.day(Kind::Scattered, edits), open()?);
+    report("cold_apply_per_s", edits as f64 / cold(dir, || seconds(|| larch.save(&first)))?);
+    // This reads the files back into the page cache, as far as memory allows.
+    model.check_everything(&larch)?;
+    let second = model.day(Kind::Scattered, edits);
+    report("apply_per_s", edits as f64 / seconds(|| larch.save(&second))?);
     larch.commit()?;
     saves_during_collection(&larch, &mut model)?;
     report("disk_after_collect_mb", megabytes(dir));
