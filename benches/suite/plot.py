@@ -48,7 +48,7 @@ def one_replica(rows: Rows, path: Path) -> None:
     axes.axvline(1, color="black", linewidth=1)
     axes.axvline(2, color=FAINT, linestyle="--", linewidth=1)
     axes.set_xscale("log")
-    axes.set_xticks([0.5, 1, 2, 5, 10, 20], ["0.5", "1", "2", "5", "10", "20"])
+    axes.set_xticks([1, 2, 5, 10, 20, 50], ["1", "2", "5", "10", "20", "50"])
     axes.set_yticks(range(len(OPERATIONS)), list(OPERATIONS.values()))
     axes.invert_yaxis()
     axes.grid(axis="y", alpha=0.3)
