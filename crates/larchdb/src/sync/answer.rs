@@ -27,7 +27,9 @@ impl Node {
                 peer.certificate.require_depot()?;
                 encode(&self.work(move |node| node.plan_from(from)).await?)
             }
-            Request::Roots => encode(&self.work(Node::lend_head).await?),
+            Request::Roots { is_for_ledger } => {
+                encode(&self.work(move |node| node.lend_head(is_for_ledger)).await?)
+            }
             Request::History { key } => {
                 // It reads every commit's summary.
                 let _turn = self.coders.turn(0, || false).await;

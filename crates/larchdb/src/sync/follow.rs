@@ -198,7 +198,7 @@ impl Node {
 
     async fn fetch_mainline(&self, peer: &Peer, announced: Step) -> Result<()> {
         tracing::debug!(peer = peer.name(), "no steps lead to the mainline, so trees are compared");
-        let (head, [ledger, version @ ..]) = self.borrow_head(peer).await?;
+        let (head, [ledger, version @ ..]) = self.borrow_head(peer, false).await?;
         if head.claim.to != announced.claim.to {
             self.give_up_on(peer, announced);
         }

@@ -18,8 +18,8 @@ const LENT_FOR: u64 = 600;
 
 impl Node {
     /// The peer's head, which may be newer than the one that it announced, and the roots of that mainline.
-    pub(super) async fn borrow_head(&self, peer: &Peer) -> Result<(Step, [Hash; 4])> {
-        let (head, roots): (Step, _) = ask(&peer.caller, &Request::Roots).await?;
+    pub(super) async fn borrow_head(&self, peer: &Peer, is_for_ledger: bool) -> Result<(Step, [Hash; 4])> {
+        let (head, roots): (Step, _) = ask(&peer.caller, &Request::Roots { is_for_ledger }).await?;
         head.check(&self.view().roster)?;
         if MainlineId::of(&roots) != head.claim.to {
             return Err(Error::Malformed("answer: roots of another mainline".into()));
@@ -27,13 +27,19 @@ impl Node {
         Ok((head, roots))
     }
 
-    pub(super) fn lend_head(&self) -> Result<(Step, [Hash; 4])> {
+    pub(super) fn lend_head(&self, is_for_ledger: bool) -> Result<(Step, [Hash; 4])> {
         let (session, mut batch, now) = (self.replica.session()?, Batch::default(), self.replica.now());
         let missing = || Error::NotRetained("a mainline that a depot vouches for".into());
         let head = HEAD.get(&session, &())?.ok_or_else(missing)?;
         let kept = tables::RETAINED.get(&session, &head.claim.to)?.ok_or_else(missing)?;
         let roots = kept.mainline.roots();
-        if LENT.get(&session, &head.claim.to)?.is_none_or(|lent| lent.arrived.abs_diff(now) > LENT_FOR / 2) {
+        // A depot keeps every ledger anyway, and others compare ledgers at step after step of a busy night.
+        let is_needed = !(is_for_ledger && self.replica.is_depot());
+        if is_needed
+            && LENT
+                .get(&session, &head.claim.to)?
+                .is_none_or(|lent| lent.arrived.abs_diff(now) > LENT_FOR / 2)
+        {
             LENT.set(&mut batch, &head.claim.to, &Retained { arrived: now, ..kept });
             // A full disk must not stop a replica from handing its data on.
             if let Err(error) = session.commit(batch) {

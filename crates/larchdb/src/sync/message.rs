@@ -90,8 +90,9 @@ pub enum Request {
     Route { from: Vec<MainlineId> },
     /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
     Plan { from: MainlineId },
-    /// Answer: `(Step, [Hash; 4])`, the answerer's head and the roots of its mainline, which it keeps for a while.
-    Roots,
+    /// Answer: `(Step, [Hash; 4])`, the answerer's head and the roots of its mainline, which it keeps for a while
+    /// unless only the ledger is wanted.
+    Roots { is_for_ledger: bool },
     /// Answered once all offers so far are pulled and, by a depot, merged. Answer: `Result<Settled, Refusal>`.
     Settle,
     /// Answer: `KeyHistory`, on the answerer's `main`.

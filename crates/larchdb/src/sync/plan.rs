@@ -80,7 +80,7 @@ impl Node {
     /// With no mainline in common, the two ledgers tell which commits are missing.
     async fn plan_by_ledger(&self, depot: &Peer) -> Result<(Vec<PlanStep>, Vec<crate::CommitId>)> {
         tracing::debug!(peer = depot.name(), "depots share no mainline, so ledgers are compared");
-        let (head, roots) = self.borrow_head(depot).await?;
+        let (head, roots) = self.borrow_head(depot, true).await?;
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;
         let theirs = Ledger(self.fetch_tree(depot, roots[0], ours.ledger.0, &mut sessions).await?);

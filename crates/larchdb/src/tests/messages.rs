@@ -65,7 +65,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("request commit", encode(&Request::Commit { id, whole: true })),
         ("request route", encode(&Request::Route { from: vec![from, to] })),
         ("request plan", encode(&Request::Plan { from })),
-        ("request roots", encode(&Request::Roots)),
+        ("request roots", encode(&Request::Roots { is_for_ledger: true })),
         ("request settle", encode(&Request::Settle)),
         ("request history", encode(&Request::History { key: key(1).into() })),
         ("answer join", encode(&Ok::<_, Refusal>(Welcome { certificate, facts }))),

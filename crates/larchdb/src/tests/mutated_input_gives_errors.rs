@@ -82,7 +82,7 @@ async fn babble(mut link: Link, member: &Replica, samples: &[(&str, Bytes)], see
                 Ok(Request::Commit { .. }) => "answer commit",
                 Ok(Request::Route { .. }) => "answer route",
                 Ok(Request::Plan { .. }) => "answer plan",
-                Ok(Request::Roots) => "answer roots",
+                Ok(Request::Roots { .. }) => "answer roots",
                 _ => "answer",
             };
             *answers += u32::from(incoming.reply.is_some());
