@@ -50,7 +50,7 @@ pub enum Error {
     #[error(transparent)]
     Transfer(larch_transfer::Error),
     #[error(transparent)]
-    Io(#[from] std::io::Error),
+    Io(std::io::Error),
     /// One failure that several callers were waiting on.
     #[error(transparent)]
     Shared(std::sync::Arc<Error>),
@@ -128,6 +128,16 @@ fn unbox(inner: Boxed) -> Error {
         .or_else(attempt::<larch_formats::Error>)
         .or_else(attempt::<larch_transfer::Error>)
         .unwrap_or_else(|inner| Error::Tree(larch_tree::Error::Other(inner)))
+}
+
+impl From<std::io::Error> for Error {
+    /// A full disk reads the same whichever write found it so.
+    fn from(error: std::io::Error) -> Error {
+        match error.into() {
+            larch_store::Error::Io(error) => Error::Io(error),
+            full => Error::Store(full),
+        }
+    }
 }
 
 impl From<larch_tree::Error> for Error {
