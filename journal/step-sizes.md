@@ -1,38 +1,64 @@
-# How big a step of mainline is
+# How big a step of mainline is, and when a van applies it
 
-A depot merges a step, encodes it, and only then serves it. A van applies a step only once it has all of it. At
-`baseline` a night of 20,000 edits was one step, and the runner's log showed the link idle from 0.7 to 2.1 s while that
-was merged and encoded, and the van idle until the download ended at 3.5 s.
+**The problem.** A depot merges a step, encodes it, and only then serves it, so links idle while the first is made. Large steps
+are cheaper in every other way. A key costs a bit less each time a step doubles. And among 2 billion keys, a step of 250,000 edits
+rewrites nearly a parent for each leaf, where one of 4 million shares each parent among three. That last figure is worked out
+from 1.4 million parents, and not measured: no machine of ours held that much.
 
-| Rule | A step takes | Edits |
-|---|---|---|
-| Before (178cd9c) | a quarter of the backlog | 30,000 to 250,000 |
-| Kept (ab9d9b4) | half the backlog, and at most three times the last step | 3,000 to 250,000 |
+| Rule | A step takes | Edits | A van applies it |
+|---|---|---|---|
+| First (178cd9c) | a quarter of the backlog | 30,000 to 250,000 | when it has all of it |
+| Second (ab9d9b4, up to 6114644) | half the backlog, and at most three times the last step | 3,000 to 250,000 | the same |
+| Kept (2d33c1c) | what the depot can make before links run dry | 3,000 to 4 million | while it downloads |
 
-So steps start small, which gets the link going. They grow no faster than a depot outruns a thin link, and they shrink
-with the backlog, which leaves little to apply after the last byte.
+The second rule beat the first by 27% on a night of 18,000 edits (2.51 s against 3.43), for 3% more bytes and 39% more of a van's
+processor. It could not make steps larger, because a van's last step was applied after its last byte.
 
-`larch-fleet --vans 6 --keys 2000000 --edits 3000 --congestion steady` (0.9% of the keys), on an otherwise idle machine with 32
-AMD EPYC cores, with the runner's [early clock](baseline.md) fixed in both. Medians and ranges of three runs:
+## Applying as it arrives
 
-| | Before | Kept |
-|---|---|---|
-| Night, 99th percentile, s | 3.43 (3.41 to 3.47) | 2.51 (2.47 to 2.77) |
-| Wire ratio | 0.107 | 0.110 |
-| Van's CPU, s | 1.68 | 2.33 |
-| Van's peak, MB | 157 | 213 |
-| Depot's CPU, s | 3.6 | 4.6 |
+We had turned this down once, because a half-written tree would stay alive for as long as a link stalls. The answer is not to keep
+it alive but to save it. Blocks come in key order, so any run of them gives a whole canonical tree, new up to some key and old beyond.
+That goes in one record with the position in the parcel. No thread waits, collection sees the trees like any others, and a restart
+resumes. It also paces itself: a van that is behind finds more blocks, and decodes them on more cores.
 
-The night is 27% shorter, for 3% more bytes and 39% more of a van's CPU: each step pays the codec's cost of learning
-again, and rewrites inner nodes that the next rewrites too. A first trial on a loaded machine could not tell the rules
-apart (3.56 to 3.66 s against 2.71 to 3.82 s).
+| Other design | Why not |
+|---|---|
+| Small steps, and the van applies its backlog in one pass | Each step is coded by ranks in the one before, so the van would need those trees anyway |
+| One step for the night, served as it is merged | The best bytes, by perhaps 1%. But a step is signed over all its pieces, and a van whose link closes early would have nothing |
 
-The gain is seconds at each end of the night, so it matters to small fleets. Most of a day of 8 million edits should go
-in steps of 250,000 under either rule. The rules were not compared at that size.
+Neither was built.
 
-## Not built: applying a step block by block
+## Sizing by time
 
-A van could apply blocks as they arrive, and a depot serve them as they are encoded. That would give the overlap without
-the extra bytes or CPU. But a step is signed over the list of all its pieces, so the depot's half needs another format,
-and the van's half keeps a half-written tree alive for as long as a link stalls. It would also gain nothing on a step of under
-18,000 edits, which is one block. The rule above took nine lines.
+Doubling each step is safe only if a depot is about three times faster than a van's links, and an 8-core depot is not, against three links.
+So the leader times its own merging and encoding, and reckons when a van with three links will have drained what it has made.
+
+Followers used to learn of a step when the leader had published it, and then spent as long again. With large steps that would have
+doubled the wait for seven vans in eight. The leader now names the commits before it merges. That also replaced a rule of thumb, by which a depot
+counted another as its equal for 8 s. Vans with no depot would likewise have waited a whole step for each hop, so relays announce what they are downloading.
+
+60 vans of 10,000 edits and 2 depots, 25 million keys, on separate machines. One run each. The new build also had a quicker merge and cache.
+
+| | One link: 6114644 | 2d33c1c | Three links: 6114644 | 2d33c1c |
+|---|--:|--:|--:|--:|
+| Night, median and worst, s | 47.2, 49.2 | 46.7, 48.3 | 30.8, 36.3 | 24.9, 31.2 |
+| Steps | 19 | 12 | 19 | 11 |
+| The follower's lag at the end, s | 2.8 | none | 2.6 | none |
+| A van's download, KB | 10,248 | 10,173 | 10,280 | 10,236 |
+| A van's processor, s | 27.5 | 23.9 | 29.5 | 24.7 |
+
+With one link the link was already the limit, and the gain is small. We had expected more.
+
+## Who gets the depot's cores
+
+Hundreds of commits arrive in the first seconds, and decoding them competes with the steps that links are waiting for. It took four tries.
+
+| Rule | What a night showed |
+|---|---|
+| A commit for each core, in order of arrival | Eight commits of 107,000 edits filled the thread pool's queue, and the leader's first merge ended 13 s after a follower's. With 300 commits of 10,000, steps came at 21,000 edits a second, and links ran dry for 1.5 s |
+| A large commit counts as several cores, and one that a step needs goes first | The first mainline reached all depots by 18 s, not 26 |
+| Also, decoding gets a quarter of the cores while a step is made (d1fbcc3) | With 400 commits, steps came at 70,000 edits a second and no link that we traced ran dry. With 800 they came at only 40,000: the merge had too little to take, steps stayed small, and small steps are slow |
+| Kept: that, but only while enough is decoded for the next step to grow | Not measured on separate machines: none could be had. The nights in `docs/capacity.md` ran before it |
+
+A forecast also needs correcting. A million small edits after 3,000 large ones put it 38 hours ahead, and the next night began with one huge step.
+Review found that, and no night had.

@@ -40,6 +40,7 @@ which vans could not begin to apply until they had all of it.
 The direct fix was to tell other depots of each merge at once. It changed a message just after the format was frozen, so it was taken back
 (0de8808, f57a12d). Instead a depot counts another as its equal if that one has what it had itself 8 s ago. In the later nights that we traced, the
 depots made the same steps unless a fault parted them. We did not repeat the night with no fault, so the gain in time is not measured.
+That rule went when leaders began to announce their steps: see `step-sizes.md`.
 
 ## A new depot fetched the founding import twice
 
@@ -47,9 +48,27 @@ Depots that were seeded from a local import took far longer to clone than vans. 
 find that each one rehashed the whole roster, but it happened again with 30 vans. A new depot asked for commits as soon as it saw a mainline that it
 lacked, so it fetched the import as a commit, against an empty tree, and then again as mainline. It now takes mainline first.
 
+## The full fleet after all
+
+We had ruled out 800 vans at the real volume, because a van needed more than a core. Larger steps and a cheaper decoder brought it to 37 µs an edit, which is half a
+core at the rate of one link. So it fitted on 808 machines, 800 of them with one core: 574 s at the 99th percentile, 1.05 times its bytes. The slowest machine
+was still bound by its core, and took 733 s.
+
+Two things showed only at that size. Holding back decoding in favour of steps, which had cured 400 vans, starved the merge at 800 (`step-sizes.md`). And many vans
+left their first depot in the opening seconds, taking a crowded depot for a slow one. That cost no night that we can see, and we left it.
+
+## Depots filled their disks
+
+The third of a series of fault nights never ended. The depots had 8 GB disks and 1.5 GB of live data, and held 7.3 GB after a collection; the runner died with
+them, and the machines were gone before we had looked inside a store. Retention shrinks as a disk fills, so something else held those versions.
+
+From the code, the suspect is lending. A depot that compares ledgers with another asks for its roots, and the lender then kept that whole mainline for ten minutes,
+whatever its disk had left. Depots that have parted compare ledgers at step after step, and with 4% of the keys edited each version is a large share of the store. A request
+for the ledger alone now pins nothing. **The cause is not confirmed:** no machines could be had to repeat the series.
+
 ## Left as it is
 
-- **Three links gave 0.70 of the one-link night at best,** not 0.4. The first 25 s run at one link or less, while depots are still decoding uploads and
-  steps are small; after that a van gets 2.3 to 2.8 links. On a whole day that would come to about 0.42, but we did not run one.
+- **Short nights.** A start and an end of 8 to 12 s do not shrink with more links. Three links gave 0.65 of the one-link night with 60 vans, and about 0.4 only on a whole day.
+- **Three links with 800 vans** would need 800 machines of four cores.
 
-Slow depots and the end of a split were taken up later: see `slow-depots-and-splits.md`.
+For slow depots and the end of a split, see `slow-depots-and-splits.md`.

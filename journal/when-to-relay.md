@@ -47,3 +47,17 @@ at a third of the speed.
 
 A trial holds each van to four pieces in flight, which cut the waste at 600 ms by a sixth. Remembering the verdict
 across restarts would save the first trial, and is not done.
+
+## A depot that stalls is not a shared radio
+
+On a whole day with three links, one van in 75 decided against relays in the first half minute, and ran at one link for the next minute. It had
+nothing to give its neighbours, so they fell to two links, and 16 vans ended 30 s late. Its depot was busy with the first steps, and the van was
+also trying a second depot over the same link. We did not establish which of the two misled it, and mended both.
+
+| Repair | Result |
+|---|---|
+| Test a first "no" again after 15 s | One radio uploaded 4.7% of a 40 MB night, over the test's 4%. Not kept |
+| Measure afresh when a second depot comes or goes | Kept |
+| Repeat one trial in which all links together carried under three quarters of the depot's own rate, since a shared radio stays full | Kept. A depot that stalls for 3 s cost 22 s in simulation, and now costs under 9 |
+
+The next such night had no straggler: the worst van took 222 s, against 253.

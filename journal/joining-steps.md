@@ -1,0 +1,31 @@
+# Joining small steps
+
+**The problem.** All our nights were of serving vans, which arrive together and get a dozen steps. We then timed the other way to use
+Larch, in which each van runs `larch sync` in turn. Each sync makes a step, so the last van met 63 of them. It took 23 bytes an edit
+where one step takes 17, and spent its time on signatures and syncs of the disk. A day's trickle of commits leaves the same kind of chain.
+
+| Option | Cost |
+|---|---|
+| Leave the chain | As above |
+| A direct step for each van that asks | Each van starts somewhere else, so the depot encodes the day once for each |
+| Join runs when a van asks | That van waits for it, and 800 vans that ask in the same second all do |
+| Join whatever runs are of like size | A run's ends depend on where its first van started, so runs are not shared |
+| **Join runs that end at multiples of 4, 16, 64 commits, when links are quiet** | Each small edit is encoded up to four more times, and stored as often |
+
+Only the first and last were built. Counting in commits makes every depot join the same runs, and a van that starts anywhere is on shared
+steps after at most three at each level.
+
+`crates/fleet/examples/sync_in_turn.sh`, one van at a time, one run each on a busy machine, so only the bytes are firm. Before is 2d33c1c with the changes to
+reads that followed it, and after is a23024d. [The night](../docs/night.md) has the current figures.
+
+| Vans × edits | Bytes a van, down: before | After | Up: before | After | Both rounds, s: before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| 64 × 60 | 89,405 | 72,130 | 22,307 | 6,785 | 71 | 29 |
+| 24 × 1,000 | 423,712 | 409,283 | 26,123 | 22,293 | 39 | 28 |
+
+## What went wrong
+
+We first joined any run whose steps averaged under 50,000 edits. A joined step replaces the first of its run, so a van that had been cut off in a
+large step came back, was offered another parcel, and threw its download away. The check of promises caught it as faults that cost 1.7 times the bytes.
+The van could have asked to resume its own step, but that needs the depot still to have it, and a way to give up. Joining only steps of
+about one block bounds the loss at a block, and a larger step had little to gain.
