@@ -60,7 +60,7 @@ left their first depot in the opening seconds, taking a crowded depot for a slow
 ## Depots filled their disks
 
 The third of a series of fault nights never ended. The depots had 8 GB disks and 1.5 GB of live data, and held 7.3 GB after a collection; the runner died with
-them, and the machines were gone before we had looked inside a store. Retention shrinks as a disk fills, so something else held those versions.
+them, and we did not find what held the space while we had the machines. Retention shrinks as a disk fills, so something else held those versions.
 
 From the code, the suspect is lending. A depot that compares ledgers with another asks for its roots, and the lender then kept that whole mainline for ten minutes,
 whatever its disk had left. Depots that have parted compare ledgers at step after step, and with 4% of the keys edited each version is a large share of the store. A request
