@@ -125,7 +125,7 @@ Two failures in those runs were the check's own:
 
 ## The whole check, on `902b5fc`
 
-Every scenario ran once with `--seed 31 --seconds 120`. [The manual](../docs/promises.md#results) has the counts.
+Every scenario ran once with `--seed 31 --seconds 120`.
 Ten kept every promise, none was skipped, and `larch-sim --seeds 20000` had no failure. **`steps` was breached:** over
 six waves the troubled van downloaded 1.440 times the calm one's bytes, and the limit is 1.4. Every other rule held.
 
@@ -140,13 +140,41 @@ To find the cause, the same scenario ran with one fault in each of four waves, o
 | A power cut after 4 s with nothing arriving | 13 to 37 |
 | A kill, a restart, 3 s with nothing arriving, and a power cut | 105 to 777 |
 
-So most of the cost is in power cuts. Pieces are synced [every 2 s](parcels-and-the-swarm.md), and at 1 MB/s a whole step
+So most of the cost is in power cuts. Pieces were then synced [every 2 s](parcels-and-the-swarm.md), and at 1 MB/s a whole step
 arrives in less. In two of four waves the cut cost nearly all that had arrived. The last row suggests that a restarted
 van does not sync the pieces that it inherits, so 2 s is not always the bound. Why a full disk once cost 295 KB is not known.
-Syncing by bytes as well as by time, and on resuming, should close the gap. Neither has been tried. The limit stays.
+Syncing by bytes as well as by time, and on resuming, seemed likely to close the gap. The limit stayed.
 
 Three more commits of code followed, so all ran once more on `02d84b1`, with `fleet` at `--seconds 45`. All eleven passed,
 in 110,970 requests, and so did 20,000 seeds. `steps` gave 1.397 over eight waves. That is no fix: the commits were for other things.
+
+## After the fixes, on `fc51cb9` and `c700dd5`
+
+Four commits went at the cost in `steps`. Pieces are synced every 0.7 s and on resuming (`58b4287`, `fc51cb9`), a download
+outlasts a full disk (`3baec1f`), and a large step is no longer replaced by a joined one (`be7db9d`).
+Both runs used `--seed 31 --seconds 120`, with `checks/` unchanged since `902b5fc`.
+
+| Scenario | `fc51cb9` | `c700dd5` |
+|---|---|---|
+| `full-disk` | **breached** | kept |
+| `steps` | no verdict | kept: 1.128 times the bytes, over eight waves |
+| `fleet`, `transfers`, `power` | no verdict | kept |
+| `cuts` | kept: 1.053 for a sync, 1.096 for a clone | kept: 1.075 and 1.134 |
+| `failover`, `rot`, `merges`, `restores`, `manual` | kept | kept |
+| 20,000 simulator seeds | no failure | no failure |
+
+**The breach.** An HTTP save on a full disk failed with the right kind, `disk`, but said "No space left on device
+(os error 28)" and not that the disk is full. A large save is first written to an unnamed temporary file, and that write's
+error was passed on as it came. No other rule was broken. Since `2e84e55`, the library words every such error as the store does.
+On `c700dd5`, HTTP saves of 5 KB to 2 MB were also tried with 0 to 400 KB of room. Eight of them failed in that temporary
+file, and all nine refusals said that the disk is full.
+
+**No verdict.** The processes of the four unfinished scenarios all ended together, 62 s into the first run, and printed
+nothing. The cause was not established. `--judge` finds no breach in their partial records, but those lack the final
+comparisons, and `steps` had not reached its count of bytes.
+
+So `steps` has given 1.440 and 1.397 before the fixes, and 1.128 in one run after them. The four commits were not
+measured apart here. [The manual](../docs/promises.md#results) has the counts for `c700dd5`.
 
 ## Were the tests changed since `6114644` as strict?
 
