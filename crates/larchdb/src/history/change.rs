@@ -59,6 +59,11 @@ impl Change {
         self.before.diff(nodes, self.after, KeyRange::ALL)
     }
 
+    /// Whether it neither opens nor settles a conflict.
+    pub fn is_plain(&self) -> bool {
+        self.before.conflicts == self.after.conflicts
+    }
+
     /// How many keys it changes.
     pub fn count(self, nodes: &dyn Nodes) -> Result<u64> {
         if self.before.is_empty() {

@@ -7,7 +7,7 @@
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-
+use larch_transfer::Parcel;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::Node;
@@ -16,12 +16,14 @@ use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
 use super::sections::{self, Reader, Section};
 use crate::Result;
-use crate::history::{Change, Commit, CommitId, HeldCommit, State, Update, Version, tables};
+use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, State, Update, Version, tables};
 use crate::replica::retained;
 use crate::streams::batches;
 
 /// A parcel up to this size comes with its commit, which saves two round trips. A cut resends it whole.
 const LARGEST_INLINE: u64 = 32 << 10;
+/// The section of a commit's edits. A step has the edits to the contents under the same number.
+const EDITS: u8 = 1;
 
 impl Node {
     pub(super) async fn package(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<Option<Package>> {
@@ -52,7 +54,14 @@ impl Node {
         let Packed { is_patched, parcel, .. } = match PACKED.get(session, &held.id)?.filter(is_usable) {
             Some(packed) => packed,
             None => {
-                let sections = sections_of(session, base.unwrap_or_default(), held)?;
+                // Only this replica's own word on what it edited is taken without reading the base.
+                let is_ours = held.commit.certificate.key() == self.replica.key();
+                let sections = match base {
+                    Some(base) if is_ours && held.commit.parents.is_empty() && held.change.is_plain() => {
+                        sections_from(session, base, base.contents, held, Change::default())
+                    }
+                    _ => sections_of(session, base.unwrap_or_default(), held)?,
+                };
                 let parcel =
                     self.shelf.put(sections::blocks(session, held.commit.summary.edits, sections))?;
                 let (packed, mut batch) = (
@@ -68,6 +77,38 @@ impl Node {
             return Ok(Cargo::Parcel { is_patched, parcel });
         }
         Ok(Cargo::Blocks { is_patched, blocks: self.shelf.blocks(parcel)?.try_collect()? })
+    }
+
+    /// The parcel of a step that adds one commit to the mainline that it was made on, if that commit's blocks are
+    /// here. Nothing can contest its edits, so encoding the step would only make those blocks again.
+    pub(crate) fn repack_as_step(
+        &self,
+        session: &Session,
+        from: Mainline,
+        to: Mainline,
+    ) -> Result<Option<Parcel>> {
+        let added = from.ledger.difference(session, to.ledger)?;
+        let ([id], [], []) = (&added.gained[..], &added.lost[..], &added.written_off[..]) else {
+            return Ok(None);
+        };
+        let (Some(held), Some(Packed { is_patched: true, parcel, .. })) =
+            (tables::COMMITS.get(session, id)?, PACKED.get(session, id)?)
+        else {
+            return Ok(None);
+        };
+        let is_uncontested = held.commit.mainline == from.id() && held.ledger == from.ledger;
+        let keeps_conflicts = Version { contents: to.version.contents, ..from.version } == to.version;
+        // A parcel that is gone or damaged is no loss, since the step can be encoded.
+        let has_only_edits = || {
+            let blocks = self.shelf.blocks(parcel);
+            blocks.is_ok_and(|mut blocks| blocks.all(|block| block.is_ok_and(|it| it.starts_with(&[EDITS]))))
+        };
+        if !(is_uncontested && keeps_conflicts && has_only_edits()) {
+            return Ok(None);
+        }
+        let ledger =
+            sections::blocks_between(session, held.commit.summary.edits, [from.ledger.0], [to.ledger.0]);
+        Ok(Some(self.shelf.put(ledger.chain(self.shelf.blocks(parcel)?))?))
     }
 }
 
@@ -95,11 +136,25 @@ pub fn sections_of<'a>(
         start =
             start.apply(session, corrections.map(|(edit, _)| Ok(Edit { key: edit.key, value: edit.old })))?;
     }
+    Ok(sections_from(session, version, start, held, conflicted))
+}
+
+/// `start` has the values that the plain edits replaced, and `conflicted` is the rest of the change.
+fn sections_from<'a>(
+    session: &'a Session,
+    version: Version,
+    start: Tree,
+    held: &HeldCommit,
+    mut conflicted: Change,
+) -> Vec<Section<'a>> {
     let edits = held.change.updates(session).filter_map_ok(|update| plain(update).ok()).map(|edit| Ok(edit?));
-    let patches = [Section::between(session, base, start), Section { base: start, changes: Box::new(edits) }];
+    let patches = [
+        Section::between(session, version.contents, start),
+        Section { base: start, changes: Box::new(edits) },
+    ];
     let bases = version.trees().into_iter().cycle();
     let selections = conflicted.trees_mut().zip(bases).map(|(tree, base)| selection(session, base, *tree));
-    Ok(patches.into_iter().chain(selections).collect())
+    patches.into_iter().chain(selections).collect()
 }
 
 /// The entries of `tree`. One that `base` has too travels as its deletion, which costs only its rank. So a crew

@@ -115,7 +115,8 @@ impl Node {
         to: Mainline,
         edits: u64,
     ) -> Result<Parcel> {
-        Ok(self.shelf.put(step_blocks(session, edits, base, to))?)
+        let repacked = self.repack_as_step(session, base, to)?;
+        repacked.map_or_else(|| Ok(self.shelf.put(step_blocks(session, edits, base, to))?), Ok)
     }
 
     /// Steps to the head from the first of `starts` that has any.

@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""Times `larch sync` over loopback: one van sends a day and waits for the merge, and another learns it.
+
+The depot has the first half of this process's cores, and the vans the second. Builds take turns.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import time
+from collections import defaultdict
+from pathlib import Path
+
+CORES = sorted(os.sched_getaffinity(0))
+DEPOT_CORES, VAN_CORES = CORES[: len(CORES) // 2], CORES[len(CORES) // 2 :]
+
+
+def start(cores, *command):
+    pinned = ["taskset", "-c", ",".join(map(str, cores)), *command]
+    return subprocess.Popen(pinned, stdout=subprocess.PIPE, text=True)
+
+
+def finish(process):
+    """What the process printed, and what it used."""
+    said = process.stdout.read()
+    _, status, usage = os.wait4(process.pid, 0)
+    if status != 0:
+        raise SystemExit(f"failed: {process.args}")
+    return said, {"CPU s": usage.ru_utime + usage.ru_stime, "MiB": usage.ru_maxrss / 1024}
+
+
+def run(*command):
+    started = time.monotonic()
+    said, used = finish(start(VAN_CORES, *command))
+    return said, {"s": time.monotonic() - started, **used}
+
+
+def one_day(larch, base, work):
+    depot, sender, learner = work / "depot", work / "sender", work / "learner"
+    shutil.copytree(base / "depot", depot)
+    server = start(DEPOT_CORES, larch, "-C", depot, "serve", "--listen", "127.0.0.1:0", "--json")
+    try:
+        address = next(event["address"] for event in map(json.loads, server.stdout) if "address" in event)
+        for van in sender, learner:
+            (work / "invite").write_text(run(larch, "-C", depot, "invite", van.name)[0])
+            run(larch, "clone", address, van, "--invite", work / "invite", "--seed", depot)
+        figures = {"import": run(larch, "-C", sender, "import", base / "day.jsonl")[1]}
+        saved = run(larch, "-C", sender, "root")[0]
+        for label, van in ("send", sender), ("learn", learner):
+            said, used = run(larch, "-C", van, "sync", address, "--json")
+            synced = json.loads(said)
+            figures[label] = {**used, "KB": (synced["sent"] + synced["received"]) / 1000}
+            if run(larch, "-C", van, "root", "main")[0] != saved:
+                raise SystemExit(f"{van} ended on the wrong root")
+    finally:
+        server.terminate()
+    return {**figures, "depot": finish(server)[1]}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("load_workload")
+    parser.add_argument("scratch", type=Path, help="the loaded depot stays here, for the next time")
+    for name in "kind", "keys", "edits":
+        parser.add_argument(name)
+    parser.add_argument("larch", nargs="+")
+    given = parser.parse_args()
+
+    base, work = given.scratch / f"{given.kind}-{given.keys}-{given.edits}", given.scratch / "work"
+    if not (base / "day.jsonl").exists():
+        base.mkdir(parents=True)
+        day = run(given.load_workload, base / "depot", given.kind, given.keys, given.edits)[0]
+        (base / "day.jsonl").write_text(day)
+
+    results = defaultdict(lambda: defaultdict(list))
+    for larch in given.larch * given.runs:
+        try:
+            for label, figures in one_day(larch, base, work).items():
+                for unit, figure in figures.items():
+                    results[label, larch][unit].append(figure)
+        finally:
+            shutil.rmtree(work)
+    for (label, larch), figures in sorted(results.items()):
+        cells = (" ".join(f"{it:.5g}" if it >= 1000 else f"{it:.3g}" for it in sorted(runs)) + f" {unit}" for unit, runs in figures.items())
+        print(f"{label:6} {larch}: " + " | ".join(cells))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,70 @@
+//! A step that adds one commit to its own mainline takes that commit's blocks, and every other step is encoded.
+
+use std::sync::Arc;
+
+use super::support::*;
+use crate::replica::retained;
+use crate::sync::Node;
+use crate::sync::sections::step_blocks;
+use crate::sync::step::HEAD;
+use crate::{Edit, Replica};
+
+/// Whether `replica` can repack the newest step. If so, that must give what encoding gives and the depot signed.
+fn repacks_head(replica: &Replica) -> bool {
+    let (node, session) = (Node::brief(replica, Arc::new(drop)).unwrap(), replica.session().unwrap());
+    let claim = HEAD.get(&session, &()).unwrap().unwrap().claim;
+    let [from, to] = [claim.from, claim.to].map(|id| retained(&session, id).unwrap().unwrap());
+    let Some(repacked) = node.repack_as_step(&session, from, to).unwrap() else { return false };
+    assert_eq!(Some(repacked), claim.parcel);
+    assert_eq!(repacked, node.shelf.put(step_blocks(&session, claim.edits, from, to)).unwrap());
+    true
+}
+
+fn edit_all(van: &Replica, count: usize, value: &str) {
+    home(van).save((0..count).map(|n| Edit::put(key(n * 3), format!("{value} {n}")))).unwrap();
+}
+
+#[test]
+fn its_blocks_are_the_steps_at_both_ends() {
+    let fleet = Fleet::with_keys(300_000);
+    let (writer, reader) = (fleet.van("van-1"), fleet.van("van-2"));
+    for count in [1, 70_000] {
+        edit_all(&writer, count, &format!("one of {count}:"));
+        fleet.sync(&writer);
+        assert!(repacks_head(&fleet.depot) && repacks_head(&writer));
+        fleet.sync(&reader);
+        assert_eq!(main_of(&reader).root(), main_of(&writer).root());
+    }
+}
+
+#[test]
+fn not_if_it_missed_a_step_or_settles_a_conflict() {
+    let fleet = Fleet::with_keys(1_000);
+    let (first, second) = (fleet.van("van-1"), fleet.van("van-2"));
+    edit_all(&first, 10, "first");
+    edit_all(&second, 100, "second");
+    fleet.sync(&first);
+    fleet.sync(&second);
+    assert!(!repacks_head(&fleet.depot));
+
+    edit_all(&second, 50, "settled");
+    fleet.sync(&second);
+    assert!(!repacks_head(&fleet.depot));
+    fleet.sync(&first);
+    assert_eq!(states(&main_of(&first)), states(&main_of(&fleet.depot)));
+}
+
+#[test]
+fn not_if_its_parcel_is_damaged() {
+    let fleet = Fleet::with_keys(1_000);
+    let van = fleet.van("van-1");
+    edit_all(&van, 100, "new");
+    fleet.sync(&van);
+    for file in std::fs::read_dir(van.dir().join("parcels/whole")).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    assert!(!repacks_head(&van));
+}
