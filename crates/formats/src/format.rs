@@ -24,7 +24,8 @@ impl Format {
     pub(crate) fn of_text(head: &[u8], has_key_field: bool) -> Format {
         let mentions = |word: &[u8]| memchr::memmem::find(head, word).is_some();
         let head = head.trim_ascii_start();
-        let first_line = head.split(|&byte| byte == b'\n').next().unwrap_or_default();
+        let ending = line_ending(head);
+        let first_line = head.split(|&byte| byte == ending).next().unwrap_or_default();
         match head.first() {
             None => Format::JsonLines,
             Some(b'{') if mentions(b"\"FeatureCollection\"") => Format::GeoJson,
@@ -33,6 +34,16 @@ impl Format {
             Some(b'[' | 0x1e) => Format::GeoJson,
             Some(_) => Format::Csv,
         }
+    }
+}
+
+/// The byte that ends the lines of JSON that starts with `head`. A CR inside a value is only white space.
+pub(crate) fn line_ending(head: &[u8]) -> u8 {
+    let first_line = head.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
+    let mut parts = first_line.trim_ascii_end().splitn(2, |&byte| byte == b'\r');
+    match (parts.next(), parts.next()) {
+        (Some(row), Some(_)) if serde_json::from_slice::<serde::de::IgnoredAny>(row).is_ok() => b'\r',
+        _ => b'\n',
     }
 }
 

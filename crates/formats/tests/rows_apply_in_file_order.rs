@@ -25,6 +25,24 @@ fn deletes_empty_values_and_bytes_are_told_apart() {
 }
 
 #[test]
+fn lines_may_end_in_cr_alone() {
+    let records = String::from_iter((0..40_000).map(|i| format!("{{\"id\":{i},\"use\":\"a\\rb\"}}\n")));
+    for (file, options) in
+        [(rows(2), ReadOptions::default()), (rows(40_000), ReadOptions::default()), (records, keyed("id"))]
+    {
+        assert!(edits(file.replace('\n', "\r"), &options) == edits(&file, &options));
+    }
+    let faulty = format!("{}\nnonsense\n", rows(40_000)).replace('\n', "\r");
+    assert_refused(faulty, &ReadOptions::default(), &["line 40002:", "not a JSON object"]);
+}
+
+#[test]
+fn a_cr_in_a_file_of_lf_ends_no_line() {
+    assert_eq!(edits("{\"key\":\"a\",\r\"value\":\"b\"}\n", &ReadOptions::default()), puts(&[("a", "b")]));
+    assert_refused(rows(3) + &rows(3).replace('\n', "\r"), &ReadOptions::default(), &["line 4:", "CR alone"]);
+}
+
+#[test]
 fn every_byte_survives_export_and_import() {
     let all: Edits = (0..=255).map(|byte| (vec![byte], Some(vec![b'"', byte, b'\\']))).collect();
     assert_eq!(edits(export(Format::JsonLines, &all).unwrap(), &ReadOptions::default()), all);

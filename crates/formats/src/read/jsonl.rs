@@ -6,11 +6,12 @@ use std::mem::take;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use larch_tree::{MAX_KEY, MAX_VALUE};
-use memchr::{memchr_iter, memrchr};
+use memchr::{memchr_iter, memmem, memrchr};
 use serde::Deserialize;
 
 use super::text::NOT_UTF8;
 use super::{Intake, Parsed, records};
+use crate::format::line_ending;
 use crate::json::{self, Text};
 use crate::pipeline::{PIECE_BYTES, convert};
 use crate::{Error, Result};
@@ -23,8 +24,13 @@ const MAX_PLAIN_LINE: usize = (MAX_KEY + MAX_VALUE) / 3 * 4 + 1024;
 
 const SHAPE: &str = r#"A row is {"key": "...", "value": "..."} or {"key": "...", "delete": true}, on one line. For other records, name their id field with --key"#;
 
-pub(super) fn read(input: impl Read, key_field: Option<&str>, intake: &mut Intake) -> Result<()> {
-    let mut pieces = Pieces { input, rest: Vec::new(), line: 1 };
+pub(super) fn read(
+    head: &[u8],
+    input: impl Read,
+    key_field: Option<&str>,
+    intake: &mut Intake,
+) -> Result<()> {
+    let mut pieces = Pieces { input, ending: line_ending(head), rest: Vec::new(), line: 1 };
     convert(|| pieces.next(), |piece| parse(&piece, key_field), |parsed| intake.add(parsed))
 }
 
@@ -36,6 +42,7 @@ struct Piece {
 
 struct Pieces<R> {
     input: R,
+    ending: u8,
     /// The start of the next line.
     rest: Vec<u8>,
     line: u64,
@@ -48,7 +55,11 @@ impl<R: Read> Pieces<R> {
         loop {
             let searched = text.len();
             text.reserve(PIECE_BYTES);
-            if self.input.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut text)? < PIECE_BYTES {
+            let added = self.input.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut text)?;
+            if self.ending == b'\r' {
+                text[searched..].iter_mut().filter(|byte| **byte == b'\r').for_each(|byte| *byte = b'\n');
+            }
+            if added < PIECE_BYTES {
                 break;
             }
             if let Some(at) = memrchr(b'\n', &text[searched..]) {
@@ -60,7 +71,11 @@ impl<R: Read> Pieces<R> {
             }
             allowed += 5 * memchr_iter(b'\\', &text[searched..]).count();
             if text.len() > allowed.min(MAX_LINE) {
-                return Err(Error::row(self.line, "the line is too long: a value can have 64 MiB at most"));
+                return Err(refusal(
+                    self.line,
+                    &text,
+                    "the line is too long: a value can have 64 MiB at most",
+                ));
             }
         }
         let (first_line, size) = (self.line, text.len());
@@ -83,9 +98,18 @@ fn parse(piece: &Piece, key_field: Option<&str>) -> Result<Parsed> {
             Some(_) => records::add(&mut parsed, line, text.as_bytes(), key_field, None),
             None => add_row(&mut parsed, line, text),
         };
-        added.map_err(|problem| Error::row(line, problem))?;
+        added.map_err(|problem| refusal(line, text.as_bytes(), &problem))?;
     }
     Ok(parsed)
+}
+
+/// The start of a file does not show its line endings if they change later, or its first row is very long.
+fn refusal(line: u64, text: &[u8], problem: &str) -> Error {
+    let is_several = memmem::find(text, b"}\r{").is_some();
+    Error::row(
+        line,
+        if is_several { "rows here end in CR alone; end every line of the file in LF" } else { problem },
+    )
 }
 
 #[derive(Deserialize)]

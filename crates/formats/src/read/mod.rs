@@ -92,7 +92,7 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
         notes: Vec::new(),
     };
     match format {
-        Format::JsonLines => jsonl::read(input, key, &mut intake)?,
+        Format::JsonLines => jsonl::read(&head, input, key, &mut intake)?,
         Format::Csv => csv::read(&head, input, key, options.totals, &mut intake)?,
         Format::GeoJson => geojson::read(input, key, &mut intake)?,
     }
