@@ -1,0 +1,116 @@
+//! One conflict's entry as an outline, which names the sides that the receiver has, and back.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use larch_tree::{Hash, MAX_VALUE};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::encode;
+use crate::history::conflict_entry::{Entry, SideValue, sides_in};
+
+#[derive(Serialize, Deserialize)]
+pub enum Item {
+    /// Skips so many sides of the old entry, and then keeps so many.
+    #[serde(rename = "k")]
+    Kept(usize, usize),
+    #[serde(rename = "s")]
+    Side(Source, Vec<String>),
+    /// An entry that is not a list of sides.
+    #[serde(rename = "w")]
+    Whole(Bytes),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Source {
+    #[serde(rename = "d")]
+    Absent,
+    #[serde(rename = "b")]
+    Before,
+    #[serde(rename = "a")]
+    After,
+    /// Sent as a patch against the key's value.
+    #[serde(rename = "p")]
+    Patch,
+    /// Sent as a patch against nothing.
+    #[serde(rename = "f")]
+    Fresh,
+    #[serde(rename = "l")]
+    Long(Hash),
+}
+
+/// What both ends know of a key. A value is left out if it is too long to be a side in an entry.
+pub struct Known {
+    pub before: Option<Bytes>,
+    pub after: Option<Bytes>,
+    pub sides: Entry,
+}
+
+impl Known {
+    /// What a side from `source` is patched against, if it is sent.
+    pub fn reference(&self, source: &Source) -> Option<Bytes> {
+        match source {
+            Source::Patch => Some(self.before.as_ref().or(self.after.as_ref()).cloned().unwrap_or_default()),
+            Source::Fresh => Some(Bytes::new()),
+            _ => None,
+        }
+    }
+
+    /// The items for `entry`. Each side that must be sent goes to `patches`, after its reference.
+    pub fn outline(&self, entry: Bytes, patches: &mut Vec<(Bytes, Bytes)>) -> Vec<Item> {
+        let Some(sides) = sides_in(&entry) else { return vec![Item::Whole(entry)] };
+        let old_places: HashMap<_, _> = self.sides.iter().zip(0..).collect();
+        let (mut items, mut passed) = (Vec::new(), 0);
+        for side in sides {
+            if let Some(&place) = old_places.get(&side).filter(|&&place| place >= passed) {
+                match items.last_mut() {
+                    Some(Item::Kept(_, count)) if place == passed => *count += 1,
+                    _ => items.push(Item::Kept(place - passed, 1)),
+                }
+                passed = place + 1;
+                continue;
+            }
+            let source = match side.1 {
+                SideValue::Absent => Source::Absent,
+                SideValue::Long(name) => Source::Long(name),
+                SideValue::Inline(value) if self.after.as_ref() == Some(&value) => Source::After,
+                SideValue::Inline(value) if self.before.as_ref() == Some(&value) => Source::Before,
+                SideValue::Inline(value) => {
+                    // References must not far outweigh the entries, which is what bounds a block.
+                    let is_alike =
+                        self.reference(&Source::Patch).is_some_and(|it| it.len() <= 4 * value.len());
+                    let source = if is_alike { Source::Patch } else { Source::Fresh };
+                    patches.extend(self.reference(&source).map(|reference| (reference, value)));
+                    source
+                }
+            };
+            items.push(Item::Side(source, side.0));
+        }
+        items
+    }
+
+    /// The entry that `items` outline, unless they make no sense.
+    pub fn entry(&self, items: Vec<Item>, patched: &mut impl Iterator<Item = Bytes>) -> Option<Bytes> {
+        let (mut sides, mut old) = (Entry::new(), &self.sides[..]);
+        for item in items {
+            match item {
+                Item::Whole(entry) => return Some(entry),
+                Item::Kept(skipped, count) => {
+                    sides.extend_from_slice(old.split_off(..skipped.checked_add(count)?)?.get(skipped..)?);
+                }
+                Item::Side(Source::Absent, authors) => sides.push((authors, SideValue::Absent)),
+                Item::Side(Source::Long(name), authors) => sides.push((authors, SideValue::Long(name))),
+                Item::Side(source, authors) => {
+                    let value = match source {
+                        Source::Before => self.before.clone(),
+                        Source::After => self.after.clone(),
+                        _ => patched.next(),
+                    };
+                    sides.push((authors, SideValue::Inline(value?)));
+                }
+            }
+        }
+        let length = |(_, value): &(_, _)| if let SideValue::Inline(value) = value { value.len() } else { 0 };
+        (sides.iter().map(length).sum::<usize>() <= MAX_VALUE).then(|| encode(&sides))
+    }
+}
