@@ -110,6 +110,11 @@ fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     SockRef::from(&stream).set_tcp_notsent_lowat(2 * crate::frame::RECORD as u32)?;
     // CUBIC takes a radio's random loss for congestion. A kernel that refuses BBR keeps its default.
     #[cfg(target_os = "linux")]
-    let _ = SockRef::from(&stream).set_tcp_congestion(b"bbr");
+    if let Err(error) = SockRef::from(&stream).set_tcp_congestion(b"bbr") {
+        static TOLD: std::sync::Once = std::sync::Once::new();
+        TOLD.call_once(
+            || tracing::info!(%error, "lossy links will be slow without BBR: load the module tcp_bbr"),
+        );
+    }
     Ok(stream)
 }

@@ -121,9 +121,13 @@ impl DiskFile for OsFile {
     }
 
     fn allocate(&self, len: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&self.0, rustix::fs::FallocateFlags::empty(), 0, len) {
+        if len == 0 {
+            return Ok(());
+        }
+        let allocate = || rustix::fs::fallocate(&self.0, rustix::fs::FallocateFlags::empty(), 0, len);
+        match rustix::io::retry_on_intr(allocate) {
             // Copy-on-write file systems such as ZFS cannot promise room to any file.
-            Err(rustix::io::Errno::OPNOTSUPP) => self.set_len(len),
+            Err(rustix::io::Errno::OPNOTSUPP) => self.set_len(len.max(self.size()?)),
             outcome => Ok(outcome?),
         }
     }

@@ -1,6 +1,7 @@
 //! Files in and out: `import` and `export`.
 
 use std::fs::{File, Permissions};
+use std::io::ErrorKind::{InvalidInput, PermissionDenied};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -183,13 +184,15 @@ pub fn write_whole<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Res
     }
     let path = if earlier.is_some() { path.canonicalize()? } else { std::path::absolute(path)? };
     let permissions = earlier.map_or(Permissions::from_mode(0o666), |about| about.permissions());
-    let mut partial = tempfile::Builder::new();
-    let partial = partial
-        .prefix("larch-export-")
-        .permissions(permissions)
-        .tempfile_in(path.parent().unwrap_or(&path))?;
+    let (mut partial, folder) = (tempfile::Builder::new(), path.parent().unwrap_or(&path));
+    let partial = partial.prefix("larch-export-").permissions(permissions).tempfile_in(folder)?;
     let result = fill(partial.as_file())?;
     partial.as_file().sync_data()?;
-    partial.persist(path)?;
-    Ok(result)
+    partial.persist(&path)?;
+    // The new name is durable only with its folder. One that may be written but not read cannot be synced, and
+    // some file systems sync no folder.
+    match File::open(folder).and_then(|folder| folder.sync_all()) {
+        Err(error) if !matches!(error.kind(), PermissionDenied | InvalidInput) => Err(error.into()),
+        _ => Ok(result),
+    }
 }
