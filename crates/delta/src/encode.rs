@@ -31,14 +31,18 @@ pub fn encode<'a>(
         loop {
             let window = cutter.window()?;
             let steps = plan(nodes, base, &window, &mut sources)?;
-            let encoded = each_block(&steps.iter().enumerate().collect_vec(), |&(index, steps)| {
+            let encode_block = |&(index, steps): &(usize, &Vec<Step>)| {
                 let changes = &window[index];
                 let scale = changes.iter().map(weight_of).sum::<usize>().next_power_of_two().ilog2();
                 let sites = sites::read(nodes, base, steps, changes, &mut Budget::new(1 << scale))?;
                 Contest { steps, sites: &sites, changes, scale }
                     .run(effort, |most| recent_text(&earlier, &window[..index], most))
-            });
-            encoded.into_iter().try_for_each(|encodings| encodings.map(|it| chainer.push(it)))?;
+            };
+            for blocks in steps.iter().enumerate().collect_vec().chunks(blocks_at_once(&window)) {
+                each_block(blocks, encode_block)
+                    .into_iter()
+                    .try_for_each(|it| it.map(|it| chainer.push(it)))?;
+            }
             let may_link = effort == Effort::Strong && cutter.held.is_some();
             earlier = recent_text(&earlier, &window, if may_link { REACH } else { 0 });
             let blocks = chainer.take(!may_link);
@@ -47,6 +51,13 @@ pub fn encode<'a>(
             }
         }
     })
+}
+
+/// Encoding a block takes about eight times its weight in memory, so those of one huge edit take turns.
+fn blocks_at_once(window: &[Vec<Difference>]) -> usize {
+    let oversized =
+        window.iter().flat_map(|block| block.first()).map(weight_of).filter(|it| *it > BLOCK_WEIGHT);
+    oversized.max().map_or(usize::MAX, |heaviest| (larch_tree::MAX_VALUE / heaviest).max(1))
 }
 
 /// The steps of each block of a window.

@@ -113,9 +113,9 @@ impl BranchHead {
         let sight = &sight;
         let version = merge_writes(sight, version, &new, &earlier_writers, None, |keys, contests| {
             let mut on_mainline =
-                if mainline_moved { mainline.version.states(session, keys)? } else { Vec::new() }.into_iter();
+                mainline.version.states(session, if mainline_moved { keys } else { &[] })?;
             Ok(contests.into_iter().map(move |contest| {
-                let unseen = on_mainline.next().map(|state| unseen_sides(sight, &contest, mainline, &state));
+                let unseen = on_mainline.next().map(|state| unseen_sides(sight, &contest, mainline, &state?));
                 contest.settle(sight, unseen.transpose()?.unwrap_or_default(), None)
             }))
         })?;
@@ -150,7 +150,7 @@ fn unseen_sides(
     on_mainline: &State,
 ) -> Result<Vec<Side>> {
     if let ([only], []) = (&contest.writes[..], &contest.earlier[..])
-        && only.update.old == *on_mainline
+        && only.update.as_ref().is_some_and(|update| update.old == *on_mainline)
     {
         return Ok(Vec::new());
     }
@@ -160,9 +160,10 @@ fn unseen_sides(
             return Ok(Vec::new());
         }
         let mut replaced = contest.update_by(sight, writer)?.old.sides(None);
+        replaced.retain(|side| on_mainline.holds(&side.value));
         // A value that came from another pending write says nothing about mainline.
         for other in contest.writers() {
-            if sight.saw(writer, other)? {
+            if !replaced.is_empty() && sight.saw(writer, other)? {
                 let written = contest.update_by(sight, other)?;
                 replaced.retain(|side| !written.new.holds(&side.value));
             }

@@ -73,12 +73,17 @@ impl Change {
     }
 
     /// What the change does to each of `sorted_keys`, if anything.
-    pub fn updates_of(&self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<Option<Update>>> {
+    pub fn updates_of(
+        self,
+        nodes: &dyn Nodes,
+        sorted_keys: &[Bytes],
+    ) -> Result<impl Iterator<Item = Result<Option<Update>>>> {
         let old = self.before.states(nodes, sorted_keys)?;
         let new = self.after.states(nodes, sorted_keys)?;
-        let update =
-            |(key, old, new): (&Bytes, _, _)| (old != new).then(|| Update { key: key.clone(), old, new });
-        Ok(itertools::izip!(sorted_keys, old, new).map(update).collect())
+        Ok(itertools::izip!(sorted_keys, old, new).map(|(key, old, new)| {
+            let (old, new) = (old?, new?);
+            Ok((old != new).then(|| Update { key: key.clone(), old, new }))
+        }))
     }
 
     /// Whether it changes each of `sorted_keys`. No large value is read.

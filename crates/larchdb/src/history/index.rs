@@ -56,10 +56,10 @@ impl Run {
         let (mut pages, width) = (Vec::new(), self.position_width());
         while let Some(last) = writes.iter().take(WRITES_PER_PAGE).next_back() {
             let page;
-            (page, writes) = writes.split_at(writes.partition_point(|it| it.update.key <= last.update.key));
-            let fingerprints = page.iter().flat_map(|write| fingerprint(&write.update.key));
+            (page, writes) = writes.split_at(writes.partition_point(|it| it.key <= last.key));
+            let fingerprints = page.iter().flat_map(|write| fingerprint(&write.key));
             let positions = page.iter().flat_map(|it| it.position.to_le_bytes().into_iter().take(width));
-            pages.push(Edit::put(last.update.key.to_vec(), fingerprints.chain(positions).collect_vec()));
+            pages.push(Edit::put(last.key.to_vec(), fingerprints.chain(positions).collect_vec()));
         }
         pages
     }

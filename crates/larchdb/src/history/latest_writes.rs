@@ -24,7 +24,7 @@ impl Contest {
     pub fn among(part: Part) -> Vec<Contest> {
         let mut contests: Vec<Contest> = Vec::with_capacity(part.len());
         for write in part {
-            match contests.last_mut().filter(|last| *last.key() == write.update.key) {
+            match contests.last_mut().filter(|last| *last.key() == write.key) {
                 Some(contest) => contest.writes.push(write),
                 None => contests.push(Contest { writes: vec![write], earlier: Vec::new() }),
             }
@@ -33,7 +33,7 @@ impl Contest {
     }
 
     pub fn key(&self) -> &Bytes {
-        &self.writes[0].update.key
+        &self.writes[0].key
     }
 
     pub fn writers(&self) -> impl Iterator<Item = CommitId> {
@@ -42,8 +42,10 @@ impl Contest {
 
     pub fn update_by(&self, sight: &Sight, writer: CommitId) -> Result<Update> {
         // Commits nearly always come in the order of their ids, and a miss only costs a read.
-        if let Ok(index) = self.writes.binary_search_by_key(&writer, |write| write.commit) {
-            return Ok(self.writes[index].update.clone());
+        if let Ok(index) = self.writes.binary_search_by_key(&writer, |write| write.commit)
+            && let Some(update) = &self.writes[index].update
+        {
+            return Ok(update.clone());
         }
         let (change, key) = (sight.commit(writer)?.change, self.key().clone());
         let (old, new) =
@@ -60,7 +62,9 @@ impl Contest {
         merged: Option<Ledger>,
     ) -> Result<(Bytes, State)> {
         if self.writes.len() == 1 && self.earlier.is_empty() && also.is_empty() {
-            let Update { key, new, .. } = self.writes.remove(0).update;
+            let kept = self.writes[0].update.take();
+            let Update { key, new, .. } =
+                kept.map_or_else(|| self.update_by(sight, self.writes[0].commit), Ok)?;
             return Ok((key, new));
         }
         let latest = sight.latest(self.writers())?;

@@ -15,7 +15,7 @@ pub fn merge_three_way(nodes: &dyn Nodes, ours: Version, theirs: Change) -> Resu
         let states = batch.into_iter().zip(ours.states(nodes, &keys)?);
         merged = merged.apply(
             nodes,
-            states.map(|(theirs, ours)| Ok((theirs.key, merge_key(&theirs.old, ours, theirs.new)))),
+            states.map(|(theirs, ours)| Ok((theirs.key, merge_key(&theirs.old, ours?, theirs.new)))),
         )?;
     }
     Ok(merged)

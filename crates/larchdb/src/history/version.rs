@@ -67,10 +67,18 @@ impl Version {
         }
     }
 
-    pub fn states(&self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<State>> {
-        let entries = self.conflicts.get_many(nodes, sorted_keys)?;
-        let values = self.contents.get_many(nodes, sorted_keys)?;
-        entries.into_iter().zip(values).map(|(entry, value)| self.state_of(nodes, entry, value)).collect()
+    /// The keys are found at once, but a large value is read only when its turn comes.
+    pub fn states<'a>(
+        self,
+        nodes: &'a dyn Nodes,
+        sorted_keys: &[Bytes],
+    ) -> Result<impl Iterator<Item = Result<State>> + use<'a>> {
+        let entries = self.conflicts.get_many_unloaded(nodes, sorted_keys)?;
+        let values = self.contents.get_many_unloaded(nodes, sorted_keys)?;
+        Ok(entries.into_iter().zip(values).map(move |(entry, value)| match entry {
+            Some(entry) => self.conflict(nodes, &entry.load(nodes)?),
+            None => Ok(State::Settled(value.map(|value| value.load(nodes)).transpose()?)),
+        }))
     }
 
     /// Reads an entry of this version's conflicts tree.

@@ -16,13 +16,17 @@ use crate::streams::{BATCH_WEIGHT, map_if_shared};
 const WRITES_PER_PART: usize = 256;
 /// Each read of a change starts at its roots, so it should cover several leaves.
 const LEAST_QUOTA: usize = 32 << 10;
+/// Every commit holds one write ahead, whatever its quota. A write that weighs more than both is not kept.
+const HEAVY_WRITE: usize = 256 << 10;
 
 /// One commit's write to a key.
 pub struct Write {
     /// Where the commit stands in the list that was given to [`batches_of_writes`].
     pub position: u32,
     pub commit: CommitId,
-    pub update: Update,
+    pub key: Bytes,
+    /// `None` if it is too heavy to hold beside the other commits' writes. It is then read again if it is needed.
+    pub update: Option<Update>,
 }
 
 /// Writes in the order of their keys and then of their positions. It has all the writes to each of its keys.
@@ -62,7 +66,7 @@ fn next_batch(nodes: &dyn Nodes, cursors: &mut Vec<Cursor>, is_shared: bool) -> 
         weight += cursors.iter_mut().map(|cursor| cursor.take(end.as_ref(), &mut writes)).sum::<usize>();
         cursors.retain(|cursor| cursor.unread.is_some() || !cursor.ahead.is_empty());
     }
-    let by_key = |left: &Write, right: &Write| left.update.key.cmp(&right.update.key);
+    let by_key = |left: &Write, right: &Write| left.key.cmp(&right.key);
     if is_shared {
         writes.par_sort_by(by_key);
     } else {
@@ -70,8 +74,8 @@ fn next_batch(nodes: &dyn Nodes, cursors: &mut Vec<Cursor>, is_shared: bool) -> 
     }
     let parts = writes.into_iter().peekable().batching(|writes| {
         let mut part: Part = writes.take(WRITES_PER_PART).collect();
-        let last = part.last()?.update.key.clone();
-        part.extend(writes.peeking_take_while(|write| write.update.key == last));
+        let last = part.last()?.key.clone();
+        part.extend(writes.peeking_take_while(|write| write.key == last));
         Some(part)
     });
     Ok(parts.collect())
@@ -83,7 +87,8 @@ struct Cursor<'a> {
     held: &'a HeldCommit,
     /// Its share of a batch.
     quota: usize,
-    ahead: VecDeque<Update>,
+    /// Each with the weight of its update, kept or not.
+    ahead: VecDeque<(Write, usize)>,
     weight: usize,
     /// Where the rest starts, if any may be left.
     unread: Option<Bound<Bytes>>,
@@ -100,9 +105,12 @@ impl Cursor<'_> {
         };
         for update in updates {
             let update = update?;
-            self.weight += update.weight();
-            self.unread = (self.weight >= self.quota).then(|| Bound::Excluded(update.key.clone()));
-            self.ahead.push_back(update);
+            let (key, weight) = (update.key.clone(), update.weight());
+            self.weight += weight;
+            self.unread = (self.weight >= self.quota).then(|| Bound::Excluded(key.clone()));
+            let update = (weight <= self.quota.max(HEAVY_WRITE)).then_some(update);
+            self.ahead
+                .push_back((Write { position: self.position, commit: self.held.id, key, update }, weight));
             if self.unread.is_some() {
                 break;
             }
@@ -120,10 +128,10 @@ impl Cursor<'_> {
     /// Moves the writes up to `end` into `writes`, and returns their weight.
     fn take(&mut self, end: Option<&Bytes>, writes: &mut Vec<Write>) -> usize {
         let before = self.weight;
-        let count = self.ahead.partition_point(|update| end.is_none_or(|end| update.key <= *end));
-        for update in self.ahead.drain(..count) {
-            self.weight -= update.weight();
-            writes.push(Write { position: self.position, commit: self.held.id, update });
+        let count = self.ahead.partition_point(|(write, _)| end.is_none_or(|end| write.key <= *end));
+        for (write, weight) in self.ahead.drain(..count) {
+            self.weight -= weight;
+            writes.push(write);
         }
         before - self.weight
     }

@@ -119,7 +119,7 @@ impl Snapshot {
             let (held, in_mainline) = (sight.commit(id)?, ledger.has_merged(session, id)?);
             if in_mainline || pending.contains(&id) {
                 let entry = LogEntry { id, summary: held.commit.summary.clone(), in_mainline };
-                let update = held.change.updates_of(session, &key)?.remove(0);
+                let update = held.change.updates_of(session, &key)?.next().transpose()?.flatten();
                 writes.extend(update.map(|update| KeyWrite { entry, update }));
             }
         }

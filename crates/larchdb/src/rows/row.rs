@@ -54,8 +54,12 @@ impl Row {
     /// Adds a list of objects.
     pub fn rows(self, name: &str, rows: impl IntoIterator<Item = Row>) -> Row {
         let mut row = self.named(name);
-        let rows: Vec<_> = rows.into_iter().map(Row::finish).collect();
-        row.0.extend([&b"["[..], &rows.join(&b','), b"]"].concat());
+        row.0.push(b'[');
+        for (index, inner) in rows.into_iter().enumerate() {
+            row.0.extend((index > 0).then_some(b','));
+            row.0.extend(inner.finish());
+        }
+        row.0.push(b']');
         row
     }
 

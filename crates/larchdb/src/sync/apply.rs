@@ -106,7 +106,7 @@ impl Node {
 
         let mut blocks = self.shelf.blocks_within(parcel, start..arrived)?;
         let run = std::iter::from_fn(|| (blocks.position() - start < LONGEST_RUN).then(|| blocks.next())?);
-        let so_far = Reader::new(run).apply_part(&session, base, so_far)?;
+        let so_far = self.code(|| Reader::new(run).apply_part(&session, base, so_far))?;
         let position = blocks.position();
         if position == parcel.bytes {
             self.arrive(base, checked(so_far, claim.to)?, step, true)?;

@@ -51,6 +51,7 @@ pub struct Shared {
     /// Commits that are being fetched, and from whom, so that no second one is asked.
     pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
     pub(super) coders: Coders,
+    coding_alone: Mutex<()>,
     /// The steps that this depot has begun, less some that it has published.
     pub(super) intents: Mutex<Vec<Intent>>,
     pub(super) pacing: Mutex<Pacing>,
@@ -105,6 +106,7 @@ impl Node {
             peers: Mutex::default(),
             claims: Mutex::default(),
             coders: Coders::new(),
+            coding_alone: Mutex::default(),
             intents: Mutex::default(),
             pacing: Mutex::new(Pacing::new()),
             unapplied: Mutex::default(),
@@ -229,6 +231,13 @@ impl Node {
         let result = self.work(job).await?;
         self.refresh().await?;
         Ok(result)
+    }
+
+    /// Runs `job`, which encodes or decodes a delta and takes no lock. With large values one such job needs
+    /// most of a van's memory, so a van runs one at a time.
+    pub(super) fn code<T>(&self, job: impl FnOnce() -> T) -> T {
+        let _alone = (!self.replica.is_depot()).then(|| self.coding_alone.lock());
+        job()
     }
 
     pub(super) fn peers(&self) -> Vec<Arc<Peer>> {

@@ -60,10 +60,10 @@ impl Node {
                     Some(base) if is_ours && held.commit.parents.is_empty() && held.change.is_plain() => {
                         sections_from(session, base, base.contents, held, Change::default())
                     }
-                    _ => sections_of(session, base.unwrap_or_default(), held)?,
+                    _ => self.code(|| sections_of(session, base.unwrap_or_default(), held))?,
                 };
-                let parcel =
-                    self.shelf.put(sections::blocks(session, held.commit.summary.edits, sections))?;
+                let blocks = sections::blocks(session, held.commit.summary.edits, sections);
+                let parcel = self.code(|| self.shelf.put(blocks))?;
                 let (packed, mut batch) = (
                     Packed { is_patched: base.is_some(), parcel, made: self.replica.now() },
                     Batch::default(),
@@ -131,10 +131,13 @@ pub fn sections_of<'a>(
     for batch in batches(held.change.updates(session), Update::weight) {
         let (edits, others): (Vec<_>, Vec<_>) = batch?.into_iter().map(plain).partition_result();
         conflicted = conflicted.with(session, &others)?;
-        let in_base = base.get_many(session, &edits.iter().map(|edit| edit.key.clone()).collect_vec())?;
-        let corrections = edits.into_iter().zip(in_base).filter(|(edit, in_base)| edit.old != *in_base);
-        start =
-            start.apply(session, corrections.map(|(edit, _)| Ok(Edit { key: edit.key, value: edit.old })))?;
+        let in_base =
+            base.get_many_unloaded(session, &edits.iter().map(|edit| edit.key.clone()).collect_vec())?;
+        let corrections = edits.into_iter().zip(in_base).map(|(Difference { key, old, .. }, in_base)| {
+            let in_base = in_base.map(|value| value.load(session)).transpose()?;
+            Ok((old != in_base).then_some(Edit { key, value: old }))
+        });
+        start = start.apply(session, corrections.flatten_ok())?;
     }
     Ok(sections_from(session, version, start, held, conflicted))
 }

@@ -116,7 +116,7 @@ impl Node {
         edits: u64,
     ) -> Result<Parcel> {
         let repacked = self.repack_as_step(session, base, to)?;
-        repacked.map_or_else(|| Ok(self.shelf.put(step_blocks(session, edits, base, to))?), Ok)
+        repacked.map_or_else(|| Ok(self.code(|| self.shelf.put(step_blocks(session, edits, base, to)))?), Ok)
     }
 
     /// Steps to the head from the first of `starts` that has any.

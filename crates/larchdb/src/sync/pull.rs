@@ -187,7 +187,7 @@ impl Node {
             let base = retained(&session, held.commit.mainline)?.filter(|_| is_patched).unwrap_or_default();
             let keeper = sessions.last().unwrap_or(&session);
             let reader = Reader::new(node.shelf.blocks(parcel)?);
-            held.change = unpack(reader, keeper, base.version, &held.commit)?;
+            held.change = node.code(|| unpack(reader, keeper, base.version, &held.commit))?;
             keep(keeper, &held, Some(Packed { is_patched, parcel, made: held.arrived })).map(|()| true)
         })
         .await

@@ -142,10 +142,10 @@ impl Node {
             batches(Change { before: head.sealed, after: head.working }.updates(session), Update::weight)
         {
             let batch = batch?;
-            let theirs = committed
-                .updates_of(session, &batch.iter().map(|update| update.key.clone()).collect_vec())?;
-            let shared = batch.into_iter().zip(theirs).filter(|(ours, theirs)| theirs.as_ref() == Some(ours));
-            head.working = head.working.apply(session, shared.map(|(ours, _)| Ok((ours.key, ours.old))))?;
+            let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
+            let both = batch.into_iter().zip(committed.updates_of(session, &keys)?);
+            let shared = both.map(|(ours, theirs)| Ok(theirs?.filter(|theirs| *theirs == ours))).flatten_ok();
+            head.working = head.working.apply(session, shared.map_ok(|ours| (ours.key, ours.old)))?;
         }
         Ok(Some(twin))
     }

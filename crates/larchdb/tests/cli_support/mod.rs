@@ -72,6 +72,22 @@ impl Scratch {
         self.ok(&format!("{line} --json")).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
+    /// The most resident memory, in MiB, of a command that must succeed, with a van's four threads.
+    #[track_caller]
+    pub fn peak_mib(&self, line: &str) -> u64 {
+        let mut child =
+            self.command(line).env("RAYON_NUM_THREADS", "4").stdout(Stdio::null()).spawn().unwrap();
+        let mut peak = 0;
+        while child.try_wait().unwrap().is_none() {
+            let status = std::fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+            let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+            peak = kib.map_or(peak, |kib| kib.trim().parse::<u64>().unwrap() >> 10);
+            std::thread::sleep(std::time::Duration::from_millis(2));
+        }
+        assert!(child.wait().unwrap().success() && peak > 0, "larch {line}");
+        peak
+    }
+
     pub fn start(&self, line: &str) -> Running {
         let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
         Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }

@@ -1,9 +1,59 @@
 //! The allocator, and making a server give back what it no longer uses.
 
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::time::Duration;
 
+use mimalloc::MiMalloc;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: BySize = BySize;
+
+/// From this size on, glibc always maps a block by itself, grows it without copying, and unmaps it when it is freed.
+const HUGE: usize = 32 << 20;
+
+/// mimalloc keeps a freed block for a second, which in a stream of large values is hundreds of megabytes.
+/// So huge blocks come from the system.
+struct BySize;
+
+macro_rules! by_size {
+    ($size:expr, $($call:tt)*) => {
+        if $size < HUGE { MiMalloc.$($call)* } else { System.$($call)* }
+    };
+}
+
+// SAFETY: a block's size alone says which allocator it belongs to, and callers must give that size back.
+unsafe impl GlobalAlloc for BySize {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { by_size!(layout.size(), alloc(layout)) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { by_size!(layout.size(), alloc_zeroed(layout)) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { by_size!(layout.size(), dealloc(block, layout)) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        if (layout.size() < HUGE) == (size < HUGE) {
+            return unsafe { by_size!(size, realloc(block, layout, size)) };
+        }
+        // SAFETY: the caller vouches for the new size, and both blocks have the bytes that are copied.
+        unsafe {
+            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, size.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
 
 const RETURN_EVERY: Duration = Duration::from_secs(2);
 /// A thread keeps its part-used pages until it ends, and an idle server's few jobs would keep some of
