@@ -6,6 +6,7 @@ use larchdb::{Edit, Role};
 use tokio::time::Instant;
 
 use crate::crew::Task;
+use crate::faults::Fault;
 use crate::lessons::{fleet, rehearse, then};
 use crate::scenario::Plan;
 use crate::trace;
@@ -88,6 +89,38 @@ fn depots_do_not_wait_for_each_other_after_a_split() {
             // Up to eight round trips of 600 ms.
             then(world, 5.0, |_| ()).await;
             assert!(world.borrow().machines.iter().all(|it| it.known.commits.len() == 4));
+        },
+    );
+}
+
+/// Each side merges more than a step while they are apart. In most variations a fault then strikes as they rejoin.
+#[test]
+fn depots_rejoin_in_steps_of_their_own() {
+    const FAULTS: [Option<Fault>; 4] = [None, Some(Fault::Kill), Some(Fault::Power), Some(Fault::Cut)];
+    rehearse(
+        || fleet(3, 0, 0),
+        0..8,
+        "merged apart are taken",
+        async |world, variation| {
+            then(world, 30.0, |it| it.machines[1].side = true).await;
+            then(world, 19.0, |it| it.split(Duration::from_secs(50))).await;
+            for (depot, first) in [(0, 0), (1, 1500), (0, 3000), (1, 4500)] {
+                let edit = |number| Edit::put(format!("{number:04}"), format!("from {first}"));
+                then(world, 2.0, |it| {
+                    it.save(depot, "main", (first..first + 2 * EDITS).map(edit).collect()).unwrap();
+                    it.work(depot, Task::Commit);
+                })
+                .await;
+            }
+            let connected = trace::count("node: connects");
+            while trace::count("node: connects") < connected + 2 {
+                then(world, 0.1, |_| ()).await;
+            }
+            then(world, 0.5 * variation as f64, |_| ()).await;
+            let fault = FAULTS[variation as usize % FAULTS.len()];
+            then(world, 15.0, |it| fault.map(|fault| it.inflict(fault))).await;
+            let has_all = |it: &World| it.machines.iter().all(|it| it.known.commits.len() == 5);
+            assert!(fault.is_some() || has_all(&world.borrow()));
         },
     );
 }

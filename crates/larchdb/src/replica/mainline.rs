@@ -37,7 +37,7 @@ pub fn next_step(session: &Session, mainline: Mainline, wanted: u64) -> Result<V
     Ok(first_step(Inbox::read(session, mainline.ledger)?.ready, wanted))
 }
 
-fn first_step(mut ready: Vec<HeldCommit>, wanted: u64) -> Vec<HeldCommit> {
+pub fn first_step(mut ready: Vec<HeldCommit>, wanted: u64) -> Vec<HeldCommit> {
     let mut taken = 0u64;
     let fitting = ready.iter().take_while(|held| {
         let is_needed = taken < wanted;

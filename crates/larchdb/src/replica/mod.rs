@@ -28,7 +28,7 @@ use larch_store::{Batch, OnProgress, Options, Session, Store, Verified};
 use larch_trust::{FleetId, Identity, Role, SecretKey};
 pub use log::{CommitView, KeyHistory, KeyWrite, LogEntry};
 pub use mainline::Integrated;
-pub(crate) use mainline::{LARGEST_STEP, NEXT, current, next_step};
+pub(crate) use mainline::{LARGEST_STEP, NEXT, current, first_step, next_step};
 pub use members::Member;
 pub(crate) use retention::{MIRRORED, days};
 pub(crate) use revision::{base_for, retained};

@@ -13,6 +13,7 @@ use super::Node;
 use super::coders::Way;
 use super::pacing::SMALLEST_STEP;
 use super::peer::Peer;
+use super::rejoin::Rejoin;
 use super::replay::Replay;
 use super::view::View;
 use crate::Result;
@@ -28,16 +29,24 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE_PER_RANK: Duration = Duration::from_secs(4);
 const LINKS_OPEN: Duration = Duration::from_secs(3);
 
+/// Where a depot's next step comes from.
+enum Turn {
+    Replay(Replay),
+    Rejoin(Rejoin),
+    Lead,
+}
+
 impl Node {
     pub(super) async fn lead_or_replay(&self) -> Result<()> {
         self.wait_for_other_depots().await;
         loop {
             self.until(None, |view| (!view.inbox.is_empty()).then_some(())).await;
-            let replay = self.wait_for_turn().await;
+            let turn = self.wait_for_turn().await;
             let view = self.view();
-            let merged = match replay {
-                Some(step) => self.replay(step).await?,
-                None => {
+            let merged = match turn {
+                Turn::Replay(step) => self.replay(step).await?,
+                Turn::Rejoin(step) => self.rejoin(step).await?,
+                Turn::Lead => {
                     let wanted = self.pacing.lock().next_step(backlog(&view));
                     self.write(move |node| node.merge_step(|session, old| next_step(session, old, wanted)))
                         .await?
@@ -66,16 +75,17 @@ impl Node {
         timeout_at(Instant::now() + LINKS_OPEN, waiting).await.ok();
     }
 
-    /// Returns another depot's step that can be replayed, or `None` when it is time to make our own.
-    async fn wait_for_turn(&self) -> Option<Replay> {
+    async fn wait_for_turn(&self) -> Turn {
         let started = Instant::now();
         let (mut arrivals, mut last_arrival, mut last_busy) = (0, started, started);
         let (mut lead, mut last_lead) = (0, started);
         loop {
             let changed = self.next_change();
             let (view, now) = (self.view(), Instant::now());
-            if let Some(step) = self.replayable(&view) {
-                return Some(step);
+            match (self.replayable(&view), self.rejoinable(&view)) {
+                (None | Some(Replay { is_leap: true, .. }), Some(step)) => return Turn::Rejoin(step),
+                (Some(step), _) => return Turn::Replay(step),
+                (None, None) => {}
             }
             let is_fetching = !self.claims.lock().is_empty();
             if view.inbox.len() != arrivals {
@@ -98,7 +108,7 @@ impl Node {
                 rank => last_lead + PATIENCE + PATIENCE_PER_RANK * rank,
             };
             if due <= Instant::now() || view.inbox.is_empty() {
-                return None;
+                return Turn::Lead;
             }
             timeout_at(due.min(now + GATHER), changed).await.ok();
         }

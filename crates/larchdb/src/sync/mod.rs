@@ -42,6 +42,7 @@ mod plan;
 mod publish;
 mod pull;
 mod pulse;
+mod rejoin;
 mod repair;
 mod replay;
 pub(crate) mod sections;

@@ -56,6 +56,8 @@ pub struct PeerState {
     /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
     pub plan: Vec<PlanStep>,
     pub planned: Option<(MainlineId, MainlineId)>,
+    /// If no chain of steps leads from our mainline to this depot's: the commits that only it has merged.
+    pub merged_apart: Vec<CommitId>,
     /// Steps that this depot has begun and we have not, and how many commits it will have after its last.
     pub intents: VecDeque<Intent>,
     pub intended: u64,

@@ -50,19 +50,16 @@ impl Node {
             self.until(Some(depot), |view| Some((view.mainline, self.unplanned(depot, view)?))).await;
         let has_been_there =
             self.work(move |node| retained(&node.replica.session()?, theirs)).await?.is_some();
-        let (plan, commits) = if has_been_there {
+        let (plan, merged_apart) = if has_been_there {
             (Vec::new(), Vec::new())
-        } else if let Some(plan) =
-            ask::<Option<Vec<PlanStep>>>(&depot.caller, &Request::Plan { from: ours }).await?
-        {
-            let commits = plan.iter().flat_map(|step| step.commits.iter().copied()).collect();
-            (plan, commits)
+        } else if let Some(plan) = ask(&depot.caller, &Request::Plan { from: ours }).await? {
+            (plan, Vec::new())
         } else {
             self.plan_by_ledger(depot).await?
         };
         self.update_peer(depot, |state| {
-            state.wanted.extend(commits);
-            (state.plan, state.planned) = (plan, Some((ours, theirs)));
+            state.wanted.extend(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart));
+            (state.plan, state.merged_apart, state.planned) = (plan, merged_apart, Some((ours, theirs)));
         });
         Ok(())
     }

@@ -21,6 +21,8 @@ pub struct Replay {
     /// Known only if that depot has finished it.
     to: Option<MainlineId>,
     commits: Vec<CommitId>,
+    /// Whether it only leads to that depot's mainline, from one where that depot never was.
+    pub is_leap: bool,
 }
 
 impl Node {
@@ -95,13 +97,14 @@ impl Node {
             let finished = state.plan.iter().map(|it| (it.from, Some(it.to), &it.commits));
             let intended = state.intents.iter().map(|it| (it.from, None, &it.commits));
             let (from, to, commits) = finished.chain(intended).find(|it| is_ready(it.0, it.2))?;
-            let step = Replay { from, to, commits: commits.clone() };
+            let is_leap = to.is_some() && !state.merged_apart.is_empty();
+            let step = Replay { from, to, commits: commits.clone(), is_leap };
             Some((Reverse(state.commits_soon()), depot.name().to_owned(), step))
         });
         steps.min_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1))).map(|(.., step)| step)
     }
 
-    pub(super) async fn replay(&self, Replay { from, to, commits }: Replay) -> Result<usize> {
+    pub(super) async fn replay(&self, Replay { from, to, commits, .. }: Replay) -> Result<usize> {
         let planned = commits.len();
         tracing::debug!(?from, ?to, "another depot's step is replayed");
         let (merged, reached) = self
