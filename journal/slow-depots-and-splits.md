@@ -64,3 +64,21 @@ A van also gave a dead first address 20 s before it tried the second. It now dia
 
 Each commit that reached a depot woke every link, and each link read the whole inbox. Links to vans are now woken only for a new head, member or policy.
 With 300 vans of 5 edits the depot's CPU went from 3.8 to 4.1 s to 3.3 to 3.4 s (`c081deb`, `b31c088`, three runs each). The night stayed at 4.5 s.
+
+## Rejoining with a day in hand
+
+The splits above were of small commits. With real volume, a trace showed followers doing nothing for seconds after their links came back. A follower that has left the
+leader's chain cannot replay its steps, so it waited until the leader held everything of its own, and then leapt there in one step. Its vans' links were idle while the leader merged
+two thirds of the day, and again while their own depot merged and encoded as much.
+
+Mainline is named by its commits and not by their order, so a follower loses nothing by stepping towards the union at its own pace. Every depot, the leader too, now takes commits that others merged
+apart before any new ones. The leader has to as well, or new work would keep the chains apart until the night's end.
+
+Nine vans of 150,000 edits on three depots, with 6 Mbit/s links, split three ways for the first 22 s. Three alternating runs each on an idle 32-core machine:
+
+| | Worst night | After the split ended | Median van's download |
+|---|---|---|---|
+| Wait, then leap (`2256c30`) | 58.2 s (57.0 to 58.5) | 36 s | 21.5 MB |
+| Steps of its own | 49.4 s (48.9 to 49.6) | 27 s | 22.0 MB |
+
+The bytes that were left needed about 20 s. Smaller steps cost 2% more bytes. While depots step apart their vans cannot trade pieces, but they could not before either.

@@ -64,7 +64,12 @@ them, and we did not find what held the space while we had the machines. Retenti
 
 From the code, the suspect is lending. A depot that compares ledgers with another asks for its roots, and the lender then kept that whole mainline for ten minutes,
 whatever its disk had left. Depots that have parted compare ledgers at step after step, and with 4% of the keys edited each version is a large share of the store. A request
-for the ledger alone now pins nothing. **The cause is not confirmed:** no machines could be had to repeat the series.
+for the ledger alone now pins nothing.
+
+No machines could be had at first, so we shrank the series onto one: 20 vans, 2 million keys, the same 4% of them a night, and four depots with 800 MB each. The old build's fullest
+depot peaked at 380, 438, 526 and 646 MB, and was full in the fifth night. The new one passed six nights in one run and seven in another. Its fullest depot still peaked at 736 MB, so we looked
+at what it held at rest: 416 MB with no old versions at all. That is the live data, the founding import, which by then shares almost no leaf with it, and the changes, which a depot keeps by design.
+The rest of the peak is what a depot writes between two collections.
 
 ## Left as it is
 
