@@ -50,9 +50,9 @@ impl Engine for Larch {
     }
 
     fn read(&self, keys: &[Vec<u8>], visit: &mut dyn FnMut(Option<&[u8]>)) -> Result<()> {
-        let snapshot = self.branch.snapshot()?;
+        let (snapshot, mut buffer) = (self.branch.snapshot()?, Vec::new());
         for key in keys {
-            visit(snapshot.get(key)?.as_deref());
+            visit(snapshot.get_into(key, &mut buffer)?);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_tree::{Kind, Link, Node, Nodes, Place, Value};
+use larch_tree::{Found, Kind, Link, Node, Nodes, Place};
 use rayon::prelude::*;
 
 use crate::Result;
@@ -72,32 +72,32 @@ impl Core {
         Ok(node)
     }
 
-    /// The value of `key` below `root`.
+    /// As [`Nodes::find`].
     #[inline(always)]
-    pub fn find(&self, root: &Link, key: &[u8]) -> larch_tree::Result<Option<Value>> {
-        match self.cache.descend(root, key) {
-            Break(value) => Ok(value),
-            Continue(missing) => self.find_from_disk(&missing, key),
+    pub fn find(&self, root: &Link, key: &[u8], value: &mut Vec<u8>) -> larch_tree::Result<Found> {
+        match self.cache.descend(root, key, value) {
+            Break(found) => Ok(found),
+            Continue(missing) => self.find_from_disk(&missing, key, value),
         }
     }
 
     #[inline(never)]
-    fn find_from_disk(&self, link: &Link, key: &[u8]) -> larch_tree::Result<Option<Value>> {
-        if let Some(value) = self.find_without_keeping(link, key) {
-            return Ok(value);
+    fn find_from_disk(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> larch_tree::Result<Found> {
+        if let Some(found) = self.find_without_keeping(link, key, value) {
+            return Ok(found);
         }
-        match self.load_and_keep(link)?.step(key) {
-            Break(value) => Ok(value),
-            Continue(child) => self.find(&child, key),
+        match self.load_and_keep(link)?.step(key, value) {
+            Break(found) => Ok(found),
+            Continue(child) => self.find(&child, key, value),
         }
     }
 
     /// `None` if the node is worth keeping, or fails. A failure is met again, and reported, by loading it.
-    fn find_without_keeping(&self, link: &Link, key: &[u8]) -> Option<Option<Value>> {
+    fn find_without_keeping(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> Option<Found> {
         if (link.level, link.kind) != (0, Kind::Keys) || self.cache.wants_leaf(link.place) {
             return None;
         }
-        Entry::find(&self.stored(link.place).ok()?, link, key)
+        Entry::find(&self.stored(link.place).ok()?, link, key, value)
     }
 
     pub fn read_many(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_tree::{Link, Node, Nodes, Place, Tree};
+use larch_tree::{Found, Link, Node, Nodes, Place, Tree};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
@@ -174,8 +174,8 @@ impl Nodes for Session {
         Ok(self.0.core.read(link)?)
     }
 
-    fn find(&self, root: &Link, key: &[u8]) -> larch_tree::Result<Option<larch_tree::Value>> {
-        self.0.core.find(root, key)
+    fn find(&self, root: &Link, key: &[u8], value: &mut Vec<u8>) -> larch_tree::Result<Found> {
+        self.0.core.find(root, key, value)
     }
 
     fn read_many(&self, links: &[Link]) -> larch_tree::Result<Vec<Arc<Node>>> {

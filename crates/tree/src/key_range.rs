@@ -56,10 +56,12 @@ impl KeyRange {
         range
     }
 
+    #[inline]
     pub(crate) fn start_edge(&self) -> Option<Edge<'_>> {
         Edge::of(&self.start, false)
     }
 
+    #[inline]
     pub(crate) fn end_edge(&self) -> Option<Edge<'_>> {
         Edge::of(&self.end, true)
     }

@@ -43,7 +43,7 @@ pub use nodes::{MemoryNodes, Nodes};
 pub use proof::Proof;
 pub use range::Range;
 pub use tree::Tree;
-pub use value::Value;
+pub use value::{Found, Value};
 
 /// The longest key, in bytes. The empty key is allowed.
 pub const MAX_KEY: usize = 1024;

@@ -3,10 +3,11 @@
 use bytes::Bytes;
 
 use crate::{
-    Error, KeyRange, Link, Node, Nodes, Result, Tree, Value,
+    Error, Found, KeyRange, Link, Node, Nodes, Result, Tree, Value,
     key_range::Edge,
     nodes::{read_all, read_one},
     threads::Threads,
+    value::append_large,
 };
 
 /// How many lookups descend together, reading each level as one batch.
@@ -22,7 +23,34 @@ impl Tree {
     /// Like [`get`](Self::get), but does not read a large value.
     #[inline]
     pub fn get_unloaded(self, nodes: &dyn Nodes, key: &[u8]) -> Result<Option<Value>> {
-        self.top()?.map_or(Ok(None), |root| nodes.find(&root, key))
+        let mut value = Vec::new();
+        Ok(match self.find(nodes, key, &mut value)? {
+            Found::Absent => None,
+            Found::Copied => Some(Value::Small(value.into())),
+            Found::Large(link) => Some(Value::Large(link)),
+        })
+    }
+
+    /// Like [`get`](Self::get), but overwrites `buffer` with the value, so that many reads need one allocation.
+    #[inline]
+    pub fn get_into<'a>(
+        self,
+        nodes: &dyn Nodes,
+        key: &[u8],
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Option<&'a [u8]>> {
+        buffer.clear();
+        match self.find(nodes, key, buffer)? {
+            Found::Absent => return Ok(None),
+            Found::Copied => {}
+            Found::Large(link) => append_large(nodes, &link, buffer)?,
+        }
+        Ok(Some(buffer))
+    }
+
+    #[inline]
+    fn find(self, nodes: &dyn Nodes, key: &[u8], value: &mut Vec<u8>) -> Result<Found> {
+        self.top()?.map_or(Ok(Found::Absent), |root| nodes.find(&root, key, value))
     }
 
     /// The values of ascending keys, in one pass.

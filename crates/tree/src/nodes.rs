@@ -8,7 +8,7 @@ use std::sync::{
 
 use parking_lot::RwLock;
 
-use crate::{Error, Link, Node, Place, Result, Value};
+use crate::{Error, Found, Link, Node, Place, Result};
 
 /// Keeps nodes. Every method may be called from many threads at once.
 pub trait Nodes: Send + Sync {
@@ -20,15 +20,16 @@ pub trait Nodes: Send + Sync {
         links.iter().map(|link| self.read(link)).collect()
     }
 
-    /// The value of `key` in the tree of keys below `root`. A store may know a quicker way than to read each node.
-    fn find(&self, root: &Link, key: &[u8]) -> Result<Option<Value>> {
+    /// Seeks `key` in the tree of keys below `root`, and puts a small value in `value`, which must be empty.
+    /// A store may know a quicker way than to read each node.
+    fn find(&self, root: &Link, key: &[u8], value: &mut Vec<u8>) -> Result<Found> {
         let mut link = *root;
         loop {
             let node = self.read(&link)?;
             node.check_against(&link)?;
-            match node.step(key) {
+            match node.step(key, value) {
                 Continue(child) => link = child,
-                Break(value) => return Ok(value),
+                Break(found) => return Ok(found),
             }
         }
     }

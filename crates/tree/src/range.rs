@@ -72,12 +72,20 @@ impl Range<'_> {
     #[inline]
     pub fn lend_each(mut self, mut visit: impl FnMut(&[u8], &[u8])) -> Result<()> {
         while let Some(index) = self.step::<true>()? {
-            let (leaf, rest) = &mut self.open[0];
-            if leaf.kind() == Kind::Keys {
-                leaf.pairs(index..std::mem::take(rest).end).for_each(|(key, value)| visit(key, value));
-            } else {
+            if self.open[0].0.kind() != Kind::Keys {
                 let (key, value) = self.lent::<true>(index);
                 visit(key, value);
+                continue;
+            }
+            self.open[0].1.start = index;
+            let is_plain = |(node, _): &mut (Arc<Node>, _)| node.level() == 0 && node.kind() == Kind::Keys;
+            while let Some((leaf, entries)) = self.open.pop_front_if(is_plain) {
+                let ahead = self.open.get(PREFETCH_AHEAD - 1).map_or(&leaf, |(node, _)| node);
+                let mut fetch_some = ahead.prefetch_in_steps(entries.len());
+                leaf.pairs(entries).for_each(|(key, value)| {
+                    fetch_some();
+                    visit(key, value);
+                });
             }
         }
         Ok(())
@@ -153,7 +161,10 @@ impl Range<'_> {
                 links = self.children_in_range(&links, forward)?;
             }
             self.leaves_read += links.len();
-            read_all(self.nodes, &links)?.into_iter().rev().for_each(|leaf| self.push(leaf, forward));
+            let leaves = read_all(self.nodes, &links)?;
+            leaves.iter().for_each(|leaf| leaf.prefetch_ends());
+            self.open.reserve(leaves.len());
+            leaves.into_iter().rev().for_each(|leaf| self.push(leaf, forward));
         }
         Ok(None)
     }
@@ -169,6 +180,7 @@ impl Range<'_> {
     }
 
     /// Makes `node` the next to be visited.
+    #[inline(always)]
     fn push(&mut self, node: Arc<Node>, forward: bool) {
         let entries = node.entries_in(&self.range);
         if forward { self.open.push_front((node, entries)) } else { self.open.push_back((node, entries)) }

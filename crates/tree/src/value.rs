@@ -17,6 +17,17 @@ pub enum Value {
     Large(Link),
 }
 
+/// How the search for one key ended.
+#[derive(Clone, Copy, Debug)]
+pub enum Found {
+    /// The key has no value.
+    Absent,
+    /// Its value was in the leaf, and is now in the caller's buffer.
+    Copied,
+    /// Its value is a tree of pieces.
+    Large(Link),
+}
+
 impl Value {
     /// The value of a leaf's entry. It is a copy, so that keeping it does not keep the leaf.
     #[inline]
@@ -56,6 +67,12 @@ pub(crate) fn load_large(nodes: &dyn Nodes, link: &Link) -> Result<Bytes> {
     let mut bytes = Vec::with_capacity(link.count as usize);
     append_pieces(nodes, &top, &mut bytes)?;
     Ok(bytes.into())
+}
+
+pub(crate) fn append_large(nodes: &dyn Nodes, link: &Link, bytes: &mut Vec<u8>) -> Result<()> {
+    let top = read_one(nodes, link)?;
+    bytes.reserve_exact(link.count as usize);
+    append_pieces(nodes, &top, bytes)
 }
 
 fn append_pieces(nodes: &dyn Nodes, part: &Node, bytes: &mut Vec<u8>) -> Result<()> {

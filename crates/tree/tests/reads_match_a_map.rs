@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use common::*;
-use larch_tree::{KeyRange, MemoryNodes, Tree};
+use larch_tree::{Found, KeyRange, MemoryNodes, Tree, Value};
 use rand::Rng;
 
 fn for_each_tree(check: impl Fn(&mut Random, Shape, u32, &MemoryNodes, Tree, &Model)) {
@@ -19,6 +19,18 @@ fn for_each_tree(check: impl Fn(&mut Random, Shape, u32, &MemoryNodes, Tree, &Mo
     }
 }
 
+/// Finds a key as a store does when it has every node at hand.
+#[allow(clippy::unwrap_used)]
+fn descend(nodes: &MemoryNodes, tree: Tree, key: &[u8]) -> Option<Bytes> {
+    let (all, mut value) = (nodes.written_since(0), Vec::new());
+    let root = &all[tree.root()?.place.0 as usize];
+    match root.descend(key, &mut value, |place| Some(&all[place.0 as usize])).break_value().unwrap() {
+        Found::Absent => None,
+        Found::Copied => Some(value.into()),
+        Found::Large(link) => Some(Value::Large(link).load(nodes).unwrap()),
+    }
+}
+
 #[test]
 fn lookups_by_key_and_by_rank() {
     for_each_tree(|_, shape, universe, nodes, tree, model| {
@@ -27,6 +39,11 @@ fn lookups_by_key_and_by_rank() {
                 (0..2 * universe).step_by(step).map(|number| shape.key(number / 2)).collect();
             let values: Vec<Option<Bytes>> = keys.iter().map(|key| model.get(key).cloned()).collect();
             assert!(tree.get_many(nodes, &keys).unwrap() == values);
+            let mut buffer = b"what it held before".to_vec();
+            let mut lent =
+                |key: &Bytes| tree.get_into(nodes, key, &mut buffer).unwrap().map(Bytes::copy_from_slice);
+            assert!(keys.iter().map(&mut lent).eq(values.clone()));
+            assert!(keys.iter().map(|key| descend(nodes, tree, key)).eq(values.clone()));
             assert!(keys.iter().map(|key| tree.get(nodes, key).unwrap()).eq(values));
 
             let entries = Vec::from_iter(model.clone());
@@ -78,6 +95,19 @@ fn ranges_from_both_ends_and_their_counts() {
 }
 
 #[test]
+fn the_shortest_keys_fill_an_inner_node_and_are_all_found() {
+    let nodes = MemoryNodes::new();
+    let model: Model = (0..12_000u16)
+        .map(|number| (Bytes::from((2 * number).to_be_bytes().to_vec()), vec![0; 900].into()))
+        .collect();
+    let tree = import(&nodes, &model);
+    assert!(nodes.written_since(0).iter().any(|node| node.entry_count() > 168));
+    for probe in (0..24_002u16).map(u16::to_be_bytes) {
+        assert_eq!(descend(&nodes, tree, &probe).as_ref(), model.get(&probe[..]));
+    }
+}
+
+#[test]
 fn keys_that_are_prefixes_of_each_other() {
     let (mut random, nodes) = (random(1), MemoryNodes::new());
     let mut ragged = || {
@@ -90,6 +120,7 @@ fn keys_that_are_prefixes_of_each_other() {
     let tree = import(&nodes, &model);
     for probe in (0..2000).map(|_| ragged()) {
         assert_eq!(tree.get(&nodes, &probe).unwrap().as_ref(), model.get(&probe));
+        assert_eq!(descend(&nodes, tree, &probe).as_ref(), model.get(&probe));
         let expected = model.range(probe.clone()..).take_while(|(key, _)| key.starts_with(&probe)).count();
         assert_eq!(tree.count(&nodes, KeyRange::prefix(&probe)).unwrap(), expected as u64);
     }

@@ -52,6 +52,7 @@ impl Snapshot {
         Snapshot { session, head }
     }
 
+    #[inline]
     fn contents(&self) -> Tree {
         self.head.working.contents
     }
@@ -88,6 +89,22 @@ impl Snapshot {
     /// The key's value. For a key in conflict that is provisional; [`state`](Snapshot::state) tells.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
         Ok(self.contents().get(&self.session, key.as_ref())?)
+    }
+
+    /// Like [`get`](Snapshot::get), but overwrites `buffer` with the value. That is quicker for many reads.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let (version, mut buffer) = (main.put("parcel/1", "orchard")?, Vec::new());
+    /// assert_eq!(version.get_into("parcel/1", &mut buffer)?, Some(&b"orchard"[..]));
+    /// assert_eq!(version.get_into("parcel/2", &mut buffer)?, None);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    #[inline]
+    pub fn get_into<'a>(&self, key: impl AsRef<[u8]>, buffer: &'a mut Vec<u8>) -> Result<Option<&'a [u8]>> {
+        Ok(self.contents().get_into(&self.session, key.as_ref(), buffer)?)
     }
 
     /// Whether the key has a value. A large value is not read.

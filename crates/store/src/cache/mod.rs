@@ -10,15 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicU64};
 
-use crossbeam_epoch::pin;
-use larch_tree::{Link, MAX_NODE, Node, Place, Value};
+use crossbeam_epoch::{Guard, pin};
+use larch_tree::{Found, Link, MAX_NODE, Node, Place};
 use slots::spread;
-use table::{Apart, Table};
+use table::{Apart, Hit, Table};
 
 /// Each has its own lock for writers, and an equal part of the room.
 const SHARDS: usize = 16;
 /// The node's own fields, the allocator's, and the table's.
-const NODE_OVERHEAD: usize = 256;
+const NODE_OVERHEAD: usize = size_of::<Node>() + 144;
 /// How many of the leaves that it turned away a shard remembers.
 const REFUSALS: usize = 256;
 
@@ -63,7 +63,7 @@ impl NodeCache {
 
     pub fn get(&self, link: &Link) -> Option<Arc<Node>> {
         let guard = &pin();
-        let hit = self.shard(link.place).table.get(link.place, true, guard)?;
+        let hit = self.shard(link.place).table.get(link.place, guard)?;
         hit.node().is_named_by(link).then(|| hit.share())
     }
 
@@ -72,7 +72,9 @@ impl NodeCache {
         let guard = &pin();
         let table = |link: &Link| &self.shard(link.place).table;
         links.iter().for_each(|link| table(link).prefetch(link.place, guard));
-        let hits = Vec::from_iter(links.iter().map(|link| table(link).get(link.place, false, guard)));
+        let hits = Vec::from_iter(
+            links.iter().map(|link| table(link).get(link.place, guard).inspect(Hit::prefetch)),
+        );
         let named =
             hits.into_iter().zip(links).map(|(hit, link)| hit.filter(|hit| hit.node().is_named_by(link)));
         named.map(|hit| Some(hit?.share())).collect()
@@ -80,14 +82,23 @@ impl NodeCache {
 
     /// Follows `key` down from `link`, to its value or else to the first node that is not here.
     #[inline(always)]
-    pub fn descend(&self, link: &Link, key: &[u8]) -> ControlFlow<Option<Value>, Link> {
+    pub fn descend(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> ControlFlow<Found, Link> {
         let guard = &pin();
-        // Higher nodes are few, and so are in the processor's own cache.
-        let node_at = |place, level| Some(self.shard(place).table.get(place, level <= 1, guard)?.node());
-        match node_at(link.place, link.level).filter(|node| node.is_named_by(link)) {
-            Some(node) => node.descend(key, node_at),
+
+        match self.node_at(link.place, guard).filter(|node| node.is_named_by(link)) {
+            Some(node) => node.descend(
+                key,
+                value,
+                #[inline(always)]
+                |place| self.node_at(place, guard),
+            ),
             None => Continue(*link),
         }
+    }
+
+    #[inline(always)]
+    fn node_at<'a>(&'a self, place: Place, guard: &'a Guard) -> Option<&'a Node> {
+        Some(self.shard(place).table.get(place, guard)?.node())
     }
 
     /// Whether a leaf that one key was sought in is worth keeping: if that evicts nothing, or if it was

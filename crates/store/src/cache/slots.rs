@@ -1,16 +1,21 @@
 //! The slots of a hash table, which one thread may write while others read them.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicPtr, AtomicU8, AtomicU16, AtomicU32, AtomicU64, fence};
+use std::sync::atomic::{AtomicPtr, AtomicU8, AtomicU32, AtomicU64, fence};
 
 use larch_tree::{Node, Place};
+
+use super::SHARDS;
+use crate::segment::split;
 
 /// 2^64 over the golden ratio. Its multiples spread evenly.
 pub(super) const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
+/// Its high bits choose a shard and a slot. A segment's places are consecutive, so they hardly ever collide.
+#[inline]
 pub(super) fn spread(place: Place) -> u64 {
-    let mixed = place.0.wrapping_mul(GOLDEN);
-    (mixed ^ mixed >> 32).wrapping_mul(GOLDEN)
+    let segment = u64::from(split(place).0.0).wrapping_mul(GOLDEN);
+    place.0.wrapping_mul(GOLDEN) ^ segment.rotate_left(32)
 }
 
 #[derive(Clone, Copy)]
@@ -18,12 +23,9 @@ pub(super) struct Contents {
     pub place: Place,
     /// From `Arc::into_raw`, or null in an empty slot.
     pub node: *mut Node,
-    /// The node's [`Node::search_bytes`], so that memory can fetch them while it fetches the node's fields.
-    pub search_bytes: (*mut u8, u16),
 }
 
-const EMPTY: Contents =
-    Contents { place: Place(0), node: std::ptr::null_mut(), search_bytes: (std::ptr::null_mut(), 0) };
+const EMPTY: Contents = Contents { place: Place(0), node: std::ptr::null_mut() };
 
 /// A sequence lock around one [`Contents`].
 #[derive(Default)]
@@ -32,8 +34,6 @@ pub(super) struct Slot {
     /// Odd while the slot is being written.
     version: AtomicU32,
     pub credit: AtomicU8,
-    search_length: AtomicU16,
-    search_start: AtomicPtr<u8>,
     place: AtomicU64,
     node: AtomicPtr<Node>,
 }
@@ -43,11 +43,7 @@ impl Slot {
     #[inline]
     pub fn read(&self) -> Option<Contents> {
         let version = self.version.load(Acquire);
-        let contents = Contents {
-            place: Place(self.place.load(Relaxed)),
-            node: self.node.load(Relaxed),
-            search_bytes: (self.search_start.load(Relaxed), self.search_length.load(Relaxed)),
-        };
+        let contents = Contents { place: Place(self.place.load(Relaxed)), node: self.node.load(Relaxed) };
         fence(Acquire);
         let is_whole = version.is_multiple_of(2) && self.version.load(Relaxed) == version;
         (is_whole && !contents.node.is_null()).then_some(contents)
@@ -59,8 +55,6 @@ impl Slot {
         fence(Release);
         self.place.store(contents.place.0, Relaxed);
         self.node.store(contents.node, Relaxed);
-        self.search_start.store(contents.search_bytes.0, Relaxed);
-        self.search_length.store(contents.search_bytes.1, Relaxed);
         self.credit.store(credit, Relaxed);
         self.version.store(version.wrapping_add(2), Release);
     }
@@ -72,7 +66,7 @@ pub(super) struct Slots(pub Box<[Slot]>);
 impl Slots {
     #[inline]
     pub fn home(&self, place: Place) -> usize {
-        self.wrap((spread(place) >> 24) as usize)
+        ((u128::from(spread(place) << SHARDS.ilog2()) * self.0.len() as u128) >> 64) as usize
     }
 
     #[inline]

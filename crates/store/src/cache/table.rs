@@ -20,8 +20,6 @@ const FEWEST_SLOTS: usize = 16;
 const RETIRED_BATCH: usize = 16;
 /// How many visits of the evicting hand a node can survive without a read.
 const MOST_CREDIT: u8 = 3;
-const CACHE_LINE: usize = 64;
-const PREFETCH_LINES: usize = 14;
 
 /// A node that stays alive for as long as its reader stays pinned.
 pub(crate) struct Hit<'a> {
@@ -34,6 +32,12 @@ impl<'a> Hit<'a> {
     pub fn node(&self) -> &'a Node {
         // SAFETY: the table's count on the node lasts for `'a`.
         unsafe { &*Arc::as_ptr(&self.node) }
+    }
+
+    /// Asks memory for the node's first fields.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_index(std::slice::from_ref(self.node()), 0);
     }
 
     pub fn share(&self) -> Arc<Node> {
@@ -73,30 +77,18 @@ impl Table {
         self.slots(guard).inspect(|slots| prefetch_index(&slots.0, slots.home(place)));
     }
 
-    /// Also asks memory for the node's fields and, if it is to be searched, for its keys.
     #[inline(always)]
-    pub fn get<'a>(&'a self, place: Place, will_search: bool, guard: &'a Guard) -> Option<Hit<'a>> {
+    pub fn get<'a>(&'a self, place: Place, guard: &'a Guard) -> Option<Hit<'a>> {
         let slots = self.slots(guard)?;
         let (index, found) = slots.probe(place);
-        let Contents { node, search_bytes: (start, length), .. } = found?;
+        let node = found?.node;
         let credit = slots.0[index].credit.load(Relaxed);
         if credit < MOST_CREDIT {
             slots.0[index].credit.store(credit + 1, Relaxed);
         }
-        // SAFETY: these were read whole from a slot while this thread was pinned. So the table's count on the
-        // node, which owns the bytes, outlasts the pin. `ManuallyDrop` leaves that count alone.
-        let (node, search_bytes) = unsafe {
-            (ManuallyDrop::new(Arc::from_raw(node)), std::slice::from_raw_parts(start, length.into()))
-        };
-        // Its fields span three cache lines.
-        [0, 1].into_iter().for_each(|end| prefetch_index(std::slice::from_ref(&**node), end));
-        if will_search {
-            // Rounds of one length, and mostly one round, leave no branch to mispredict.
-            for round in search_bytes.chunks(PREFETCH_LINES * CACHE_LINE) {
-                (0..PREFETCH_LINES).for_each(|line| prefetch_index(round, line * CACHE_LINE));
-            }
-        }
-        Some(Hit { node, pinned: PhantomData })
+        // SAFETY: it was read whole from a slot while this thread was pinned, so the table's count on the node
+        // outlasts the pin. `ManuallyDrop` leaves that count alone.
+        Some(Hit { node: ManuallyDrop::new(unsafe { Arc::from_raw(node) }), pinned: PhantomData })
     }
 
     pub fn lock<'a>(&'a self, guard: &'a Guard) -> Writer<'a> {
@@ -125,8 +117,7 @@ impl<'a> Writer<'a> {
             Some(slots) if 3 * (self.ledger.len + 1) <= 2 * slots.0.len() => slots,
             full => self.grow(full.map_or(&[], |slots| &slots.0)),
         };
-        let search_bytes = (node.search_bytes().as_ptr().cast_mut(), node.search_bytes().len() as u16);
-        let contents = Contents { place, node: Arc::into_raw(node).cast_mut(), search_bytes };
+        let contents = Contents { place, node: Arc::into_raw(node).cast_mut() };
         slots.0[slots.probe(place).0].write(contents, credit.min(MOST_CREDIT));
         self.ledger.len += 1;
     }

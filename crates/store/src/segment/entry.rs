@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use larch_tree::{Hash, Link, Node, Place, Value};
+use larch_tree::{Found, Hash, Link, Node, Place};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::codec::{Chooser, Packed};
@@ -72,16 +72,19 @@ impl Entry {
         Ok(node)
     }
 
-    /// The value of `key` in a leaf with no large values, of which as little as possible is unpacked.
+    /// Seeks `key` in a leaf with no large values, of which as little as possible is unpacked.
     /// `None` if the entry is damaged.
-    pub fn find(stored: &[u8], link: &Link, key: &[u8]) -> Option<Option<Value>> {
+    pub fn find(stored: &[u8], link: &Link, key: &[u8], value: &mut Vec<u8>) -> Option<Found> {
         let (_, packed): (Vec<Place>, Packed) = postcard::from_bytes(stored.get(CHECKSUM..)?).ok()?;
         let Packed::Template(field) = packed else {
-            return Entry::decode(stored, link).ok()?.step(key).break_value();
+            return Entry::decode(stored, link).ok()?.step(key, value).break_value();
         };
         let is_intact = Entry::is_intact(stored, fingerprint(link.hash), link.place);
-        let value = is_intact.then(|| template::find(&field.0, key))??;
-        Some(value.map(|value| Value::Small(value.into())))
+        let Some(spelt) = is_intact.then(|| template::find(&field.0, key))?? else {
+            return Some(Found::Absent);
+        };
+        *value = spelt;
+        Some(Found::Copied)
     }
 }
 

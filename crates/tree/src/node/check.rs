@@ -37,7 +37,8 @@ impl Node {
             kind,
             count,
             places: Box::default(),
-            guide: Box::default(),
+            guide: Default::default(),
+            tags: Default::default(),
             hash,
         };
         if !is_piece {

@@ -13,16 +13,22 @@
 mod check;
 mod draft;
 mod entry;
+mod guide;
+mod prefetch;
 mod run;
 mod search;
+mod tags;
+mod words;
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, sync::OnceLock};
 
 use bytes::Bytes;
 pub(crate) use draft::Draft;
 pub(crate) use entry::{Entry, MAX_ENTRY};
+use guide::Guide;
 pub(crate) use run::Run;
-pub(crate) use search::precedes;
+use tags::Tags;
+pub(crate) use words::precedes;
 
 use crate::{Error, Hash, Kind, Link, MAX_NODE, Place, Result, link::LINK_BYTES};
 
@@ -32,10 +38,13 @@ pub(crate) const HEADER: usize = 4;
 pub(crate) const MAX_BODY: usize = MAX_NODE - HEADER;
 /// The two offsets of an entry.
 const ENTRY_OVERHEAD: usize = 4;
+const CACHE_LINE: usize = 64;
 const IS_LINK: usize = 0x8000;
 
 /// A leaf, an inner node or a part of a large value: canonical bytes, and the places of its children.
 #[derive(Clone)]
+// In this order, all that a scan reads of it is in two or three cache lines.
+#[repr(C)]
 pub struct Node {
     bytes: Bytes,
     entries: u16,
@@ -45,11 +54,12 @@ pub struct Node {
     level: u8,
     kind: Kind,
     count: u64,
-    places: Box<[Place]>,
-    /// What a search of an inner node needs, in few cache lines: the shared bytes, each key's head, and
-    /// the route to each child.
-    guide: Box<[u8]>,
     hash: Hash,
+    places: Box<[Place]>,
+    /// Empty in a leaf.
+    guide: Guide,
+    /// Worked out at a leaf's first lookup, so that bulk work never pays for them.
+    tags: OnceLock<Tags>,
 }
 
 impl Node {
@@ -108,7 +118,7 @@ impl Node {
 
     /// The memory that it holds, apart from its own fields.
     pub fn heap_size(&self) -> usize {
-        self.bytes.len() + size_of_val(&*self.places) + self.guide.len()
+        self.bytes.len() + size_of_val(&*self.places) + self.guide.heap_size()
     }
 
     /// Its height: 0 for a leaf, or for a piece of a large value.

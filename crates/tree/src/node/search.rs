@@ -8,16 +8,13 @@ use std::{
     },
 };
 
-use prefetch_index::prefetch_index;
-
-use super::{ENTRY_OVERHEAD, HEADER, Node};
-use crate::{KeyRange, Kind, Link, Place, Value, key_range::Edge, link::LINK_BYTES};
-
-const CACHE_LINE: usize = 64;
-
-type Head = u64;
-/// A child's place, and the start of its hash.
-const ROUTE: usize = 16;
+use super::{
+    ENTRY_OVERHEAD, HEADER, Node,
+    guide::Guide,
+    tags::{MOST_TAGS, Tags},
+    words::{WORD, precedes, word_at},
+};
+use crate::{Found, KeyRange, Kind, Link, Place, key_range::Edge};
 
 impl Node {
     /// Works out what searches need, once the offsets are known to be sound.
@@ -28,117 +25,117 @@ impl Node {
 
     /// Works out the guide of an inner node, once its links and places are known to be sound.
     pub(super) fn prepare_guide(&mut self) {
-        if self.level == 0 {
-            return;
+        if self.level > 0 {
+            self.guide = Guide::of(self);
         }
-        let (count, prefix) = (self.entry_count(), &self.key(0)[..self.shared.into()]);
-        let mut guide = vec![0; prefix.len() + count * (size_of::<Head>() + ROUTE)];
-        let (searched, routes) = guide.split_at_mut(prefix.len() + count * size_of::<Head>());
-        searched[..prefix.len()].copy_from_slice(prefix);
-        for (index, head) in searched[prefix.len()..].as_chunks_mut().0.iter_mut().enumerate() {
-            *head = self.head(index).to_ne_bytes();
-        }
-        let links = self.bytes[self.keys_end.into()..].as_chunks::<LINK_BYTES>().0;
-        for ((route, place), link) in
-            routes.as_chunks_mut::<ROUTE>().0.iter_mut().zip(&self.places).zip(links)
-        {
-            route[..8].copy_from_slice(&place.0.to_ne_bytes());
-            route[8..].copy_from_slice(&link[..ROUTE - 8]);
-        }
-        self.guide = guide.into();
     }
 
     /// The word of a key that follows what all keys here share. It nearly always decides a comparison.
     #[inline(always)]
-    fn head(&self, index: usize) -> Head {
+    pub(super) fn head(&self, index: usize) -> u64 {
         let key = self.span(index);
-        head_of(&self.bytes, key.start + usize::from(self.shared), key.end)
+        let start = key.start + usize::from(self.shared);
+        word_at(&self.bytes, start) & !u64::MAX.unbounded_shr(8 * key.end.saturating_sub(start) as u32)
     }
 
     /// The first entry whose key is not below `key`.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
-        let (count, shared) = (self.entry_count(), usize::from(self.shared));
-        if self.level == 0 {
-            let prefix = &self.bytes[HEADER + ENTRY_OVERHEAD * count..][..shared];
-            return self.lower_bound_by(
-                key,
-                prefix,
-                #[inline(always)]
-                |index| self.head(index),
-            );
+        if self.level > 0 {
+            return self.child_for(key);
         }
-        let (prefix, heads) = self.guide.split_at(shared);
-        self.lower_bound_by(key, prefix, |index| Head::from_ne_bytes(heads.as_chunks().0[index]))
-    }
-
-    #[inline(always)]
-    fn lower_bound_by(&self, key: &[u8], prefix: &[u8], head: impl Fn(usize) -> Head) -> usize {
         let count = self.entry_count();
+        let prefix = &self.bytes[HEADER + ENTRY_OVERHEAD * count..][..self.shared.into()];
         if !key.starts_with(prefix) {
             return if key < prefix { 0 } else { count };
         }
-        let sought = head_of(key, prefix.len(), key.len());
+        let sought = word_at(key, prefix.len());
         let first = partition(
             0..count,
             #[inline(always)]
-            |index| head(index) < sought,
+            |index| self.head(index) < sought,
         );
-        if first == count || head(first) > sought || !precedes(self.key(first), key) {
-            return first;
-        }
-        partition(first..count, |index| precedes(self.key(index), key))
+        if first < count && self.head(first) == sought { self.break_tie(first, key) } else { first }
     }
 
-    /// Follows `key` down for as long as `child_at` has the nodes at hand, by their places and levels.
-    /// It ends with the key's value, or goes on at the link of the first node that is lacking.
+    /// [`lower_bound`](Self::lower_bound) in an inner node.
+    #[inline(always)]
+    fn child_for(&self, key: &[u8]) -> usize {
+        let shared = usize::from(self.shared);
+        if !self.guide.covers(key, shared) {
+            return if key < self.key(0) { 0 } else { self.entry_count() };
+        }
+        let sought = word_at(key, shared);
+        let (first, head) = self.guide.seek(sought);
+        // Of the keys with one head, none is below one that ends inside the head, unless it ends as padding does.
+        let may_follow_others = key.len() > shared + WORD || key.last() == Some(&0);
+        if may_follow_others && head == sought { self.break_tie(first, key) } else { first }
+    }
+
+    /// The lower bound of `key`, when it is known to be `first` or more, and likely to be `first`.
+    fn break_tie(&self, first: usize, key: &[u8]) -> usize {
+        if first == self.entry_count() || !precedes(self.key(first), key) {
+            return first;
+        }
+        partition(first..self.entry_count(), |index| precedes(self.key(index), key))
+    }
+
+    /// Follows `key` down for as long as `child_at` has the nodes at hand, by their places.
+    /// It ends as [`step`](Self::step) does, or goes on at the link of the first node that is lacking.
     #[inline(always)]
     pub fn descend<'a>(
         &'a self,
         key: &[u8],
-        child_at: impl Fn(Place, u8) -> Option<&'a Node>,
-    ) -> ControlFlow<Option<Value>, Link> {
+        value: &mut Vec<u8>,
+        child_at: impl Fn(Place) -> Option<&'a Node>,
+    ) -> ControlFlow<Found, Link> {
         let mut node = self;
         while node.level > 0 {
-            let index = node.lower_bound(key);
-            let routes = node.guide[node.search_bytes().len()..].as_chunks::<ROUTE>().0;
-            let Some((place, hash)) = routes.get(index).and_then(|route| route.split_first_chunk()) else {
-                return Break(None);
-            };
+            let index = node.child_for(key);
+            let hint = node.guide.hint(index);
+            // Higher nodes are few, and so are in the processor's own cache.
+            if node.level <= 2 {
+                hint.prefetch(node.level == 1);
+            }
+            let Some((place, hash)) = node.guide.route(index) else { return Break(Found::Absent) };
             // The whole link is in other pages of memory. This much is what a store's checksum goes by too.
             let is_right = |child: &&Node| {
-                child.hash.0.starts_with(hash) && child.level + 1 == node.level && child.kind != Kind::Value
+                child.hash.0.starts_with(&hash) && child.level + 1 == node.level && child.kind != Kind::Value
             };
-            match child_at(Place(u64::from_ne_bytes(*place)), node.level - 1).filter(is_right) {
-                Some(child) => node = child,
-                None => return Continue(node.branch(index).0),
-            }
+            let Some(child) = child_at(place).filter(is_right) else {
+                hint.forget();
+                return Continue(node.branch(index).0);
+            };
+            hint.note(child);
+            node = child;
         }
-        Break(node.find(key).map(|index| Value::copied_from(node, index)))
+        Break(node.copy_value(node.find_again(key), value))
     }
 
-    /// One step of the search for `key`: on to a child, or to an end with the key's value.
-    pub fn step(&self, key: &[u8]) -> ControlFlow<Option<Value>, Link> {
-        self.descend(key, |_, _| None)
-    }
-
-    /// What a search reads first. One that asks memory for it all at once need not wait for each line in turn.
-    #[inline]
-    pub fn search_bytes(&self) -> &[u8] {
-        if self.level > 0 {
-            &self.guide[..self.guide.len() - self.entry_count() * ROUTE]
-        } else {
-            &self.bytes[..usize::from(self.keys_end)]
+    /// One step of the search for `key`: on to a child, or to an end, with a small value appended to `value`.
+    pub fn step(&self, key: &[u8], value: &mut Vec<u8>) -> ControlFlow<Found, Link> {
+        if self.level == 0 {
+            return Break(self.copy_value(self.find(key), value));
         }
+        let index = self.lower_bound(key);
+        if index < self.entry_count() { Continue(self.branch(index).0) } else { Break(Found::Absent) }
     }
 
-    /// Asks memory for the whole node, without waiting for it.
-    #[inline]
-    pub(crate) fn prefetch(&self) {
-        (0..self.bytes.len()).step_by(CACHE_LINE).for_each(|at| prefetch_index(&self.bytes[..], at));
+    #[inline(always)]
+    fn copy_value(&self, index: Option<usize>, value: &mut Vec<u8>) -> Found {
+        let Some(index) = index else { return Found::Absent };
+        if let Some(link) = self.child(index) {
+            return Found::Large(link);
+        }
+        // `Bytes` takes over a full vector without a second allocation.
+        let payload = self.payload(index);
+        value.reserve_exact(payload.len());
+        value.extend_from_slice(payload);
+        Found::Copied
     }
 
     /// The entries that may hold keys of `range`.
+    #[inline]
     pub(crate) fn entries_in(&self, range: &KeyRange) -> Range<usize> {
         let count = self.entry_count();
         let end = range.end_edge().map_or(count, |edge| self.keys_before(edge));
@@ -163,20 +160,25 @@ impl Node {
     pub(crate) fn find(&self, key: &[u8]) -> Option<usize> {
         Some(self.lower_bound(key)).filter(|&index| index < self.entry_count() && self.key(index) == key)
     }
-}
 
-/// The first eight bytes of `bytes[start..end]`, padded with zeros. Unequal heads order as their strings do.
-#[inline(always)]
-fn head_of(bytes: &[u8], start: usize, end: usize) -> Head {
-    let word = match bytes.get(start..start + size_of::<Head>()).and_then(<[u8]>::first_chunk) {
-        Some(word) => Head::from_be_bytes(*word),
-        // Near the end, the last word holds what there is.
-        None if let Some(last) = bytes.last_chunk() => {
-            Head::from_be_bytes(*last).unbounded_shl(8 * (start + size_of::<Head>() - bytes.len()) as u32)
+    /// [`find`](Self::find) in a leaf that is likely to be searched many times.
+    #[inline(always)]
+    fn find_again(&self, key: &[u8]) -> Option<usize> {
+        if self.entry_count() > MOST_TAGS {
+            self.prefetch_part(0..self.keys_end.into());
+            return self.find(key);
         }
-        None => bytes.iter().skip(start).rfold(0, |word, &byte| word >> 8 | Head::from(byte) << 56),
-    };
-    word & !Head::MAX.unbounded_shr(8 * end.saturating_sub(start) as u32)
+        for index in self.tags.get_or_init(|| Tags::of(self)).candidates(key) {
+            if index >= self.entry_count() {
+                break;
+            }
+            self.prefetch_entry(index);
+            if self.key(index) == key {
+                return Some(index);
+            }
+        }
+        None
+    }
 }
 
 /// The first of `indexes`, which must not be empty, that is not before some point.
@@ -193,18 +195,4 @@ fn partition(indexes: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize 
     (0..4).for_each(|_| _ = halve());
     while halve() {}
     low + usize::from(is_before(low))
-}
-
-/// `left < right`, a word at a time. Keys are short, so a call to `memcmp` costs more than the comparison.
-#[inline]
-pub(crate) fn precedes(left: &[u8], right: &[u8]) -> bool {
-    let common = left.len().min(right.len());
-    let (left_words, right_words) = (left[..common].as_chunks().0, right[..common].as_chunks().0);
-    // The last word overlaps those before it, which are equal by then.
-    let (Some(left_end), Some(right_end)) = (left[..common].last_chunk(), right[..common].last_chunk())
-    else {
-        return left < right;
-    };
-    let (a, b) = left_words.iter().zip(right_words).find(|(a, b)| a != b).unwrap_or((left_end, right_end));
-    if a == b { left.len() < right.len() } else { u64::from_be_bytes(*a) < u64::from_be_bytes(*b) }
 }
