@@ -3,6 +3,7 @@
 mod data;
 mod engines;
 mod files;
+mod floors;
 mod generate;
 mod measure;
 mod reads;
@@ -24,6 +25,8 @@ enum Command {
     Reads(reads::Options),
     /// Larch alone, on data that is streamed, warm and cold.
     Scale(scale::Options),
+    /// The least that memory and the disk take, with no engine.
+    Floors(floors::Options),
     /// Prints the base, or some days of edits, as JSON Lines.
     Generate(generate::Options),
     /// Saves a day to a replica, one edit at a time.
@@ -35,6 +38,7 @@ fn main() -> anyhow::Result<()> {
         Command::Replica(options) => replica::run(&options),
         Command::Reads(options) => reads::run(&options),
         Command::Scale(options) => scale::run(&options),
+        Command::Floors(options) => floors::run(&options),
         Command::Generate(options) => generate::run(&options),
         Command::SaveSingly(options) => save_singly::run(&options),
     }
