@@ -24,7 +24,7 @@ enum Whereabouts {
 }
 
 /// Gives `take` the bytes of each span, by its index, unless they cannot be read. Neighbours share a read.
-fn read_spans(spans: &[(usize, Span<'_>)], mut take: impl FnMut(usize, &[u8])) {
+pub(crate) fn read_spans(spans: &[(usize, Span<'_>)], mut take: impl FnMut(usize, &[u8])) {
     let runs = spans.chunk_by(|(_, (file, left)), (_, (other, right))| {
         let follows = (left.end..=left.end.saturating_add(READ_GAP)).contains(&right.start);
         std::ptr::addr_eq(*file, *other) && (follows || left == right)
@@ -80,9 +80,10 @@ impl Core {
                 rows[index] = Some((&*segment.file, segment.learn_row(*ordinal, block)));
             }
         });
-        let entries = rows.into_iter().enumerate().filter_map(|(index, row)| {
-            row.map(|(file, row)| (index, (file, row.offset..row.offset.saturating_add(row.len.into()))))
-        });
+        let entries = rows
+            .into_iter()
+            .enumerate()
+            .filter_map(|(index, row)| row.map(|(file, row)| (index, (file, row.span()))));
         read_spans(&entries.collect_vec(), visit);
     }
 

@@ -1,8 +1,11 @@
 //! Removing dead segments, and rewriting the emptiest of the rest.
 
+use itertools::Itertools;
+
 use super::{Collected, Room};
 use crate::directory::Directory;
 use crate::error::unless_damaged;
+use crate::load::read_spans;
 use crate::segment::{Rewrite, Segment, SegmentId, footer_bytes};
 use crate::store::Core;
 use crate::walk::{Marks, Ordinals};
@@ -14,6 +17,7 @@ const LIVE_PER_DEAD: u64 = 8;
 const MIN_GAIN_PERCENT: u64 = 33;
 /// Rewriting a segment that other stores share takes more room, until the last of them does it too.
 const MIN_SHARED_GAIN_PERCENT: u64 = 75;
+const COPIES_PER_READ: usize = 64;
 
 pub(super) fn sweep(
     core: &Core,
@@ -110,9 +114,16 @@ fn worth_doing(mut plans: Vec<Plan>) -> Vec<Plan> {
 /// are, so damage stays detectable.
 pub(crate) fn copy_live(from: &Core, to: &Directory, id: SegmentId, live: &Ordinals) -> Result<()> {
     let mut rewrite = Rewrite::begin(to, id)?;
-    for ordinal in live.iter() {
-        let (file, row) = from.locate(id.place(ordinal))?;
-        rewrite.put(ordinal, row.fingerprint, &row.read(&*file)?)?;
+    for ordinals in &live.iter().chunks(COPIES_PER_READ) {
+        let found: Vec<_> =
+            ordinals.map(|ordinal| from.locate(id.place(ordinal)).map(|at| (ordinal, at))).try_collect()?;
+        let spans = found.iter().map(|(_, (file, row))| (&**file, row.span())).enumerate().collect_vec();
+        let mut entries = vec![None; found.len()];
+        read_spans(&spans, |index, stored| entries[index] = Some(stored.to_vec()));
+        for ((ordinal, (file, row)), stored) in found.iter().zip(entries) {
+            // Any failure is met again, and reported, by reading that entry alone.
+            rewrite.put(*ordinal, row.fingerprint, &stored.map_or_else(|| row.read(&**file), Ok)?)?;
+        }
     }
     rewrite.finish(0)
 }

@@ -2,6 +2,8 @@
 //!
 //! A *thin* segment, of which collection has left little, has rows only for its nodes, and then their ordinals.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -34,6 +36,10 @@ impl Row {
             len: u16::from_le_bytes([e, f]),
             fingerprint: u64::from_le_bytes(fingerprint),
         }
+    }
+
+    pub fn span(&self) -> Range<u32> {
+        self.offset..self.offset.saturating_add(self.len.into())
     }
 
     pub fn read(&self, file: &dyn DiskFile) -> Result<Vec<u8>> {

@@ -23,7 +23,14 @@ pub(crate) struct Rewrite<'a> {
 impl<'a> Rewrite<'a> {
     pub fn begin(directory: &'a Directory, id: SegmentId) -> Result<Rewrite<'a>> {
         let file = directory.create_afresh(REWRITE)?;
-        Ok(Rewrite { directory, id, file, written: 0, buffer: Vec::new(), rows: Vec::new() })
+        Ok(Rewrite {
+            directory,
+            id,
+            file,
+            written: 0,
+            buffer: Vec::with_capacity(SYNC_BYTES + usize::from(u16::MAX)),
+            rows: Vec::new(),
+        })
     }
 
     /// Appends bytes, and returns their offset.
