@@ -1,10 +1,14 @@
 //! A range of keys, with the subtrees of each side that may differ there.
 
-use std::{cmp::Ordering, ops::Bound, sync::Arc};
+use std::{
+    cmp::Ordering,
+    ops::{Bound, Range},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 
-use crate::{Hash, KeyRange, Link, MAX_KEY, Node, Nodes, Result, Tree, Value, nodes::read_all};
+use crate::{KeyRange, Link, MAX_KEY, Node, Nodes, Result, Tree, Value, nodes::read_all};
 
 /// The most subtrees on each side of a slice. Both sides are read as one batch.
 const MAX_SUBTREES: usize = 64;
@@ -53,30 +57,27 @@ impl Slice {
         let opened = self.open(nodes)?;
         let mut sides =
             [0, 1].map(|side| if opened[side].is_empty() { self.sides[side].clone() } else { Vec::new() });
-        let same_hash = |old: &[u8], new: &[u8]| old[..size_of::<Hash>()] == new[..size_of::<Hash>()];
-        self.merge(
-            &opened,
-            |old, new| same_hash(old.0.payload(old.1), new.0.payload(new.1)),
-            |pair| {
-                for (side, at) in sides.iter_mut().zip(pair) {
-                    side.extend(at.map(|(node, index)| Subtree {
-                        link: node.branch(index).0,
-                        last_key: node.shared_key(index),
-                    }));
-                }
-            },
-        );
+        self.merge(&opened, |pair| {
+            let links = pair.map(|at| at.map(|(node, index)| node.branch(index).0));
+            // Links to one child differ if the cut after it is firm on only one side.
+            if links[0].map(|link| link.hash) == links[1].map(|link| link.hash) {
+                return;
+            }
+            for ((side, at), link) in sides.iter_mut().zip(pair).zip(links) {
+                side.extend(
+                    at.zip(link)
+                        .map(|((node, index), link)| Subtree { link, last_key: node.shared_key(index) }),
+                );
+            }
+        });
         Ok(split(self.range.clone(), &sides))
     }
 
     /// The differences in a slice of leaves. They are copied out, so that keeping one does not keep two leaves.
     pub fn compare_leaves(&self, nodes: &dyn Nodes) -> Result<Vec<Found>> {
         let opened = self.open(nodes)?;
-        let same = |(old, i): At, (new, j): At| {
-            old.payload(i) == new.payload(j) && old.key(i) == new.key(j) && old.is_link(i) == new.is_link(j)
-        };
         let (mut pairs, mut copies) = (Vec::new(), Vec::new());
-        self.merge(&opened, same, |pair| pairs.push(pair));
+        self.merge(&opened, |pair| pairs.push(pair));
         for pair in &pairs {
             copies.push(key_of(pair));
             copies.extend(pair.iter().flatten().map(|&(leaf, index)| leaf.payload(index)));
@@ -109,32 +110,56 @@ impl Slice {
         Ok([old, new])
     }
 
-    /// Pairs the two sides' entries by key, and reports all but the pairs that are the `same`.
-    fn merge<'a>(
-        &self,
-        opened: &'a [Vec<Arc<Node>>; 2],
-        same: impl Fn(At<'a>, At<'a>) -> bool,
-        mut differs: impl FnMut([Option<At<'a>>; 2]),
-    ) {
-        let [mut olds, mut news] = opened.each_ref().map(|side| {
-            side.iter().flat_map(|node| node.entries_in(&self.range).map(move |index| (&**node, index)))
-        });
-        let (mut old, mut new) = (olds.next(), news.next());
+    /// Pairs the two sides' entries by key, and reports all but the pairs whose bytes are equal.
+    fn merge<'a>(&self, opened: &'a [Vec<Arc<Node>>; 2], mut differs: impl FnMut([Option<At<'a>>; 2])) {
+        let [mut olds, mut news] =
+            opened.each_ref().map(|side| Entries { nodes: side, range: &self.range, open: None });
         loop {
+            let (old, new) = (olds.peek(), news.peek());
+            if let (Some((a, ours)), Some((b, theirs))) = (old.clone(), new.clone())
+                && let run @ 1.. = a.equal_run(ours, b, theirs)
+            {
+                olds.skip(run);
+                news.skip(run);
+                continue;
+            }
+            let [old, new] = [old, new].map(|rest| rest.map(|(node, entries)| (node, entries.start)));
             let order = match (old, new) {
-                (Some(a), Some(b)) if same(a, b) => {
-                    (old, new) = (olds.next(), news.next());
-                    continue;
-                }
                 (Some(a), Some(b)) => a.0.key(a.1).cmp(b.0.key(b.1)),
                 (Some(_), None) => Ordering::Less,
                 (None, Some(_)) => Ordering::Greater,
                 (None, None) => return,
             };
-            differs([
-                if order.is_le() { std::mem::replace(&mut old, olds.next()) } else { None },
-                if order.is_ge() { std::mem::replace(&mut new, news.next()) } else { None },
-            ]);
+            olds.skip(order.is_le().into());
+            news.skip(order.is_ge().into());
+            differs([old.filter(|_| order.is_le()), new.filter(|_| order.is_ge())]);
+        }
+    }
+}
+
+/// The entries of some nodes that may hold keys of a range.
+struct Entries<'a, 'r> {
+    nodes: &'a [Arc<Node>],
+    range: &'r KeyRange,
+    open: Option<(&'a Node, Range<usize>)>,
+}
+
+impl<'a> Entries<'a, '_> {
+    /// The next node that has entries left, with those.
+    #[inline]
+    fn peek(&mut self) -> Option<(&'a Node, Range<usize>)> {
+        while self.open.as_ref().is_none_or(|(_, entries)| entries.is_empty()) {
+            let node = self.nodes.split_off_first()?;
+            self.nodes.first().inspect(|next| next.prefetch());
+            self.open = Some((node, node.entries_in(self.range)));
+        }
+        self.open.clone()
+    }
+
+    #[inline]
+    fn skip(&mut self, count: usize) {
+        if let Some((_, entries)) = &mut self.open {
+            entries.start += count;
         }
     }
 }

@@ -11,6 +11,7 @@
 //! node's keys are the last keys of its children. A piece of a large value has no entries, only bytes.
 
 mod check;
+mod compare;
 mod draft;
 mod entry;
 mod guide;
