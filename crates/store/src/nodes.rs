@@ -75,7 +75,7 @@ impl Core {
     /// As [`Nodes::find`].
     #[inline(always)]
     pub fn find(&self, root: &Link, key: &[u8], value: &mut Vec<u8>) -> larch_tree::Result<Found> {
-        match self.cache.descend(root, key, value) {
+        match self.cache.find(root, key, value) {
             Break(found) => Ok(found),
             Continue(missing) => self.find_from_disk(&missing, key, value),
         }
@@ -86,9 +86,13 @@ impl Core {
         if let Some(found) = self.find_without_keeping(link, key, value) {
             return Ok(found);
         }
-        match self.load_and_keep(link)?.step(key, value) {
+        let child = match self.load_and_keep(link)?.step(key, value) {
+            Break(found) => return Ok(found),
+            Continue(child) => child,
+        };
+        match self.cache.descend(&child, key, value) {
             Break(found) => Ok(found),
-            Continue(child) => self.find(&child, key, value),
+            Continue(missing) => self.find_from_disk(&missing, key, value),
         }
     }
 

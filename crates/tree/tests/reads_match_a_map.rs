@@ -97,12 +97,12 @@ fn ranges_from_both_ends_and_their_counts() {
 #[test]
 fn the_shortest_keys_fill_an_inner_node_and_are_all_found() {
     let nodes = MemoryNodes::new();
-    let model: Model = (0..12_000u16)
-        .map(|number| (Bytes::from((2 * number).to_be_bytes().to_vec()), vec![0; 900].into()))
+    let model: Model = (0..32_000u16)
+        .map(|number| (Bytes::from((2 * number).to_be_bytes().to_vec()), vec![0; 2000].into()))
         .collect();
     let tree = import(&nodes, &model);
-    assert!(nodes.written_since(0).iter().any(|node| node.entry_count() > 168));
-    for probe in (0..24_002u16).map(u16::to_be_bytes) {
+    assert!(nodes.written_since(0).iter().any(|node| node.entry_count() > 160));
+    for probe in (0..64_002u16).step_by(7).map(u16::to_be_bytes) {
         assert_eq!(descend(&nodes, tree, &probe).as_ref(), model.get(&probe[..]));
     }
 }

@@ -1,17 +1,19 @@
 //! The nodes that are kept in memory, unpacked.
 
+mod shortcuts;
 mod slots;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::ops::ControlFlow::{self, Continue};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use crossbeam_epoch::{Guard, pin};
 use larch_tree::{Found, Link, MAX_NODE, Node, Place};
+use shortcuts::Shortcuts;
 use slots::spread;
 use table::{Apart, Hit, Table};
 
@@ -36,6 +38,7 @@ struct Shard {
 pub(crate) struct NodeCache {
     shards: Box<[Shard; SHARDS]>,
     capacity: u64,
+    shortcuts: Shortcuts,
 }
 
 impl NodeCache {
@@ -45,7 +48,9 @@ impl NodeCache {
             weight: Apart::default(),
             refused: [const { AtomicU16::new(0) }; REFUSALS],
         };
-        NodeCache { shards: Box::new(std::array::from_fn(shard)), capacity }
+        let shortcuts = Shortcuts::within(capacity);
+        let capacity = capacity.saturating_sub(shortcuts.weight());
+        NodeCache { shards: Box::new(std::array::from_fn(shard)), capacity, shortcuts }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -80,20 +85,50 @@ impl NodeCache {
         named.map(|hit| Some(hit?.share())).collect()
     }
 
-    /// Follows `key` down from `link`, to its value or else to the first node that is not here.
+    /// As [`NodeCache::descend`], from the root of a whole tree.
     #[inline(always)]
-    pub fn descend(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> ControlFlow<Found, Link> {
-        let guard = &pin();
+    pub fn find(&self, root: &Link, key: &[u8], value: &mut Vec<u8>) -> ControlFlow<Found, Link> {
+        let (shortcut, guard) = (self.shortcuts.of(root, key), &pin());
+        if let Some(leaf) = shortcut.as_ref().and_then(|shortcut| self.node_at(shortcut.leaf()?, guard))
+            && let found @ (Found::Copied | Found::Large(_)) = leaf.search_leaf(key, value)
+        {
+            return Break(found);
+        }
+        let (outcome, last) = self.follow(root, key, value, guard);
+        if let (Some(shortcut), Break(Found::Copied | Found::Large(_))) = (shortcut, &outcome) {
+            shortcut.set(last);
+        }
+        outcome
+    }
 
-        match self.node_at(link.place, guard).filter(|node| node.is_named_by(link)) {
+    /// Follows `key` down from `link`, to its value or else to the first node that is not here.
+    pub fn descend(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> ControlFlow<Found, Link> {
+        self.follow(link, key, value, &pin()).0
+    }
+
+    /// Also gives the last place on the way.
+    #[inline(always)]
+    fn follow(
+        &self,
+        link: &Link,
+        key: &[u8],
+        value: &mut Vec<u8>,
+        guard: &Guard,
+    ) -> (ControlFlow<Found, Link>, Place) {
+        let mut last = link.place;
+        let outcome = match self.node_at(last, guard).filter(|node| node.is_named_by(link)) {
             Some(node) => node.descend(
                 key,
                 value,
                 #[inline(always)]
-                |place| self.node_at(place, guard),
+                |place| {
+                    last = place;
+                    self.node_at(place, guard)
+                },
             ),
             None => Continue(*link),
-        }
+        };
+        (outcome, last)
     }
 
     #[inline(always)]

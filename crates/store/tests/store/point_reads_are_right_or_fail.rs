@@ -43,6 +43,29 @@ fn every_size_of_cache_gives_the_same_answers() {
 }
 
 #[test]
+fn threads_that_read_the_same_keys_in_different_versions_get_each_its_own() {
+    let (disk, store) = new_store();
+    let versions = [entries(0..900, 0), entries(300..1200, 1), entries(0..600, 2)];
+    for (name, contents) in ["a", "b", "c"].iter().zip(&versions) {
+        save(&store, name, contents).unwrap();
+    }
+    // So few shortcuts that keys share them.
+    let store = Store::open_with(Arc::new(disk), Path::new(DIR), Options { cache_bytes: 9 << 20, ..TINY });
+    let (session, keys) = (&store.unwrap().session().unwrap(), &entries(0..1300, 0));
+    std::thread::scope(|scope| {
+        for (name, contents) in ["a", "b", "c"].iter().zip(&versions) {
+            let (tree, mut buffer) = (tree_of(session, name).unwrap(), Vec::new());
+            scope.spawn(move || {
+                for key in keys.keys().flat_map(|key| [key; 2]).cycle().take(200_000) {
+                    let value = tree.get_into(session, key, &mut buffer).unwrap();
+                    assert_eq!(value, contents.get(key).map(|value| &value[..]));
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn a_flipped_byte_fails_the_same_keys_however_their_leaf_is_read() {
     let ((disk, contents), mut harmful) = (filled(), 0);
     let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);

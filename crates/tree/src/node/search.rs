@@ -87,7 +87,7 @@ impl Node {
         &'a self,
         key: &[u8],
         value: &mut Vec<u8>,
-        child_at: impl Fn(Place) -> Option<&'a Node>,
+        mut child_at: impl FnMut(Place) -> Option<&'a Node>,
     ) -> ControlFlow<Found, Link> {
         let mut node = self;
         while node.level > 0 {
@@ -109,7 +109,13 @@ impl Node {
             hint.note(child);
             node = child;
         }
-        Break(node.copy_value(node.find_again(key), value))
+        Break(node.search_leaf(key, value))
+    }
+
+    /// The last step of [`descend`](Self::descend), for a leaf of keys that is likely to be searched again.
+    #[inline(always)]
+    pub fn search_leaf(&self, key: &[u8], value: &mut Vec<u8>) -> Found {
+        self.copy_value(self.find_by_tag(key), value)
     }
 
     /// One step of the search for `key`: on to a child, or to an end, with a small value appended to `value`.
@@ -161,9 +167,8 @@ impl Node {
         Some(self.lower_bound(key)).filter(|&index| index < self.entry_count() && self.key(index) == key)
     }
 
-    /// [`find`](Self::find) in a leaf that is likely to be searched many times.
     #[inline(always)]
-    fn find_again(&self, key: &[u8]) -> Option<usize> {
+    fn find_by_tag(&self, key: &[u8]) -> Option<usize> {
         if self.entry_count() > MOST_TAGS {
             self.prefetch_part(0..self.keys_end.into());
             return self.find(key);
