@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::PIECE;
+use super::{PIECE,k};
 
 const FIRST_WINDOW: usize = 4 * PIECE;
 const YOUNG: usize = 16 * PIECE;
@@ -43,6 +43,10 @@ impl<const PIECES: usize> Rate<PIECES> {
         self.bytes / self.seconds.max(1e-3)
     }
 
+    pub fn likely(&self) -> f64 {
+        self.bytes / (self.seconds - self.jitter * k("BE",0.)).max(1e-3)
+    }
+
     /// Whether this rate would reach `other`, but for one stall such as `other` has met.
     pub fn could_match(&self, other: &Self) -> bool {
         self.bytes >= other.per_second() * (self.seconds - other.jitter)
@@ -60,6 +64,8 @@ pub struct Pace {
     last_arrival: Option<Instant>,
     delivered: usize,
     latency: Option<Duration>,
+    first_arrival: Option<Instant>,
+    stall: Rate<64>,
 }
 
 impl Pace {
@@ -69,6 +75,8 @@ impl Pace {
         let now = Instant::now();
         let took = now - (asked + round_trip).max(self.last_arrival.replace(now).unwrap_or(asked));
         self.rate.add(bytes as f64, took);
+ if self.is_warm(round_trip) { self.stall.add(bytes as f64, took); }
+ self.first_arrival.get_or_insert(now);
         self.delivered = self.delivered.saturating_add(bytes);
         if self.rate.rests_on(4, Duration::ZERO) {
             self.peak = self.peak.max(self.rate.per_second());
@@ -78,8 +86,16 @@ impl Pace {
     }
 
     /// Whether TCP has had time to find the link's rate.
-    pub fn is_warm(&self) -> bool {
-        self.delivered > FIRST_WINDOW + PIECE / 2
+    pub fn is_warm(&self, round_trip: Duration) -> bool {
+        self.delivered > FIRST_WINDOW + PIECE / 2 || self.first_arrival.is_some_and(|at| at.elapsed() > round_trip.mul_f64(k("WARM",1000.)))
+    }
+
+    pub fn warming_window(&self, round_trip: Duration) -> usize {
+        ((USUAL_RATE * round_trip.as_secs_f64() * k("WW",0.)) as usize).saturating_sub(self.delivered+PIECE/2)
+    }
+
+    pub fn last_arrival(&self) -> Option<Instant> {
+        self.last_arrival
     }
 
     /// How long an answer usually takes.
@@ -97,10 +113,10 @@ impl Pace {
         let (guess, round_trips) = if self.delivered < YOUNG { (USUAL_RATE, 6) } else { (0.0, 3) };
         let best = self.peak.max(rate).max(guess);
         // A lost packet can hold up the request, and another the answer.
-        let stalls = (self.rate.jitter() * 2).min(round_trip * 3);
-        let needed = best * (round_trip * 5 / 4 + stalls).as_secs_f64()
+        let stalls = (self.rate.jitter().max(self.stall.jitter().mul_f64(k("LONG",0.))).mul_f64(k("J",2.))).min(round_trip.mul_f64(k("JM",3.)));
+        let needed = best * (round_trip.mul_f64(k("RT",1.25)) + stalls).as_secs_f64()
             + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
-        let deepest = rate * MAX_DEPTH.max(round_trip * round_trips + stalls).as_secs_f64();
+        let deepest = (if k("DB",0.)>0. {rate.max(self.stall.per_second())} else {rate}) * MAX_DEPTH.max(round_trip * round_trips + stalls).as_secs_f64();
         // One early arrival can suggest any rate, so the window grows no faster than answers bear it out.
         (needed.min(deepest) as usize).min(self.delivered.saturating_mul(2).saturating_add(FIRST_WINDOW))
             + PIECE

@@ -69,6 +69,10 @@ impl Relaying {
         matches!(self.phase, Phase::On { .. })
     }
 
+    pub fn is_glancing(&self) -> bool {
+        matches!(self.phase, Phase::Glancing)
+    }
+
     /// Whether vans have yet to show that they add speed.
     pub fn is_on_trial(&self) -> bool {
         matches!(self.phase, Phase::On { credit, .. } if credit < MAX_DEBT)
@@ -84,6 +88,7 @@ impl Relaying {
         self.stop_vans(Phase::Glancing);
     }
 
+    pub fn forget_relayed(&mut self) { self.relayed = 0; }
     /// A piece came from a van while the depot was sending.
     pub fn van_sent(&mut self, bytes: usize) {
         self.relayed += bytes;
@@ -97,7 +102,9 @@ impl Relaying {
         // A stall and the burst after it must be booked together, or the depot would look faster alone.
         let lately =
             self.is_on() && self.last_relayed.is_some_and(|at| at.elapsed() < round_trip * 2 + LEAST_MEASURE);
-        if vans_sending || relayed > 0 || lately {
+        if self.is_glancing() && super::k("WW",0.) > 0. && self.terms_served==0 {
+            self.measure_depot(bytes as f64 + super::k("AL",WORTH) * relayed as f64, took, round_trip);
+        } else if vans_sending || relayed > 0 || lately {
             self.all_links.add((bytes + relayed) as f64, took);
             self.judge_vans(bytes as f64 + WORTH * relayed as f64, took, round_trip);
         } else if !self.is_on() {
@@ -109,7 +116,7 @@ impl Relaying {
         self.alone.add(bytes, took);
         let least = LEAST_MEASURE.max(round_trip * 2);
         let rests_on = |pieces, stalls| self.alone.rests_on(pieces, least.max(self.alone.jitter() * stalls));
-        let (glanced, measured, now) = (rests_on(4, 3), rests_on(32, 6), Instant::now());
+        let (glanced, measured, now) = (rests_on(4, super::k("GS",3.) as u32), rests_on(32, 6), Instant::now());
         match self.phase {
             Phase::Glancing if glanced => self.try_vans(Some(now + DOUBT_AFTER)),
             Phase::Measuring if measured => self.try_vans(None),
@@ -126,12 +133,12 @@ impl Relaying {
     fn judge_vans(&mut self, earned: f64, took: Duration, round_trip: Duration) {
         self.together.add(earned, took);
         let Phase::On { credit, until, doubt_at } = self.phase else { return };
-        let (alone, now) = (self.alone.per_second(), Instant::now());
+        let (alone, now) = (self.alone.likely(), Instant::now());
         let credit = (credit + earned - alone * took.as_secs_f64()).min(MAX_CREDIT);
         let doubt_at = doubt_at.filter(|_| credit < CLEAR_CREDIT);
         // One lost packet holds the depot's pieces back for a round trip or two, and a glance may have met none.
         let stall = doubt_at.map_or(Duration::ZERO, |_| round_trip).max(self.alone.jitter());
-        let heard_out = self.relayed_in_trial as f64 >= alone * (stall * HEARING).as_secs_f64();
+        let heard_out = self.relayed_in_trial as f64 >= alone * (stall.mul_f64(super::k("H",4.))).as_secs_f64();
         let has_failed = heard_out && credit < -MAX_DEBT - alone * self.alone.jitter().as_secs_f64();
         if has_failed
             && self.all_links.per_second() < FULL * alone
@@ -142,7 +149,7 @@ impl Relaying {
             tracing::debug!("other vans add no speed; fetching from the depot alone");
             self.stop_vans(Phase::Off { until: self.end_of_term() });
         } else if doubt_at.is_some_and(|at| now >= at) {
-            self.stop_vans(Phase::Measuring);
+            self.stop_vans(if super::k("DO",0.)>0. { Phase::Off { until: self.end_of_term() } } else { Phase::Measuring });
         } else if now >= until {
             self.terms_served += 1;
             self.stop_vans(Phase::Glancing);

@@ -147,9 +147,10 @@ impl Plan {
         match (peer.is_depot, sending(true)) {
             (false, Some(_)) => self.relaying.van_sent(bytes),
             // Of several depots, the first stands for all.
-            (true, other) if peer.pace.is_warm() && other.is_none_or(|other| id < other) => {
+            (true, other) if peer.pace.is_warm(peer.caller.round_trip()) && other.is_none_or(|other| id < other) => {
                 self.relaying.depot_sent(bytes, took, peer.caller.round_trip(), sending(false).is_some());
             }
+            (true, None) => self.relaying.forget_relayed(),
             _ => {}
         }
     }

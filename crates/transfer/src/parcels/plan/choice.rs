@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::peer::{Ask, Peer};
 use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
-use crate::parcels::PIECE;
+use crate::parcels::{PIECE,k};
 
 /// The horizon in windows, and its least and greatest number of pieces.
 const HORIZON_WINDOWS: usize = 24;
@@ -39,7 +39,7 @@ impl Plan {
     pub(super) fn horizon(&self) -> u32 {
         let depots = self.peers.values().filter(|peer| peer.is_depot);
         let window = depots.map(|depot| depot.pace.window(depot.caller.round_trip())).max().unwrap_or(0);
-        (window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, HORIZON.1) as u32
+        (window / PIECE * k("HW",24.) as usize).clamp(HORIZON.0, HORIZON.1) as u32
     }
 
     /// Fills a peer's window.
@@ -50,7 +50,10 @@ impl Plan {
         let on_trial = self.relaying.is_on_trial()
             && self.peers.get(&id).is_some_and(Peer::is_van)
             && self.peers.values().any(|peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty());
-        let limit = if on_trial { TRIAL_WINDOW } else { usize::MAX };
+        let limit = if on_trial { TRIAL_WINDOW.max((250e3*self.peers[&id].caller.round_trip().as_secs_f64()*k("TW",0.)) as usize) } else if self.relaying.is_glancing() && k("WW",0.)>0. && self.peers[&id].is_van() && self.peers.values().any(|peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty()) { self.peers[&id].pace.warming_window(self.peers[&id].caller.round_trip()) } else { usize::MAX };
+        let links = self.peers.values().filter(|peer| !peer.offering.is_empty()).count();
+        let missing: u64 = self.wants.values().map(Want::missing).sum();
+        let limit = if k("TAIL",0.) > 0. && self.relaying.is_on() && links > 1 { limit.min(((missing as f64 * PIECE as f64 / links as f64 * k("TAIL",0.)) as usize).max((250e3*self.peers[&id].caller.round_trip().as_secs_f64()*k("TF",1.)) as usize + PIECE)) } else { limit };
         let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(limit));
         let mut asked = true;
         while std::mem::take(&mut asked) && has_room(self) {
@@ -91,7 +94,7 @@ impl Plan {
         for (other, offer) in
             want.offers.iter().filter_map(|(other, offer)| Some((self.peers.get(other)?, offer)))
         {
-            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on();
+            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on() && !(self.relaying.is_glancing() && peer.pace.warming_window(peer.caller.round_trip())>0);
             if !other.is_benched() && (peer.is_benched() || adds_nothing) {
                 pieces -= offer;
             }

@@ -14,8 +14,9 @@ const FLUSH_AFTER: Duration = Duration::from_millis(700);
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(20);
 /// The offers of a peer that has delivered nothing for this long no longer count.
 const FRUITLESS_AFTER: Duration = Duration::from_secs(60);
-/// No piece is asked twice within this time: TCP can take as long to repair a loss.
-const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+/// TCP can take this long to repair losses both ways, so until then a silent peer's pieces are not asked twice.
+const REPAIR_ROUND_TRIPS: u32 = 6;
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(6));
 
 impl Plan {
     /// Returns whether anything is still wanted.
@@ -50,7 +51,12 @@ impl Plan {
     }
 
     fn is_overdue(&self, id: PeerId, turn: Turn, piece: u32, age: Duration) -> bool {
-        let Some(want) = self.wants.get(&turn).filter(|_| age >= LEAST_PATIENCE) else { return false };
+        let (Some(want), Some(owing)) = (self.wants.get(&turn), self.peers.get(&id)) else { return false };
+        let patience = (owing.caller.round_trip() * REPAIR_ROUND_TRIPS).clamp(PATIENCE.0, PATIENCE.1);
+        let is_silent = owing.pace.last_arrival().is_none_or(|at| at.elapsed() >= patience);
+        if age < patience * if is_silent { 1 } else { 4 } {
+            return false;
+        }
         let quicker = |other: &Peer| {
             let idle = other.asks.is_empty() && (other.is_depot || self.relaying.is_likely());
             age > other.pace.latency(other.caller.round_trip()) * if idle { 3 } else { 8 }
