@@ -36,5 +36,3 @@ pub struct Parcel {
     /// The size of its blocks, with 4 bytes of length for each.
     pub bytes: u64,
 }
-
-pub(crate) fn k(name: &str, d: f64) -> f64 { static M: std::sync::LazyLock<std::collections::HashMap<String,f64>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k,v)| Some((k,v.parse().ok()?))).collect()); M.get(name).copied().unwrap_or(d) }

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{PIECE,k};
+use super::PIECE;
 
 const FIRST_WINDOW: usize = 4 * PIECE;
+/// A link whose round trip is short has found its rate this many round trips after its first piece.
+const WARM_AFTER: u32 = 3;
 const YOUNG: usize = 16 * PIECE;
 /// 2 Mbit/s, in bytes a second.
 const USUAL_RATE: f64 = 250e3;
@@ -43,10 +45,6 @@ impl<const PIECES: usize> Rate<PIECES> {
         self.bytes / self.seconds.max(1e-3)
     }
 
-    pub fn likely(&self) -> f64 {
-        self.bytes / (self.seconds - self.jitter * k("BE",0.)).max(1e-3)
-    }
-
     /// Whether this rate would reach `other`, but for one stall such as `other` has met.
     pub fn could_match(&self, other: &Self) -> bool {
         self.bytes >= other.per_second() * (self.seconds - other.jitter)
@@ -60,12 +58,13 @@ impl<const PIECES: usize> Rate<PIECES> {
 #[derive(Default)]
 pub struct Pace {
     rate: Rate<8>,
+    /// Since the link was warm. It remembers stalls from one lost packet to the next.
+    lasting: Rate<64>,
     peak: f64,
+    first_arrival: Option<Instant>,
     last_arrival: Option<Instant>,
     delivered: usize,
     latency: Option<Duration>,
-    first_arrival: Option<Instant>,
-    stall: Rate<64>,
 }
 
 impl Pace {
@@ -75,8 +74,10 @@ impl Pace {
         let now = Instant::now();
         let took = now - (asked + round_trip).max(self.last_arrival.replace(now).unwrap_or(asked));
         self.rate.add(bytes as f64, took);
- if self.is_warm(round_trip) { self.stall.add(bytes as f64, took); }
- self.first_arrival.get_or_insert(now);
+        if self.is_warm(round_trip) {
+            self.lasting.add(bytes as f64, took);
+        }
+        self.first_arrival.get_or_insert(now);
         self.delivered = self.delivered.saturating_add(bytes);
         if self.rate.rests_on(4, Duration::ZERO) {
             self.peak = self.peak.max(self.rate.per_second());
@@ -87,15 +88,17 @@ impl Pace {
 
     /// Whether TCP has had time to find the link's rate.
     pub fn is_warm(&self, round_trip: Duration) -> bool {
-        self.delivered > FIRST_WINDOW + PIECE / 2 || self.first_arrival.is_some_and(|at| at.elapsed() > round_trip.mul_f64(k("WARM",1000.)))
+        self.delivered > FIRST_WINDOW + PIECE / 2
+            || self.first_arrival.is_some_and(|at| at.elapsed() > round_trip * WARM_AFTER)
     }
 
+    /// What is still to be asked for to take a usual link through TCP's slow start: about a round trip's worth.
     pub fn warming_window(&self, round_trip: Duration) -> usize {
-        ((USUAL_RATE * round_trip.as_secs_f64() * k("WW",0.)) as usize).saturating_sub(self.delivered+PIECE/2)
+        ((USUAL_RATE * round_trip.as_secs_f64()) as usize).saturating_sub(self.delivered + PIECE / 2)
     }
 
-    pub fn last_arrival(&self) -> Option<Instant> {
-        self.last_arrival
+    pub fn has_been_silent_for(&self, time: Duration) -> bool {
+        self.last_arrival.is_none_or(|at| at.elapsed() >= time)
     }
 
     /// How long an answer usually takes.
@@ -103,7 +106,8 @@ impl Pace {
         self.latency.unwrap_or(round_trip * 2).max(round_trip + SLACK)
     }
 
-    pub fn window(&self, round_trip: Duration) -> usize {
+    /// Room for stalls is not added beyond `share`, since other links could be carrying those pieces.
+    pub fn window(&self, round_trip: Duration, share: usize) -> usize {
         if self.delivered < PIECE {
             return FIRST_WINDOW;
         }
@@ -113,10 +117,12 @@ impl Pace {
         let (guess, round_trips) = if self.delivered < YOUNG { (USUAL_RATE, 6) } else { (0.0, 3) };
         let best = self.peak.max(rate).max(guess);
         // A lost packet can hold up the request, and another the answer.
-        let stalls = (self.rate.jitter().max(self.stall.jitter().mul_f64(k("LONG",0.))).mul_f64(k("J",2.))).min(round_trip.mul_f64(k("JM",3.)));
-        let needed = best * (round_trip.mul_f64(k("RT",1.25)) + stalls).as_secs_f64()
-            + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
-        let deepest = (if k("DB",0.)>0. {rate.max(self.stall.per_second())} else {rate}) * MAX_DEPTH.max(round_trip * round_trips + stalls).as_secs_f64();
+        let stalls = (self.rate.jitter().max(self.lasting.jitter()) * 2).min(round_trip * 3);
+        let smooth =
+            best * (round_trip * 5 / 4).as_secs_f64() + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
+        let needed = (smooth + best * stalls.as_secs_f64()).min(smooth.max(share as f64));
+        let deepest = rate.max(self.lasting.per_second())
+            * MAX_DEPTH.max(round_trip * round_trips + stalls).as_secs_f64();
         // One early arrival can suggest any rate, so the window grows no faster than answers bear it out.
         (needed.min(deepest) as usize).min(self.delivered.saturating_mul(2).saturating_add(FIRST_WINDOW))
             + PIECE

@@ -2,7 +2,8 @@
 //!
 //! Over one shared radio, what a van relays only displaces what the depot would have sent, and costs that van
 //! an upload. Nothing tells a replica how its links are built, so it measures the depot alone, lets the vans
-//! join in, and keeps them for as long as most of their bytes come on top of the depot's.
+//! join in, and keeps them for as long as most of their bytes come on top of the depot's. During the first
+//! measure they send only enough to get through TCP's slow start, which on a long link takes seconds.
 
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ const CLEAR_CREDIT: f64 = (16 * PIECE) as f64;
 const DOUBT_AFTER: Duration = Duration::from_secs(10);
 /// Vans are not dropped before they have sent what the depot sends in this many stalls.
 const HEARING: u32 = 4;
+/// What is asked of a van when its trial fails was uploaded for nothing.
+const LEAST_TRIAL_WINDOW: usize = 4 * PIECE;
 const LEAST_MEASURE: Duration = Duration::from_millis(400);
 /// A shared radio stays full. If the links together carry less than this share of it, the depot itself slowed.
 const FULL: f64 = 0.75;
@@ -49,8 +52,10 @@ pub struct Relaying {
 
 #[derive(Clone, Copy, Default)]
 enum Phase {
-    /// Measuring the depot alone, briefly, because the other links stand idle meanwhile.
+    /// The first glance, beside which vans get through slow start.
     #[default]
+    Warming,
+    /// Measuring the depot alone, briefly, because the other links stand idle meanwhile.
     Glancing,
     Measuring,
     On {
@@ -69,8 +74,14 @@ impl Relaying {
         matches!(self.phase, Phase::On { .. })
     }
 
-    pub fn is_glancing(&self) -> bool {
-        matches!(self.phase, Phase::Glancing)
+    /// Whether vans may send a little, so that their links are ready for the trial.
+    pub fn is_warming(&self) -> bool {
+        matches!(self.phase, Phase::Warming)
+    }
+
+    /// How much a van on trial may be asked for: enough to show its rate in spite of a stall.
+    pub fn trial_window(&self, round_trip: Duration) -> usize {
+        LEAST_TRIAL_WINDOW.max((self.alone.per_second() * (round_trip * 2).as_secs_f64()) as usize)
     }
 
     /// Whether vans have yet to show that they add speed.
@@ -88,12 +99,16 @@ impl Relaying {
         self.stop_vans(Phase::Glancing);
     }
 
-    pub fn forget_relayed(&mut self) { self.relayed = 0; }
     /// A piece came from a van while the depot was sending.
     pub fn van_sent(&mut self, bytes: usize) {
         self.relayed += bytes;
         self.relayed_in_trial += bytes;
         self.last_relayed = Some(Instant::now());
+    }
+
+    /// A piece came from the depot in slow start, so what vans sent beside it says nothing.
+    pub fn depot_sent_cold(&mut self) {
+        self.relayed = 0;
     }
 
     /// A piece came from the depot, whose link worked on it for `took`.
@@ -102,11 +117,12 @@ impl Relaying {
         // A stall and the burst after it must be booked together, or the depot would look faster alone.
         let lately =
             self.is_on() && self.last_relayed.is_some_and(|at| at.elapsed() < round_trip * 2 + LEAST_MEASURE);
-        if self.is_glancing() && super::k("WW",0.) > 0. && self.terms_served==0 {
-            self.measure_depot(bytes as f64 + super::k("AL",WORTH) * relayed as f64, took, round_trip);
+        let earned = bytes as f64 + WORTH * relayed as f64;
+        if self.is_warming() {
+            self.measure_depot(earned, took, round_trip);
         } else if vans_sending || relayed > 0 || lately {
             self.all_links.add((bytes + relayed) as f64, took);
-            self.judge_vans(bytes as f64 + WORTH * relayed as f64, took, round_trip);
+            self.judge_vans(earned, took, round_trip);
         } else if !self.is_on() {
             self.measure_depot(bytes as f64, took, round_trip);
         }
@@ -116,9 +132,9 @@ impl Relaying {
         self.alone.add(bytes, took);
         let least = LEAST_MEASURE.max(round_trip * 2);
         let rests_on = |pieces, stalls| self.alone.rests_on(pieces, least.max(self.alone.jitter() * stalls));
-        let (glanced, measured, now) = (rests_on(4, super::k("GS",3.) as u32), rests_on(32, 6), Instant::now());
+        let (glanced, measured, now) = (rests_on(4, 3), rests_on(32, 6), Instant::now());
         match self.phase {
-            Phase::Glancing if glanced => self.try_vans(Some(now + DOUBT_AFTER)),
+            Phase::Warming | Phase::Glancing if glanced => self.try_vans(Some(now + DOUBT_AFTER)),
             Phase::Measuring if measured => self.try_vans(None),
             // A longer look shows that the vans may have been blamed for the depot's own slowness.
             Phase::Off { .. } if measured && self.together.could_match(&self.alone) => self.try_vans(None),
@@ -133,12 +149,12 @@ impl Relaying {
     fn judge_vans(&mut self, earned: f64, took: Duration, round_trip: Duration) {
         self.together.add(earned, took);
         let Phase::On { credit, until, doubt_at } = self.phase else { return };
-        let (alone, now) = (self.alone.likely(), Instant::now());
+        let (alone, now) = (self.alone.per_second(), Instant::now());
         let credit = (credit + earned - alone * took.as_secs_f64()).min(MAX_CREDIT);
         let doubt_at = doubt_at.filter(|_| credit < CLEAR_CREDIT);
         // One lost packet holds the depot's pieces back for a round trip or two, and a glance may have met none.
         let stall = doubt_at.map_or(Duration::ZERO, |_| round_trip).max(self.alone.jitter());
-        let heard_out = self.relayed_in_trial as f64 >= alone * (stall.mul_f64(super::k("H",4.))).as_secs_f64();
+        let heard_out = self.relayed_in_trial as f64 >= alone * (stall * HEARING).as_secs_f64();
         let has_failed = heard_out && credit < -MAX_DEBT - alone * self.alone.jitter().as_secs_f64();
         if has_failed
             && self.all_links.per_second() < FULL * alone
@@ -149,7 +165,8 @@ impl Relaying {
             tracing::debug!("other vans add no speed; fetching from the depot alone");
             self.stop_vans(Phase::Off { until: self.end_of_term() });
         } else if doubt_at.is_some_and(|at| now >= at) {
-            self.stop_vans(if super::k("DO",0.)>0. { Phase::Off { until: self.end_of_term() } } else { Phase::Measuring });
+            // The longer measure calls them back if they did as well as it.
+            self.stop_vans(Phase::Off { until: self.end_of_term() });
         } else if now >= until {
             self.terms_served += 1;
             self.stop_vans(Phase::Glancing);

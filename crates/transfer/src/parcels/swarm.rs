@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::maybe_done;
 use larch_net::{Caller, Incoming, Reply, work};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -131,41 +132,48 @@ impl Swarm {
         let value = change(&mut plan);
         let jobs = std::mem::take(&mut plan.jobs);
         drop(plan);
-        jobs.into_iter().for_each(|job| _ = tokio::spawn(self.clone().run(job)));
+        jobs.into_iter().for_each(|job| self.clone().start(job));
         value
     }
 
-    async fn run(self, job: Job) {
-        let writes = &self.0.writes;
+    fn start(self, job: Job) {
         match job {
-            Job::Ask { caller, peer, turn, parcel, piece, cancelled } => tokio::select! {
-                biased;
-                _ = cancelled => {}
-                answer = caller.call(PIECES, encode(&Request { parcel, piece })) => {
-                    self.step(|plan| plan.answered(peer, turn, piece, answer));
-                }
-            },
-            Job::Store(parcel, arrival) => {
+            Job::Ask { caller, peer, turn, parcel, piece, cancelled } => {
+                let call = async move { caller.call(PIECES, encode(&Request { parcel, piece })).await };
+                let mut call = Box::pin(maybe_done(call));
+                // Tasks start in any order. The first poll sends the request, so it is made here.
+                call.as_mut().now_or_never();
+                tokio::spawn(async move {
+                    tokio::select! { biased; _ = cancelled => return, () = &mut call => {} }
+                    if let Some(answer) = call.as_mut().take_output() {
+                        self.step(|plan| plan.answered(peer, turn, piece, answer));
+                    }
+                })
+            }
+            Job::Store(parcel, arrival) => tokio::spawn(async move {
                 let (piece, bytes) = (arrival.piece, arrival.bytes.clone());
-                let outcome = self.on_shelf(writes, move |shelf| shelf.store(parcel, piece, &bytes)).await;
+                let outcome =
+                    self.on_shelf(&self.0.writes, move |shelf| shelf.store(parcel, piece, &bytes)).await;
                 self.step(|plan| plan.stored(arrival, outcome));
-            }
-            Job::Settle(turn, parcel) => {
-                let outcome = self.on_shelf(writes, move |shelf| shelf.settle(parcel)).await;
+            }),
+            Job::Settle(turn, parcel) => tokio::spawn(async move {
+                let outcome = self.on_shelf(&self.0.writes, move |shelf| shelf.settle(parcel)).await;
                 self.step(|plan| plan.settled(turn, outcome));
-            }
-            Job::Flush { parcel, is_first } => {
+            }),
+            Job::Flush { parcel, is_first } => tokio::spawn(async move {
                 // A failure discards the file, which the next piece or the final check notices.
-                if let Err(error) = self.on_shelf(writes, move |shelf| shelf.flush(parcel, is_first)).await {
+                if let Err(error) =
+                    self.on_shelf(&self.0.writes, move |shelf| shelf.flush(parcel, is_first)).await
+                {
                     tracing::warn!("cannot save part of parcel {}: {error}", parcel.id);
                 }
-            }
-            Job::StartReviews => {
+            }),
+            Job::StartReviews => tokio::spawn(async move {
                 while self.step(Plan::review) {
                     tokio::time::sleep(REVIEW_EVERY).await;
                 }
-            }
-        }
+            }),
+        };
     }
 
     async fn on_shelf<T: Send + 'static>(

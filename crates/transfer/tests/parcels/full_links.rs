@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::rig::night::{Links, Night, Outcome};
 use crate::rig::wire::Way;
-use crate::rig::{MB, Replica};
+use crate::rig::{MB, Replica, links};
 
 async fn night(links: Links, round_trip_ms: u64) -> Outcome {
     Night { links, vans: 4, bytes: 40 * MB, largest_parcel: 8 * MB, round_trip_ms, loss: 0.0 }.run().await
@@ -34,7 +34,23 @@ async fn stalls_after_lost_packets_are_not_blamed_on_relays() {
     let night =
         Night { links: Links::Three, vans: 12, bytes, largest_parcel, round_trip_ms: 600, loss: 0.01 };
     let night = night.run().await;
-    assert!(night.time < 0.6, "{night:?}");
+    assert!(night.time < 0.5 && night.download < 1.01, "{night:?}");
+}
+
+/// The manifest must come first, since no piece can be kept or relayed without it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pieces_are_asked_for_in_order() {
+    let (parcel, van) = (Replica::new("depot").put(MB, 1), Replica::new("van"));
+    let (near, mut far) = links(Way::new(1000.0, 1), Way::new(1000.0, 1), 1).await;
+    van.attach("depot", near);
+    let _fetch = van.swarm.fetch(parcel, "depot");
+    let mut requests = Vec::new();
+    while requests.len() < 5 {
+        requests.extend(far.incoming.recv().await.filter(|message| message.reply.is_some()));
+    }
+    // A request ends with the number of its piece.
+    let pieces = Vec::from_iter(requests.iter().filter_map(|request| request.body.last().copied()));
+    assert_eq!(pieces, [0, 1, 2, 3, 4]);
 }
 
 #[tokio::test(start_paused = true)]

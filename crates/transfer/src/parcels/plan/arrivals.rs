@@ -144,13 +144,14 @@ impl Plan {
             let mut others = self.peers.iter().filter(|(other, _)| **other != id);
             others.find(|(_, other)| other.is_depot == depot && other.is_sending()).map(|(&other, _)| other)
         };
+        let round_trip = peer.caller.round_trip();
         match (peer.is_depot, sending(true)) {
             (false, Some(_)) => self.relaying.van_sent(bytes),
+            (true, None) if !peer.pace.is_warm(round_trip) => self.relaying.depot_sent_cold(),
             // Of several depots, the first stands for all.
-            (true, other) if peer.pace.is_warm(peer.caller.round_trip()) && other.is_none_or(|other| id < other) => {
-                self.relaying.depot_sent(bytes, took, peer.caller.round_trip(), sending(false).is_some());
+            (true, other) if peer.pace.is_warm(round_trip) && other.is_none_or(|other| id < other) => {
+                self.relaying.depot_sent(bytes, took, round_trip, sending(false).is_some());
             }
-            (true, None) => self.relaying.forget_relayed(),
             _ => {}
         }
     }

@@ -12,13 +12,11 @@ use tokio::time::Instant;
 use super::peer::{Ask, Peer};
 use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
-use crate::parcels::{PIECE,k};
+use crate::parcels::PIECE;
 
 /// The horizon in windows, and its least and greatest number of pieces.
 const HORIZON_WINDOWS: usize = 24;
 const HORIZON: (usize, usize) = (96, 320);
-/// What is asked of a van when its trial fails was uploaded for nothing.
-const TRIAL_WINDOW: usize = 4 * PIECE;
 
 /// Lower is asked for sooner. Ties go to the earlier piece.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -38,32 +36,54 @@ impl Plan {
     /// to travel a few hops, and no more, because a parcel can be held up by that many pieces of later ones.
     pub(super) fn horizon(&self) -> u32 {
         let depots = self.peers.values().filter(|peer| peer.is_depot);
-        let window = depots.map(|depot| depot.pace.window(depot.caller.round_trip())).max().unwrap_or(0);
-        (window / PIECE * k("HW",24.) as usize).clamp(HORIZON.0, HORIZON.1) as u32
+        let window =
+            depots.map(|depot| depot.pace.window(depot.caller.round_trip(), usize::MAX)).max().unwrap_or(0);
+        (window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, HORIZON.1) as u32
     }
 
     /// Fills a peer's window.
     pub(super) fn ask_more(&mut self, id: PeerId) {
-        if self.peers.get(&id).is_none_or(|peer| peer.offering.is_empty()) {
-            return;
-        }
-        let on_trial = self.relaying.is_on_trial()
-            && self.peers.get(&id).is_some_and(Peer::is_van)
-            && self.peers.values().any(|peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty());
-        let limit = if on_trial { TRIAL_WINDOW.max((250e3*self.peers[&id].caller.round_trip().as_secs_f64()*k("TW",0.)) as usize) } else if self.relaying.is_glancing() && k("WW",0.)>0. && self.peers[&id].is_van() && self.peers.values().any(|peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty()) { self.peers[&id].pace.warming_window(self.peers[&id].caller.round_trip()) } else { usize::MAX };
-        let links = self.peers.values().filter(|peer| !peer.offering.is_empty()).count();
-        let missing: u64 = self.wants.values().map(Want::missing).sum();
-        let limit = if k("TAIL",0.) > 0. && self.relaying.is_on() && links > 1 { limit.min(((missing as f64 * PIECE as f64 / links as f64 * k("TAIL",0.)) as usize).max((250e3*self.peers[&id].caller.round_trip().as_secs_f64()*k("TF",1.)) as usize + PIECE)) } else { limit };
-        let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(limit));
+        let Some(peer) = self.peers.get(&id).filter(|peer| !peer.offering.is_empty()) else { return };
+        let (limit, share) = (self.limit_on(peer), self.share_of_the_rest());
+        let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(limit, share));
+        let is_warming = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| plan.needs_warming(peer));
         let mut asked = true;
         while std::mem::take(&mut asked) && has_room(self) {
+            let was_warming = is_warming(self);
             for (_, turn, piece) in self.candidates(id) {
                 asked |= self.ask(id, turn, piece);
-                if !has_room(self) {
-                    return;
+                if !has_room(self) || was_warming != is_warming(self) {
+                    break;
                 }
             }
         }
+    }
+
+    /// Vans beside a busy depot are asked for little until they have shown that they add speed.
+    fn limit_on(&self, peer: &Peer) -> usize {
+        let is_busy_depot = |peer: &Peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty();
+        if self.relaying.is_on_trial() && peer.is_van() && self.peers.values().any(is_busy_depot) {
+            self.relaying.trial_window(peer.caller.round_trip())
+        } else {
+            usize::MAX
+        }
+    }
+
+    /// Whether a van is to be asked for a piece that a depot has, just to take its link through slow start.
+    fn needs_warming(&self, peer: &Peer) -> bool {
+        self.relaying.is_warming()
+            && peer.is_van()
+            && peer.asked_bytes() < peer.pace.warming_window(peer.caller.round_trip())
+    }
+
+    /// A little under one link's part of the missing bytes, so that all links finish together.
+    fn share_of_the_rest(&self) -> usize {
+        let sources = || self.peers.values().filter(|peer| !peer.offering.is_empty()).count();
+        if !self.relaying.is_on() || sources() < 2 {
+            return usize::MAX;
+        }
+        let missing: u64 = self.wants.values().map(Want::missing).sum();
+        (missing as usize / sources()).saturating_mul(PIECE * 3 / 4)
     }
 
     fn candidates(&self, id: PeerId) -> Vec<(Preference, Turn, u32)> {
@@ -91,10 +111,11 @@ impl Plan {
     /// The open pieces that a peer has, less those that should come from elsewhere.
     fn askable(&self, id: PeerId, peer: &Peer, turn: Turn, want: &Want) -> RoaringBitmap {
         let mut pieces = want.offers.get(&id).map(|offer| offer & &want.open).unwrap_or_default();
+        let is_warming = self.needs_warming(peer);
         for (other, offer) in
             want.offers.iter().filter_map(|(other, offer)| Some((self.peers.get(other)?, offer)))
         {
-            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on() && !(self.relaying.is_glancing() && peer.pace.warming_window(peer.caller.round_trip())>0);
+            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on() && !is_warming;
             if !other.is_benched() && (peer.is_benched() || adds_nothing) {
                 pieces -= offer;
             }

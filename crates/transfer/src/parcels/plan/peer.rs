@@ -81,9 +81,13 @@ impl Peer {
         self.name.is_some() && !self.is_depot
     }
 
-    pub fn has_room(&self, limit: usize) -> bool {
-        let window = self.pace.window(self.caller.round_trip()).min(limit);
-        self.asks.len() < MAX_CALLS && self.asks.values().map(|ask| ask.bytes).sum::<usize>() < window
+    pub fn has_room(&self, limit: usize, share: usize) -> bool {
+        let window = self.pace.window(self.caller.round_trip(), share).min(limit);
+        self.asks.len() < MAX_CALLS && self.asked_bytes() < window
+    }
+
+    pub fn asked_bytes(&self) -> usize {
+        self.asks.values().map(|ask| ask.bytes).sum()
     }
 
     pub fn is_backlogged(&self) -> bool {

@@ -16,6 +16,8 @@ const UNAVAILABLE_AFTER: Duration = Duration::from_secs(20);
 const FRUITLESS_AFTER: Duration = Duration::from_secs(60);
 /// TCP can take this long to repair losses both ways, so until then a silent peer's pieces are not asked twice.
 const REPAIR_ROUND_TRIPS: u32 = 6;
+/// How many times longer a piece may take while its peer delivers others, since that is only a long queue.
+const PASSED_OVER: u32 = 4;
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(6));
 
 impl Plan {
@@ -53,8 +55,8 @@ impl Plan {
     fn is_overdue(&self, id: PeerId, turn: Turn, piece: u32, age: Duration) -> bool {
         let (Some(want), Some(owing)) = (self.wants.get(&turn), self.peers.get(&id)) else { return false };
         let patience = (owing.caller.round_trip() * REPAIR_ROUND_TRIPS).clamp(PATIENCE.0, PATIENCE.1);
-        let is_silent = owing.pace.last_arrival().is_none_or(|at| at.elapsed() >= patience);
-        if age < patience * if is_silent { 1 } else { 4 } {
+        let is_silent = owing.pace.has_been_silent_for(patience);
+        if age < patience * if is_silent { 1 } else { PASSED_OVER } {
             return false;
         }
         let quicker = |other: &Peer| {
