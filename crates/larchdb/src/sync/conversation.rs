@@ -129,8 +129,8 @@ impl Node {
         let twin = twin.filter(|_| !self.replica.is_depot());
         let backlog = self.update_peer(peer, |state| {
             state.news_heard += 1;
-            if head.is_some() {
-                (state.head, state.has_parcel, state.out_of_reach) = (head, has_parcel, None);
+            if let Some(head) = head {
+                state.hear_head(head, has_parcel);
             }
             state.distance = distance.map(|links| links.clamp(1, UNREACHED)).or(state.distance);
             state.mirrored = mirrored.filter(|_| peer.is_depot()).or(state.mirrored);

@@ -86,8 +86,7 @@ impl Node {
             {
                 continue;
             }
-            let Some(steps) = self.unless_outdone(&peer, head, self.route_from(&peer, head, last)).await
-            else {
+            let Some(steps) = self.unless_outdone(&peer, head, self.route_from(&peer, last)).await else {
                 continue;
             };
             let steps = match steps {
@@ -148,11 +147,13 @@ impl Node {
             .min_by_key(|(peer, head)| (Reverse(head.claim.commits), !peer.is_depot()))
     }
 
-    /// Checked steps towards `head`, from `last` if possible and else from a mainline that is here.
-    async fn route_from(&self, peer: &Peer, head: Step, last: Option<MainlineId>) -> Result<Vec<Step>> {
+    /// Checked steps towards the peer's head, from `last` if possible and else from a mainline that is here.
+    async fn route_from(&self, peer: &Peer, last: Option<MainlineId>) -> Result<Vec<Step>> {
         let view = self.view();
-        if peer.state().has_parcel && head.claim.from == last.unwrap_or(view.mainline) {
-            return Ok(vec![head]);
+        let announced = peer.state().announced_route(last.unwrap_or(view.mainline));
+        let is_sound = |step: &Step| step.claim.parcel.is_some() && step.still_counts(&view.roster);
+        if let Some(steps) = announced.filter(|steps| steps.iter().all(is_sound)) {
+            return Ok(steps);
         }
         // The newest start nearly always serves, so the rest are listed only if it does not.
         let mut starts = Vec::from_iter(last);

@@ -21,6 +21,9 @@ pub const UNREACHED: u8 = 8;
 /// heartbeats, so a van that is stuck or lying would otherwise do that for ever.
 pub const VAN_PATIENCE: Duration = Duration::from_secs(20);
 
+/// Heads come in bursts on a busy link. A van that is further behind asks for a route, which may be shorter.
+const MOST_EARLIER_HEADS: usize = 8;
+
 pub struct Peer {
     pub certificate: Certificate,
     pub caller: Caller,
@@ -39,6 +42,8 @@ pub struct PeerState {
     pub head: Option<Step>,
     /// Whether the peer can be asked for the parcel of its head.
     pub has_parcel: bool,
+    /// The heads that led up to it, one after another, whose parcels the peer had.
+    pub earlier_heads: VecDeque<Step>,
     pub distance: Option<u8>,
     pub mirrored: Option<MainlineId>,
     /// This van's own commit that the peer holds, until it is here too.
@@ -187,6 +192,22 @@ impl Peer {
 }
 
 impl PeerState {
+    pub fn hear_head(&mut self, head: Step, has_parcel: bool) {
+        match self.head.replace(head).filter(|old| self.has_parcel && old.claim.to == head.claim.from) {
+            Some(old) => self.earlier_heads.push_back(old),
+            None => self.earlier_heads.clear(),
+        }
+        self.earlier_heads.drain(..self.earlier_heads.len().saturating_sub(MOST_EARLIER_HEADS));
+        (self.has_parcel, self.out_of_reach) = (has_parcel, None);
+    }
+
+    /// The steps from `start` to the head, if the peer has announced them all.
+    pub fn announced_route(&self, start: MainlineId) -> Option<Vec<Step>> {
+        let heads = self.earlier_heads.iter().copied().chain(self.head);
+        let route = Vec::from_iter(heads.skip_while(|step| step.claim.from != start));
+        (self.has_parcel && !route.is_empty()).then_some(route)
+    }
+
     pub fn mainline(&self) -> MainlineId {
         self.head.map_or_else(|| Mainline::default().id(), |head| head.claim.to)
     }
