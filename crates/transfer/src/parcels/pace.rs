@@ -32,8 +32,7 @@ impl<const PIECES: usize> Rate<PIECES> {
         let excess = (self.bytes / (PIECES * PIECE) as f64).min(self.seconds).max(1.0);
         self.bytes = self.bytes / excess + bytes;
         self.seconds = self.seconds / excess + took.as_secs_f64();
-        let expected = self.seconds * bytes / self.bytes.max(1.0);
-        self.jitter = (self.jitter / excess).max(took.as_secs_f64() - expected);
+        self.jitter = (self.jitter / excess).max(took.saturating_sub(self.time_for(bytes)).as_secs_f64());
     }
 
     /// How much longer than its share a recent piece has taken, as when TCP repairs a loss.
@@ -43,6 +42,10 @@ impl<const PIECES: usize> Rate<PIECES> {
 
     pub fn per_second(&self) -> f64 {
         self.bytes / self.seconds.max(1e-3)
+    }
+
+    pub fn time_for(&self, bytes: f64) -> Duration {
+        Duration::from_secs_f64(self.seconds * bytes / self.bytes.max(1.0))
     }
 
     /// Whether this rate would reach `other`, but for one stall such as `other` has met.

@@ -44,6 +44,8 @@ pub struct Relaying {
     /// Bytes from vans since the depot's last piece.
     relayed: usize,
     relayed_in_trial: usize,
+    /// The most by which a piece from the depot has been late in this trial.
+    worst_delay: Duration,
     last_relayed: Option<Instant>,
     terms_served: u32,
     /// Only one trial is repeated at once for a depot that slowed, since each costs a shared radio its uploads.
@@ -153,7 +155,10 @@ impl Relaying {
         let credit = (credit + earned - alone * took.as_secs_f64()).min(MAX_CREDIT);
         let doubt_at = doubt_at.filter(|_| credit < CLEAR_CREDIT);
         // One lost packet holds the depot's pieces back for a round trip or two, and a glance may have met none.
-        let stall = doubt_at.map_or(Duration::ZERO, |_| round_trip).max(self.alone.jitter());
+        self.worst_delay = self.worst_delay.max(took.saturating_sub(self.alone.time_for(PIECE as f64)));
+        let stall = doubt_at
+            .map_or(Duration::ZERO, |_| self.worst_delay.clamp(round_trip / 2, round_trip))
+            .max(self.alone.jitter());
         let heard_out = self.relayed_in_trial as f64 >= alone * (stall * HEARING).as_secs_f64();
         let has_failed = heard_out && credit < -MAX_DEBT - alone * self.alone.jitter().as_secs_f64();
         if has_failed
@@ -180,7 +185,7 @@ impl Relaying {
             "the depot alone gives {:.0} bytes a second; trying other vans",
             self.alone.per_second()
         );
-        (self.together, self.relayed_in_trial) = (Rate::default(), 0);
+        (self.together, self.relayed_in_trial, self.worst_delay) = Default::default();
         self.phase = Phase::On { credit: 0.0, until: self.end_of_term(), doubt_at };
     }
 
