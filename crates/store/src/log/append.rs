@@ -111,7 +111,8 @@ impl Appender<'_> {
         }
         let end = start.at(start.offset + frames.len() as u32);
         if end.offset + slack > known_size {
-            let size = self.grow(&*file, end.offset + slack, frames.len() as u32)?;
+            let size =
+                self.grow(&*file, end.offset + slack, end.offset.saturating_sub(self.durable_offset()))?;
             tail.lock().known_size = size;
         }
         shared.set(Word::Appending, 1);
@@ -138,8 +139,8 @@ impl Appender<'_> {
         write_zeros(&*file, old, needed, step)
     }
 
-    /// Makes the file at least `needed` bytes long for an append of `appended`, and returns its size.
-    fn grow(&self, file: &dyn DiskFile, needed: u32, appended: u32) -> Result<u32> {
+    /// Makes the file at least `needed` bytes long for a sync of `unsynced` bytes, and returns its size.
+    fn grow(&self, file: &dyn DiskFile, needed: u32, unsynced: u32) -> Result<u32> {
         let size = || Ok::<_, Error>(file.size()?.min(MAX_FILE.into()) as u32);
         let (old, options) = (size()?, &self.log.options);
         if old >= needed {
@@ -147,8 +148,8 @@ impl Appender<'_> {
         }
         self.log.reserve.provide_for(0)?;
         let step = options.log_step();
-        // Zeros pay only for small appends. The one that grows the log waits for them, so they are few.
-        let ahead = if appended < step / 4 { old.min(4 * step) } else { 0 };
+        // Zeros pay only if several syncs will fit in them. The one that grows the log waits for them, so they are few.
+        let ahead = if unsynced < 2 * step { old.min(4 * step) } else { 0 };
         let generous = (old + ahead).max(needed).next_multiple_of(step);
         match write_zeros(file, old, generous, step) {
             Err(Error::Full) if size()? >= needed => size(),
