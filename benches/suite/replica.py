@@ -24,3 +24,5 @@ def compare(table: Table, scratch: Path, engines: list[str], keys: int) -> None:
         with tempfile.TemporaryDirectory(dir=scratch) as folder:
             sizes = ["--keys", keys, "--edits", day_size(keys)]
             table.add_lines(engine, run(BENCH, "replica", engine, folder, *sizes, "--doltlite", DOLTLITE))
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+        table.add_lines("floor", run(BENCH, "floors", folder, "--keys", keys))
