@@ -7,7 +7,8 @@ use larch_tree::{Difference, Nodes, Tree};
 use crate::block::{self, BLOCK_WEIGHT, Header, Method};
 use crate::chain::{self, Part, REACH};
 use crate::error::require;
-use crate::{Result, by_windows, each_block};
+use crate::workers::Workers;
+use crate::{Result, by_windows};
 
 /// More blocks than this at once cost memory and gain little: the caller is the bottleneck.
 const MOST_AT_ONCE: usize = 16;
@@ -23,13 +24,13 @@ pub fn decode<'a>(
 ) -> impl Iterator<Item = Result<Difference>> + 'a {
     let mut parts = blocks.map_ok(chain::parts).flatten_ok().map(Result::flatten).fuse();
     let (mut last_key, mut earlier): (Option<Bytes>, _) = (None, Vec::new());
+    let workers = Workers::default();
     by_windows(move || {
         let window = window(&mut parts)?;
         let is_linked =
             |part: &Part| matches!(Header::of(&part.bytes), Ok(Header { method: Method::LinkedRows, .. }));
-        let alone = each_block(&window, |part| {
-            (!is_linked(part)).then(|| block::decode(nodes, base, &part.bytes, &[]))
-        });
+        let alone = workers
+            .each(&window, |part| (!is_linked(part)).then(|| block::decode(nodes, base, &part.bytes, &[])));
         let mut decoded = Vec::new();
         for (part, changes) in window.iter().zip(alone) {
             let changes = changes.unwrap_or_else(|| block::decode(nodes, base, &part.bytes, &earlier))?;

@@ -9,7 +9,8 @@ use crate::chain::{Chainer, REACH, recent_text};
 use crate::contest::Contest;
 use crate::sites::{self, Action, Step};
 use crate::sources::{Fingerprints, Sources};
-use crate::{Effort, Error, Result, by_windows, each_block};
+use crate::workers::Workers;
+use crate::{Effort, Error, Result, by_windows};
 
 /// Sources are found within a window, so it is fixed: the bytes must not depend on the core count.
 const WINDOW_WEIGHT: usize = 16 * BLOCK_WEIGHT;
@@ -27,10 +28,11 @@ pub fn encode<'a>(
     let mut cutter = Cutter { changes: changes.fuse(), held: None, last_key: None };
     let mut sources = Sources::default();
     let (mut chainer, mut earlier) = (Chainer::default(), Vec::new());
+    let workers = Workers::default();
     by_windows(move || {
         loop {
             let window = cutter.window()?;
-            let steps = plan(nodes, base, &window, &mut sources)?;
+            let steps = plan(nodes, base, &window, &mut sources, &workers)?;
             let encode_block = |&(index, steps): &(usize, &Vec<Step>)| {
                 let changes = &window[index];
                 let scale = changes.iter().map(weight_of).sum::<usize>().next_power_of_two().ilog2();
@@ -39,7 +41,8 @@ pub fn encode<'a>(
                     .run(effort, |most| recent_text(&earlier, &window[..index], most))
             };
             for blocks in steps.iter().enumerate().collect_vec().chunks(blocks_at_once(&window)) {
-                each_block(blocks, encode_block)
+                workers
+                    .each(blocks, encode_block)
                     .into_iter()
                     .try_for_each(|it| it.map(|it| chainer.push(it)))?;
             }
@@ -66,8 +69,9 @@ fn plan(
     base: Tree,
     window: &[Vec<Difference>],
     sources: &mut Sources,
+    workers: &Workers,
 ) -> Result<Vec<Vec<Step>>> {
-    let outlines = each_block(window, |changes| outline(nodes, base, changes));
+    let outlines = workers.each(window, |changes| outline(nodes, base, changes));
     let mut outlines: Vec<Vec<_>> = outlines.into_iter().try_collect()?;
     sources.bound_memory();
     outlines.iter().flatten().for_each(|(step, fingerprints)| sources.remember(*step, fingerprints));

@@ -18,12 +18,11 @@ mod model;
 mod sites;
 mod sources;
 mod streams;
+mod workers;
 
 pub use decode::decode;
 pub use encode::encode;
 pub use error::{Error, Result};
-
-use rayon::prelude::*;
 
 /// How much processor time to spend on fewer bytes. [`decode`] reads both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,19 +31,6 @@ pub enum Effort {
     Fast,
     /// A model that learns the structure of the records: for slow links.
     Strong,
-}
-
-/// Runs `work` on every block of a window. A lone block stays on the calling thread.
-///
-/// A block takes long, and waits for the disk. In the shared pool it would hold up the tree's writer, whose
-/// threads take any other job while they wait for one another.
-fn each_block<T: Sync, R: Send>(blocks: &[T], work: impl Fn(&T) -> R + Sync + Send) -> Vec<R> {
-    if blocks.len() <= 1 {
-        return blocks.iter().map(work).collect();
-    }
-    let run = || blocks.par_iter().with_max_len(1).map(&work).collect();
-    let own_pool = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads()).build();
-    own_pool.map_or_else(|_| run(), |pool| pool.install(run))
 }
 
 /// Yields the items of one window after another, until a window is empty or fails.
