@@ -1,20 +1,15 @@
 //! A change, stored as two versions whose difference it is.
 
 use bytes::Bytes;
-use itertools::Itertools;
 use larch_tree::{Hash, KeyRange, Nodes, Tree, Value};
 
-use super::{State, Update, Version};
+use super::{Update, Version};
 use crate::Result;
 use crate::encoding::digest;
 use crate::streams::batches;
 
 /// A change is bulk when it has more edits than this, and edits over a quarter of the keys.
 const FEWEST_BULK_EDITS: u64 = 100_000;
-/// Fewer updates than this are written on the caller's thread, which is quicker and repeatable.
-const FEWEST_SHARED: usize = 1024;
-/// A stream is read in batches of this part of the usual weight, since two are held at once.
-const SMALLER_BY: usize = 4;
 
 /// Usually `before` and `after` hold only the keys that changed. A bulk change keeps the whole
 /// versions instead, so that its data is not stored twice.
@@ -40,12 +35,14 @@ impl Change {
             return Ok(Measured { change: whole, edits, bulk: edits > FEWEST_BULK_EDITS });
         }
         let most_sparse_edits = FEWEST_BULK_EDITS.max(before.contents.len().max(after.contents.len()) / 4);
-        let mut edits = 0;
-        let while_sparse = whole.updates(nodes).filter_ok(|_| {
-            edits += 1;
-            edits <= most_sparse_edits
-        });
-        let sparse = Change::default().extended(nodes, while_sparse)?;
+        let (mut sparse, mut edits) = (Change::default(), 0);
+        for batch in batches(whole.updates(nodes), Update::weight) {
+            let batch = batch?;
+            edits += batch.len() as u64;
+            if edits <= most_sparse_edits {
+                sparse = sparse.with(nodes, &batch)?;
+            }
+        }
         let bulk = edits > most_sparse_edits;
         Ok(Measured { change: if bulk { whole } else { sparse }, edits, bulk })
     }
@@ -53,35 +50,9 @@ impl Change {
     /// This sparse change with more updates, whose keys ascend.
     pub fn with(self, nodes: &dyn Nodes, updates: &[Update]) -> Result<Change> {
         Ok(Change {
-            before: written(nodes, self.before, updates, |update| &update.old)?,
-            after: written(nodes, self.after, updates, |update| &update.new)?,
+            before: self.before.apply(nodes, updates.iter().map(|u| Ok((u.key.clone(), u.old.clone()))))?,
+            after: self.after.apply(nodes, updates.iter().map(|u| Ok((u.key.clone(), u.new.clone()))))?,
         })
-    }
-
-    /// [`with`](Change::with) for a stream. Both versions take a batch while the next is read.
-    pub fn extended(
-        mut self,
-        nodes: &dyn Nodes,
-        updates: impl Iterator<Item = Result<Update>>,
-    ) -> Result<Change> {
-        let mut batches = batches(updates, |update| SMALLER_BY * update.weight());
-        let mut next = batches.next();
-        while let Some(batch) = next.transpose()? {
-            if batch.len() < FEWEST_SHARED {
-                self = self.with(nodes, &batch)?;
-                drop(batch);
-                next = batches.next();
-                continue;
-            }
-            let (mut before, mut after) = (Ok(self.before), Ok(self.after));
-            next = rayon::in_place_scope(|scope| {
-                scope.spawn(|_| before = written(nodes, self.before, &batch, |update| &update.old));
-                scope.spawn(|_| after = written(nodes, self.after, &batch, |update| &update.new));
-                batches.next()
-            });
-            self = Change { before: before?, after: after? };
-        }
-        Ok(self)
     }
 
     pub fn updates(self, nodes: &dyn Nodes) -> impl Iterator<Item = Result<Update>> {
@@ -153,14 +124,4 @@ impl Change {
     pub fn trees_mut(&mut self) -> impl Iterator<Item = &mut Tree> {
         self.before.trees_mut().into_iter().chain(self.after.trees_mut())
     }
-}
-
-/// `version` with one of the two states of each update.
-fn written(
-    nodes: &dyn Nodes,
-    version: Version,
-    updates: &[Update],
-    state: fn(&Update) -> &State,
-) -> Result<Version> {
-    version.apply(nodes, updates.iter().map(|update| Ok((update.key.clone(), state(update).clone()))))
 }

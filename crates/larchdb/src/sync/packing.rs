@@ -176,18 +176,24 @@ pub fn unpack(mut reader: Reader, session: &Session, base: Version, commit: &Com
     let start = reader.apply(session, base.contents)?;
     let update =
         |Difference { key, old, new }| Update { key, old: State::Settled(old), new: State::Settled(new) };
-    let mut edits = 0;
-    let mut counted = |update: Result<Update>| {
-        edits += 1;
-        if edits > commit.summary.edits { update.and(Err(commit.mismatch("change"))) } else { update }
+    let (mut change, mut edits) = (Change::default(), 0);
+    let mut add = |updates: &mut dyn Iterator<Item = Result<Update>>| {
+        batches(updates, Update::weight).try_for_each(|batch| {
+            let batch = batch?;
+            edits += batch.len() as u64;
+            if edits > commit.summary.edits {
+                return Err(commit.mismatch("change"));
+            }
+            change = change.with(session, &batch)?;
+            Ok(())
+        })
     };
-    let plain = reader.changes(session, start).map_ok(update).map(&mut counted);
-    let change = Change::default().extended(session, plain)?;
+    add(&mut reader.changes(session, start).map_ok(update))?;
     let mut conflicted = Change::default();
     for (tree, base) in conflicted.trees_mut().zip(base.trees().into_iter().cycle()) {
         let entry = |Difference { key, old, new }| Edit { key, value: new.or(old) };
         *tree = Tree::EMPTY.apply(session, reader.changes(session, base).map(|change| Ok(entry(change?))))?;
     }
-    let change = change.extended(session, conflicted.updates(session).map(counted))?;
+    add(&mut conflicted.updates(session))?;
     commit.check_change(change, edits)
 }
