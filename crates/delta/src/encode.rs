@@ -73,7 +73,7 @@ fn plan(
 ) -> Result<Vec<Vec<Step>>> {
     let outlines = workers.each(window, |changes| outline(nodes, base, changes));
     let mut outlines: Vec<Vec<_>> = outlines.into_iter().try_collect()?;
-    sources.bound_memory();
+    sources.make_room(window.iter().flatten().filter(|change| change.old.is_some()).count());
     outlines.iter().flatten().for_each(|(step, fingerprints)| sources.remember(*step, fingerprints));
     for ((step, fingerprints), change) in izip!(outlines.iter_mut().flatten(), window.iter().flatten()) {
         sources.assign(step, change, fingerprints);
@@ -95,7 +95,11 @@ fn outline(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<
         };
         Ok((Step { rank, action, source: rank }, Fingerprints::of(change)))
     };
-    base.ranks_and_values(nodes, &keys)?.into_iter().zip(changes).map(step).collect()
+    let mut outline = Vec::with_capacity(changes.len());
+    for found in base.ranks_and_values(nodes, &keys)?.into_iter().zip(changes) {
+        outline.push(step(found)?);
+    }
+    Ok(outline)
 }
 
 struct Cutter<I> {
@@ -112,7 +116,8 @@ impl<I: Iterator<Item = larch_tree::Result<Difference>>> Cutter<I> {
         while let Some(change) = self.next()? {
             let weight = weight_of(&change);
             if block_weight + weight > BLOCK_WEIGHT && !block.is_empty() {
-                window.push(std::mem::take(&mut block));
+                let next = Vec::with_capacity(block.len() + block.len() / 16);
+                window.push(std::mem::replace(&mut block, next));
                 window_weight += std::mem::take(&mut block_weight);
                 if window_weight + BLOCK_WEIGHT > WINDOW_WEIGHT {
                     self.held = Some(change);

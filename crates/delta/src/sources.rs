@@ -48,11 +48,13 @@ pub struct Sources {
 }
 
 impl Sources {
-    /// Call it before each window.
-    pub fn bound_memory(&mut self) {
+    /// Call it before each window, with the number of its old values.
+    pub fn make_room(&mut self, values: usize) {
         if self.in_order.len() > MOST_REMEMBERED {
             *self = Sources::default();
         }
+        self.in_order.reserve(values);
+        self.by_value.reserve(values);
     }
 
     pub fn remember(&mut self, step: Step, fingerprints: &Fingerprints) {

@@ -94,7 +94,7 @@ fn code_edits(
     let (mut values, mut trail) = (Values::new(scale), KeyTrail::default());
     let given_value = |index: usize| given.get(index).and_then(|change| change.new.as_deref()).unwrap_or(&[]);
     values.prime(predictor, sites, (0..given.len()).map(given_value))?;
-    let (mut changes, mut last_value) = (Vec::new(), Bytes::new());
+    let (mut changes, mut last_value) = (Vec::with_capacity(sites.len() - given.len()), Bytes::new());
     for (index, site) in sites.iter().enumerate() {
         let key = match site.action.adds_key() {
             true => {

@@ -85,7 +85,8 @@ struct Walk {
 
 impl TextModel {
     pub fn new(scale: u32) -> TextModel {
-        let mut history = Tokens::default();
+        // The allocator keeps each buffer that a growing one leaves behind, for longer than a block takes.
+        let mut history = Tokens::with_room(1 << scale.min(22), (1 << scale.min(23)) / 16);
         history.split(&[]);
         TextModel {
             history,

@@ -43,6 +43,10 @@ pub struct Piece<'a> {
 }
 
 impl Tokens {
+    pub fn with_room(bytes: usize, tokens: usize) -> Tokens {
+        Tokens { text: Vec::with_capacity(bytes), list: Vec::with_capacity(tokens) }
+    }
+
     /// Replaces the contents with the tokens of `text`, which is shorter than 64 KiB, and an end.
     pub fn split(&mut self, text: &[u8]) {
         self.text.clear();
