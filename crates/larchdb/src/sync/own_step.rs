@@ -27,11 +27,8 @@ impl Node {
             return Ok(false);
         }
         // Encoding gives the depot's own bytes, so the step can still be relayed.
-        let encoded = head
-            .claim
-            .parcel
-            .filter(|_| !self.is_brief)
-            .map(|_| self.encode_step(&session, branch.mainline, new, head.claim.edits));
+        let encoded =
+            head.claim.parcel.map(|_| self.encode_step(&session, branch.mainline, new, head.claim.edits));
         let has_parcel = encoded.transpose()?.is_some_and(|parcel| Some(parcel) == head.claim.parcel);
         self.arrive(branch.mainline, new, head, has_parcel).map(|()| true)
     }

@@ -62,7 +62,7 @@ impl Node {
                     }
                     _ => self.code(|| sections_of(session, base.unwrap_or_default(), held))?,
                 };
-                let blocks = sections::blocks(session, u64::MAX, sections);
+                let blocks = sections::blocks(session, held.commit.summary.edits, sections);
                 let parcel = self.code(|| self.shelf.put(blocks))?;
                 let (packed, mut batch) = (
                     Packed { is_patched: base.is_some(), parcel, made: self.replica.now() },

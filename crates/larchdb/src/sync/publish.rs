@@ -115,7 +115,7 @@ impl Node {
         to: Mainline,
         edits: u64,
     ) -> Result<Parcel> {
-        let repacked = if edits > LARGEST_STEP { self.repack_as_step(session, base, to)? } else { None };
+        let repacked = self.repack_as_step(session, base, to)?;
         repacked.map_or_else(|| Ok(self.code(|| self.shelf.put(step_blocks(session, edits, base, to)))?), Ok)
     }
 
