@@ -60,7 +60,7 @@ pub fn step_blocks(
 
 /// A bulk load goes by LAN, where the strong codec would be the bottleneck.
 fn effort(edits: u64) -> Effort {
-    if edits <= LARGEST_STEP.min(1) { Effort::Strong } else { Effort::Fast }
+    if edits <= LARGEST_STEP { Effort::Strong } else { Effort::Fast }
 }
 
 fn numbered(number: u8, block: Result<Bytes>) -> larch_transfer::Result<Bytes> {
