@@ -37,7 +37,7 @@ def run(*command):
     return said, {"s": time.monotonic() - started, **used}
 
 
-def one_day(larch, base, work):
+def one_day(larch, base, work, is_behind):
     depot, sender, learner = work / "depot", work / "sender", work / "learner"
     shutil.copytree(base / "depot", depot)
     server = start(DEPOT_CORES, larch, "-C", depot, "serve", "--listen", "127.0.0.1:0", "--json")
@@ -48,6 +48,10 @@ def one_day(larch, base, work):
             run(larch, "clone", address, van, "--invite", work / "invite", "--seed", depot)
         figures = {"import": run(larch, "-C", sender, "import", base / "day.jsonl")[1]}
         saved = run(larch, "-C", sender, "root")[0]
+        if is_behind:
+            for edit in ("put", "passing", "by"), ("delete", "passing"):
+                run(larch, "-C", depot, *edit)
+                run(larch, "-C", depot, "integrate")
         for label, van in ("send", sender), ("learn", learner):
             said, used = run(larch, "-C", van, "sync", address, "--json")
             synced = json.loads(said)
@@ -59,9 +63,14 @@ def one_day(larch, base, work):
     return {**figures, "depot": finish(server)[1]}
 
 
+def brief(figure):
+    return f"{figure:.0f}" if figure >= 100 else f"{figure:.3g}"
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--behind", action="store_true", help="mainline moves on before the day is sent")
     parser.add_argument("load_workload")
     parser.add_argument("scratch", type=Path, help="the loaded depot stays here, for the next time")
     for name in "kind", "keys", "edits":
@@ -78,13 +87,13 @@ def main():
     results = defaultdict(lambda: defaultdict(list))
     for larch in given.larch * given.runs:
         try:
-            for label, figures in one_day(larch, base, work).items():
+            for label, figures in one_day(larch, base, work, given.behind).items():
                 for unit, figure in figures.items():
                     results[label, larch][unit].append(figure)
         finally:
             shutil.rmtree(work)
     for (label, larch), figures in sorted(results.items()):
-        cells = (" ".join(f"{it:.5g}" if it >= 1000 else f"{it:.3g}" for it in sorted(runs)) + f" {unit}" for unit, runs in figures.items())
+        cells = (" ".join([*map(brief, sorted(runs)), unit]) for unit, runs in figures.items())
         print(f"{label:6} {larch}: " + " | ".join(cells))
 
 
