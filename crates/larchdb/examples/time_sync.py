@@ -12,37 +12,45 @@ import subprocess
 import time
 from collections import defaultdict
 from pathlib import Path
+from typing import IO
+
+Figures = dict[str, float]
 
 CORES = sorted(os.sched_getaffinity(0))
 DEPOT_CORES, VAN_CORES = CORES[: len(CORES) // 2], CORES[len(CORES) // 2 :]
 
 
-def start(cores, *command):
+def start(cores: list[int], *command: str | Path) -> subprocess.Popen[str]:
     pinned = ["taskset", "-c", ",".join(map(str, cores)), *command]
     return subprocess.Popen(pinned, stdout=subprocess.PIPE, text=True)
 
 
-def finish(process):
+def output(process: subprocess.Popen[str]) -> IO[str]:
+    assert process.stdout is not None
+    return process.stdout
+
+
+def finish(process: subprocess.Popen[str]) -> tuple[str, Figures]:
     """What the process printed, and what it used."""
-    said = process.stdout.read()
+    said = output(process).read()
     _, status, usage = os.wait4(process.pid, 0)
     if status != 0:
-        raise SystemExit(f"failed: {process.args}")
+        raise SystemExit(f"failed: {process.args!r}")
     return said, {"CPU s": usage.ru_utime + usage.ru_stime, "MiB": usage.ru_maxrss / 1024}
 
 
-def run(*command):
+def run(*command: str | Path) -> tuple[str, Figures]:
     started = time.monotonic()
     said, used = finish(start(VAN_CORES, *command))
     return said, {"s": time.monotonic() - started, **used}
 
 
-def one_day(larch, base, work, is_behind):
+def one_day(larch: str, base: Path, work: Path, is_behind: bool) -> dict[str, Figures]:
     depot, sender, learner = work / "depot", work / "sender", work / "learner"
     shutil.copytree(base / "depot", depot)
     server = start(DEPOT_CORES, larch, "-C", depot, "serve", "--listen", "127.0.0.1:0", "--json")
     try:
-        address = next(event["address"] for event in map(json.loads, server.stdout) if "address" in event)
+        address = next(event["address"] for event in map(json.loads, output(server)) if "address" in event)
         for van in sender, learner:
             (work / "invite").write_text(run(larch, "-C", depot, "invite", van.name)[0])
             run(larch, "clone", address, van, "--invite", work / "invite", "--seed", depot)
@@ -63,11 +71,11 @@ def one_day(larch, base, work, is_behind):
     return {**figures, "depot": finish(server)[1]}
 
 
-def brief(figure):
+def brief(figure: float) -> str:
     return f"{figure:.0f}" if figure >= 100 else f"{figure:.3g}"
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--behind", action="store_true", help="mainline moves on before the day is sent")
@@ -84,7 +92,7 @@ def main():
         day = run(given.load_workload, base / "depot", given.kind, given.keys, given.edits)[0]
         (base / "day.jsonl").write_text(day)
 
-    results = defaultdict(lambda: defaultdict(list))
+    results: dict[tuple[str, str], dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for larch in given.larch * given.runs:
         try:
             for label, figures in one_day(larch, base, work, given.behind).items():
@@ -92,8 +100,8 @@ def main():
                     results[label, larch][unit].append(figure)
         finally:
             shutil.rmtree(work)
-    for (label, larch), figures in sorted(results.items()):
-        cells = (" ".join([*map(brief, sorted(runs)), unit]) for unit, runs in figures.items())
+    for (label, larch), by_unit in sorted(results.items()):
+        cells = (" ".join([*map(brief, sorted(runs)), unit]) for unit, runs in by_unit.items())
         print(f"{label:6} {larch}: " + " | ".join(cells))
 
 
