@@ -132,6 +132,10 @@ impl Store {
     pub fn release_memory(&self) {
         self.core.cache.clear();
         self.core.segments.close_all();
+        rayon::spawn_broadcast(|_| {
+            crate::segment::release_contexts();
+            crossbeam_epoch::pin().flush();
+        });
     }
 }
 

@@ -19,7 +19,12 @@ const TEMPLATE_ALLOWANCE: usize = 32;
 
 thread_local! {
     static COMPRESSOR: RefCell<Option<Compressor<'static>>> = const { RefCell::new(None) };
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<Option<Decompressor<'static>>> = const { RefCell::new(None) };
+}
+
+/// Frees this thread's zstd contexts, until it next needs them.
+pub(crate) fn release_contexts() {
+    drop((COMPRESSOR.take(), DECOMPRESSOR.take()));
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +70,9 @@ fn compress(bytes: &[u8]) -> io::Result<Field<'static>> {
 fn decompress(Field(frame): &Field) -> Option<Vec<u8>> {
     let len = zstd::zstd_safe::get_frame_content_size(frame).ok()?.filter(|len| *len <= MAX_NODE as u64)?;
     let mut bytes = Vec::with_capacity(len as usize);
-    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(frame, &mut bytes)).ok()?;
+    DECOMPRESSOR
+        .with_borrow_mut(|zstd| zstd.get_or_insert_default().decompress_to_buffer(frame, &mut bytes))
+        .ok()?;
     Some(bytes)
 }
 

@@ -13,6 +13,7 @@ mod template;
 mod writer;
 
 pub(crate) use bulk::Bulk;
+pub(crate) use codec::release_contexts;
 pub(crate) use entry::{Entry, fingerprint};
 pub(crate) use footer::{Row, footer_bytes, write_footer};
 pub(crate) use id::{MAX_ORDINALS, SegmentId, split};
