@@ -2,7 +2,7 @@
 
 import json
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -44,10 +44,10 @@ class Server:
 
 
 @contextmanager
-def serving(replica: Path, *arguments: str) -> Iterator[Server]:
+def serving(replica: Path, *arguments: str, under: Sequence[str] = ()) -> Iterator[Server]:
     command = [str(LARCH), "-C", str(replica), "serve", "--listen", "127.0.0.1:0", "--json", *arguments]
     # These runs print too few events to fill the pipe.
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+    with subprocess.Popen([*under, *command], stdout=subprocess.PIPE) as process:
         try:
             events = map(json.loads, process.stdout or [])
             yield Server(next(it["address"] for it in events if it["event"] == "listening"), process.pid)

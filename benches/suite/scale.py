@@ -99,12 +99,12 @@ def through_the_program(table: Table, scratch: Path, keys: int) -> None:
             timed("sync: learn it, cold", reader, "sync", server.address)
         root = larch(writer, "root")
         require(larch(reader, "root") == root, "both vans have one root")
-        with serving(follower, "--peer", server.address) as van:
+        with serving(follower, "--peer", server.address, under=VAN_CORES) as van:
             while larch(follower, "root") != root:
                 time.sleep(0.2)
             time.sleep(IDLE_SECONDS)
             note_memory(table, "serve, idle after learning it", van.pid)
-    with serving(follower) as van:
+    with serving(follower, under=VAN_CORES) as van:
         time.sleep(2)
         note_memory(table, "serve, idle from the start", van.pid)
 
