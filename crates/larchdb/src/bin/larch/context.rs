@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use larchdb::{Branch, ErrorKind, Replica, Snapshot};
+use larchdb::{Branch, ErrorKind, Replica, Role, Snapshot};
 
 use crate::Global;
 use crate::exit::failure;
@@ -37,7 +37,11 @@ impl Context {
             Some(replica) => Ok(replica.clone()),
             None => {
                 check_owner(self.dir())?;
-                Ok(self.replica.insert(Replica::open(self.dir())?).clone())
+                let replica = Replica::open(self.dir())?;
+                if replica.role() == Role::Van {
+                    crate::memory::return_pages_sooner();
+                }
+                Ok(self.replica.insert(replica).clone())
             }
         }
     }

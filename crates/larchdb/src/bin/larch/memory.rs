@@ -11,7 +11,7 @@ static ALLOCATOR: BySize = BySize;
 /// From this size on, glibc always maps a block by itself, grows it without copying, and unmaps it when it is freed.
 const HUGE: usize = 32 << 20;
 
-/// mimalloc keeps a freed block for a second, which in a stream of large values is hundreds of megabytes.
+/// mimalloc keeps a freed block for a while, and copies one to grow it. With large values that is hundreds of megabytes.
 /// So huge blocks come from the system.
 struct BySize;
 
@@ -53,6 +53,16 @@ unsafe impl GlobalAlloc for BySize {
             moved
         }
     }
+}
+
+/// mimalloc's usual second lets a busy encoder hold 100 MiB that it has freed, which only a depot can spare.
+/// Call it before any other thread starts.
+pub fn return_pages_sooner() {
+    /// `mi_option_purge_delay` in `mimalloc.h`, which the crate does not name.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    const MILLISECONDS: std::ffi::c_long = 100;
+    // SAFETY: no other thread reads the options yet.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, MILLISECONDS) };
 }
 
 const RETURN_EVERY: Duration = Duration::from_secs(2);
