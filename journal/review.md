@@ -78,6 +78,35 @@ raw keys, where the signature is checked against the key that is then returned; 
 their output's bound. File locks and the shared pages are inherited across `fork`. The Python package refuses to run in a
 forked child; Rust cannot fork without `unsafe`, and has no such guard.
 
+## Checked against the sources
+
+The system calls and library settings were then checked against man-pages 6.03, Rust 1.95's standard library, rustix 1.1.7,
+socket2 0.6.7, rustls 0.23.49, zstd 1.6.0's header and crossbeam-epoch 0.9.21.
+
+| Mismatch | Fix |
+|---|---|
+| `fsync(2)`: a new name is durable only once its folder is synced. Exports and bundles were renamed into place without that | The folder is synced |
+| `fallocate(2)` can fail with `EINTR`, which rustix does not retry, and refuses a length of 0. It never shrinks a file, but our fallback could | All three are handled |
+| `tcp(7)`: an unprivileged process gets only an allowed congestion control, and the kernel loads a module only for `CAP_NET_ADMIN`. So where BBR is a module, the packaged service ran without it, in silence | Installing loads the module, and a refusal is logged |
+
+| Use | Found as assumed |
+|---|---|
+| `sync_data` | It is `fdatasync`, retried on `EINTR`, and covers a change of size |
+| `sync_file_range` | Only its waiting flags consume an error, and we use none |
+| `rename` | It replaces atomically. A compacted segment, a parcel and the token are synced before it, and their folders after |
+| Hard links | `EXDEV`, `EMLINK`, `EPERM` and `EOPNOTSUPP` map to the four kinds on which we copy instead |
+| File locks | They are `flock`, which belongs to the open file and not the thread, so a mutex guards each shared one. The standard library does not retry `EINTR`; we do. No lock is converted, which would not be atomic |
+| Punching holes | It needs `KEEP_SIZE`, and zeroes nothing outside the range |
+| `posix_fadvise` | A length of 0 means the rest of the file, and the one caller skips empty ranges |
+| `RWF_NOWAIT` | It may read short, or return 0 on Linux 5.9 and 5.10. Either counts as not cached |
+| Sockets | `TCP_NODELAY` and `SO_REUSEADDR` are set, and a backlog is capped by `somaxconn` without an error. `TCP_NOTSENT_LOWAT` is not in this edition of `tcp(7)`; only its call was checked |
+| rustls | Client authentication is mandatory by default, and early data is off. A client with no ALPN is let through, so our own check of the protocol is needed |
+| zstd | A least match of 7 is in range, and holds at level 1. A set window overrides the 128 MB of long-distance matching. A prefix is raw content and serves one frame, as each of our contexts does |
+| The node cache's six `unsafe` blocks | A node leaves every slot before it is deferred, a hit cannot outlive its pin, and `Drop` does not touch the slots after freeing them |
+
+`fsync(2)` promises a write's error only to descriptors that were open then, and the shelf syncs arriving pieces through a new one.
+That was left, since every piece is hashed when it is read, and fetched again if it is wrong.
+
 ## Not fixed
 
 - No quotas: a member can fill a disk with valid commits, or an inbox with commits that wait for ever.
