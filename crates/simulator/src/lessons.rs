@@ -13,7 +13,7 @@ use crate::crew::Task;
 use crate::scenario::{Plan, stage};
 use crate::wire::Break;
 use crate::world::{Shared, World};
-use crate::{Verbosity, simulate};
+use crate::{Verbosity, simulate, trace};
 
 /// Machines are numbered from the founder, depots first.
 pub fn fleet(depots: u64, vans: u64, serving_vans_in_four: u64) -> Plan {
@@ -203,6 +203,36 @@ fn depots_agree_when_a_commit_in_the_middle_of_a_chain_is_written_off_and_turns_
             then(world, 0.0, |it| (it.stop(0, Break::Reset), it.boot(1))).await;
             then(world, 10.0, |it| it.sync(2, 1)).await;
             then(world, 0.0, |it| it.boot(0)).await;
+        },
+    );
+}
+
+/// Steps come quicker than a server looks at its disk, and each rewrites every leaf.
+#[test]
+fn a_van_with_little_room_collects_between_steps() {
+    rehearse(
+        || fleet(1, 1, 4),
+        0..1,
+        "so it is collected first",
+        async |world, _| {
+            let rewrite = |it: &mut World, round: u8| {
+                let edit = |number: u64| {
+                    let mut random = Random::new(number);
+                    let noise = (0..50).flat_map(|_| random.bits().to_le_bytes());
+                    Edit::put(format!("{number:04}"), Vec::from_iter(noise.chain([round])))
+                };
+                it.save(0, "main", (0..3000).map(edit).collect()).unwrap();
+                it.work(0, Task::Commit);
+            };
+            then(world, 60.0, |it| rewrite(it, 0)).await;
+            let disk = world.borrow().machines[1].disk.clone();
+            disk.set_capacity(Some(disk.used_bytes() + (4 << 20)));
+            for round in 1..8 {
+                then(world, 1.5, |it| rewrite(it, round)).await;
+            }
+            then(world, 5.0, |_| ()).await;
+            assert!(world.borrow().machines.iter().all(|it| it.known.commits.len() == 9));
+            assert_eq!(trace::count("node: fails"), 0);
         },
     );
 }

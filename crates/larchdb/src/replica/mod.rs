@@ -30,7 +30,7 @@ pub use log::{CommitView, KeyHistory, KeyWrite, LogEntry};
 pub use mainline::Integrated;
 pub(crate) use mainline::{LARGEST_STEP, NEXT, current, first_step, next_step};
 pub use members::Member;
-pub(crate) use retention::{MIRRORED, days};
+pub(crate) use retention::{BYTES_PER_EDIT, MIRRORED, days};
 pub(crate) use revision::{base_for, retained};
 pub(crate) use settings::Policy;
 pub use settings::Settings;

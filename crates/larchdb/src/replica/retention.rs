@@ -15,7 +15,7 @@ use crate::{Error, Result};
 pub const MIRRORED: Table<(), KeptLedger> = Table::new("mirrored");
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
-const BYTES_PER_EDIT: u64 = 6000;
+pub const BYTES_PER_EDIT: u64 = 6000;
 /// A replica smaller than this keeps versions by age alone.
 const SMALL_VAN: u64 = 64 << 20;
 const SMALL_DEPOT: u64 = 1 << 30;

@@ -45,10 +45,11 @@ impl Drop for Emptied<'_> {
 impl Node {
     /// Downloads steps while it applies earlier ones. Returns when it must start again from what is stored.
     pub(super) async fn follow(&self) -> Result<()> {
-        let (queue, mut queued) = mpsc::channel(STEPS_AHEAD);
+        let (queue, mut queued): (Queue, _) = mpsc::channel(STEPS_AHEAD);
         let _emptied = Emptied(self);
         let applying = async {
             while let Some((step, parcel, fetch)) = queued.recv().await {
+                self.make_room_for(step.claim.edits).await?;
                 self.download_and_apply(step, parcel, fetch).await?;
                 self.unapplied.lock().pop_front();
                 self.wake();

@@ -6,6 +6,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Node;
 use crate::Result;
+use crate::replica::BYTES_PER_EDIT;
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 const COLLECT_AT_LEAST_EVERY: Duration = Duration::from_secs(6 * 3600);
@@ -36,6 +37,23 @@ impl Node {
                 (collected, unfreed, unfreed_at) = (Instant::now(), left, now);
             }
         }
+    }
+
+    /// Collects now if a step of `edits` might not fit. Steps can fill a disk faster than a collection beside them frees it.
+    pub(super) async fn make_room_for(&self, edits: u64) -> Result<()> {
+        let needed = edits.saturating_mul(BYTES_PER_EDIT);
+        if needed < LEAST_GARBAGE {
+            return Ok(());
+        }
+        self.work(move |node| {
+            let replica = &node.replica;
+            if replica.environment().disk.free_bytes(replica.dir())? < needed {
+                tracing::debug!(edits, "a step may not fit on the disk, so it is collected first");
+                replica.gc()?;
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// If it collects, returns by how much it failed to free as much as had been written.

@@ -24,13 +24,14 @@ impl Node {
         for depot in self.depots() {
             commits.extend(depot.state().merged_apart.iter().filter(|id| view.inbox.contains_key(id)));
         }
-        let backlog = commits.iter().map(|id| view.inbox[id].edits).fold(0, u64::saturating_add);
+        let backlog = view.edits_in(&commits);
         let pacing = self.pacing.lock();
         (backlog >= pacing.affordable()).then(|| Rejoin { commits, edits: pacing.next_step(backlog) })
     }
 
     pub(super) async fn rejoin(&self, Rejoin { commits, edits }: Rejoin) -> Result<usize> {
         tracing::debug!(edits, "commits that other depots merged apart are taken");
+        self.make_room_for(edits).await?;
         let merging = self.write(move |node| {
             node.merge_step(|session, mainline| {
                 Ok(first_step(Inbox::sort(session, mainline.ledger, Vec::from_iter(commits))?.ready, edits))

@@ -58,7 +58,7 @@ impl Node {
     /// Once mainline has the van's commits, following it costs nothing.
     async fn rest(&self, tended: &View) {
         let name = self.replica.name();
-        let edits = tended.inbox_of(name).map(|id| tended.inbox[&id].edits).fold(0, u64::saturating_add);
+        let edits = tended.edits_in(tended.inbox_of(name));
         let rest = REST_PER_EDIT.saturating_mul(edits.try_into().unwrap_or(u32::MAX)).min(LONGEST_REST);
         if !self.replica.is_depot() && rest >= LULL {
             let has_news = |view: &View| view.has_saves() || !view.inbox_of(name).eq(tended.inbox_of(name));

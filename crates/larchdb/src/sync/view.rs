@@ -1,5 +1,6 @@
 //! What a node's tasks need to know of the replica, read once for each change to it.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -104,6 +105,12 @@ impl View {
 
     pub fn has_saves(&self) -> bool {
         self.branch.is_some_and(|branch| branch.open_slot.is_some())
+    }
+
+    /// The edits of those of `commits` that are in the inbox.
+    pub fn edits_in(&self, commits: impl IntoIterator<Item: Borrow<CommitId>>) -> u64 {
+        let waiting = commits.into_iter().filter_map(|id| self.inbox.get(id.borrow()));
+        waiting.fold(0, |sum, commit| sum.saturating_add(commit.edits))
     }
 
     /// Whether the head vouches for the current mainline. The empty one needs no word.
