@@ -11,7 +11,7 @@ use crate::{Error, ErrorKind, Result};
 /// Tasks are retried within 20 seconds, so one that is still broken fails again well within this.
 const FAILING_FOR: Duration = Duration::from_secs(45);
 /// With less room than this, a night's work or a collection may not fit.
-const LEAST_FREE_BYTES: u64 = 128 << 20;
+pub const LEAST_FREE_BYTES: u64 = 128 << 20;
 
 /// What has gone wrong since the node started.
 #[derive(Default)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::Node;
+use super::health::LEAST_FREE_BYTES;
 use crate::Result;
 use crate::replica::BYTES_PER_EDIT;
 
@@ -47,7 +48,8 @@ impl Node {
         }
         self.work(move |node| {
             let replica = &node.replica;
-            if replica.environment().disk.free_bytes(replica.dir())? < needed {
+            if replica.environment().disk.free_bytes(replica.dir())?.saturating_sub(LEAST_FREE_BYTES) < needed
+            {
                 tracing::debug!(edits, "a step may not fit on the disk, so it is collected first");
                 replica.gc()?;
             }
