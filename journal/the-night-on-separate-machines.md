@@ -71,6 +71,20 @@ depot peaked at 380, 438, 526 and 646 MB, and was full in the fifth night. The n
 at what it held at rest: 416 MB with no old versions at all. That is the live data, the founding import, which by then shares almost no leaf with it, and the changes, which a depot keeps by design.
 The rest of the peak is what a depot writes between two collections.
 
+We took that for the end of it, and were wrong. Back on separate machines the series got through the night that had failed, and one depot filled its disk in the fifth. It had been
+paused the night before, had caught up just before that night ended, and so began with 7.0 of its 8 GB used. A collection started within 10 s, but it took 12 s beside the merging, which wrote
+faster than it freed. Run alone, it freed 2.9 GB in 5 s. So nothing was pinned this time: nothing made the writer wait for the collector.
+
+Now a step that might not fit waits for a collection, on depots and vans. With 600 MB for each depot, one run each:
+
+| | Fullest depot in each night, MB |
+|---|---|
+| Collect only beside the steps | 405, 527, full |
+| Wait if the step itself might not fit | 379, 526, 593, 587, 588, full |
+| **Wait if it might leave under 128 MiB** | 389, 446, 492, 496, 530, 546 |
+
+The middle rule let small steps hover at the brim, where arriving commits and the collector's own copies used up the rest.
+
 ## Left as it is
 
 - **Short nights.** A start and an end of 8 to 12 s do not shrink with more links. Three links gave 0.65 of the one-link night with 60 vans, and about 0.4 only on a whole day.
