@@ -87,8 +87,7 @@ not an error.
 - A cold open of 59 to 149 ms looked like a cost of size. It reads `head` and one log, and took 1.4 to 12 ms at 100 million
   keys. Twice, straight after an import of 8 GB, it took 46 and 66 ms. That delay was not traced.
 
-## What is left
+## What was left
 
-Cached reads are 1.7 times prolly-map, not twice, and 0.8 times on one thread at 10,000 keys. There Larch has more and
-smaller nodes on a path, finds each through the table, and copies the value, which prolly-map lends. On large data a node's
-fields and its bytes still lie in different pages.
+Cached reads were 1.7 times prolly-map, and 0.8 times on one thread at 10,000 keys. [Cached reads](cached-reads.md) goes on from
+there, and replaces the guide and the slot's address of the keys.

@@ -27,8 +27,8 @@ I tried to overlap some of them, twice each in one process, on the shared machin
 | Touch the whole node | 0.42, 0.52 |
 | Prefetch instructions on the whole node (needs `unsafe`) | 0.52, 0.60 |
 
-The noise is as large as the gaps between the best three. Inner nodes have since gained a small parsed form, and the
-store prefetches keys from its cache's table: see [Point reads](point-reads.md).
+The noise is as large as the gaps between the best three. Inner nodes have since gained a small parsed form, which
+also says what to prefetch: see [Point reads](point-reads.md) and [Cached reads](cached-reads.md).
 
 ## Who keeps a leaf alive
 
@@ -43,3 +43,7 @@ subtrees from each side. Opening it is one batched read and gives smaller ranges
 up to 32 are opened at once, depth first. Only the taller side is opened when heights differ. A subtree that straddles two
 ranges is read twice, but the total stays within a node of twice what the edits wrote, which is the old and new copy of
 each changed node. The counts are in [the manual](../docs/tree.md#what-an-edit-and-a-diff-touch).
+
+Two nodes are compared up to 32 entries at a time: first their offsets, then all those keys and payloads in two calls (777ee59).
+That did nothing for the reference records, and I nearly reverted it. With 8-byte keys and values, a diff of 1,000 edits to 2 million keys
+went from between 5.0 and 5.7 ms to between 2.0 and 2.4 (three alternating runs on a shared machine), so it stays.
