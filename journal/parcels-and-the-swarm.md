@@ -66,7 +66,7 @@ commit 5b89cbb, behind `LARCH_RIVAL`. Losses stalled for one round trip then; th
   lowers the measured rate, which would shrink it again.
 
 A piece is asked of a second peer only once it is 8 times later than that peer's usual answer, or 3 times if that
-peer is idle. With a neighbour that stalls, crawls at 20 kbit/s or alters pieces, a 16 s download stays under 19 s.
+peer is idle (and, since `three-long-links.md`, later than a lost packet explains). With a neighbour that stalls, crawls at 20 kbit/s or alters pieces, a 16 s download stays under 19 s.
 
 ## Real nights
 

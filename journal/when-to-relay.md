@@ -45,7 +45,7 @@ at 50 ms, 1.2 MB more at 600 ms, and 2.6 MB more at 600 ms with 1% loss. That is
 simulation 0.6% to 3% of a full one. On a lossy long link we chose to spend those bytes, since a wrong "no" costs a minute
 at a third of the speed.
 
-A trial holds each van to four pieces in flight, which cut the waste at 600 ms by a sixth. Remembering the verdict
+A trial held each van to four pieces in flight, which cut the waste at 600 ms by a sixth, and which `three-long-links.md` undid. Remembering the verdict
 across restarts would save the first trial, and is not done.
 
 ## A depot that stalls is not a shared radio

@@ -64,7 +64,7 @@ pub struct Pace {
     /// Since the link was warm. It remembers stalls from one lost packet to the next.
     lasting: Rate<64>,
     peak: f64,
-    first_arrival: Option<Instant>,
+    first_piece: Option<Instant>,
     last_arrival: Option<Instant>,
     delivered: usize,
     latency: Option<Duration>,
@@ -80,8 +80,10 @@ impl Pace {
         if self.is_warm(round_trip) {
             self.lasting.add(bytes as f64, took);
         }
-        self.first_arrival.get_or_insert(now);
         self.delivered = self.delivered.saturating_add(bytes);
+        if self.delivered >= PIECE {
+            self.first_piece.get_or_insert(now);
+        }
         if self.rate.rests_on(4, Duration::ZERO) {
             self.peak = self.peak.max(self.rate.per_second());
         }
@@ -92,7 +94,7 @@ impl Pace {
     /// Whether TCP has had time to find the link's rate.
     pub fn is_warm(&self, round_trip: Duration) -> bool {
         self.delivered > FIRST_WINDOW + PIECE / 2
-            || self.first_arrival.is_some_and(|at| at.elapsed() > round_trip * WARM_AFTER)
+            || self.first_piece.is_some_and(|at| at.elapsed() > round_trip * WARM_AFTER)
     }
 
     /// What is still to be asked for to take a usual link through TCP's slow start: about a round trip's worth.
