@@ -64,6 +64,20 @@ Uniform reads with `get`, which allocates. The ranges are of three alternating r
 
 The last gains little: its leaves have about 200 keys, too many for one byte to tell apart, so they are still searched by halves.
 
+## What it may have cost
+
+Reads and scans with a 256 MiB cache were no slower in three alternating runs. Saves at 5 million keys may be about a tenth slower.
+These are six runs of each build of `larch-bench replica`, taking turns:
+
+| | Before (2256c30) | After (4bb8b1b) |
+|---|---|---|
+| Save a day, scattered, ms | 49 (42 to 80) | 55 (46 to 85) |
+| Save a day, clustered, ms | 15.2 (12.8 to 17.9) | 17.4 (15.0 to 18.1) |
+| Single saves a second | 3,590 (2,870 to 3,760) | 3,270 (3,160 to 3,500) |
+
+The ranges overlap, and the cause was not traced. The suspects are the larger guide, which every new inner node builds, and that the cache no
+longer prefetches a node's keys for the writer. Building the guide at a node's first lookup, as tags are, is the thing to try.
+
 ## Wrong guesses
 
 - I expected the tags to speed up large trees, since a search reads 3 lines of a leaf and not 14. Lines are cheap; waits in a row are not.
