@@ -35,7 +35,7 @@ mod overview;
 mod own_step;
 mod pacing;
 pub(crate) mod packing;
-mod parcels;
+pub(crate) mod parcels;
 mod pass_on;
 mod peer;
 mod plan;

@@ -2,10 +2,16 @@
 
 use std::sync::Arc;
 
+use larch_store::Batch;
+use larch_tree::Difference;
+
+use super::rogue::forge;
 use super::support::*;
-use crate::replica::retained;
+use crate::history::{State, Update};
+use crate::replica::{current, retained};
 use crate::sync::Node;
-use crate::sync::sections::step_blocks;
+use crate::sync::parcels::{PACKED, Packed};
+use crate::sync::sections::{self, Section, step_blocks};
 use crate::sync::step::HEAD;
 use crate::{Edit, Replica};
 
@@ -67,4 +73,45 @@ fn not_if_its_parcel_is_damaged() {
         std::fs::write(path, bytes).unwrap();
     }
     assert!(!repacks_head(&van));
+}
+
+/// The depot signs these blocks as they are, so whatever it accepts must give its mainline at every other van.
+#[test]
+fn a_faulty_vans_idle_edits_and_odd_blocks_still_lead_to_mainline() {
+    let fleet = Fleet::with_keys(1_000);
+    let (faulty, reader) = (fleet.van("van-1"), fleet.van("van-2"));
+    let edit = |n: usize| {
+        let new = if n.is_multiple_of(3) { format!("new {}", n / 3) } else { format!("value {n}") };
+        Difference { key: key(n).into(), old: Some(format!("value {n}").into()), new: Some(new.into()) }
+    };
+    edit_all(&faulty, 10, "new");
+    let id = forge(&faulty, |session, held| {
+        let updates = (0..30).map(edit).map(|Difference { key, old, new }| Update {
+            key,
+            old: State::Settled(old),
+            new: State::Settled(new),
+        });
+        held.change = held.change.with(session, &Vec::from_iter(updates))?;
+        held.commit.summary.edits = 30;
+        Ok(())
+    });
+    let (node, session) = (Node::brief(&faulty, Arc::new(drop)).unwrap(), faulty.session().unwrap());
+    let base = current(&session).unwrap().mainline.version.contents;
+    // The encoder leaves out idle edits, so it is shown other old values, and the fast codec, which then spells the new ones.
+    let base = base.apply(&session, (0..30).map(|n| Ok(Edit::put(key(n), "")))).unwrap();
+    let blocks = (0..30).flat_map(|n| {
+        let changes = Box::new(std::iter::once(Ok(Difference { old: Some("".into()), ..edit(n) })));
+        let sections = [Section::between(&session, base, base), Section { base, changes }];
+        sections::blocks(&session, u64::MAX, sections)
+    });
+    let (parcel, mut batch) = (node.shelf.put(blocks).unwrap(), Batch::default());
+    PACKED.set(&mut batch, &id, &Packed { is_patched: true, parcel, made: faulty.now() });
+    session.commit(batch).unwrap();
+
+    fleet.sync(&faulty);
+    let signed = HEAD.get(&fleet.depot.session().unwrap(), &()).unwrap().unwrap().claim.parcel.unwrap();
+    assert!(signed.bytes > parcel.bytes, "the depot encoded the step itself");
+    fleet.sync(&reader);
+    assert_eq!(main_of(&reader).root(), main_of(&fleet.depot).root());
+    assert_eq!(text(&main_of(&reader), &key(3)).unwrap(), "new 1");
 }
