@@ -107,8 +107,22 @@ socket2 0.6.7, rustls 0.23.49, zstd 1.6.0's header and crossbeam-epoch 0.9.21.
 `fsync(2)` promises a write's error only to descriptors that were open then, and the shelf syncs arriving pieces through a new one.
 That was left, since every piece is hashed when it is read, and fetched again if it is wrong.
 
+## Collecting before a step
+
+The collection that makes room for a large step could itself stop the step. Each case has a test that failed first.
+
+| Fault | Fix |
+|---|---|
+| A collection fails at any damaged node, even in a branch that no step reads. The step failed with it, so a lone depot never merged again | The failure is reported, and the step is tried |
+| After a failover, a van's next step starts at an earlier mainline. The collection dropped that one, and the sync failed | A van collects only before a step from its current mainline, or from the one that it has just reached |
+
+We also suspected the blocks that a depot takes from a lone commit and signs as a step. They are safe: the depot has decoded them against the same base,
+their keys ascend across blocks, and no block depends on another. A test sends idle edits, one in each block. A van that wrongly trusts its own base gets an error from the encoder.
+
 ## Not fixed
 
+- Every edit of a step is priced at 6,000 bytes, so a bulk load collects first on almost any disk, even if there is nothing to free.
+- A depot passes on a lone commit's blocks however wastefully a faulty van encoded them.
 - No quotas: a member can fill a disk with valid commits, or an inbox with commits that wait for ever.
 - A van that names a mainline and falls silent still holds up another van that has no depot in reach.
 - A depot's collection still reads every commit's record, while it holds the lock that merges of branches need. A key's

@@ -48,9 +48,14 @@ impl Node {
         let (queue, mut queued): (Queue, _) = mpsc::channel(STEPS_AHEAD);
         let _emptied = Emptied(self);
         let applying = async {
+            let mut reached = None;
             while let Some((step, parcel, fetch)) = queued.recv().await {
-                self.make_room_for(step.claim.edits).await?;
+                // A collection may drop any other mainline, such as the one where another depot's chain starts.
+                if [reached, Some(self.view().mainline)].contains(&Some(step.claim.from)) {
+                    self.make_room_for(step.claim.edits).await;
+                }
                 self.download_and_apply(step, parcel, fetch).await?;
+                reached = Some(step.claim.to);
                 self.unapplied.lock().pop_front();
                 self.wake();
             }

@@ -41,12 +41,12 @@ impl Node {
     }
 
     /// Collects now if a step of `edits` might not fit. Steps can fill a disk faster than a collection beside them frees it.
-    pub(super) async fn make_room_for(&self, edits: u64) -> Result<()> {
+    pub(super) async fn make_room_for(&self, edits: u64) {
         let needed = edits.saturating_mul(BYTES_PER_EDIT);
         if needed < LEAST_GARBAGE {
-            return Ok(());
+            return;
         }
-        self.work(move |node| {
+        let collecting = self.work(move |node| {
             let replica = &node.replica;
             if replica.environment().disk.free_bytes(replica.dir())?.saturating_sub(LEAST_FREE_BYTES) < needed
             {
@@ -54,8 +54,11 @@ impl Node {
                 replica.gc()?;
             }
             Ok(())
-        })
-        .await
+        });
+        // The step may well fit, and damage that stops a collection may lie where no step reads.
+        if let Err(error) = collecting.await {
+            self.report_failure("making room", &error);
+        }
     }
 
     /// If it collects, returns by how much it failed to free as much as had been written.

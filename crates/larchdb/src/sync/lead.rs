@@ -48,7 +48,7 @@ impl Node {
                 Turn::Rejoin(step) => self.rejoin(step).await?,
                 Turn::Lead => {
                     let wanted = self.pacing.lock().next_step(backlog(&view));
-                    self.make_room_for(wanted.min(backlog(&view))).await?;
+                    self.make_room_for(wanted.min(backlog(&view))).await;
                     self.write(move |node| node.merge_step(|session, old| next_step(session, old, wanted)))
                         .await?
                 }

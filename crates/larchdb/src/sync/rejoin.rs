@@ -31,7 +31,7 @@ impl Node {
 
     pub(super) async fn rejoin(&self, Rejoin { commits, edits }: Rejoin) -> Result<usize> {
         tracing::debug!(edits, "commits that other depots merged apart are taken");
-        self.make_room_for(edits).await?;
+        self.make_room_for(edits).await;
         let merging = self.write(move |node| {
             node.merge_step(|session, mainline| {
                 Ok(first_step(Inbox::sort(session, mainline.ledger, Vec::from_iter(commits))?.ready, edits))

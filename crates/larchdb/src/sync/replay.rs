@@ -107,7 +107,7 @@ impl Node {
     pub(super) async fn replay(&self, Replay { from, to, commits, .. }: Replay) -> Result<usize> {
         let planned = commits.len();
         tracing::debug!(?from, ?to, "another depot's step is replayed");
-        self.make_room_for(self.view().edits_in(&commits)).await?;
+        self.make_room_for(self.view().edits_in(&commits)).await;
         let (merged, reached) = self
             .write(move |node| {
                 let merged = node.merge_step(|session, mainline| {
