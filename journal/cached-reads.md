@@ -75,7 +75,9 @@ These are six runs of each build of `larch-bench replica`, taking turns:
 | Save a day, clustered, ms | 15.2 (12.8 to 17.9) | 17.4 (15.0 to 18.1) |
 | Single saves a second | 3,590 (2,870 to 3,760) | 3,270 (3,160 to 3,500) |
 
-The ranges overlap, and the cause was not traced. The suspects are the larger guide, which every new inner node builds, and that the cache no
+Five alternating runs on an idle machine, at 4067433, said the same: a scattered day went from 86 ms (83 to 91) to 91 (79 to 117), and single saves from
+2,770 a second (2,480 to 3,050) to 2,560 (2,340 to 2,730). That puts single saves just under twice DoltLite's, where they had been just over. We kept the
+trade, for reads that are 1.5 times as fast. The cause was not traced. The suspects are the larger guide, which every new inner node builds, and that the cache no
 longer prefetches a node's keys for the writer. Building the guide at a node's first lookup, as tags are, is the thing to try.
 
 ## Wrong guesses

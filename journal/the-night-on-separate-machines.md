@@ -85,9 +85,29 @@ Now a step that might not fit waits for a collection, on depots and vans. With 6
 
 The middle rule let small steps hover at the brim, where arriving commits and the collector's own copies used up the rest.
 
+## The fault nights
+
+99th percentile, one run each, with 8 depots. The first series is from before vans left a slow depot and depots rejoined in steps.
+
+| Fault | 800 vans × 250 edits, 0d0577b | 100 × 10,000, 9bb1427 without the changes just before it | 30 × 33,333, 4067433 |
+|---|--:|--:|--:|
+| None | 25 s, with no saves or `gc`, at ce93613 | 80 s | 75 s |
+| The leader loses power | 40 s | 82 s | 81 s |
+| The sites split | 91 s | 85 s | 94 s |
+| The leader pauses, and a disk is slow | 101 s | 81 s | 85 s |
+| A tenth of the vans lose power | 44 s | 105 s; **failed**, on the full disk above | 94 s |
+| A depot is destroyed and replaced | 45 s | not run | 80 s; **failed**, see below |
+
+The last series has the same day, disks and faults as the one before it, and fewer vans because no more machines could be had. Its fifth night began with the same depot
+at 6.3 GB, and it peaked at 7.2.
+
+Its sixth night failed on our own mistake. Every van had the day, but the runner stopped the founder 12 s after its vans had left, while the replacement was still cloning from it: a clone's
+bytes do not cross the runner's links, so it took the depot for idle. The clone was left unfinished, and refused reads as it should. We ran that fault again with depots that stay 100 s,
+on the next fleet, and it passed. That night had no saves and no `gc`, so it was less strict. Serving a clone is not cheap: the busiest depot spent 275 s of processor that night, against under 100 in the others.
+
 ## Left as it is
 
-- **Short nights.** A start and an end of 8 to 12 s do not shrink with more links. Three links gave 0.65 of the one-link night with 60 vans, and about 0.4 only on a whole day.
+- **Short nights.** A start and an end of 8 to 12 s do not shrink with more links. Three links gave 0.65 of the one-link night with 60 vans, 0.48 with a day of 3 million edits, and about 0.4 only on a whole day.
 - **Three links with 800 vans** would need 800 machines of four cores.
 
 For slow depots and the end of a split, see `slow-depots-and-splits.md`.
