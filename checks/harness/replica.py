@@ -29,6 +29,8 @@ ERRORS = {
     9: "disk",
 }
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("LARCH_")}
+# Unbuffered, Python drops the rest of a long line when a pause interrupts the write.
+ENVIRONMENT.pop("PYTHONUNBUFFERED", None)
 ENVIRONMENT |= {"RAYON_NUM_THREADS": "4", "TOKIO_WORKER_THREADS": "4"}
 
 Process = subprocess.Popen[bytes]
