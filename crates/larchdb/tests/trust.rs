@@ -130,3 +130,18 @@ fn a_lost_van_must_be_revoked_before_its_name_is_invited_again() {
     let (invitation, dir) = (fleet.depot.invite("van-1", Role::Van).unwrap(), fleet.dir.path().join("new"));
     Replica::clone_from(&fleet.served.address, dir, &invitation, CloneOptions::default()).unwrap();
 }
+
+#[test]
+fn a_finished_clone_can_be_run_again_but_not_with_another_invitation() {
+    let fleet = Fleet::with_keys(1);
+    let dir = fleet.dir.path().join("van");
+    let clone =
+        |invitation| Replica::clone_from(&fleet.served.address, &dir, invitation, CloneOptions::default());
+    let first = fleet.depot.invite("van-1", Role::Van).unwrap();
+    home(&clone(&first).unwrap()).put("saved", "since").unwrap();
+    assert_eq!(home(&clone(&first).unwrap()).snapshot().unwrap().get("saved").unwrap().unwrap(), "since");
+
+    fleet.depot.revoke("van-1").unwrap();
+    let second = fleet.depot.invite("van-1", Role::Van).unwrap();
+    assert_eq!(clone(&second).unwrap_err().kind(), larchdb::ErrorKind::Invalid);
+}
