@@ -174,7 +174,7 @@ nothing. The cause was not established. `--judge` finds no breach in their parti
 comparisons, and `steps` had not reached its count of bytes.
 
 So `steps` has given 1.440 and 1.397 before the fixes, and 1.128 in one run after them. The four commits were not
-measured apart here. [The manual](../docs/promises.md#results) has the counts for `c700dd5`.
+measured apart here.
 
 ## Were the tests changed since `6114644` as strict?
 
@@ -195,3 +195,33 @@ No test that existed then was removed or ignored.
 | Simulator: the workload | Wider: slow machines, unanswered dials and bundles. In a third of seeds, bundles replace some crew work | Unchanged |
 | `steps`: `snapshot("main")` | The check was wrong, as [Python](../docs/python.md) shows | Unchanged |
 | `steps`: the calm van | The check was wrong. With no fault the two vans now differ by under 1% | Unchanged |
+
+## The whole check, on `4067433` and `37ecd70`
+
+Every scenario ran once on each, side by side, with `--seed 4709 --seconds 120`. None was skipped.
+
+| Scenario | `4067433` | `37ecd70` |
+|---|---|---|
+| `transfers` | **breached**: 2 of 17 clones never succeeded | kept |
+| `steps` | **breached**, by the harness | kept: 1.152 times the bytes, over eight waves |
+| `cuts` | kept: 1.096 for a sync, 1.130 for a clone | kept: 1.090 and 1.088 |
+| `fleet`, `failover`, `full-disk`, `power`, `rot`, `merges`, `restores`, `manual` | kept | kept |
+| 20,000 simulator seeds, from 200,000 | no failure | no failure |
+
+[The manual](../docs/promises.md#results) has the counts for `37ecd70`.
+
+**`transfers`: a fault in Larch.** A clone that was killed just after its last commit refused every retry with "there is
+already a store", 1,402 times between the two. No data was lost. Since `37ecd70` a finished clone keeps a digest of its
+invitation, and succeeds if it is run again with that one.
+
+The second run is little evidence for that fix: the seed does not fix timing, and no retry in its record was quick enough
+to have met a finished clone. So 100 small clones were each sent a kill near their end. It stopped 40 before the last
+commit and 9 after it, and the rest had exited. All 100 retries succeeded and read the right value. A retry also kept a
+later save, and worked after `gc` and beside `serve`. Another invitation was refused and stayed unspent.
+A retry calls no depot, so it succeeds on a revoked van too. A clone that an earlier build finished has no digest, and is still refused.
+
+**`steps`: a fault in the harness.** `PYTHONUNBUFFERED=1` was set where the check ran. Unbuffered, Python drops the rest of a
+line when a pause interrupts its write, so `python_client.py` sent a scan that was no JSON. Without Larch, a line of 4 MB
+that is paused half way arrives cut short with that variable, and whole without it. `f9115da` removes it from the environment of
+the harness's children. The check is as strict as it was: no rule, limit, fault or workload changed, the client still
+flushes every answer, and a garbled line still fails the run.

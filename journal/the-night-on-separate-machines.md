@@ -103,7 +103,10 @@ at 6.3 GB, and it peaked at 7.2.
 
 Its sixth night failed on our own mistake. Every van had the day, but the runner stopped the founder 12 s after its vans had left, while the replacement was still cloning from it: a clone's
 bytes do not cross the runner's links, so it took the depot for idle. The clone was left unfinished, and refused reads as it should. We ran that fault again with depots that stay 100 s,
-on the next fleet, and it passed. That night had no saves and no `gc`, so it was less strict. Serving a clone is not cheap: the busiest depot spent 275 s of processor that night, against under 100 in the others.
+on the next fleet, and it passed. That night had no saves and no `gc`, so it was less strict.
+On one machine, at 37ecd70, the fault then passed its one run with 84 saves and 29 runs of `gc`, one of which ended on the founder during the 5 s clone
+(`larch-fleet --vans 12 --depots 3 --keys 5000000 --edits 10000 --round-trip 50..600 --congestion steady --save-every 5 --save-for 30 --gc-every 15 --faults replace-depot --fault-at 3 --fault-for 5`).
+Serving a clone is not cheap: the busiest depot spent 275 s of processor that night, against under 100 in the others.
 
 ## Left as it is
 
