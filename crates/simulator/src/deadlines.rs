@@ -39,6 +39,14 @@ async fn night(world: &Shared) -> u64 {
     started.elapsed().as_secs()
 }
 
+/// Waits until both ends have seen it.
+async fn until_a_link_opens(world: &Shared) {
+    let connected = trace::count("node: connects");
+    while trace::count("node: connects") < connected + 2 {
+        then(world, 0.1, |_| ()).await;
+    }
+}
+
 #[test]
 fn vans_leave_a_depot_that_is_slow() {
     rehearse(two_depots, 0..8, "a van moves to a better depot", async |world, _| {
@@ -82,10 +90,7 @@ fn depots_do_not_wait_for_each_other_after_a_split() {
             for (depot, key) in [(0, "one"), (1, "two"), (1, "three")] {
                 then(world, 0.0, |it| it.commit(depot, key, "value")).await;
             }
-            let connected = trace::count("node: connects");
-            while trace::count("node: connects") < connected + 2 {
-                then(world, 0.1, |_| ()).await;
-            }
+            until_a_link_opens(world).await;
             // Up to eight round trips of 600 ms.
             then(world, 5.0, |_| ()).await;
             assert!(world.borrow().machines.iter().all(|it| it.known.commits.len() == 4));
@@ -112,10 +117,7 @@ fn depots_rejoin_in_steps_of_their_own() {
                 })
                 .await;
             }
-            let connected = trace::count("node: connects");
-            while trace::count("node: connects") < connected + 2 {
-                then(world, 0.1, |_| ()).await;
-            }
+            until_a_link_opens(world).await;
             then(world, 0.5 * variation as f64, |_| ()).await;
             let fault = FAULTS[variation as usize % FAULTS.len()];
             then(world, 15.0, |it| fault.map(|fault| it.inflict(fault))).await;

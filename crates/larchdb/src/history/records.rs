@@ -30,7 +30,7 @@ macro_rules! plain_record {
 }
 pub(crate) use plain_record;
 
-plain_record!((), u64, CommitId, MainlineId);
+plain_record!((), u64, Hash, CommitId, MainlineId);
 
 /// What follows a table's prefix in a record's name.
 pub trait Key: Sized {

@@ -15,7 +15,7 @@ use crate::bundle::Seed;
 use crate::encoding::digest;
 use crate::history::{CommitId, Mainline, Table, Version, plain_record, tables};
 use crate::replica::{IDENTITY, current};
-use crate::{Environment, Error, Replica, Result, names};
+use crate::{Environment, Error, Hash, Replica, Result, names};
 
 const JOINING: Table<(), Joining> = Table::new("joining");
 /// A mainline of this fleet to start from.
@@ -23,7 +23,7 @@ const SEED: &[u8] = b"seed";
 /// Contents that no depot vouches for. They only save fetching the keys that mainline has too.
 const LIKENESS: &[u8] = b"likeness";
 /// A digest of the invitation that a finished clone used.
-const JOINED_WITH: &[u8] = b"joined-with";
+const JOINED_WITH: Table<(), Hash> = Table::new("joined-with");
 plain_record!(Joining);
 
 /// The key is stored before the invitation is spent on it, so a clone can always resume.
@@ -59,15 +59,13 @@ pub async fn clone_over(
         .try_lock("clone")?
         .ok_or_else(|| Error::Invalid(format!("{} is being cloned already", dir.display())))?;
     let session = store.session()?;
-    let joined_with = digest("larch joined with", &invitation.secret).0;
+    let joined_with = digest("larch joined with", &invitation.secret);
     if let Some(identity) = IDENTITY.get(&session, &())? {
         // A clone that was killed just as it finished is run again like any other.
-        return match session.get(JOINED_WITH)? {
-            Some(record) if *record.data == joined_with => {
-                Ok(Replica::assemble(environment, dir, store, identity))
-            }
-            _ => Err(larch_store::Error::Exists(dir.into()).into()),
-        };
+        if JOINED_WITH.get(&session, &())? == Some(joined_with) {
+            return Ok(Replica::assemble(environment, dir, store, identity));
+        }
+        return Err(larch_store::Error::Exists(dir.into()).into());
     }
     // Before any link is opened, because it may take long.
     if let Some(bundle) = bundle
@@ -119,7 +117,7 @@ pub async fn clone_over(
     }
     JOINING.remove(&mut batch, &());
     batch.remove(LIKENESS);
-    batch.set(JOINED_WITH, Record { data: joined_with.to_vec().into(), ..Record::default() });
+    JOINED_WITH.set(&mut batch, &(), &joined_with);
     replica.declare_ready(&session, &mut batch)?;
     session.commit(batch)?;
     Ok(replica)

@@ -11,7 +11,7 @@ use crate::{Error, ErrorKind, Result};
 /// Tasks are retried within 20 seconds, so one that is still broken fails again well within this.
 const FAILING_FOR: Duration = Duration::from_secs(45);
 /// With less room than this, a night's work or a collection may not fit.
-pub const LEAST_FREE_BYTES: u64 = 128 << 20;
+const LEAST_FREE_BYTES: u64 = 128 << 20;
 
 /// What has gone wrong since the node started.
 #[derive(Default)]
@@ -79,15 +79,21 @@ impl Troubles {
 const PEERS_WORK: [&str; 3] = ["admitting a peer", "fetching a commit", "comparing mainlines"];
 
 impl Node {
+    /// Whether the disk would be full, or nearly, with `bytes` more on it.
+    pub(super) fn lacks_room_for(&self, bytes: u64) -> Result<bool> {
+        let free_bytes = self.replica.environment().disk.free_bytes(self.replica.dir())?;
+        Ok(free_bytes < LEAST_FREE_BYTES.saturating_add(bytes))
+    }
+
     /// How this node is faring. It is cheap enough to ask often.
     pub fn health(&self) -> Result<Health> {
-        let free_bytes = self.replica.environment().disk.free_bytes(self.replica.dir())?;
+        let is_disk_full = self.lacks_room_for(0)?;
         self.replica.session()?;
         let troubles = self.troubles.lock();
         Ok(Health {
             failures: troubles.by_task.values().cloned().collect(),
             damaged_nodes: troubles.damaged_nodes,
-            is_disk_full: free_bytes < LEAST_FREE_BYTES,
+            is_disk_full,
         })
     }
 }

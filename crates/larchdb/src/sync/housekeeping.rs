@@ -5,7 +5,6 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::Node;
-use super::health::LEAST_FREE_BYTES;
 use crate::Result;
 use crate::replica::BYTES_PER_EDIT;
 
@@ -47,11 +46,9 @@ impl Node {
             return;
         }
         let collecting = self.work(move |node| {
-            let replica = &node.replica;
-            if replica.environment().disk.free_bytes(replica.dir())?.saturating_sub(LEAST_FREE_BYTES) < needed
-            {
+            if node.lacks_room_for(needed)? {
                 tracing::debug!(edits, "a step may not fit on the disk, so it is collected first");
-                replica.gc()?;
+                node.replica.gc()?;
             }
             Ok(())
         });

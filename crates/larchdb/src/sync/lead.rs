@@ -43,12 +43,13 @@ impl Node {
             self.until(None, |view| (!view.inbox.is_empty()).then_some(())).await;
             let turn = self.wait_for_turn().await;
             let view = self.view();
+            let backlog = backlog(&view);
             let merged = match turn {
                 Turn::Replay(step) => self.replay(step).await?,
                 Turn::Rejoin(step) => self.rejoin(step).await?,
                 Turn::Lead => {
-                    let wanted = self.pacing.lock().next_step(backlog(&view));
-                    self.make_room_for(wanted.min(backlog(&view))).await;
+                    let wanted = self.pacing.lock().next_step(backlog);
+                    self.make_room_for(wanted.min(backlog)).await;
                     self.write(move |node| node.merge_step(|session, old| next_step(session, old, wanted)))
                         .await?
                 }
@@ -58,7 +59,7 @@ impl Node {
                 let is_same =
                     |now: &View| now.mainline == view.mainline && now.inbox.keys().eq(view.inbox.keys());
                 self.until(None, |now| (!is_same(now)).then_some(())).await;
-            } else if backlog(&view) < SMALLEST_STEP {
+            } else if backlog < SMALLEST_STEP {
                 self.pacing.lock().small_steps.spend();
             }
         }
