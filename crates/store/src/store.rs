@@ -121,7 +121,7 @@ impl Store {
 
     /// Takes the lock of that name if it is free.
     pub fn try_lock(&self, name: &str) -> Result<Option<Guard>> {
-        self.named_lock(name)?.try_lock()
+        self.named_lock(name)?.try_lock()?.map(|guard| self.core.log.settle().map(|()| guard)).transpose()
     }
 
     fn named_lock(&self, name: &str) -> Result<FairLock> {

@@ -30,7 +30,10 @@ struct Queue {
 
 impl SaveQueues {
     pub fn save(&self, branch: &Branch, sorted: Vec<Edit>) -> Result<Snapshot> {
-        branch.replica.check_outside_transaction(&branch.name)?;
+        // In the queue it would wait for another thread's lock, where no deadlock could be seen.
+        if branch.replica.is_in_transaction() {
+            return branch.update(|edit| edit.write(sorted.into_iter().map(Ok)));
+        }
         let (done, outcome) = mpsc::channel();
         let mut waiting = self.waiting.lock();
         waiting.entry(branch.name.clone()).or_default().saves.push(Queued {

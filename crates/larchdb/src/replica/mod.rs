@@ -4,6 +4,7 @@ mod branch;
 mod cursor;
 mod group;
 mod head_edit;
+mod locks;
 mod log;
 mod mainline;
 mod members;

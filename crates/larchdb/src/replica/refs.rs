@@ -1,6 +1,6 @@
 //! Making, listing and deleting branches and tags.
 
-use larch_store::{Batch, Guard};
+use larch_store::Batch;
 
 use super::{Branch, HeadEdit, Replica, Snapshot, undo};
 use crate::history::{BranchHead, Table, tables};
@@ -53,16 +53,6 @@ impl Replica {
         }
         tables::TAGS.remove(&mut batch, &name);
         Ok(session.commit(batch)?)
-    }
-
-    pub(super) fn lock_branch(&self, name: &str) -> Result<Guard> {
-        self.check_outside_transaction(name)?;
-        Ok(self.store().lock(&format!("branch/{name}"))?)
-    }
-
-    /// Held while a head takes on commits that are stored already, and while old commits are dropped.
-    pub(crate) fn lock_commits(&self) -> Result<Guard> {
-        Ok(self.store().lock("commits")?)
     }
 
     /// The version at `revision`, with its saves sealed if it is a branch.

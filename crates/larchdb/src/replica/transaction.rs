@@ -1,47 +1,13 @@
 //! Several reads and writes as one save.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use bytes::Bytes;
 use larch_tree::Edit;
 
-use super::{Branch, Replica, Snapshot};
+use super::locks::InTransaction;
+use super::{Branch, Snapshot};
 use crate::{Error, Result};
-
-thread_local! {
-    /// The replica and branch of each transaction that this thread is inside, innermost last.
-    static INSIDE: RefCell<Vec<(PathBuf, String)>> = const { RefCell::new(Vec::new()) };
-}
-
-/// An entry in [`INSIDE`], which goes after a panic too.
-struct Inside;
-
-impl Inside {
-    fn enter(branch: &Branch) -> Inside {
-        INSIDE.with_borrow_mut(|all| all.push((branch.replica.0.dir.clone(), branch.name.clone())));
-        Inside
-    }
-}
-
-impl Drop for Inside {
-    fn drop(&mut self) {
-        INSIDE.with_borrow_mut(Vec::pop);
-    }
-}
-
-impl Replica {
-    /// Fails if this thread would wait for a lock that its own transaction holds.
-    pub(super) fn check_outside_transaction(&self, branch: &str) -> Result<()> {
-        if INSIDE.with_borrow(|all| all.iter().any(|(dir, name)| *dir == self.0.dir && name == branch)) {
-            return Err(Error::Invalid(format!(
-                "this thread is in a transaction on {branch}; write through the transaction, or after it"
-            )));
-        }
-        Ok(())
-    }
-}
 
 /// The reads and writes of one call to [`Branch::transaction`].
 pub struct Transaction {
@@ -51,7 +17,7 @@ pub struct Transaction {
 
 impl Branch {
     /// Runs `work` while no one else can write the branch, and saves its writes together if it succeeds.
-    /// Readers do not wait. Inside `work`, writing this branch any other way is an error.
+    /// Readers do not wait. Inside `work`, writing this branch any other way is an error, and so is a sync.
     ///
     /// ```
     /// # let dir = tempfile::tempdir()?;
@@ -73,7 +39,7 @@ impl Branch {
         let mut edit = self.begin()?;
         let start = Snapshot::new(edit.session.clone(), edit.head.clone());
         let mut transaction = Transaction { start, writes: BTreeMap::new() };
-        let inside = Inside::enter(self);
+        let inside = InTransaction::enter(&self.replica, &self.name);
         work(&mut transaction)?;
         drop(inside);
         let edits = transaction.writes.into_iter().map(|(key, value)| Ok(Edit { key, value }));

@@ -91,6 +91,7 @@ impl Node {
 
     /// A node for one [`exchange`](Node::exchange).
     pub fn brief(replica: &Replica, observer: Observer) -> Result<Node> {
+        replica.require_no_transaction("exchange work with other replicas")?;
         Node::build(replica, observer, true)
     }
 
