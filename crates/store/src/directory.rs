@@ -12,7 +12,7 @@ use crate::segment::SegmentId;
 use crate::{Access, Disk, DiskFile, Error, Result};
 
 const MAGIC: [u8; 8] = *b"larchdb\n";
-const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 /// Each copy of a small file's contents has a sector to itself.
 const COPY_BYTES: usize = 4096;
 
@@ -86,20 +86,26 @@ impl Directory {
 
     /// Reads a small file, if it is there. Of its sound copies, the greatest counts.
     pub fn load<T: DeserializeOwned + Ord>(&self, name: &str) -> Result<Option<T>> {
+        Ok(self.load_with_format(name)?.map(|(value, _)| value))
+    }
+
+    /// As [`Directory::load`], with the oldest format that a copy has.
+    pub fn load_with_format<T: DeserializeOwned + Ord>(&self, name: &str) -> Result<Option<(T, u32)>> {
         let corrupt = || self.corrupt(name, "bad checksum");
         let bytes = match self.disk.read(&self.path(name), 2 * COPY_BYTES as u64) {
             Err(error) if error.kind() == ErrorKind::FileTooLarge => return Err(corrupt()),
             outcome => unless_missing(outcome)?,
         };
         let Some(bytes) = bytes else { return Ok(None) };
-        let mut greatest = None;
+        let (mut greatest, mut oldest) = (None, FORMAT);
         for (format, payload) in bytes.chunks(COPY_BYTES).filter_map(decode) {
-            if format != FORMAT {
+            if format > FORMAT {
                 return Err(Error::NewerFormat(format));
             }
+            oldest = oldest.min(format);
             greatest = greatest.max(postcard::from_bytes(payload).ok());
         }
-        greatest.map(Some).ok_or_else(corrupt)
+        greatest.map(|value| Some((value, oldest))).ok_or_else(corrupt)
     }
 
     pub fn new(disk: Arc<dyn Disk>, root: &Path) -> Directory {

@@ -35,6 +35,9 @@ pub enum Error {
     /// A later release wrote the store.
     #[error("the store has format {0}, which is newer than this program: upgrade Larch")]
     NewerFormat(u32),
+    /// The store has an older format, and cannot be upgraded under a process that expects that.
+    #[error("{0} must be upgraded, but an older Larch has it open: stop that program, then try again")]
+    UpgradeBlocked(PathBuf),
     /// One of the store's own files is damaged.
     #[error("{path} is damaged ({reason}): if reopening does not help, restore a copy or clone again")]
     Corrupt {

@@ -46,7 +46,7 @@ mod usage;
 mod walk;
 
 pub use collect::Collected;
-pub use disk::{Access, Disk, DiskFile, Lock, MemoryDisk, OsDisk, SharedWords};
+pub use disk::{Access, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, SharedWords};
 pub use error::{Error, Result};
 pub use options::Options;
 pub use processes::Guard;

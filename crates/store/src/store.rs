@@ -12,7 +12,7 @@ use crate::log::{HEAD, Log, create_first};
 use crate::processes::{FairLock, NamedLocks, Pins};
 use crate::reserve::Reserve;
 use crate::segment::{Bulk, Segments};
-use crate::{Access, Disk, Error, Guard, Lock, Options, Result, Session};
+use crate::{Access, Disk, Error, FileId, Guard, Lock, Options, Result, Session};
 
 /// Durable nodes and records in one directory. Clones share everything.
 ///
@@ -126,6 +126,12 @@ impl Store {
 
     fn named_lock(&self, name: &str) -> Result<FairLock> {
         self.core.named_locks.get(&self.core.log.directory, &self.core.log.shared, name)
+    }
+
+    /// The identity of the store's directory, which a copy of it does not share.
+    pub fn directory_id(&self) -> Result<FileId> {
+        let directory = &self.core.log.directory;
+        Ok(directory.disk.identity(&directory.root)?)
     }
 
     /// Empties the caches. A long-lived process calls this when it falls idle.

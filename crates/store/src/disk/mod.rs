@@ -32,6 +32,17 @@ pub enum Lock {
     Exclusive,
 }
 
+/// What tells a file or a directory from a copy of it, and from another that has taken its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct FileId {
+    /// The file system. Its number may change each time that it is mounted.
+    pub device: u64,
+    /// The number within the file system, which may be used again once the file is removed and closed.
+    pub inode: u64,
+    /// When it was created, in seconds and nanoseconds since 1970, if the file system records that.
+    pub born: Option<(i64, u32)>,
+}
+
 /// A file system. Whatever it creates is private to the user.
 ///
 /// Creating, linking, renaming or removing a file is durable only after [`Disk::sync_dir`].
@@ -44,6 +55,8 @@ pub trait Disk: Send + Sync {
     fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
     /// The length of a file, or `NotFound`.
     fn file_len(&self, path: &Path) -> io::Result<u64>;
+    /// Which file or directory has this name now, or `NotFound`.
+    fn identity(&self, path: &Path) -> io::Result<FileId>;
     /// Renames a file atomically, replacing `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Gives a file a second name.

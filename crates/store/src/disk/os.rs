@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 
 use memmap2::MmapRaw;
 
-use super::{Access, Disk, DiskFile, Lock, SharedWords};
+use super::{Access, Disk, DiskFile, FileId, Lock, SharedWords};
 
 /// The real file system.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,6 +43,13 @@ impl Disk for OsDisk {
 
     fn file_len(&self, path: &Path) -> io::Result<u64> {
         Ok(fs::metadata(path)?.len())
+    }
+
+    fn identity(&self, path: &Path) -> io::Result<FileId> {
+        let status = fs::metadata(path)?;
+        let born = status.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+        let born = born.map(|born| (born.as_secs() as i64, born.subsec_nanos()));
+        Ok(FileId { device: status.dev(), inode: status.ino(), born })
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

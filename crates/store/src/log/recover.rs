@@ -6,12 +6,12 @@ use parking_lot::{Condvar, Mutex};
 
 use super::append::{Appender, write_zeros};
 use super::frame::Survey;
-use super::rotate::{read_head, write_head};
+use super::rotate::{HEAD, read_head, write_head};
 use super::{Log, Tail};
-use crate::directory::{Directory, RUN, read_range};
+use crate::directory::{Directory, FORMAT, RUN, read_range};
 use crate::processes::{FairLock, Pinned, Pins, Shared, Word};
 use crate::reserve::Reserve;
-use crate::{Options, Result};
+use crate::{Error, Options, Result};
 
 impl Log {
     pub fn open(directory: Directory, options: Options) -> Result<Log> {
@@ -25,6 +25,12 @@ impl Log {
         let entering = door.lock()?;
         // A process claims its slot only once the shared words are right, so they are if any slot is held.
         let is_first = Pinned::read(&directory)?.processes == 0;
+        if let Some((start, ..FORMAT)) = directory.load_with_format(HEAD)? {
+            if !is_first {
+                return Err(Error::UpgradeBlocked(directory.root));
+            }
+            write_head(&directory, start)?;
+        }
         let recovered = is_first.then(|| recover(&directory, &options, &shared)).transpose()?;
         let pins = reserve.for_opening(|| Pins::claim(&directory))?;
         drop(entering);

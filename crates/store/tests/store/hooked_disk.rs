@@ -4,7 +4,7 @@ use std::io::Result;
 use std::path::Path;
 use std::sync::Arc;
 
-use larch_store::{Access, Disk, DiskFile, Lock, MemoryDisk, SharedWords, Store};
+use larch_store::{Access, Disk, DiskFile, FileId, Lock, MemoryDisk, SharedWords, Store};
 
 use crate::support::{DIR, TINY};
 
@@ -42,6 +42,7 @@ impl Disk for HookedDisk {
         create_dir_all(dir: &Path) -> Result<()>;
         list(dir: &Path) -> Result<Vec<String>>;
         file_len(path: &Path) -> Result<u64>;
+        identity(path: &Path) -> Result<FileId>;
         rename(from: &Path, to: &Path) -> Result<()>;
         hard_link(from: &Path, to: &Path) -> Result<()>;
         remove(path: &Path) -> Result<()>;

@@ -9,13 +9,13 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::MemoryDisk;
-use super::state::{FileId, State};
+use super::state::{Inode, State};
 use crate::disk::{DiskFile, Lock, SharedWords};
 
 pub(super) struct MemoryFile {
     pub disk: MemoryDisk,
     pub handle: u64,
-    pub file: FileId,
+    pub file: Inode,
     pub writable: bool,
 }
 

@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Access, Disk, DiskFile};
+use super::{Access, Disk, DiskFile, FileId};
 use file::MemoryFile;
 use state::{Handle, State};
 
@@ -99,6 +100,14 @@ impl MemoryDisk {
         Self { machine: Arc::new(Machine { state: Mutex::new(state), ..Machine::default() }), process: 0 }
     }
 
+    /// As [`MemoryDisk::copy`], but as `cp -a` would make it: every file and directory has a new identity.
+    pub fn raw_copy(&self) -> Self {
+        let born = self.machine.state.lock().new_id() as i64;
+        let copy = self.copy();
+        copy.machine.state.lock().born = born;
+        copy
+    }
+
     /// Every file's path, sorted.
     pub fn files(&self) -> Vec<PathBuf> {
         self.machine.state.lock().names.keys().cloned().collect()
@@ -157,6 +166,13 @@ impl Disk for MemoryDisk {
         let mut state = self.state()?;
         let file = state.find(path)?;
         Ok(state.contents(file).bytes().len() as u64)
+    }
+
+    fn identity(&self, path: &Path) -> io::Result<FileId> {
+        let state = self.state()?;
+        let as_directory =
+            |_| state.check_directory(Some(path)).map(|()| xxh3_64(path.as_os_str().as_encoded_bytes()));
+        Ok(state.identity(state.find(path).or_else(as_directory)?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

@@ -10,16 +10,16 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::contents::Contents;
-use crate::disk::Lock;
+use crate::disk::{FileId, Lock};
 
-pub(super) type FileId = u64;
+pub(super) type Inode = u64;
 
 /// One atomic change to a directory: each name gets a file, or loses it.
-type Renaming = Vec<(PathBuf, Option<FileId>)>;
+type Renaming = Vec<(PathBuf, Option<Inode>)>;
 
 #[derive(Clone)]
 pub(super) struct Handle {
-    pub file: FileId,
+    pub file: Inode,
     pub process: u64,
     pub lock: Option<Lock>,
 }
@@ -27,15 +27,17 @@ pub(super) struct Handle {
 #[derive(Clone, Default)]
 pub(super) struct State {
     pub directories: BTreeSet<PathBuf>,
-    pub names: BTreeMap<PathBuf, FileId>,
-    durable_names: BTreeMap<PathBuf, FileId>,
+    pub names: BTreeMap<PathBuf, Inode>,
+    durable_names: BTreeMap<PathBuf, Inode>,
     unsynced_names: Vec<Renaming>,
-    pub files: BTreeMap<FileId, Contents>,
-    pub shared: BTreeMap<FileId, Arc<[AtomicU64]>>,
+    pub files: BTreeMap<Inode, Contents>,
+    pub shared: BTreeMap<Inode, Arc<[AtomicU64]>>,
     pub handles: BTreeMap<u64, Handle>,
     /// Besides process 0, which never dies.
     pub processes: BTreeSet<u64>,
     last_id: u64,
+    /// When every file and directory was created.
+    pub born: i64,
     pub operations: u64,
     pub syncs: u64,
     pub fail_at: Option<u64>,
@@ -43,7 +45,7 @@ pub(super) struct State {
     pub capacity: Option<u64>,
 }
 
-fn apply(names: &mut BTreeMap<PathBuf, FileId>, renaming: &Renaming) {
+fn apply(names: &mut BTreeMap<PathBuf, Inode>, renaming: &Renaming) {
     for (path, file) in renaming {
         match file {
             Some(file) => names.insert(path.clone(), *file),
@@ -71,11 +73,15 @@ impl State {
         Ok(())
     }
 
-    pub fn find(&self, path: &Path) -> io::Result<FileId> {
+    pub fn find(&self, path: &Path) -> io::Result<Inode> {
         self.names.get(path).copied().ok_or_else(|| ErrorKind::NotFound.into())
     }
 
-    pub fn contents(&mut self, file: FileId) -> &mut Contents {
+    pub fn identity(&self, inode: Inode) -> FileId {
+        FileId { device: 0, inode, born: Some((self.born, 0)) }
+    }
+
+    pub fn contents(&mut self, file: Inode) -> &mut Contents {
         self.files.entry(file).or_default()
     }
 
@@ -98,7 +104,7 @@ impl State {
         self.forget_unreachable_files();
     }
 
-    fn files_in_use(&self) -> BTreeSet<FileId> {
+    fn files_in_use(&self) -> BTreeSet<Inode> {
         self.names.values().copied().chain(self.handles.values().map(|handle| handle.file)).collect()
     }
 
