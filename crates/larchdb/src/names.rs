@@ -27,6 +27,22 @@ fn check_letters(name: &str, is_letter: fn(char) -> bool) -> Result<()> {
     )))
 }
 
+/// Whether it has the form in which roots and commit ids are printed, whole or cut short.
+pub fn is_like_an_id(name: &str) -> bool {
+    hash_digits(name).is_some_and(|digits| digits.len() >= 12 && digits.contains(char::is_alphabetic))
+}
+
+/// Whether it has enough digits that a match with an id would be no accident, as one of `2027` might be.
+pub fn could_be_an_id(name: &str) -> bool {
+    hash_digits(name).is_some_and(|digits| digits.len() >= 7)
+}
+
+fn hash_digits(name: &str) -> Option<&str> {
+    let after_height = name.split_once('-').filter(|(height, _)| height.parse::<u32>().is_ok());
+    let digits = after_height.map_or(name, |(_, digits)| digits);
+    digits.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f')).then_some(digits)
+}
+
 /// The branch whose commits go to mainline.
 pub fn home_branch(member: &Certificate) -> String {
     match member.role() {

@@ -2,6 +2,7 @@
 
 use larch_store::Batch;
 
+use super::revision::{find_commit, find_mainline};
 use super::{Branch, HeadEdit, Replica, Snapshot, undo};
 use crate::history::{BranchHead, Table, tables};
 use crate::{Error, Result, names};
@@ -63,10 +64,20 @@ impl Replica {
         self.branch(revision)?.update(|edit| edit.seal("").map(drop)).map(Some)
     }
 
+    fn is_an_id(&self, text: &str) -> Result<bool> {
+        let session = self.session()?;
+        Ok(find_commit(&session, text)?.is_some() || find_mainline(&session, text)?.is_some())
+    }
+
     fn create_ref(&self, table: Table<String, BranchHead>, name: &str, revision: &str) -> Result<Snapshot> {
         names::check(name)?;
         if names::is_shared(name) {
             return Err(Error::Invalid(format!("{name} is reserved: main and crew/… belong to the fleet")));
+        }
+        if names::is_like_an_id(name) || (names::could_be_an_id(name) && self.is_an_id(name)?) {
+            return Err(Error::Invalid(format!(
+                "{name} reads as the id of a version, so it cannot be a name; give a name first, and then the revision"
+            )));
         }
         let _commits = self.lock_commits()?;
         let (session, mut batch, name) = (self.session()?, Batch::default(), name.to_owned());

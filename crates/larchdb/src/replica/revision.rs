@@ -129,7 +129,7 @@ pub fn find_commit(session: &Session, text: &str) -> Result<Option<CommitId>> {
     only(text, found.collect::<Result<std::collections::BTreeSet<_>>>()?)
 }
 
-fn find_mainline(session: &Session, digits: &str) -> Result<Option<Mainline>> {
+pub fn find_mainline(session: &Session, digits: &str) -> Result<Option<Mainline>> {
     if digits.len() < SHORTEST_PREFIX {
         return Ok(None);
     }
