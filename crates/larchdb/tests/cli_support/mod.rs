@@ -89,8 +89,7 @@ impl Scratch {
     }
 
     pub fn start(&self, line: &str) -> Running {
-        let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
-        Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+        Running::of(self.command(line))
     }
 
     /// Serves `dir` on a free port, and gives the address.
@@ -114,13 +113,22 @@ pub struct Running {
 }
 
 impl Running {
+    pub fn of(mut command: Command) -> Running {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
     pub fn until(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Value {
         self.lines.by_ref().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).find(is_wanted).unwrap()
     }
 
-    pub fn terminate(mut self) -> ExitStatus {
-        let kill = format!("kill -TERM {}", self.child.id());
+    pub fn signal(&self, name: &str) {
+        let kill = format!("kill -{name} {}", self.child.id());
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
+    pub fn terminate(mut self) -> ExitStatus {
+        self.signal("TERM");
         self.child.wait().unwrap()
     }
 }

@@ -10,7 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::Context;
 use crate::memory::{THREAD_KEEP_ALIVE, return_freed_memory};
-use crate::output::events::{self, EventLog};
+use crate::output::events::ServerOutput;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("links").required(true).multiple(true)))]
@@ -37,8 +37,8 @@ pub struct Serve {
 
 pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let Serve { listen, peers, http, http_cert, http_key, log } = serve;
-    events::log_to_stderr(log, context.out.json);
-    let (replica, events) = (context.replica()?, EventLog::start(context.out.json));
+    let output = ServerOutput::start(log, context.out.json)?;
+    let replica = context.replica()?;
     // The workers only move bytes. Whatever takes time runs on other threads.
     let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -48,7 +48,9 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
         .build()?;
     let _inside = runtime.enter();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let (node, options) = (Node::new(&replica, events.observer())?, ServeOptions { listen, peers });
+    // Log rotation and closing terminals send this one. There is nothing to reload, so serving goes on.
+    let _hangup = signal(SignalKind::hangup())?;
+    let (node, options) = (Node::new(&replica, output.observer())?, ServeOptions { listen, peers });
     let tls = http_cert.zip(http_key).map(|(certificate, key)| TlsFiles { certificate, key });
     let http = http.map(|address| HttpServer::start(&node, &HttpOptions { address, tls })).transpose()?;
     runtime.spawn(return_freed_memory());
@@ -67,6 +69,9 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     }
     // Every step is atomic and resumes, so there is no reason to wait for a long one.
     runtime.shutdown_background();
-    events.finish();
+    if !output.finish() && stopped.is_err() {
+        // Reporting the error would wait for that reader, and a supervisor must see the exit.
+        std::process::exit(1);
+    }
     stopped
 }

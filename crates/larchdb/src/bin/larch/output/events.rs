@@ -1,74 +1,72 @@
 //! What `serve` prints: events on standard output, and the library's log on standard error.
 
-use std::sync::{Arc, mpsc};
+use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use itertools::Itertools;
 use jiff::Timestamp;
 use larchdb::sync::{Event, Observer};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use super::{Guarded, Output, Row};
+use super::Row;
+use super::spool::Spool;
 
-/// A reader that falls this far behind loses events, because the node must not wait for it.
-const BACKLOG: usize = 4096;
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
-pub fn log_to_stderr(level: tracing::Level, json: bool) {
-    let log = tracing_subscriber::fmt().with_max_level(level).with_writer(|| Guarded::always(io::stderr()));
-    if json { log.json().flatten_event(true).init() } else { log.init() }
+pub struct ServerOutput {
+    events: Spool,
+    log: Spool,
+    json: bool,
 }
 
-/// Prints events on a thread of its own.
-pub struct EventLog {
-    /// `None` is the end.
-    queue: mpsc::SyncSender<Option<(Timestamp, Event)>>,
-    ended: mpsc::Receiver<()>,
-}
-
-impl EventLog {
-    pub fn start(json: bool) -> EventLog {
-        let ((queue, queued), (end, ended)) = (mpsc::sync_channel(BACKLOG), mpsc::channel());
-        thread::spawn(move || {
-            let (mut out, mut next_progress) = (Output::new(json), Instant::now());
-            while let Ok(Some((time, event))) = queued.recv() {
-                if let Event::Downloading { done, total } | Event::Copying { done, total } = event {
-                    if done < total && Instant::now() < next_progress {
-                        continue;
-                    }
-                    next_progress = Instant::now() + PROGRESS_EVERY;
-                }
-                // A replica goes on serving when no one reads its events.
-                _ = print(&mut out, time, event);
-            }
-            _ = end.send(());
-        });
-        EventLog { queue, ended }
+impl ServerOutput {
+    pub fn start(level: tracing::Level, json: bool) -> io::Result<ServerOutput> {
+        let (events, log) = (Spool::start(io::stdout())?, Spool::start(io::stderr())?);
+        let writer = log.clone();
+        let subscriber = tracing_subscriber::fmt().with_max_level(level).with_writer(move || writer.clone());
+        if json {
+            subscriber.json().flatten_event(true).init()
+        } else {
+            subscriber.init()
+        }
+        Ok(ServerOutput { events, log, json })
     }
 
     pub fn observer(&self) -> Observer {
-        let queue = self.queue.clone();
-        Arc::new(move |event| _ = queue.try_send(Some((Timestamp::now(), event))))
+        let (events, json, next_progress) = (self.events.clone(), self.json, Mutex::new(Instant::now()));
+        Arc::new(move |event| {
+            if let Event::Downloading { done, total } | Event::Copying { done, total } = event {
+                let mut next = next_progress.lock();
+                if done < total && Instant::now() < *next {
+                    return;
+                }
+                *next = Instant::now() + PROGRESS_EVERY;
+            }
+            events.push(line(event, json));
+        })
     }
 
-    /// Prints what is queued, unless the reader is stuck.
-    pub fn finish(self) {
-        _ = self.queue.try_send(None);
-        _ = self.ended.recv_timeout(Duration::from_secs(1));
+    /// Prints what is queued. False if the reader of standard error is stuck.
+    pub fn finish(self) -> bool {
+        self.events.drain();
+        self.log.drain()
     }
 }
 
-fn print(out: &mut Output, time: Timestamp, event: Event) -> anyhow::Result<()> {
-    let (name, fields) = describe(event);
-    let row = || {
+fn line(event: Event, json: bool) -> Vec<u8> {
+    let ((name, fields), time) = (describe(event), Timestamp::now());
+    let mut line = if json {
         let row =
             fields.iter().fold(Row::new().with("event", name), |row, (name, value)| row.with(name, value));
-        row.text("time", format_args!("{time:.3}"))
+        row.text("time", format_args!("{time:.3}")).finish()
+    } else {
+        let pairs = fields.iter().map(|(name, value)| format!("{name}={value}")).join(" ");
+        format!("{time:.3} {name} {pairs}").into_bytes()
     };
-    let pairs = || fields.iter().map(|(name, value)| format!("{name}={value}")).join(" ");
-    out.emit(row, || format!("{time:.3} {name} {}", pairs()))?;
-    out.flush()
+    line.push(b'\n');
+    line
 }
 
 fn describe(event: Event) -> (&'static str, Vec<(&'static str, Value)>) {

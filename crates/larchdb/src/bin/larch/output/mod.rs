@@ -4,6 +4,7 @@ mod escape;
 pub mod events;
 pub mod progress;
 pub mod show;
+mod spool;
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, IsTerminal, Stdout, Write};
