@@ -6,7 +6,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Digest, digest, shorten};
-use crate::{FleetId, PublicKey, Refusal, SecretKey, Signature};
+use crate::restriction::Terms;
+use crate::{FleetId, PublicKey, Refusal, Restriction, SecretKey, Signature};
 
 const YEAR: u64 = 365 * 24 * 60 * 60;
 /// How long a certificate lasts, in seconds.
@@ -45,7 +46,7 @@ pub fn check_name(name: &str) -> Result<(), Refusal> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub name: String,
-    pub role: Role,
+    terms: Terms,
     pub key: PublicKey,
     expires: u64,
     signature: Signature,
@@ -55,19 +56,19 @@ pub(crate) struct Grant {
 pub(crate) type Mark = [u8; 16];
 
 impl Grant {
-    /// Covers the name and the role, so that a thief cannot promote a key that is kept. It leaves out the
+    /// Covers the name and the terms, so that a thief cannot promote a key that is kept. It leaves out the
     /// expiry, so that it also covers a renewal.
     pub fn mark(&self) -> Mark {
-        shorten(member_digest(&self.name, self.role, self.key))
+        shorten(member_digest(&self.name, &self.terms, self.key))
     }
 
     fn signed(&self, founder: PublicKey) -> Digest {
-        grant_digest(founder, member_digest(&self.name, self.role, self.key), self.expires)
+        grant_digest(founder, member_digest(&self.name, &self.terms, self.key), self.expires)
     }
 }
 
-fn member_digest(name: &str, role: Role, key: PublicKey) -> Digest {
-    digest("larch 1 member", &[name.as_bytes(), &[role as u8], &key.0])
+fn member_digest(name: &str, terms: &Terms, key: PublicKey) -> Digest {
+    digest("larch 1 member", &[name.as_bytes(), &terms.to_bytes(), &key.0])
 }
 
 fn grant_digest(founder: PublicKey, member: Digest, expires: u64) -> Digest {
@@ -85,10 +86,10 @@ pub struct Certificate {
 
 impl Certificate {
     /// Signs a certificate with `signer`, whose own certificate is `issuer`; the founder needs none.
-    pub(crate) fn issue(
+    pub(crate) fn sign(
         signer: &SecretKey,
         issuer: Option<&Certificate>,
-        (name, role, key): (&str, Role, PublicKey),
+        (name, terms, key): (&str, Terms, PublicKey),
         now: u64,
     ) -> Result<Certificate, Refusal> {
         check_name(name)?;
@@ -98,11 +99,11 @@ impl Certificate {
             return Err(Refusal::ChainTooLong);
         }
         let expires = now.saturating_add(LIFETIME);
-        let signature = signer.sign(&grant_digest(founder, member_digest(name, role, key), expires));
+        let signature = signer.sign(&grant_digest(founder, member_digest(name, &terms, key), expires));
         Ok(Certificate {
             founder,
             issuers,
-            grant: Grant { name: name.into(), role, key, expires, signature },
+            grant: Grant { name: name.into(), terms, key, expires, signature },
         })
     }
 
@@ -113,7 +114,21 @@ impl Certificate {
 
     /// The member's role.
     pub fn role(&self) -> Role {
-        self.grant.role
+        self.grant.terms.role()
+    }
+
+    /// The limits that it puts on the member.
+    pub fn restrictions(&self) -> &[Restriction] {
+        self.grant.terms.restrictions()
+    }
+
+    /// Refuses a certificate with a restriction that this build would not hold the member to.
+    pub fn require_enforced(&self) -> Result<(), Refusal> {
+        self.restrictions().iter().try_for_each(|restriction| restriction.require_enforced(self.name()))
+    }
+
+    pub(crate) fn terms(&self) -> &Terms {
+        &self.grant.terms
     }
 
     /// The member's key.
@@ -151,7 +166,7 @@ impl Certificate {
             check_name(&grant.name)?;
             signer.verify(&grant.signed(self.founder), &grant.signature)?;
         }
-        match self.issuers.iter().find(|issuer| issuer.role != Role::Depot) {
+        match self.issuers.iter().find(|issuer| issuer.terms.role() != Role::Depot) {
             Some(van) => Err(Refusal::NotADepot { name: van.name.clone() }),
             None => Ok(()),
         }

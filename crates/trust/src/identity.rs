@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::restriction::Terms;
 use crate::{
-    Certificate, Fact, Invitation, PublicKey, Refusal, Revocation, Role, Roster, SecretKey, Signature,
-    check_name,
+    Certificate, Fact, Invitation, PublicKey, Refusal, Restriction, Revocation, Role, Roster, SecretKey,
+    Signature, check_name,
 };
 
 /// Who this replica is.
@@ -19,7 +20,7 @@ pub struct Identity {
 impl Identity {
     /// Founds a fleet, with `name` as its first depot.
     pub fn found(name: &str, key: SecretKey, now: u64) -> Result<Identity, Refusal> {
-        let certificate = Certificate::issue(&key, None, (name, Role::Depot, key.public()), now)?;
+        let certificate = Certificate::sign(&key, None, (name, Terms::Depot, key.public()), now)?;
         Ok(Identity { key, certificate })
     }
 
@@ -28,10 +29,31 @@ impl Identity {
         self.key.sign(&self.certificate.message_digest(domain, message))
     }
 
-    /// Admits a member, or renews one. Only a depot may, and it may renew itself.
+    /// Admits a member. Only a depot may.
     pub fn issue(&self, name: &str, role: Role, key: PublicKey, now: u64) -> Result<Certificate, Refusal> {
+        self.grant((name, role.into(), key), now)
+    }
+
+    /// Admits a van under restrictions, if this build enforces them all.
+    pub fn issue_restricted(
+        &self,
+        name: &str,
+        restrictions: Vec<Restriction>,
+        key: PublicKey,
+        now: u64,
+    ) -> Result<Certificate, Refusal> {
+        self.grant((name, Terms::RestrictedVan(restrictions), key), now)
+    }
+
+    /// A later certificate on the same terms. A depot may renew its own.
+    pub fn renew(&self, old: &Certificate, now: u64) -> Result<Certificate, Refusal> {
+        self.grant((old.name(), old.terms().clone(), old.key()), now)
+    }
+
+    fn grant(&self, member: (&str, Terms, PublicKey), now: u64) -> Result<Certificate, Refusal> {
         self.certificate.require_depot()?;
-        Certificate::issue(&self.key, Some(&self.certificate), (name, role, key), now)
+        let certificate = Certificate::sign(&self.key, Some(&self.certificate), member, now)?;
+        certificate.require_enforced().map(|()| certificate)
     }
 
     /// Revokes a member. If that is a depot, the admissions and revocations of its that `roster` knows

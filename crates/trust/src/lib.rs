@@ -9,6 +9,7 @@ mod identity;
 mod invitation;
 mod keys;
 mod refusal;
+mod restriction;
 mod revocation;
 mod roster;
 
@@ -17,5 +18,6 @@ pub use identity::Identity;
 pub use invitation::Invitation;
 pub use keys::{FleetId, PublicKey, SecretKey, Signature};
 pub use refusal::Refusal;
+pub use restriction::{KeySpan, Restriction};
 pub use revocation::Revocation;
 pub use roster::{Fact, Member, Roster};

@@ -44,4 +44,8 @@ pub enum Refusal {
          ask a depot for a new one"
     )]
     InvitationLapsed,
+    #[error(
+        "the certificate of {name} has a restriction that this version of Larch cannot enforce; upgrade it"
+    )]
+    Unenforced { name: String },
 }

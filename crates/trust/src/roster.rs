@@ -155,6 +155,7 @@ impl Roster {
             return Err(Refusal::WrongKey { name: certificate.name().into() });
         }
         self.standing(certificate)?;
+        certificate.require_enforced()?;
         if now.is_some_and(|now| now > certificate.expires()) {
             return Err(Refusal::Expired { name: certificate.name().into() });
         }

@@ -185,7 +185,7 @@ impl Replica {
         if !self.is_depot() || !old.due_for_renewal(self.now()) {
             return Ok(None);
         }
-        let new = self.identity(&self.session()?)?.issue(old.name(), old.role(), old.key(), self.now())?;
+        let new = self.identity(&self.session()?)?.renew(old, self.now())?;
         self.learn(vec![Fact::Admitted(new.clone())])?;
         Ok(Some(new))
     }
