@@ -81,7 +81,7 @@ class Client(ABC):
             # A root does not show conflicts, so a key in conflict fails the condition too.
             # Only one disk writes a register, so that is no excuse there.
             may_conflict = after and not after.sent["key"].startswith("register/")
-            if may_conflict and event.outcome == "invalid" and "is in conflict" in event.got["message"]:
+            if may_conflict and event.outcome == "conflict":
                 event.outcome = "head_moved"
         return event
 
@@ -127,7 +127,7 @@ class CommandLine(Client):
         if lines.count(b"\n") == 1 and len(lines) < 4096:
             row = json.loads(lines)
             words = ["delete", row["key"]] if row.get("delete") else ["put", row["key"], row["value"]]
-            outcome, answer = self._run(branch, *words, *condition)
+            outcome, answer = self._run(branch, *words, "--resolve", *condition)
         else:
             outcome, answer = self._run(branch, "import", "-", *condition, data=lines)
         return outcome, _last(answer)
@@ -179,9 +179,8 @@ class Http(Client):
         return self.request("GET", "scan", {"prefix": prefix, "branch": branch})
 
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
-        return self.request(
-            "POST", "save", {"branch": branch}, lines, **({"If_Match": f'"{root}"'} if root else {})
-        )
+        condition = {"If_Match": f'"{root}"'} if root else {}
+        return self.request("POST", "save", {"branch": branch, "resolve": "true"}, lines, **condition)
 
     def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
         if not beside and stamp[-1] in "13579":
@@ -195,7 +194,7 @@ class Http(Client):
         saving = self._saving({after.sent["key"]: stamp}, after.sent["branch"], after, "key")
         with self.replica.record.timing(saving) as event:
             event.outcome, event.got = self.request(
-                "PUT", "value", after.sent, expand(stamp, 40).encode(), **condition
+                "PUT", "value", after.sent | {"resolve": "true"}, expand(stamp, 40).encode(), **condition
             )
         return event
 

@@ -10,6 +10,7 @@ ERRORS: dict[type, str] = {
     larchdb.InvalidError: "invalid",
     larchdb.NotFoundError: "not_found",
     larchdb.HeadMovedError: "head_moved",
+    larchdb.ConflictError: "conflict",
     larchdb.RefusedError: "refused",
     larchdb.DamagedError: "damaged",
     larchdb.DiskError: "disk",
@@ -29,7 +30,7 @@ def _answer(replica: larchdb.Replica, request: dict[str, Any]) -> tuple[str, dic
     if request["request"] == "save":
         branch = replica.branch(request["branch"]) if request["branch"] else replica.branch()
         guarded = branch.expecting(request["root"]) if request["root"] else branch
-        version = guarded.save({row["key"]: row.get("value") for row in request["rows"]})
+        version = guarded.save({row["key"]: row.get("value") for row in request["rows"]}, resolve=True)
     else:
         version = replica.snapshot(request["branch"]) if request["branch"] else replica.branch().snapshot()
     answer: dict[str, Any] = {"root": version.root, "origin": version.origin}

@@ -7,6 +7,7 @@ from ._native import MAX_KEY, MAX_VALUE
 from ._native import VERSION as __version__
 from .branch import Branch
 from .errors import (
+    ConflictError,
     DamagedError,
     DiskError,
     ForkError,
@@ -47,6 +48,7 @@ __all__ = [
     "Collected",
     "Commit",
     "Conflict",
+    "ConflictError",
     "Conflicted",
     "DamagedError",
     "DiskError",

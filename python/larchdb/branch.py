@@ -15,7 +15,10 @@ from .watch import Watch
 
 
 class Branch(Version, Writable):
-    """A branch that this replica may write. Each call that changes it is one atomic, durable save."""
+    """A branch that this replica may write. Each call that changes it is one atomic, durable save.
+
+    A write to a key in conflict raises `ConflictError`, unless it is given `resolve=True`.
+    """
 
     __slots__ = ("_branch", "_path", "name")
 
@@ -28,9 +31,9 @@ class Branch(Version, Writable):
     def _get(self, key: Data) -> bytes | None:
         return self._branch.get(key)
 
-    def _writer(self) -> _native.Branch:
+    def _writer(self, resolve: bool = False) -> _native.Branch:
         refuse_in_transaction(self._path)
-        return self._branch
+        return self._branch.resolving() if resolve else self._branch
 
     def _atomically(self) -> AbstractContextManager[Transaction]:
         return self.transaction()
@@ -41,25 +44,30 @@ class Branch(Version, Writable):
     def __setitem__(self, key: Data, value: Data) -> None:
         self._writer().put(key, value)
 
-    def discard(self, key: Data) -> None:
+    def put(self, key: Data, value: Data, *, resolve: bool = False) -> Snapshot:
+        """Sets the key, as assigning does, and returns the version that it made."""
+        return Snapshot(self._replica, self._writer(resolve).put(key, value))
+
+    def discard(self, key: Data, *, resolve: bool = False) -> None:
         """Deletes the key, if it is there."""
-        self.save([(key, None)])
+        self.save([(key, None)], resolve=resolve)
 
     def update(self, entries: Entries[Data] = (), /, **named: Data) -> None:
         """Sets many keys as one save. They may come in any order, and need not fit in memory."""
         self._writer().save(updates(entries, named), deletes=False, replace=False)
 
-    def save(self, edits: Entries[Data | None]) -> Snapshot:
+    def save(self, edits: Entries[Data | None], *, resolve: bool = False) -> Snapshot:
         """Like `update`, but a value of None deletes its key, and it returns the version that it made."""
-        return Snapshot(self._replica, self._writer().save(pairs(edits), deletes=True, replace=False))
+        return Snapshot(self._replica, self._writer(resolve).save(pairs(edits), deletes=True, replace=False))
 
-    def replace(self, entries: Entries[Data]) -> Snapshot:
-        """Makes the branch hold exactly `entries`, with no conflicts."""
-        return Snapshot(self._replica, self._writer().save(pairs(entries), deletes=False, replace=True))
+    def replace(self, entries: Entries[Data], *, resolve: bool = False) -> Snapshot:
+        """Makes the branch hold exactly `entries`. That writes every key in conflict."""
+        saved = self._writer(resolve).save(pairs(entries), deletes=False, replace=True)
+        return Snapshot(self._replica, saved)
 
-    def clear(self) -> None:
+    def clear(self, *, resolve: bool = False) -> None:
         """Deletes every key, as one save."""
-        self.replace(())
+        self.replace((), resolve=resolve)
 
     def import_file(
         self,
@@ -84,16 +92,19 @@ class Branch(Version, Writable):
         options = (key, replace, keep, skip_missing, format, encoding, totals, as_text)
         return Imported(*self._writer().import_file(path, *options))
 
-    def expecting(self, root: str) -> "Branch":
-        """The same branch, whose saves raise `HeadMovedError` unless its root is `root`."""
-        return Branch(self._replica, self._path, self.name, self._branch.expecting(root))
+    def expecting(self, stamp: str) -> "Branch":
+        """The same branch, whose saves raise `HeadMovedError` unless it still has this `stamp`.
 
-    def transaction(self) -> AbstractContextManager[Transaction]:
+        A root will do, except for a key in conflict.
+        """
+        return Branch(self._replica, self._path, self.name, self._branch.expecting(stamp))
+
+    def transaction(self, *, resolve: bool = False) -> AbstractContextManager[Transaction]:
         """A `with` block during which no one else can write the branch. Readers do not wait.
 
         Its writes are one save when the block ends, and none if it raises.
         """
-        return transact(self._replica, self._branch, self._path)
+        return transact(self._replica, self._writer(resolve), self._path)
 
     def resolve(
         self,
@@ -104,7 +115,7 @@ class Branch(Version, Writable):
         author: str | None = None,
         side: int | None = None,
     ) -> int:
-        """Resolves the conflicts in a range, and says how many. To resolve one key, assign or delete it.
+        """Resolves the conflicts in a range, and says how many. To keep some other value, `put` it.
 
         It keeps the side that `author` wrote, or the one at index `side`, or else the provisional value.
         A conflict that has no such side stays open.

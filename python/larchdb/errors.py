@@ -14,7 +14,11 @@ class NotFoundError(LarchError, LookupError):
 
 
 class HeadMovedError(LarchError):
-    """The branch is not at the root that the save expected."""
+    """The branch is not at the stamp or root that the save expected."""
+
+
+class ConflictError(LarchError):
+    """The write would drop the sides of a conflict, without `resolve=True` or expecting only a root."""
 
 
 class RefusedError(LarchError):

@@ -34,6 +34,11 @@ class Version(Ordered):
         return self._now().root()
 
     @property
+    def stamp(self) -> str:
+        """The hash of the contents and of every open conflict's sides, for `Branch.expecting`."""
+        return self._now().stamp()
+
+    @property
     def origin(self) -> str:
         """Where in history this version stands: its mainline, and any commits and saves beyond that."""
         return self._now().origin()

@@ -1,7 +1,7 @@
 import pickle
 
 import pytest
-from larchdb import Branch, Conflicted, InvalidError, NotFoundError, Replica, check_proof
+from larchdb import Branch, Conflicted, ConflictError, InvalidError, NotFoundError, Replica, check_proof
 
 
 def test_commits_are_listed_reverted_and_picked(depot: Replica, main: Branch) -> None:
@@ -49,7 +49,13 @@ def test_every_kind_of_read_shows_a_conflict(depot: Replica, main: Branch) -> No
         assert [it.value for it in value.sides] == [b"main", b"side"]
     assert [conflict.key for conflict in main.conflicts()] == [b"a", b"b"]
     assert main.resolve("b", side=0) == 1
-    main["a"] = "both"
+    with pytest.raises(ConflictError, match="resolve=True"):
+        main["a"] = "both"
+    with pytest.raises(ConflictError), main.transaction() as entries:
+        entries["a"] = entries["a"] + b"!"
+    with pytest.raises(ConflictError, match="stamp"):
+        main.expecting(main.root).put("a", "both", resolve=True)
+    main.expecting(main.stamp).put("a", "both", resolve=True)
     assert main == {b"a": b"both"} and main.conflict_count == 0 and type(main["a"]) is bytes
 
 

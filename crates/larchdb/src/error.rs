@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use larch_tree::Hash;
 use larch_trust::Refusal;
 
@@ -17,10 +18,17 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("the clone in {} is unfinished; run the same clone again to resume it", .0.display())]
     UnfinishedClone(PathBuf),
-    #[error("the branch is at {found}, not at {expected}; read it again and retry")]
+    #[error("the branch is no longer at {expected}, and its stamp is now {found}; read it again and retry")]
     HeadMoved { expected: Hash, found: Hash },
     #[error("the data is not as the condition expects; read it again and retry")]
     Unmet,
+    #[error("the key \"{}\" is in conflict, and only a write that says `resolve` may settle it", .key.escape_ascii())]
+    InConflict { key: Bytes },
+    #[error(
+        "the key \"{}\" is in conflict, and a root does not cover its sides; expect the stamp that was read with them",
+        .key.escape_ascii()
+    )]
+    RootHidesSides { key: Bytes },
     #[error("no {kind} is called {name:?}")]
     NotFound { kind: &'static str, name: String },
     #[error("a {kind} called {name:?} already exists")]
@@ -65,6 +73,8 @@ pub enum ErrorKind {
     NotFound,
     /// The head was not the expected one.
     HeadMoved,
+    /// The write would drop the sides of a conflict unasked, or unseen.
+    Conflict,
     /// This replica or its peer is not allowed to do that.
     Refused,
     /// A peer could not be reached, or could not supply something.
@@ -92,6 +102,7 @@ impl Error {
             Error::Transfer(larch_transfer::Error::Shelf(_)) => ErrorKind::Disk,
             Error::Shared(error) => error.kind(),
             Error::HeadMoved { .. } | Error::Unmet => ErrorKind::HeadMoved,
+            Error::InConflict { .. } | Error::RootHidesSides { .. } => ErrorKind::Conflict,
             Error::UnfinishedClone(_)
             | Error::NotFound { .. }
             | Error::NotRetained(_)

@@ -52,11 +52,15 @@ impl Branch {
 
 #[pymethods]
 impl Branch {
-    fn expecting(&self, root: &str) -> Result<Branch> {
+    fn expecting(&self, stamp: &str) -> Result<Branch> {
         Ok(Branch {
-            branch: Unforked::new(self.branch.get()?.expecting(parse(root)?)),
+            branch: Unforked::new(self.branch.get()?.expecting(parse(stamp)?)),
             dir: self.dir.clone(),
         })
+    }
+
+    fn resolving(&self) -> Result<Branch> {
+        Ok(Branch { branch: Unforked::new(self.branch.get()?.resolving()), dir: self.dir.clone() })
     }
 
     fn get<'py>(&self, py: Python<'py>, key: Data) -> Result<Bound<'py, PyAny>> {

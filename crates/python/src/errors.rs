@@ -6,6 +6,7 @@ use larchdb::ErrorKind;
 use pyo3::import_exception;
 use pyo3::prelude::*;
 
+import_exception!(larchdb.errors, ConflictError);
 import_exception!(larchdb.errors, DamagedError);
 import_exception!(larchdb.errors, DiskError);
 import_exception!(larchdb.errors, ForkError);
@@ -30,12 +31,19 @@ impl From<larchdb::Error> for Failure {
             ErrorKind::Invalid => InvalidError::new_err,
             ErrorKind::NotFound => NotFoundError::new_err,
             ErrorKind::HeadMoved => HeadMovedError::new_err,
+            ErrorKind::Conflict => ConflictError::new_err,
             ErrorKind::Refused => RefusedError::new_err,
             ErrorKind::Peer => PeerError::new_err,
             ErrorKind::Damaged => DamagedError::new_err,
             ErrorKind::Disk => DiskError::new_err,
         };
-        Failure(raise(error.to_string()))
+        let advice = match error {
+            larchdb::Error::InConflict { .. } => {
+                "; keep one of its sides with resolve(), or pass resolve=True to put, discard, save or transaction"
+            }
+            _ => "",
+        };
+        Failure(raise(format!("{error}{advice}")))
     }
 }
 

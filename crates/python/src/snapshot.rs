@@ -32,6 +32,10 @@ impl Snapshot {
         Ok(self.0.get()?.root().to_string())
     }
 
+    fn stamp(&self) -> Result<String> {
+        Ok(self.0.get()?.stamp().to_string())
+    }
+
     fn origin(&self) -> Result<String> {
         Ok(self.0.get()?.origin().to_string())
     }

@@ -164,7 +164,7 @@ impl World {
         let one = |edit: &Edit| format!("{}={}", edit.key.escape_ascii(), show(&[edit.value.clone()].into()));
         let detail = edits.iter().take(3).map(one).join(" ");
         model.doubts.push(Doubt::Leaves(expected.clone()));
-        replica.branch(name)?.save(edits)?;
+        replica.branch(name)?.resolving().save(edits)?;
         model.doubts.pop();
         model.acknowledge(expected);
         Ok(detail)

@@ -37,9 +37,15 @@ impl Call {
         Ok(self.replica().snapshot(self.revision())?)
     }
 
+    /// The branch to write, whatever the request's conditions.
+    pub fn unguarded_branch(&self) -> Outcome<Branch> {
+        let branch = self.replica().branch(self.branch_name())?;
+        Ok(if self.query.flag("resolve") { branch.resolving() } else { branch })
+    }
+
     /// The branch to write, which must be at a version that `If-Match` lists.
     pub fn branch(&self) -> Outcome<Branch> {
-        let branch = self.replica().branch(self.branch_name())?;
+        let branch = self.unguarded_branch()?;
         if self.conditions.if_none_match.is_some() {
             return Err(Problem::invalid("If-None-Match applies only to single keys"));
         }
@@ -47,10 +53,10 @@ impl Call {
             return Ok(branch);
         };
         // This spares a doomed upload. The save checks again, under the branch's lock.
-        if !tags.listed.contains(&branch.snapshot()?.stamp()) {
+        if !tags.names(&branch.snapshot()?) {
             return Err(Error::Unmet.into());
         }
-        let listed = tags.listed.clone();
-        Ok(branch.provided(move |version| Ok(listed.contains(&version.stamp()))))
+        let tags = tags.clone();
+        Ok(branch.provided(move |version| Ok(tags.names(version))))
     }
 }

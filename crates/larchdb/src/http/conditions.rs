@@ -34,7 +34,7 @@ impl Conditions {
 
     /// `If-Match` on one key takes the key's own tag, or that of the whole version.
     pub fn is_matched(&self, tag: Option<Hash>, version: &Snapshot) -> bool {
-        self.if_match.as_ref().is_none_or(|tags| tags.matches(tag) || tags.listed.contains(&version.stamp()))
+        self.if_match.as_ref().is_none_or(|tags| tags.matches(tag) || tags.names(version))
     }
 
     pub fn is_known(&self, tag: Option<Hash>) -> bool {
@@ -65,9 +65,19 @@ impl Tags {
         Ok(headers.contains_key(name).then_some(tags))
     }
 
+    /// Whether the version's ETag or its stamp is listed.
+    pub fn names(&self, version: &Snapshot) -> bool {
+        self.listed.contains(&version_tag(version)) || self.listed.contains(&version.stamp())
+    }
+
     fn matches(&self, tag: Option<Hash>) -> bool {
         tag.is_some_and(|tag| self.has_star || self.listed.contains(&tag))
     }
+}
+
+/// The ETag of a version: its root while that tells all, and otherwise its stamp.
+pub fn version_tag(version: &Snapshot) -> Hash {
+    if version.conflict_count() == 0 { version.root() } else { version.stamp() }
 }
 
 /// The ETag of one key, or `None` if it is absent. It changes when a conflict opens or closes too.

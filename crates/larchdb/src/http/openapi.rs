@@ -102,7 +102,9 @@ fn responses(route: &Route) -> Value {
     if route.is_for_one_key() && route.method == "GET" {
         responses["304"] = json!({ "description": "The key is as If-None-Match says" });
     }
-    failures.extend((route.method == "POST" && route.gives == "Named").then_some("409"));
+    let may_clash = route.parameters().any(|it| it.name == "resolve")
+        || (route.method == "POST" && route.gives == "Named");
+    failures.extend(may_clash.then_some("409"));
     failures.extend(route.is_conditional().then_some("412"));
     failures.extend((route.takes == Takes::Value).then_some("413"));
     for status in failures {

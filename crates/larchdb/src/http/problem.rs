@@ -52,6 +52,10 @@ impl From<Error> for Problem {
             ErrorKind::Invalid => Problem::invalid(message),
             ErrorKind::NotFound => Problem::not_found(message),
             ErrorKind::HeadMoved => Problem::new(StatusCode::PRECONDITION_FAILED, "head_moved", message),
+            ErrorKind::Conflict => {
+                let advice = "/v1/entry shows its sides. Keep one with /v1/resolve, or add resolve=true to replace them all";
+                Problem::new(StatusCode::CONFLICT, "conflict", format!("{message}; {advice}"))
+            }
             ErrorKind::Refused => Problem::new(StatusCode::FORBIDDEN, "refused", message),
             ErrorKind::Peer => Problem::new(StatusCode::BAD_GATEWAY, "peer", message),
             ErrorKind::Damaged => own(StatusCode::INTERNAL_SERVER_ERROR, "damaged", error),

@@ -6,6 +6,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::header::{CONTENT_TYPE, ETAG, HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 
+use super::conditions::version_tag;
 use crate::rows::Row;
 use crate::{Hash, Snapshot};
 
@@ -47,7 +48,7 @@ pub fn with_status(status: StatusCode, mut reply: Reply) -> Reply {
 pub fn name_version(headers: &mut HeaderMap, version: &Snapshot) {
     set(headers, HeaderName::from_static("larch-root"), version.root());
     set(headers, HeaderName::from_static("larch-origin"), version.origin());
-    set_tag(headers, version.stamp());
+    set_tag(headers, version_tag(version));
 }
 
 pub fn set_tag(headers: &mut HeaderMap, tag: Hash) {

@@ -48,6 +48,8 @@ const VERSION: &[Parameter] = &[
 ];
 const KEY: Parameter =
     parameter("key", Bytes, "The key, of up to 1,024 bytes. Either this or key_base64 is required");
+const SETTLES: Parameter =
+    parameter("resolve", Flag, "Settle the conflict of a key that this writes, replacing all of its sides");
 const LIMIT: Parameter = parameter("limit", Number, "Stop after this many lines");
 const NAME: Parameter = parameter("name", RequiredText, "The name");
 const COMMIT: Parameter = parameter("commit", RequiredText, "A commit, such as 17-9f3a");
@@ -108,9 +110,9 @@ use Handler::{Lines as Stream, Whole};
 pub const ROUTES: &[Route] = &[
     route("GET", "/v1/value", Whole(value::get), &[&[KEY], VERSION])
         .is("get", "application/octet-stream", "Read a key's value, byte for byte"),
-    route("PUT", "/v1/value", Whole(value::put), &[&[KEY, BRANCH]]).taking(Takes::Value)
-        .is("put", "Saved", "Save the body as a key's value, which also settles a conflict on it"),
-    route("DELETE", "/v1/value", Whole(value::delete), &[&[KEY, BRANCH]])
+    route("PUT", "/v1/value", Whole(value::put), &[&[KEY, BRANCH, SETTLES]]).taking(Takes::Value)
+        .is("put", "Saved", "Save the body as a key's value"),
+    route("DELETE", "/v1/value", Whole(value::delete), &[&[KEY, BRANCH, SETTLES]])
         .is("delete", "Saved", "Delete a key, if it is there"),
     route("GET", "/v1/entry", Whole(value::entry), &[&[KEY], VERSION])
         .is("entry", "State", "Read a key as JSON, with its sides if it is in conflict"),
@@ -122,7 +124,7 @@ pub const ROUTES: &[Route] = &[
         .is("count", "Count", "Count keys, without reading them"),
     route("GET", "/v1/root", Whole(read::root), &[VERSION])
         .is("root", "Version", "Name a version"),
-    route("POST", "/v1/save", Whole(write::save), &[&[BRANCH]]).taking(Takes::File)
+    route("POST", "/v1/save", Whole(write::save), &[&[BRANCH, SETTLES]]).taking(Takes::File)
         .is("save", "Imported", "Save rows of JSON Lines, all or none"),
     route("POST", "/v1/import", Whole(write::import), &[IMPORT]).taking(Takes::File)
         .is("import", "Imported", "Save a JSON Lines, CSV or GeoJSON file of any size, all or none"),

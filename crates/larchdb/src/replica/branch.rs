@@ -1,14 +1,14 @@
 //! Saving to a branch.
 
 use std::fmt;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::{Either, EitherOrBoth};
 use larch_formats::Table;
 use larch_store::Session;
-use larch_tree::{Edit, Hash, KeyRange, Tree};
+use larch_tree::{Edit, KeyRange, Tree};
 
+use super::guard::Terms;
 use super::{Conflict, HeadEdit, Replica, Snapshot};
 use crate::history::{CommitId, Side, State, Version, tables};
 use crate::streams::join;
@@ -20,11 +20,8 @@ use crate::{Error, Result, names};
 pub struct Branch {
     pub(super) replica: Replica,
     pub(super) name: String,
-    expected: Option<Hash>,
-    condition: Option<Arc<Condition>>,
+    pub(super) terms: Terms,
 }
-
-type Condition = dyn Fn(&Snapshot) -> Result<bool> + Send + Sync;
 
 impl fmt::Debug for Branch {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
@@ -63,7 +60,7 @@ impl Replica {
         if !tables::BRANCHES.has(&self.session()?, &name.into())? {
             return Err(Error::NotFound { kind: "branch", name: name.into() });
         }
-        Ok(Branch { replica: self.clone(), name: name.into(), expected: None, condition: None })
+        Ok(Branch { replica: self.clone(), name: name.into(), terms: Terms::default() })
     }
 }
 
@@ -78,30 +75,7 @@ impl Branch {
         self.replica.snapshot(&self.name)
     }
 
-    /// The same branch, whose saves fail with [`Error::HeadMoved`] unless its root is `root`. A root
-    /// does not cover conflicts, so such a save may not overwrite one: the caller may never have seen it.
-    ///
-    /// ```
-    /// # let dir = tempfile::tempdir()?;
-    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
-    /// # let main = replica.branch("main")?;
-    /// let seen = main.snapshot()?;
-    /// main.put("parcel/1", "orchard")?;
-    /// let stale = main.expecting(seen.root()).put("parcel/1", "meadow");
-    /// assert_eq!(stale.unwrap_err().kind(), larchdb::ErrorKind::HeadMoved);
-    /// # Ok::<(), Box<dyn std::error::Error>>(())
-    /// ```
-    pub fn expecting(&self, root: Hash) -> Branch {
-        Branch { expected: Some(root), ..self.clone() }
-    }
-
-    /// The same branch, whose saves fail with [`Error::Unmet`] unless `condition` holds for the version
-    /// that they would replace. Unlike transactions, such saves share their writes to the disk.
-    pub fn provided(&self, condition: impl Fn(&Snapshot) -> Result<bool> + Send + Sync + 'static) -> Branch {
-        Branch { condition: Some(Arc::new(condition)), ..self.clone() }
-    }
-
-    /// Sets one key. That also resolves any conflict on it.
+    /// Sets one key. A key in conflict needs [`resolving`](Branch::resolving), here and in every other write.
     pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<Snapshot> {
         let value = Some(Bytes::copy_from_slice(value.as_ref()));
         self.save([Edit { key: Bytes::copy_from_slice(key.as_ref()), value }])
@@ -137,7 +111,7 @@ impl Branch {
         self.update(|edit| edit.write(sorted.into_iter()))
     }
 
-    /// Makes the branch hold exactly the values in `sorted`, with no conflicts.
+    /// Makes the branch hold exactly the values in `sorted`. That writes every key in conflict.
     pub fn replace(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
         self.update(|edit| {
             let old = edit.head.working.contents;
@@ -156,6 +130,7 @@ impl Branch {
         replace: bool,
     ) -> Result<Snapshot> {
         self.update(|edit| {
+            edit.resolves = true;
             let (session, Version { contents, conflicts, .. }) = (&edit.session.clone(), edit.head.working);
             let rows = match table.filter(|_| !contents.is_empty()) {
                 Some(table) => Either::Left(table.fit(rows, |key| contents.get(session, key), replace)),
@@ -173,7 +148,7 @@ impl Branch {
     }
 
     /// Resolves the conflicts in `range` that have the chosen side, and says how many that was.
-    /// To resolve a key to some other value, [`put`](Branch::put) it.
+    /// To resolve a key to some other value, put it through [`resolving`](Branch::resolving).
     pub fn resolve(&self, range: KeyRange, choice: &Choice) -> Result<(u64, Snapshot)> {
         let mut resolved = 0;
         let snapshot = self.update(|edit| {
@@ -201,23 +176,11 @@ impl Branch {
         Ok(edit)
     }
 
-    pub(super) fn check_expected(&self, edit: &mut HeadEdit) -> Result<()> {
-        if let Some(condition) = &self.condition
-            && !condition(&Snapshot::new(edit.session.clone(), edit.head.clone()))?
-        {
-            return Err(Error::Unmet);
-        }
-        edit.spares_conflicts = self.expected.is_some();
-        let found = edit.head.working.contents.hash();
-        match self.expected {
-            Some(expected) if expected != found => Err(Error::HeadMoved { expected, found }),
-            _ => Ok(()),
-        }
-    }
-
     pub(super) fn update(&self, change: impl FnOnce(&mut HeadEdit) -> Result<()>) -> Result<Snapshot> {
         let mut edit = self.begin()?;
+        let before = edit.head.working;
         change(&mut edit)?;
+        edit.check_sides(before, edit.head.working, true)?;
         edit.finish()
     }
 }

@@ -1,7 +1,6 @@
 //! The one way that a branch's head moves: under its lock, by compare-and-swap, in one durable batch.
 
 use larch_store::{Batch, Guard, Session};
-use larch_tree::KeyRange;
 
 use super::{Policy, Replica, Snapshot, undo};
 use crate::history::{
@@ -16,8 +15,10 @@ pub struct HeadEdit<'a> {
     pub session: Session,
     pub head: BranchHead,
     pub batch: Batch,
-    /// Whether a write to a key in conflict is refused.
-    pub spares_conflicts: bool,
+    /// Whether the caller said that its writes settle conflicts.
+    pub resolves: bool,
+    /// Whether the caller's guard was a root, which does not show that it has seen any conflict's sides.
+    pub expects_root: bool,
     /// Commits sealed by this edit, which the session does not hold.
     fresh: Vec<HeldCommit>,
     original: BranchHead,
@@ -38,7 +39,8 @@ impl<'a> HeadEdit<'a> {
             session,
             head,
             batch,
-            spares_conflicts: false,
+            resolves: false,
+            expects_root: false,
             fresh,
             original,
             _turn: turn,
@@ -63,17 +65,9 @@ impl<'a> HeadEdit<'a> {
         self.overwrite(self.head.working.write(&self.session, sorted)?)
     }
 
-    /// Saves a version that plain writes made, and so has settled any conflicts on their keys.
+    /// Saves a version that plain writes made. If they settled a conflict, the caller must have said so.
     pub fn overwrite(&mut self, version: Version) -> Result<()> {
-        if self.spares_conflicts
-            && let Some(settled) =
-                self.head.working.conflicts.diff(&self.session, version.conflicts, KeyRange::ALL).next()
-        {
-            return Err(Error::Invalid(format!(
-                "the key \"{}\" is in conflict, which the expected root does not show; resolve it first",
-                settled?.key.escape_ascii()
-            )));
-        }
+        self.check_sides(self.head.working, version, self.resolves)?;
         self.save(version);
         Ok(())
     }

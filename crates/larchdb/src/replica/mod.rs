@@ -3,6 +3,7 @@
 mod branch;
 mod cursor;
 mod group;
+mod guard;
 mod head_edit;
 mod locks;
 mod log;

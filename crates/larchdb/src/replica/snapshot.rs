@@ -62,12 +62,10 @@ impl Snapshot {
         self.contents().hash()
     }
 
-    /// A hash of the contents and the open conflicts. It is the root, if there are none.
+    /// A hash of the contents and the sides of every open conflict, for [`Branch::expecting`](crate::Branch::expecting).
+    /// It is never a root, so a guard can tell whether its caller has seen the conflicts.
     pub fn stamp(&self) -> Hash {
-        match self.conflict_count() {
-            0 => self.root(),
-            _ => crate::encoding::digest("larch stamp", &self.head.working.roots()),
-        }
+        crate::encoding::digest("larch stamp", &self.head.working.roots())
     }
 
     /// Where in history this version stands.

@@ -12,9 +12,9 @@ pub fn replica_row(replica: &Replica) -> Row {
     Row::new().with("name", replica.name()).text("role", replica.role()).text("fleet", replica.fleet())
 }
 
-/// Adds a version's root, size and place in history.
+/// Adds a version's root, stamp, size and place in history.
 pub fn version_row(row: Row, version: &Snapshot) -> Row {
-    let row = row.text("root", version.root()).with("keys", version.len());
+    let row = row.text("root", version.root()).text("stamp", version.stamp()).with("keys", version.len());
     row.with("conflicts", version.conflict_count()).text("origin", version.origin())
 }
 

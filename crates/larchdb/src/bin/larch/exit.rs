@@ -47,6 +47,7 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
         Some(ErrorKind::Peer) => (7, "peer"),
         Some(ErrorKind::Damaged) => (8, "damaged"),
         Some(ErrorKind::Disk) => (9, "disk"),
+        Some(ErrorKind::Conflict) => (10, "conflict"),
     };
     // Many errors quote their cause, which the chain would then repeat.
     let causes = error.chain().skip(1).map(ToString::to_string);
@@ -67,10 +68,13 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
 
 /// The next step, where it is a command and so not for the library to name.
 fn advice(error: &larchdb::Error) -> Option<&'static str> {
-    use larchdb::Error::{NotFound, Refused, Store};
+    use larchdb::Error::{InConflict, NotFound, Refused, Store};
     Some(match error {
         Store(larch_store::Error::NotAStore { .. }) => {
             "name a replica with -C DIR, or make one with `larch init` or `larch clone`"
+        }
+        InConflict { .. } => {
+            "`larch conflicts` shows its sides. Keep one with `larch resolve`, or add --resolve to replace them all"
         }
         Refused(Refusal::NotOwner { .. }) => "save on this replica's own branch, and a depot will merge it",
         NotFound { kind: "member", .. } => "`larch members` lists them",

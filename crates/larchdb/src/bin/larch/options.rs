@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context as _, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
-use larchdb::{Bytes, Hash, KeyRange};
+use larchdb::{Branch, Bytes, Hash, KeyRange};
 
 use crate::exit::invalid;
 
@@ -20,9 +20,22 @@ pub struct Revision {
 
 #[derive(Args, Default)]
 pub struct Expect {
-    /// Change nothing, and exit with 5, unless the branch's root is this one
-    #[arg(long = "expect", value_name = "ROOT")]
+    /// Change nothing, and exit with 5, unless the branch has this stamp. A root will do, except for a key in conflict
+    #[arg(long = "expect", value_name = "STAMP")]
     pub root: Option<Hash>,
+}
+
+#[derive(Args)]
+pub struct Settles {
+    /// Settle the conflict of a key that this writes, replacing all of its sides
+    #[arg(long)]
+    pub resolve: bool,
+}
+
+impl Settles {
+    pub fn on(&self, branch: Branch) -> Branch {
+        if self.resolve { branch.resolving() } else { branch }
+    }
 }
 
 /// How keys and values are spelled in arguments.

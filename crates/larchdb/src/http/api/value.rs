@@ -51,7 +51,7 @@ pub fn delete(call: &mut Call) -> Outcome {
 }
 
 fn write(call: &Call, value: Option<Bytes>) -> Outcome {
-    let (key, mut branch) = (call.query.key()?, call.replica().branch(call.branch_name())?);
+    let (key, mut branch) = (call.query.key()?, call.unguarded_branch()?);
     if !call.conditions.is_empty() {
         let (key, conditions) = (key.clone(), call.conditions.clone());
         branch = branch.provided(move |version| {

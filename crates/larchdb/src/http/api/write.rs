@@ -12,7 +12,7 @@ use crate::rows::Row;
 /// A body up to this size is saved from memory, and so shares a write to the disk with other requests.
 const LARGEST_GROUPED: usize = 256 << 10;
 
-/// Unlike an import, every row is meant, so it settles its key's conflict as a put does.
+/// Unlike an import, every row is meant, so one for a key in conflict is treated as a put is.
 pub fn save(call: &mut Call) -> Outcome {
     let branch = call.branch()?;
     let is_small = (1..=LARGEST_GROUPED).contains(&call.upload.bytes.len());

@@ -31,7 +31,7 @@ pub fn list(context: &mut Context, List { revision, range }: List) -> Result<()>
     if context.out.is_terminal && !context.out.json {
         context.out.note(match snapshot.conflict_count() {
             0 => "there are no conflicts",
-            _ => "reads return the last side. Choose with `larch resolve KEY --side N`, or save a value with `larch put`",
+            _ => "reads return the last side. Choose with `larch resolve KEY --side N`, or save a value with `larch put --resolve`",
         });
     }
     Ok(())
@@ -44,7 +44,7 @@ pub fn list(context: &mut Context, List { revision, range }: List) -> Result<()>
     override_usage = "larch resolve <KEY | --all | --prefix <TEXT>> <--side <N> | --author <NAME> | --provisional>"
 )]
 #[command(
-    after_help = "To settle a key with a value of your own, or with none, use `larch put` or `larch delete`."
+    after_help = "To settle a key with a value of your own, or with none, use `larch put --resolve` or `larch delete --resolve`."
 )]
 pub struct Resolve {
     /// The key to settle

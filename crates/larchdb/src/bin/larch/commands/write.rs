@@ -9,7 +9,7 @@ use larchdb::{Branch, MAX_VALUE, Snapshot};
 
 use super::changes::Tally;
 use crate::context::Context;
-use crate::options::{Expect, Key, read_bounded};
+use crate::options::{Expect, Key, Settles, read_bounded};
 use crate::output::{Row, show};
 
 #[derive(Args)]
@@ -24,11 +24,13 @@ pub struct Put {
     #[arg(short, long, group = "source")]
     file: Option<PathBuf>,
     #[command(flatten)]
+    settles: Settles,
+    #[command(flatten)]
     expect: Expect,
 }
 
-pub fn put(context: &mut Context, Put { key, value, file, expect }: Put) -> Result<()> {
-    let branch = context.branch(&expect)?;
+pub fn put(context: &mut Context, Put { key, value, file, settles, expect }: Put) -> Result<()> {
+    let branch = settles.on(context.branch(&expect)?);
     let value = match file {
         Some(file) => read_bounded(&file, "value", MAX_VALUE)?.into(),
         None => key.spelling.bytes(&value.unwrap_or_default())?,
@@ -41,11 +43,13 @@ pub struct Delete {
     #[command(flatten)]
     key: Key,
     #[command(flatten)]
+    settles: Settles,
+    #[command(flatten)]
     expect: Expect,
 }
 
-pub fn delete(context: &mut Context, Delete { key, expect }: Delete) -> Result<()> {
-    let branch = context.branch(&expect)?;
+pub fn delete(context: &mut Context, Delete { key, settles, expect }: Delete) -> Result<()> {
+    let branch = settles.on(context.branch(&expect)?);
     print_root(context, &branch, &branch.delete(key.bytes()?)?)
 }
 
