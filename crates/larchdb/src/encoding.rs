@@ -12,7 +12,12 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|cause| {
+    decode_start(bytes).map(|(value, _)| value)
+}
+
+/// The value that `bytes` start with, and the bytes after it.
+pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    postcard::take_from_bytes(bytes).map_err(|cause| {
         let name = std::any::type_name::<T>().rsplit("::").next().unwrap_or_default();
         Error::Malformed(format!("{}: {cause}", name.trim_end_matches('>')))
     })

@@ -38,7 +38,7 @@ pub mod sync;
 pub use bytes::Bytes;
 pub use environment::Environment;
 pub use error::{Error, ErrorKind, Result};
-pub use history::{CommitId, MAX_MESSAGE, MainlineId, Side, State, Summary, Update};
+pub use history::{CommitId, MAX_MESSAGE, MainlineId, Side, State, Summary, Tally, Update};
 pub use larch_store::{Collected, OnProgress, Progress, Stage, Usage, Verified};
 pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE, Proof};
 pub use larch_trust::{FleetId, Invitation, Refusal, Role};

@@ -28,7 +28,7 @@ fn describe_version(name: &str, version: &Snapshot) -> String {
         writeln!(text, "  conflict on {}: {}", conflict.key.escape_ascii(), sides.join(", ")).unwrap();
     }
     for entry in version.log().unwrap().map(Result::unwrap) {
-        let larchdb::Summary { author, branch, time, message, edits } = entry.summary;
+        let larchdb::Summary { author, branch, time, message, edits, .. } = entry.summary;
         writeln!(text, "  {} by {author} on {branch} at {time}, {edits} edits: {message}", entry.id).unwrap();
     }
     text
@@ -52,6 +52,22 @@ fn describe(replica: &Replica) -> String {
         text += &describe_version(&name, &replica.snapshot(&name).unwrap());
     }
     text
+}
+
+/// The stored van has a save that is not yet a commit. Sealed now, it has another id than 0.1 gave it, and so has
+/// a mainline that holds it. A log's order depends on when its commits arrived. All else must be the same.
+fn assert_frozen_but_for_the_last_save(name: &str, van: &Replica, found: &str) {
+    const SEALED_BY_0_1: &str = "4-2473e189f5058e8607e80695bae5c832dab96740926a4f79889bc4dadc4b7b17";
+    const MAINLINE_WITH_IT: &str = "559433e3473c10918417a9180f3eafbca54f7a8bf7473b6d72be040563fb290c";
+    let crew = home(van).snapshot().unwrap();
+    let sealed = crew.log().unwrap().map(Result::unwrap).filter(|it| it.summary.tally.is_some());
+    let sealed = sealed.exactly_one().ok().unwrap();
+    let mut found = found.replace(&sealed.id.to_string(), SEALED_BY_0_1);
+    if sealed.in_mainline {
+        found = found.replace(&crew.origin().mainline.to_string(), MAINLINE_WITH_IT);
+    }
+    let frozen = fs::read_to_string(fixture(name)).unwrap();
+    assert_eq!(found.lines().sorted().collect_vec(), frozen.lines().sorted().collect_vec());
 }
 
 #[test]
@@ -86,7 +102,7 @@ fn the_van_syncs_through_stored_steps() {
     let no_trees_are_copied = |event| assert!(!matches!(event, Event::Copying { .. }));
     let synced = van.sync_observed(&serve(&depot, &[]).address, std::sync::Arc::new(no_trees_are_copied));
     assert!(synced.unwrap().is_same_mainline);
-    assert_frozen("synced.txt", &describe_version("main", &main_of(&van)));
+    assert_frozen_but_for_the_last_save("synced.txt", &van, &describe_version("main", &main_of(&van)));
     assert_eq!(states(&home(&van).snapshot().unwrap()), states(&main_of(&depot)));
 }
 
@@ -97,7 +113,11 @@ fn the_bundles_apply() {
     assert_eq!(apply(&van, "since.bundle").mainline, main_of(&depot).origin().mainline);
     assert_eq!(apply(&depot, "commits.bundle").commits_taken, 1);
     let crew = describe_version("crew/van-1", &home(&van).snapshot().unwrap());
-    assert_frozen("applied.txt", &(describe_version("main", &main_of(&depot)) + &crew));
+    assert_frozen_but_for_the_last_save(
+        "applied.txt",
+        &van,
+        &(describe_version("main", &main_of(&depot)) + &crew),
+    );
 }
 
 #[test]
@@ -115,22 +135,22 @@ fn a_newer_disk_format_is_refused_and_left_alone() {
     let mut head = fs::read(fixture("van-1/head")).unwrap();
     // The magic bytes, the format, and a few bytes that only that format could read.
     head.truncate(15);
-    head[8] = 2;
+    head[8] = 3;
     head.extend(xxhash_rust::xxh3::xxh3_64(&head).to_le_bytes());
     fs::write(dir.path().join("head"), head).unwrap();
 
     let error = Replica::open(dir.path()).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Invalid);
-    assert_eq!(error.to_string(), "the store has format 2, which is newer than this program: upgrade Larch");
+    assert_eq!(error.to_string(), "the store has format 3, which is newer than this program: upgrade Larch");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
 }
 
 #[test]
 fn a_newer_bundle_is_refused() {
     let mut bundle = fs::read(fixture("commits.bundle")).unwrap();
-    bundle["larch bundle\n".len()] = 2;
+    bundle["larch bundle\n".len()] = 3;
     let error = thaw().depot.apply_bundle(&bundle[..]).unwrap_err();
-    assert_eq!(error.to_string(), "the bundle has format 2; upgrade Larch to read it");
+    assert_eq!(error.to_string(), "the bundle has format 3; upgrade Larch to read it");
 }
 
 fn large_value() -> Vec<u8> {

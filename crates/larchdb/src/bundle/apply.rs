@@ -5,6 +5,7 @@ use std::io::Read;
 use std::sync::Arc;
 
 use larch_store::{Batch, Session};
+use larch_tree::Tree;
 use larch_trust::{Certificate, Fact, Role, Roster};
 
 use super::header::{Bundle, Header, Leg};
@@ -154,7 +155,7 @@ impl Replica {
         let ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, ledger_base.0)?);
         commit.check_ledger(session, ledger, ledger_base)?;
         let mut sections = sections::Reader::new(reader.blocks());
-        let change = if commit.bulk {
+        let (change, marks) = if commit.bulk {
             let mut apply = |mut version: Version| {
                 for tree in version.trees_mut() {
                     *tree = sections.apply(session, *tree)?;
@@ -162,11 +163,12 @@ impl Replica {
                 Ok::<_, Error>(version)
             };
             let before = apply(bulk_base)?;
-            commit.check_bulk_change(session, Change { before, after: apply(before)? })?
+            let change = Change { before, after: apply(before)? };
+            commit.check_bulk_change(session, change, sections.apply(session, Tree::EMPTY)?)?
         } else {
             unpack(sections, session, Default::default(), &commit)?
         };
-        Ok(HeldCommit { id: commit.id(), commit, signature, arrived: self.now(), change, ledger })
+        Ok(HeldCommit { id: commit.id(), commit, signature, arrived: self.now(), change, ledger, marks })
     }
 
     /// Stores, all at once, the commits that are of use here. Returns how many were new.

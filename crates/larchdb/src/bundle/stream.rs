@@ -19,7 +19,8 @@ use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 13] = b"larch bundle\n";
-const FORMAT: u8 = 1;
+/// Format 2 can hold newer commits, conflicts and certificates, and is laid out as format 1 was.
+const FORMAT: u8 = 2;
 const SIGNED_AS: &str = "larch bundle chunk";
 const CHUNK: usize = 1 << 20;
 const LAST: u32 = 1 << 31;
@@ -92,7 +93,7 @@ impl<R: Read> Reader<R> {
             return Err(Error::Invalid("that is not a bundle; `larch bundle create` makes one".into()));
         }
         let [format, length @ ..] = read_array::<5>(&mut input)?;
-        if format != FORMAT {
+        if !(1..=FORMAT).contains(&format) {
             return Err(Error::Invalid(format!("the bundle has format {format}; upgrade Larch to read it")));
         }
         let certificate = read_bytes(&mut input, u32::from_le_bytes(length) as usize, LONGEST_CERTIFICATE)?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_store::Session;
+use larch_tree::Tree;
 use larch_trust::{Certificate, Role};
 
 use super::header::{Bundle, Header, Leg};
@@ -178,7 +179,12 @@ fn write_commit(
     }
     let (before, after) = (held.change.before, held.change.after);
     let [old, new] = [[bulk_base, before], [before, after]].map(|pair| pair.map(|it| it.trees()).concat());
-    writer.blocks(blocks_between(session, u64::MAX, old, new))
+    writer.blocks(blocks_between(
+        session,
+        u64::MAX,
+        old.into_iter().chain([Tree::EMPTY]),
+        new.into_iter().chain([held.marks]),
+    ))
 }
 
 fn write_leg(writer: &mut Writer<impl Write>, node: &Node, session: &Session, leg: &Leg) -> Result<()> {

@@ -12,7 +12,7 @@ use super::index::Writers;
 use super::latest_writes::Contest;
 use super::merge_pass::merge_writes;
 use super::sight::Sight;
-use super::{Change, Commit, CommitId, HeldCommit, Mainline, Side, State, Stored, Summary, Version};
+use super::{Change, Commit, CommitId, HeldCommit, Mainline, Rules, Side, State, Stored, Summary, Version};
 use crate::Result;
 
 /// The mainline covers the ledger of every pending commit. So a commit made here has seen the
@@ -68,7 +68,7 @@ impl BranchHead {
         writes_off: Vec<CommitId>,
         merges_fields: bool,
     ) -> Result<HeldCommit> {
-        let Measured { change, edits, bulk } = Change::between(session, self.sealed, self.working)?;
+        let Measured { change, counts, bulk } = Change::between(session, self.sealed, self.working)?;
         let ledger = self.mainline.ledger;
         let commit = Commit {
             height: ledger.next_height(session, &self.tips)?,
@@ -80,12 +80,14 @@ impl BranchHead {
             merges_fields,
             writes_off,
             certificate: identity.certificate.clone(),
-            summary: Summary { edits, ..summary },
+            summary: Summary { edits: counts.edits, tally: Some(counts.tally), ..summary },
+            rules: Rules::default(),
+            marks: None,
         };
-        let (id, signature, arrived) = (commit.id(), commit.sign(identity), commit.summary.time);
+        let (id, signature, arrived) = (commit.id(), commit.sign(identity), commit.summary.sealed());
         self.tips = vec![id];
         self.sealed = self.working;
-        Ok(HeldCommit { id, commit, signature, arrived, change, ledger })
+        Ok(HeldCommit { id, commit, signature, arrived, change, ledger, marks: Tree::EMPTY })
     }
 
     /// This branch, which has no saves, moved onto `mainline` and joined with the commits up to
@@ -107,6 +109,7 @@ impl BranchHead {
         };
         let new = pending.difference(&applied).map(|&id| Ok(HeldCommit::clone(&*sight.commit(id)?)));
         let new = new.collect::<Result<Vec<_>>>()?;
+        new.iter().try_for_each(|held| held.commit.require_known_rules())?;
         let mainline_moved = new.iter().any(|held| held.ledger != mainline.ledger);
 
         let earlier_writers = Writers::direct(&sight, applied)?;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use larch_tree::{Hash, KeyRange, Nodes, Tree, Value};
 
-use super::{Update, Version};
+use super::{Counts, Tally, Update, Version};
 use crate::Result;
 use crate::encoding::digest;
 use crate::streams::batches;
@@ -22,7 +22,7 @@ pub struct Change {
 /// A change with its size.
 pub struct Measured {
     pub change: Change,
-    pub edits: u64,
+    pub counts: Counts,
     pub bulk: bool,
 }
 
@@ -31,20 +31,20 @@ impl Change {
     pub fn between(nodes: &dyn Nodes, before: Version, after: Version) -> Result<Measured> {
         let whole = Change { before, after };
         if before.is_empty() {
-            let edits = whole.count(nodes)?;
-            return Ok(Measured { change: whole, edits, bulk: edits > FEWEST_BULK_EDITS });
+            let counts = whole.counts(nodes)?;
+            return Ok(Measured { change: whole, counts, bulk: counts.edits > FEWEST_BULK_EDITS });
         }
         let most_sparse_edits = FEWEST_BULK_EDITS.max(before.contents.len().max(after.contents.len()) / 4);
-        let (mut sparse, mut edits) = (Change::default(), 0);
+        let (mut sparse, mut counts) = (Change::default(), Counts::default());
         for batch in batches(whole.updates(nodes), Update::weight) {
             let batch = batch?;
-            edits += batch.len() as u64;
-            if edits <= most_sparse_edits {
+            batch.iter().for_each(|update| counts.add(update));
+            if counts.edits <= most_sparse_edits {
                 sparse = sparse.with(nodes, &batch)?;
             }
         }
-        let bulk = edits > most_sparse_edits;
-        Ok(Measured { change: if bulk { whole } else { sparse }, edits, bulk })
+        let bulk = counts.edits > most_sparse_edits;
+        Ok(Measured { change: if bulk { whole } else { sparse }, counts, bulk })
     }
 
     /// This sparse change with more updates, whose keys ascend.
@@ -66,10 +66,17 @@ impl Change {
 
     /// How many keys it changes.
     pub fn count(self, nodes: &dyn Nodes) -> Result<u64> {
+        Ok(self.counts(nodes)?.edits)
+    }
+
+    pub fn counts(self, nodes: &dyn Nodes) -> Result<Counts> {
         if self.before.is_empty() {
-            return Ok(self.after.contents.len());
+            let added = self.after.contents.len();
+            return Ok(Counts { edits: added, tally: Tally { added, deleted: 0 } });
         }
-        self.updates(nodes).try_fold(0, |count, update| update.map(|_| count + 1))
+        let mut counts = Counts::default();
+        self.updates(nodes).try_for_each(|update| update.map(|update| counts.add(&update)))?;
+        Ok(counts)
     }
 
     /// What the change does to each of `sorted_keys`, if anything.

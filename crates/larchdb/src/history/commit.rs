@@ -7,7 +7,7 @@ use larch_tree::{Hash, Nodes, Tree};
 use larch_trust::{Certificate, FleetId, Identity, Refusal, Role, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Ledger, MainlineId, Stored};
+use super::{Change, Counts, Ledger, MainlineId, Rules, Stored, Summary};
 use crate::encoding::digest;
 use crate::{Error, Result, names};
 
@@ -15,7 +15,6 @@ use crate::{Error, Result, names};
 pub const MAX_MESSAGE: usize = 4096;
 /// Counts the commits that it writes off too.
 pub const MOST_PARENTS: usize = 4096;
-const SIGNED_AS: &str = "larch commit";
 
 /// The name of a commit, shown as `17-9f3a…`. A commit is higher than every commit that it saw,
 /// so ids sort in an order that history agrees with.
@@ -70,23 +69,8 @@ impl FromStr for CommitId {
     }
 }
 
-/// What every replica knows about a commit in mainline.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Summary {
-    /// The replica that made it.
-    pub author: String,
-    /// The branch that it was made on.
-    pub branch: String,
-    /// Unix seconds by the author's clock. Nothing depends on it.
-    pub time: u64,
-    /// Empty unless the author gave one.
-    pub message: String,
-    /// How many keys it changes.
-    pub edits: u64,
-}
-
 /// The part of a commit that its id covers.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Commit {
     pub height: u32,
     pub summary: Summary,
@@ -102,22 +86,35 @@ pub struct Commit {
     /// Lost commits that mainline should stop waiting for. Only a depot names any.
     pub writes_off: Vec<CommitId>,
     pub certificate: Certificate,
+    pub rules: Rules,
+    /// The root of its [marks](HeldCommit::marks), if it has any.
+    pub marks: Option<Hash>,
 }
 
 impl Commit {
+    /// Whether Larch 0.1 made it. Such a commit names no rules, has no marks, and merges as it did then.
+    pub fn is_format_1(&self) -> bool {
+        self.summary.is_format_1()
+    }
+
+    /// What it is hashed and signed as.
+    fn purpose(&self) -> &'static str {
+        if self.is_format_1() { "larch commit" } else { "larch 2 commit" }
+    }
+
     pub fn id(&self) -> CommitId {
-        CommitId { height: self.height, hash: digest(SIGNED_AS, self) }
+        CommitId { height: self.height, hash: digest(self.purpose(), self) }
     }
 
     pub fn sign(&self, identity: &Identity) -> Signature {
-        identity.sign(SIGNED_AS, &self.id().hash.0)
+        identity.sign(self.purpose(), &self.id().hash.0)
     }
 
     /// Checks everything about a received commit that needs neither its change nor its ledger.
     pub fn check(&self, fleet: FleetId, signature: &Signature) -> Result<()> {
         let Summary { author, branch, message, .. } = &self.summary;
         self.certificate.check(fleet)?;
-        self.certificate.verify(SIGNED_AS, &self.id().hash.0, signature)?;
+        self.certificate.verify(self.purpose(), &self.id().hash.0, signature)?;
         if author != self.certificate.name() {
             return Err(Refusal::BadSignature.into());
         }
@@ -129,7 +126,16 @@ impl Commit {
         if message.len() > MAX_MESSAGE || self.parents.len() + self.writes_off.len() > MOST_PARENTS {
             return Err(Error::Malformed("commit: it is too large".into()));
         }
-        Ok(())
+        self.rules.check()
+    }
+
+    /// Refuses to go on with a commit that only a later release can merge.
+    pub fn require_known_rules(&self) -> Result<()> {
+        let Some(tag) = self.rules.unknown().pop() else { return Ok(()) };
+        let id = self.id().short();
+        Err(Error::Invalid(format!(
+            "commit {id} merges by rule {tag}, which is newer than this program: upgrade Larch"
+        )))
     }
 
     /// Checks a received ledger, and the height that follows from it. `sound` has been checked before.
@@ -141,18 +147,29 @@ impl Commit {
         if is_ours { Ok(()) } else { Err(self.mismatch("ledger or its height")) }
     }
 
-    /// Passes a received change of that many `edits`, if it is this commit's.
-    pub fn check_change(&self, change: Change, edits: u64) -> Result<Change> {
-        let is_ours = Change::digest(&change.roots()) == self.change && edits == self.summary.edits;
-        if is_ours { Ok(change) } else { Err(self.mismatch("change")) }
+    /// Passes a received change of those `counts` and its marks, if they are this commit's.
+    pub fn check_change(&self, change: Change, counts: Counts, marks: Tree) -> Result<(Change, Tree)> {
+        let is_ours = Change::digest(&change.roots()) == self.change
+            && Commit::root_of_marks(marks) == self.marks
+            && self.summary.matches(counts);
+        if is_ours { Ok((change, marks)) } else { Err(self.mismatch("change")) }
     }
 
     /// The same for a change that came as whole trees, which may become mainline's as they are.
-    pub fn check_bulk_change(&self, nodes: &dyn Nodes, change: Change) -> Result<Change> {
+    pub fn check_bulk_change(
+        &self,
+        nodes: &dyn Nodes,
+        change: Change,
+        marks: Tree,
+    ) -> Result<(Change, Tree)> {
         if !change.before.is_canonical(nodes)? || !change.after.is_canonical(nodes)? {
             return Err(self.mismatch("list of conflicts"));
         }
-        self.check_change(change, change.count(nodes)?)
+        self.check_change(change, change.counts(nodes)?, marks)
+    }
+
+    pub fn root_of_marks(marks: Tree) -> Option<Hash> {
+        (!marks.is_empty()).then(|| marks.hash())
     }
 
     pub fn mismatch(&self, part: &str) -> Error {
@@ -182,6 +199,10 @@ pub struct HeldCommit {
     pub change: Change,
     #[serde(skip)]
     pub ledger: Ledger,
+    /// What the commit says of single keys besides their states. Only the rules of merging read the values,
+    /// so a replica can keep and pass on the marks of a rule that it does not know.
+    #[serde(skip)]
+    pub marks: Tree,
 }
 
 impl HeldCommit {
@@ -197,6 +218,7 @@ impl HeldCommit {
 
 impl Stored for HeldCommit {
     fn trees(&mut self) -> Vec<&mut Tree> {
-        self.change.trees_mut().chain([&mut self.ledger.0]).collect()
+        let marks = self.commit.marks.map(|_| &mut self.marks);
+        self.change.trees_mut().chain([&mut self.ledger.0]).chain(marks).collect()
     }
 }

@@ -18,7 +18,8 @@ use crate::Result;
 pub struct Inbox {
     /// Every commit here comes after those that it depends on.
     pub ready: Vec<HeldCommit>,
-    /// Each with the commits that it needs and that this replica lacks or cannot merge yet.
+    /// Each with the commits that it needs and that this replica lacks or cannot merge yet. One that needs
+    /// none names a rule that this release does not know.
     pub waiting: Vec<(HeldCommit, Vec<CommitId>)>,
 }
 
@@ -42,7 +43,7 @@ impl Inbox {
                     missing.push(*needed);
                 }
             }
-            if missing.is_empty() {
+            if missing.is_empty() && held.commit.rules.unknown().is_empty() {
                 accepted.insert(id);
                 inbox.ready.push(held);
             } else {

@@ -6,7 +6,6 @@ use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
 
 use super::{CommitId, HeldCommit, Stored, Summary};
 use crate::Result;
-use crate::encoding::{decode, encode};
 
 /// Commit ids with their summaries. A commit that was written off has an empty entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -112,7 +111,7 @@ impl Ledger {
                 entries.insert(lost, Bytes::new());
             }
         }
-        entries.extend(commits.iter().map(|held| (held.id, encode(&held.commit.summary))));
+        entries.extend(commits.iter().map(|held| (held.id, held.commit.summary.to_entry())));
         let edit =
             |(id, entry): (CommitId, Bytes)| Ok(Edit { key: id.to_bytes().into(), value: Some(entry) });
         Ok(Ledger(self.0.apply(nodes, entries.into_iter().map(edit))?))
@@ -120,7 +119,7 @@ impl Ledger {
 }
 
 fn read_entry(entry: &[u8]) -> Result<Option<Summary>> {
-    (!entry.is_empty()).then(|| decode(entry)).transpose()
+    (!entry.is_empty()).then(|| Summary::from_entry(entry)).transpose()
 }
 
 /// A ledger in a record of its own.

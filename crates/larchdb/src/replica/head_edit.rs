@@ -100,7 +100,7 @@ impl<'a> HeadEdit<'a> {
             branch: self.name.clone(),
             time: self.replica.now(),
             message: message.into(),
-            edits: 0,
+            ..Summary::default()
         };
         let merges_fields = Policy::read(&self.session)?.merges_fields;
         let held = self.head.seal(

@@ -9,7 +9,7 @@ use super::lend::LENT;
 use super::message::Request;
 use super::peer::Peer;
 use crate::encoding::encode;
-use crate::history::tables;
+use crate::history::{Stored, tables};
 use crate::replica::held;
 use crate::{Error, Result};
 
@@ -55,7 +55,7 @@ pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
             trees.extend(item?.1.mainline.trees());
         }
         for id in tables::BULK.keys(session)? {
-            trees.extend(held(session, id)?.change.trees_mut().map(|tree| *tree));
+            trees.extend(held(session, id)?.trees().into_iter().map(|tree| *tree));
         }
         // A van's collection may have dropped a ledger's own record just as a commit came that names it.
         if trees.iter().all(|tree| tree.hash() != root) {

@@ -16,7 +16,7 @@ use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::Policy;
 use crate::{Error, Result};
 
-pub const PROTOCOL: u32 = 1;
+pub const PROTOCOL: u32 = 2;
 pub const CONTROL: u8 = 0;
 /// Answers here can be large, so they stay out of the way of [`CONTROL`].
 pub const COMMITS: u8 = 3;

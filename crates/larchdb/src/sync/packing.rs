@@ -1,9 +1,9 @@
 //! A commit's change, to a parcel and back.
 //!
 //! The first section brings the base up to the values that the change started from; it is empty
-//! unless the crew edited its own earlier edits. The second holds the edits, as patches. The last
+//! unless the crew edited its own earlier edits. The second holds the edits, as patches. The next
 //! six hold the trees of the few updates that touch a conflict, each against the same tree of the base.
-//! With an empty base nothing need be shared.
+//! The last holds the commit's marks. With an empty base nothing need be shared.
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
@@ -16,7 +16,9 @@ use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
 use super::sections::{self, Reader, Section};
 use crate::Result;
-use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, State, Update, Version, tables};
+use crate::history::{
+    Change, Commit, CommitId, Counts, HeldCommit, Mainline, State, Update, Version, tables,
+};
 use crate::replica::retained;
 use crate::streams::batches;
 
@@ -96,7 +98,8 @@ impl Node {
         else {
             return Ok(None);
         };
-        let is_uncontested = held.commit.mainline == from.id() && held.ledger == from.ledger;
+        let is_uncontested =
+            held.commit.mainline == from.id() && held.ledger == from.ledger && held.commit.rules.is_empty();
         let keeps_conflicts = Version { contents: to.version.contents, ..from.version } == to.version;
         // A parcel that is gone or damaged is no loss, since the step can be encoded.
         let has_only_edits = || {
@@ -157,7 +160,11 @@ fn sections_from<'a>(
     ];
     let bases = version.trees().into_iter().cycle();
     let selections = conflicted.trees_mut().zip(bases).map(|(tree, base)| selection(session, base, *tree));
-    patches.into_iter().chain(selections).collect()
+    patches
+        .into_iter()
+        .chain(selections)
+        .chain([Section::between(session, Tree::EMPTY, held.marks)])
+        .collect()
 }
 
 /// The entries of `tree`. One that `base` has too travels as its deletion, which costs only its rank. So a crew
@@ -171,17 +178,22 @@ fn selection(session: &Session, base: Tree, tree: Tree) -> Section<'_> {
     Section { base, changes: Box::new(changes) }
 }
 
-/// The change that `reader` holds, checked against `commit`.
-pub fn unpack(mut reader: Reader, session: &Session, base: Version, commit: &Commit) -> Result<Change> {
+/// The change and the marks that `reader` holds, checked against `commit`.
+pub fn unpack(
+    mut reader: Reader,
+    session: &Session,
+    base: Version,
+    commit: &Commit,
+) -> Result<(Change, Tree)> {
     let start = reader.apply(session, base.contents)?;
     let update =
         |Difference { key, old, new }| Update { key, old: State::Settled(old), new: State::Settled(new) };
-    let (mut change, mut edits) = (Change::default(), 0);
+    let (mut change, mut counts) = (Change::default(), Counts::default());
     let mut add = |updates: &mut dyn Iterator<Item = Result<Update>>| {
         batches(updates, Update::weight).try_for_each(|batch| {
             let batch = batch?;
-            edits += batch.len() as u64;
-            if edits > commit.summary.edits {
+            batch.iter().for_each(|update| counts.add(update));
+            if counts.edits > commit.summary.edits {
                 return Err(commit.mismatch("change"));
             }
             change = change.with(session, &batch)?;
@@ -195,5 +207,5 @@ pub fn unpack(mut reader: Reader, session: &Session, base: Version, commit: &Com
         *tree = Tree::EMPTY.apply(session, reader.changes(session, base).map(|change| Ok(entry(change?))))?;
     }
     add(&mut conflicted.updates(session))?;
-    commit.check_change(change, edits)
+    commit.check_change(change, counts, reader.apply(session, Tree::EMPTY)?)
 }

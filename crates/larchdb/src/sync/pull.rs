@@ -148,17 +148,22 @@ impl Node {
             arrived: self.replica.now(),
             change: Change::default(),
             ledger,
+            marks: Tree::EMPTY,
         };
 
         let (is_patched, parcel) = match cargo {
             Cargo::Trees(roots) if held.commit.bulk && Change::digest(&roots) == held.commit.change => {
+                if let Some(root) = held.commit.marks {
+                    held.marks = self.fetch_tree(peer, root, Tree::EMPTY, &mut sessions).await?;
+                }
                 let before = self.fetch_version(peer, roots[0], mine.version, &mut sessions).await?;
                 let nearest = if before.is_empty() { mine.version } else { before };
                 let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
                 // The job owns every session, since it carries on if the link closes.
                 let keeping = self.write(move |_| {
                     let keeper = sessions.last().unwrap_or(&session);
-                    held.change = held.commit.check_bulk_change(keeper, Change { before, after })?;
+                    (held.change, held.marks) =
+                        held.commit.check_bulk_change(keeper, Change { before, after }, held.marks)?;
                     keep(keeper, &held, None)
                 });
                 return keeping.await.map(|()| true);
@@ -187,7 +192,7 @@ impl Node {
             let base = retained(&session, held.commit.mainline)?.filter(|_| is_patched).unwrap_or_default();
             let keeper = sessions.last().unwrap_or(&session);
             let reader = Reader::new(node.shelf.blocks(parcel)?);
-            held.change = node.code(|| unpack(reader, keeper, base.version, &held.commit))?;
+            (held.change, held.marks) = node.code(|| unpack(reader, keeper, base.version, &held.commit))?;
             keep(keeper, &held, Some(Packed { is_patched, parcel, made: held.arrived })).map(|()| true)
         })
         .await

@@ -27,7 +27,7 @@ fn repacks_head(replica: &Replica) -> bool {
 }
 
 fn edit_all(van: &Replica, count: usize, value: &str) {
-    home(van).save((0..count).map(|n| Edit::put(key(n * 3), format!("{value} {n}")))).unwrap();
+    home(van).resolving().save((0..count).map(|n| Edit::put(key(n * 3), format!("{value} {n}")))).unwrap();
 }
 
 #[test]

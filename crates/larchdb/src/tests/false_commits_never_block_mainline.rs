@@ -8,7 +8,7 @@ use super::support::*;
 use crate::bundle::Scope;
 use crate::history::{Change, HeldCommit, Ledger, tables};
 use crate::sync::Event;
-use crate::{Bytes, CommitId, Edit, Hash, MAX_VALUE, Replica, Result, Side, State};
+use crate::{Bytes, CommitId, Edit, Hash, MAX_VALUE, Replica, Result, Side, State, Tally};
 
 fn with(session: &Session, tree: Tree, key: &str, value: &'static str) -> Result<Tree> {
     Ok(tree.apply(session, [Ok(Edit::put(key.to_owned(), value))])?)
@@ -86,6 +86,16 @@ fn a_false_count_of_edits_is_refused() {
 }
 
 #[test]
+fn a_false_count_of_additions_or_deletions_is_refused() {
+    for (is_bulk, added, deleted) in [(false, 1, 0), (false, 0, 1), (true, 0, 1)] {
+        is_refused(|session, held| {
+            held.commit.summary.tally = Some(Tally { added, deleted });
+            if is_bulk { bulk(|_, _| Ok(()))(session, held) } else { Ok(()) }
+        });
+    }
+}
+
+#[test]
 fn another_crews_name_is_refused() {
     is_refused(|_, held| {
         held.commit.summary.author = "van-2".into();
@@ -145,7 +155,7 @@ fn conflicts_that_outgrow_the_largest_value_when_joined_still_merge() {
     }
     let State::Conflict(all) = main_of(&fleet.depot).state(key(1)).unwrap() else { panic!("no conflict") };
     assert_eq!(all.len(), 2 * sides);
-    home(&fleet.depot).put(key(1), "resolved").unwrap();
+    home(&fleet.depot).resolving().put(key(1), "resolved").unwrap();
     let merged = fleet.depot.integrate().unwrap().main;
     assert_eq!(merged.conflict_count(), 0);
     assert!(

@@ -1,4 +1,4 @@
-//! One of every message of protocol 1, made from the stored fleet.
+//! One of every message of the protocol, made from the stored fleet.
 
 use itertools::Itertools;
 use larch_trust::Refusal;

@@ -5,10 +5,11 @@ mod a_lone_commit_is_encoded_once;
 mod false_commits_never_block_mainline;
 mod lies_about_history_merge_the_same_everywhere;
 mod messages;
-mod messages_keep_their_bytes;
 mod mutated_input_gives_errors;
+mod other_protocols_are_refused;
 mod rogue;
 mod rogue_vans_hold_nobody_up;
 mod steps_apply_as_they_arrive;
 #[path = "../../tests/support/mod.rs"]
 mod support;
+mod unknown_rules_wait;

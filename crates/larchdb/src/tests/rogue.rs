@@ -5,7 +5,7 @@ use larch_store::{Batch, Session};
 
 use super::support::home;
 use crate::encoding::encode;
-use crate::history::{Change, CommitId, HeldCommit, tables};
+use crate::history::{Change, Commit, CommitId, HeldCommit, tables};
 use crate::replica::{HeadEdit, held};
 use crate::sync::message::{Hello, News, Notice, PROTOCOL, tell};
 use crate::{Replica, Result};
@@ -19,6 +19,7 @@ pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Res
     alter(&session, &mut held).unwrap();
     held.commit.change = Change::digest(&held.change.roots());
     held.commit.ledger = held.ledger.hash();
+    held.commit.marks = Commit::root_of_marks(held.marks);
     held.id = held.commit.id();
     held.signature = held.commit.sign(&van.identity(&session).unwrap());
 

@@ -1,0 +1,76 @@
+//! The rules that a commit names, beyond those of its format.
+//!
+//! Depots of different releases must reach the same mainline. So a replica stores and passes on a commit
+//! whose rules it does not know, but never merges it.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{decode, encode};
+use crate::{Error, Result};
+
+/// Every rule that this release can merge by. A tag is never used for another rule.
+const KNOWN: &[Known] = &[];
+
+/// A commit travels in one message. A rule that has more to say puts it in the commit's marks.
+pub const MOST_RULE_BYTES: usize = 32 << 10;
+const MOST_RULES: usize = 64;
+
+/// A rule, with the data that a commit gives it.
+pub trait Rule: Serialize + DeserializeOwned {
+    const TAG: u32;
+}
+
+struct Known {
+    tag: u32,
+    is_sound: fn(&[u8]) -> bool,
+}
+
+#[allow(dead_code, reason = "no rule has a tag yet")]
+const fn known<R: Rule>() -> Known {
+    Known { tag: R::TAG, is_sound: |data| decode::<R>(data).is_ok_and(|rule| encode(&rule) == data) }
+}
+
+/// Tags in ascending order, each with its rule's data.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rules(Vec<(u32, Bytes)>);
+
+#[allow(dead_code, reason = "no rule has a tag yet")]
+impl Rules {
+    pub fn get<R: Rule>(&self) -> Result<Option<R>> {
+        self.0.iter().find(|(tag, _)| *tag == R::TAG).map(|(_, data)| decode(data)).transpose()
+    }
+
+    pub fn with<R: Rule>(mut self, rule: &R) -> Rules {
+        self.0.retain(|(tag, _)| *tag != R::TAG);
+        self.0.push((R::TAG, encode(rule)));
+        self.0.sort();
+        self
+    }
+}
+
+impl Rules {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The tags that only a later release knows.
+    pub fn unknown(&self) -> Vec<u32> {
+        self.0.iter().map(|(tag, _)| *tag).filter(|tag| KNOWN.iter().all(|known| known.tag != *tag)).collect()
+    }
+
+    /// Checks a received list, so that no merge can fail on it.
+    pub fn check(&self) -> Result<()> {
+        let is_small = self.0.len() <= MOST_RULES
+            && self.0.iter().map(|(_, data)| data.len()).sum::<usize>() <= MOST_RULE_BYTES;
+        let is_sound = |(tag, data): &(u32, Bytes)| {
+            KNOWN.iter().all(|known| known.tag != *tag || (known.is_sound)(data))
+        };
+        if is_small && self.0.is_sorted_by(|low, high| low.0 < high.0) && self.0.iter().all(is_sound) {
+            Ok(())
+        } else {
+            Err(Error::Malformed("commit: its list of rules is unsound or too large".into()))
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! What the ledger says of each commit.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Update;
+use crate::Result;
+use crate::encoding::{decode, decode_start, encode};
+
+/// What every replica knows about a commit in mainline.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The replica that made it.
+    pub author: String,
+    /// The branch that it was made on.
+    pub branch: String,
+    /// When its last save was made, in Unix seconds by the author's clock. No merge depends on it.
+    pub time: u64,
+    /// Empty unless the author gave one.
+    pub message: String,
+    /// How many keys it changes.
+    pub edits: u64,
+    /// `None` for a commit of Larch 0.1, which did not count these.
+    pub tally: Option<Tally>,
+    /// How many seconds before `time` its first save was made.
+    pub span: u64,
+    /// How many seconds after `time` the saves were made into this commit.
+    pub delay: u64,
+    /// Tells a replica from its copies, which have the same name and key.
+    pub life: u32,
+}
+
+/// How many of a commit's edits add a key, and how many delete one. The rest change a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Keys that were absent before.
+    pub added: u64,
+    /// Keys that are absent afterwards.
+    pub deleted: u64,
+}
+
+/// The size of a change.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Counts {
+    pub edits: u64,
+    pub tally: Tally,
+}
+
+impl Counts {
+    pub fn add(&mut self, Update { old, new, .. }: &Update) {
+        let (was_there, is_there) = (old.value().is_some(), new.value().is_some());
+        self.edits += 1;
+        self.tally.added += u64::from(is_there && !was_there);
+        self.tally.deleted += u64::from(was_there && !is_there);
+    }
+}
+
+/// The fields that every format has, in the order that they are stored.
+pub(super) type Common = (String, String, u64, String, u64);
+/// The fields that format 2 adds.
+pub(super) type Added = (Tally, u64, u64, u32);
+
+impl Summary {
+    /// When its first save was made.
+    pub fn first_saved(&self) -> u64 {
+        self.time.saturating_sub(self.span)
+    }
+
+    /// When the saves were made into a commit.
+    pub fn sealed(&self) -> u64 {
+        self.time.saturating_add(self.delay)
+    }
+
+    /// Whether Larch 0.1 made the commit.
+    pub(crate) fn is_format_1(&self) -> bool {
+        self.tally.is_none()
+    }
+
+    pub(super) fn matches(&self, Counts { edits, tally }: Counts) -> bool {
+        self.edits == edits && self.tally.is_none_or(|own| own == tally)
+    }
+
+    pub(super) fn split(&self) -> (impl Serialize, Option<Added>) {
+        let Summary { author, branch, time, message, edits, tally, span, delay, life } = self;
+        ((author, branch, time, message, edits), tally.map(|tally| (tally, *span, *delay, *life)))
+    }
+
+    pub(super) fn join((author, branch, time, message, edits): Common, added: Option<Added>) -> Summary {
+        let (tally, span, delay, life) = added.unwrap_or_default();
+        Summary { author, branch, time, message, edits, tally: added.map(|_| tally), span, delay, life }
+    }
+
+    /// Its entry in a ledger. That of a commit of format 1 ends early, and so has the bytes that 0.1 gave it.
+    pub(super) fn to_entry(&self) -> Bytes {
+        match self.split() {
+            (common, None) => encode(&common),
+            (common, Some(added)) => encode(&(common, added)),
+        }
+    }
+
+    /// Whatever follows the known fields is left for later releases.
+    pub(super) fn from_entry(entry: &[u8]) -> Result<Summary> {
+        let (common, rest) = decode_start(entry)?;
+        Ok(Summary::join(common, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
+    }
+}
