@@ -18,7 +18,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("the clone in {} is unfinished; run the same clone again to resume it", .0.display())]
     UnfinishedClone(PathBuf),
-    #[error("the branch is no longer at {expected}, and its stamp is now {found}; read it again and retry")]
+    #[error("the branch has changed since {expected}, and its root is {found}; read it again and retry")]
     HeadMoved { expected: Hash, found: Hash },
     #[error("the data is not as the condition expects; read it again and retry")]
     Unmet,

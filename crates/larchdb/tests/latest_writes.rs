@@ -60,7 +60,7 @@ fn play(replica: &Replica, rng: &mut ChaCha8Rng, values: &[Option<Bytes>], check
                 edits.retain(|edit| {
                     before.state(&edit.key).unwrap() != larchdb::State::Settled(edit.value.clone())
                 });
-                crews[own].save(edits.clone()).unwrap();
+                crews[own].resolving().save(edits.clone()).unwrap();
                 assert_eq!(crews[own].commit("").unwrap().is_some(), !edits.is_empty());
                 model.commits.push((model.crews[own].clone(), edits));
                 model.crews[own].insert(model.commits.len() - 1);

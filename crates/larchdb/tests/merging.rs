@@ -80,7 +80,7 @@ fn two_different_resolutions_are_a_new_conflict() {
     left.merge("right").unwrap();
     right.merge("left").unwrap();
     left.resolve(KeyRange::ALL, &Choice::Side(0)).unwrap();
-    right.put("k", "neither").unwrap();
+    right.resolving().put("k", "neither").unwrap();
     left.merge("right").unwrap();
     assert_eq!(sides(&replica, "left", "k"), [Some("left".into()), Some("neither".into())]);
 }
@@ -167,7 +167,7 @@ fn an_expected_root_does_not_let_a_save_overwrite_a_conflict_that_it_hides() {
     let expecting = home(&van).expecting(seen);
     assert_eq!(expecting.snapshot().unwrap().root(), seen);
 
-    assert_eq!(expecting.put("k", "c").unwrap_err().kind(), larchdb::ErrorKind::Invalid);
+    assert_eq!(expecting.put("k", "c").unwrap_err().kind(), larchdb::ErrorKind::Conflict);
     assert!(expecting.replace([]).is_err());
     assert_eq!(expecting.put("other", "c").unwrap().conflict_count(), 1);
 }

@@ -162,7 +162,7 @@ fn the_sides_of_conflicts_do_not_travel_whole() {
     let noise = |n: usize| larchdb::Hash::of(&n.to_le_bytes()).to_string();
     let record = |n: usize, by: &str| (0..16).map(|part| noise(n * 16 + part)).collect::<String>() + " " + by;
     let write = |replica: &larchdb::Replica, by: &str| {
-        home(replica).save((0..100).map(|n| Edit::put(key(n), record(n, by)))).unwrap()
+        home(replica).resolving().save((0..100).map(|n| Edit::put(key(n), record(n, by)))).unwrap()
     };
     write(&fleet.depot, "nobody");
     fleet.depot.integrate().unwrap();

@@ -77,7 +77,7 @@ impl Branch {
         edit.expects_root = *expected == Some(now.root());
         match *expected {
             Some(expected) if !edit.expects_root && expected != now.stamp() => {
-                Err(Error::HeadMoved { expected, found: now.stamp() })
+                Err(Error::HeadMoved { expected, found: now.root() })
             }
             _ => Ok(()),
         }
