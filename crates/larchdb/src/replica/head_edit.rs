@@ -23,12 +23,20 @@ pub struct HeadEdit<'a> {
     fresh: Vec<HeldCommit>,
     original: BranchHead,
     /// Makes writers take turns, where compare-and-swap alone would make the slow ones starve.
-    _turn: Guard,
+    _turn: (Guard, Option<Guard>),
 }
 
 impl<'a> HeadEdit<'a> {
     pub fn begin(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
-        let turn = replica.lock_branch(name)?;
+        HeadEdit::under((replica.lock_branch(name)?, None), replica, name)
+    }
+
+    /// For an edit that takes on commits which are stored already. None is dropped until it ends.
+    pub fn begin_adopting(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+        HeadEdit::under((replica.lock_branch(name)?, Some(replica.lock_commits()?)), replica, name)
+    }
+
+    fn under(turn: (Guard, Option<Guard>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
         let (session, name) = (replica.session()?, name.to_owned());
         let head = tables::BRANCHES.get(&session, &name)?;
         let head = head.ok_or_else(|| Error::NotFound { kind: "branch", name: name.clone() })?;

@@ -35,7 +35,7 @@ impl Drop for InTransaction {
 
 impl Replica {
     /// Held while a head takes on commits that are stored already, and while old commits are dropped.
-    pub(crate) fn lock_commits(&self) -> Result<Guard> {
+    pub(super) fn lock_commits(&self) -> Result<Guard> {
         Ok(self.store().lock("commits")?)
     }
 

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use super::revision::{Revision, base_for};
-use super::{Branch, Snapshot, current};
+use super::{Branch, HeadEdit, Snapshot, current};
 use crate::history::{Change, Mainline, merge_three_way};
 use crate::{Error, Result, names};
 
@@ -26,9 +26,9 @@ impl Branch {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn merge(&self, revision: &str) -> Result<Snapshot> {
-        let commits = self.replica.lock_commits()?;
         let sealed = self.replica.sealed(revision)?;
-        let mut edit = self.begin()?;
+        let mut edit = HeadEdit::begin_adopting(&self.replica, &self.name)?;
+        self.check_expected(&mut edit)?;
         let session = edit.session.clone();
         let source = sealed
             .as_ref()
@@ -59,7 +59,6 @@ impl Branch {
             }
         }
         let merged = edit.finish()?;
-        drop(commits);
 
         if self.name != names::MAIN {
             return Ok(merged);

@@ -1,6 +1,6 @@
 //! Making, listing and deleting branches and tags.
 
-use larch_store::Batch;
+use larch_store::{Batch, Session};
 
 use super::revision::{find_commit, find_mainline};
 use super::{Branch, HeadEdit, Replica, Snapshot, undo};
@@ -79,15 +79,25 @@ impl Replica {
                 "{name} reads as the id of a version, so it cannot be a name; give a name first, and then the revision"
             )));
         }
-        let _commits = self.lock_commits()?;
-        let (session, mut batch, name) = (self.session()?, Batch::default(), name.to_owned());
-        for (kind, table) in [("branch", tables::BRANCHES), ("tag", tables::TAGS)] {
-            if table.has(&session, &name)? {
-                return Err(Error::Exists { kind, name });
+        let add = |session: &Session, batch: &mut Batch, head: &BranchHead| {
+            let name = name.to_owned();
+            for (kind, table) in [("branch", tables::BRANCHES), ("tag", tables::TAGS)] {
+                if table.has(session, &name)? {
+                    return Err(Error::Exists { kind, name });
+                }
             }
+            table.set(batch, &name, &BranchHead { moves: 0, ..head.clone() });
+            Ok(())
+        };
+        if tables::BRANCHES.has(&self.session()?, &revision.into())? {
+            let mut edit = HeadEdit::begin_adopting(self, revision)?;
+            edit.seal("")?;
+            add(&edit.session, &mut edit.batch, &edit.head)?;
+            return edit.finish();
         }
-        let source = self.sealed(revision)?.map_or_else(|| self.snapshot(revision), Ok)?;
-        table.set(&mut batch, &name, &BranchHead { moves: 0, ..source.head.clone() });
+        let _commits = self.lock_commits()?;
+        let (source, mut batch) = (self.snapshot(revision)?, Batch::default());
+        add(&source.session, &mut batch, &source.head)?;
         source.session.commit(batch)?;
         Ok(source)
     }

@@ -118,8 +118,7 @@ impl Node {
     /// Sees to it that a commit in the inbox was made on the current mainline. False if that must wait
     /// for the branch, whose saves are sealed only when it is safe.
     fn commit_on_mainline(&self) -> Result<bool> {
-        let _commits = self.replica.lock_commits()?;
-        let mut edit = HeadEdit::begin(&self.replica, self.replica.default_branch())?;
+        let mut edit = HeadEdit::begin_adopting(&self.replica, self.replica.default_branch())?;
         let mainline = current(&edit.session)?.mainline;
         for id in tables::INBOX.keys(&edit.session)? {
             let commit = held(&edit.session, id)?.commit;

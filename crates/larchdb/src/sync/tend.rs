@@ -113,8 +113,7 @@ impl Node {
     /// Brings the branch up to date. If it has saves, that takes `may_seal`.
     pub(crate) fn update_branch(&self, may_seal: bool) -> Result<()> {
         let replica = &self.replica;
-        let _commits = replica.lock_commits()?;
-        let mut edit = HeadEdit::begin(replica, replica.default_branch())?;
+        let mut edit = HeadEdit::begin_adopting(replica, replica.default_branch())?;
         if edit.head.has_saves() && !may_seal {
             return Ok(());
         }
