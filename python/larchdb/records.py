@@ -107,7 +107,9 @@ class Status(NamedTuple):
     """How a replica stands.
 
     `conflicts` and `uncommitted_edits` are those of the default branch. `inbox` holds the commits bound for
-    mainline, and `waiting` the ids of those that a depot cannot merge yet.
+    mainline, and `waiting` the ids of those that a depot cannot merge yet. On a van, `held_by` names a replica that
+    has taken each of them, and `commits_behind` is how much longer a peer's mainline was. `local_work` counts the
+    edits that only a local branch or tag holds.
     """
 
     mainline_root: str
@@ -119,6 +121,9 @@ class Status(NamedTuple):
     waiting: tuple[str, ...]
     disk_bytes: int
     free_bytes: int
+    held_by: dict[str, str]
+    commits_behind: int
+    local_work: dict[str, int]
 
 
 class Collected(NamedTuple):

@@ -1,6 +1,8 @@
 //! Rust's results as the classes of `larchdb.records`.
 
 use larchdb::sync::Synced;
+use std::collections::BTreeMap;
+
 use larchdb::{Bytes, Collected, Conflict, KeyHistory, KeyWrite, LogEntry, Member, Side, State, Status};
 use larchdb::{Update, Verified};
 use pyo3::prelude::*;
@@ -118,6 +120,10 @@ impl Record for Collected {
 impl Record for Status {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
         let waiting = self.waiting.iter().map(|it| it.id.to_string());
+        let held_by: BTreeMap<_, _> =
+            self.holders.iter().map(|(id, it)| (id.to_string(), &it.name)).collect();
+        let local_work: BTreeMap<_, _> = self.local_work.iter().map(|it| (&it.name, it.edits)).collect();
+        let commits_behind = self.commits_behind();
         record!(
             py,
             Status(
@@ -130,6 +136,9 @@ impl Record for Status {
                 PyTuple::new(py, waiting)?,
                 self.usage.disk_bytes,
                 self.usage.free_bytes,
+                held_by,
+                commits_behind,
+                local_work,
             )
         )
     }

@@ -100,7 +100,7 @@ fn add_members(out: &mut Exposition, overview: &Overview) {
     each("member_connected", "1 if it is linked to this replica", |it| Some(it.is_connected.into()));
     each("member_seen_timestamp_seconds", "When it last was", |it| it.seen);
     each("member_behind_commits", "Commits of this mainline that it lacked then", |it| {
-        matches!(it.standing, Standing::Behind | Standing::Current).then_some(it.commits_behind)
+        (!matches!(it.standing, Standing::Unseen | Standing::Elsewhere)).then_some(it.commits_behind)
     });
 }
 

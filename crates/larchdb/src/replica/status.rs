@@ -1,9 +1,12 @@
 //! How a replica stands.
 
+use std::collections::BTreeMap;
+
 use larch_store::Usage;
 use larch_trust::{FleetId, Role};
 
-use super::{LogEntry, Replica, Snapshot, current};
+use super::local_work::local_work;
+use super::{Ahead, Holder, LocalWork, LogEntry, Replica, Snapshot, Underway, current};
 use crate::Result;
 use crate::history::{BranchHead, Change, CommitId, HeldCommit, Inbox};
 
@@ -30,6 +33,12 @@ pub struct Status {
     pub inbox: Vec<LogEntry>,
     /// On a depot, those of them that cannot merge yet.
     pub waiting: Vec<Waiting>,
+    /// On a van, those of them that another replica has taken.
+    pub holders: BTreeMap<CommitId, Holder>,
+    /// On a van, a peer whose mainline it has yet to catch up with.
+    pub ahead: Option<Ahead>,
+    /// Work on local branches and tags, which exists only here.
+    pub local_work: Vec<LocalWork>,
     /// Disk use.
     pub usage: Usage,
 }
@@ -41,6 +50,22 @@ pub struct Waiting {
     pub id: CommitId,
     /// Those that it waits for. Any that are lost for good can be [written off](Replica::write_off).
     pub needs: Vec<CommitId>,
+    /// Those of them that are not lost: each is here, or this is the peer that was last sending it.
+    pub coming: BTreeMap<CommitId, String>,
+}
+
+impl Status {
+    /// How many more commits a peer's mainline had, when this van last heard.
+    pub fn commits_behind(&self) -> u64 {
+        self.ahead.as_ref().map_or(0, |ahead| ahead.commits - self.mainline_commits)
+    }
+}
+
+impl Waiting {
+    /// The commits that it waits for and that no replica is known to have.
+    pub fn missing(&self) -> impl Iterator<Item = CommitId> {
+        self.needs.iter().copied().filter(|id| !self.coming.contains_key(id))
+    }
 }
 
 impl Replica {
@@ -57,10 +82,12 @@ impl Replica {
         };
         let mut inbox: Vec<_> = ready.iter().chain(waiting.iter().map(|(held, _)| held)).map(entry).collect();
         inbox.sort_by_key(|entry| entry.id);
-        let waiting = waiting
-            .into_iter()
-            .filter(|_| self.is_depot())
-            .map(|(held, needs)| Waiting { id: held.id, needs });
+        let Underway { holders, mut senders, ahead } = Underway::read(&session)?;
+        senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
+        let waiting = waiting.into_iter().filter(|_| self.is_depot()).map(|(held, needs)| {
+            let coming = needs.iter().filter_map(|id| Some((*id, senders.get(id)?.clone()))).collect();
+            Waiting { id: held.id, needs, coming }
+        });
         Ok(Status {
             name: self.name().into(),
             role: self.role(),
@@ -69,6 +96,9 @@ impl Replica {
             mainline_arrived: newest.arrived,
             unsealed_edits: Change { before: branch.head.sealed, after: branch.head.working }
                 .count(&session)?,
+            holders,
+            ahead,
+            local_work: local_work(&session, self.default_branch())?,
             mainline: Snapshot::new(session, BranchHead::at(newest.mainline)),
             branch,
             inbox,

@@ -5,7 +5,7 @@ mod row;
 use larch_formats::json::{FieldChange, changed_fields};
 pub use row::Row;
 
-use crate::{Bytes, Conflict, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting};
+use crate::{Bytes, Conflict, LocalWork, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting};
 
 /// Who a replica is.
 pub fn replica_row(replica: &Replica) -> Row {
@@ -112,11 +112,21 @@ pub fn status_row(status: &Status, replica: &Replica) -> Row {
     let mainline = version_row(Row::new().text("id", status.mainline.origin().mainline), &status.mainline);
     let mainline = mainline.with("commits", status.mainline_commits).with("arrived", status.mainline_arrived);
     let branch = version_row(Row::new().with("name", replica.default_branch()), &status.branch);
-    let waiting = |Waiting { id, needs }: &Waiting| Row::new().text("commit", id).texts("needs", needs);
+    let waiting = |it: &Waiting| {
+        Row::new().text("commit", it.id).texts("needs", &it.needs).texts("missing", it.missing())
+    };
+    let unmerged = |entry: &LogEntry| {
+        let holder = status.holders.get(&entry.id);
+        let role = holder.map(|holder| holder.role.to_string());
+        commit_row(entry).with("held_by", holder.map(|holder| &holder.name)).with("held_by_role", role)
+    };
+    let local = |work: &LocalWork| Row::new().with("name", &work.name).with("edits", work.edits);
+    let mainline = mainline.with("commits_behind", status.commits_behind());
     replica_row(replica)
         .row("mainline", mainline)
         .row("branch", branch.with("uncommitted_edits", status.unsealed_edits))
-        .rows("inbox", status.inbox.iter().map(commit_row))
+        .rows("inbox", status.inbox.iter().map(unmerged))
+        .rows("local_work", status.local_work.iter().map(local))
         .rows("waiting", status.waiting.iter().map(waiting))
         .with("disk_bytes", status.usage.disk_bytes)
         .with("free_bytes", status.usage.free_bytes)

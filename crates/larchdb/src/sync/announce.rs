@@ -65,6 +65,7 @@ impl Node {
         let mut news = News {
             facts: self.untold_facts(peer, &mut told, view),
             twin: told.twin.take(),
+            taken: std::mem::take(&mut peer.state().taken),
             ..News::default()
         };
         // An unfinished clone may not have the changes behind its mainline, so it does not offer it.

@@ -96,6 +96,7 @@ impl Node {
             head,
             has_parcel,
             offers,
+            taken,
             distance,
             mirrored,
             twin,
@@ -142,6 +143,7 @@ impl Node {
             state.wanted.extend(offers.iter().chain(&twin));
             state.wanted.len()
         });
+        self.hear_progress(peer, taken);
         if backlog > MOST_OFFERS {
             Err(Error::Peer(format!("{} offered too many commits", peer.name())))
         } else {

@@ -38,12 +38,14 @@ impl Node {
             tokio::select! { biased;
                 error = self.talk(&peer, link) => Err(error),
                 never = self.retrying("reading the replica", || self.poll_replica()) => match never {},
+                never = self.keep_storing_underway() => match never {},
                 done = errand(&peer) => done,
             }
         };
         let done = visit.await;
         // Long enough to hand the last messages to the system. The peer's goodbye would cost a round trip.
         timeout(FLUSH, caller.finished()).await.ok();
+        self.store_underway().await;
         done
     }
 }

@@ -53,6 +53,8 @@ pub struct News {
     pub has_parcel: bool,
     /// Commits that the sender holds and the receiver may lack.
     pub offers: Vec<CommitId>,
+    /// Those of the receiver's offers that the sender now holds durably.
+    pub taken: Vec<CommitId>,
     /// How many links lie between a van and the nearest depot.
     pub distance: Option<u8>,
     /// A mainline that two depots hold, or the only one.

@@ -53,6 +53,7 @@ mod sightings;
 mod sockets;
 pub(crate) mod step;
 mod tend;
+mod underway;
 mod view;
 
 pub use clone::{CloneOptions, clone_over};

@@ -64,6 +64,8 @@ pub struct Shared {
     pub(super) troubles: Mutex<Troubles>,
     pub(super) sightings: Mutex<Sightings>,
     pub(super) search: Mutex<Search>,
+    /// What has been heard and not yet stored.
+    pub(super) underway: Mutex<crate::replica::Underway>,
     /// Whether this depot lacks what another had some seconds ago.
     pub(super) is_behind: AtomicBool,
     /// Cloned by each peer that waits for its commits to merge.
@@ -116,6 +118,7 @@ impl Node {
             troubles: Mutex::default(),
             sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),
             search: Mutex::default(),
+            underway: Mutex::default(),
             is_behind: AtomicBool::new(false),
             hurry: Arc::default(),
             view: Mutex::new(Arc::new(View::read(replica, None)?)),
@@ -144,6 +147,7 @@ impl Node {
             self.retrying("sharing saves", || self.tend_branch()).boxed(),
             self.retrying("scrubbing", || self.scrub_and_repair()).boxed(),
             self.retrying("housekeeping", || self.keep_house()).boxed(),
+            self.keep_storing_underway().boxed(),
         ];
         if self.replica.is_depot() {
             tasks.push(self.retrying("merging", || self.lead_or_replay()).boxed());

@@ -38,11 +38,17 @@ pub struct Overview {
 pub enum Standing {
     /// When last seen, it lacked commits of this replica's mainline.
     Behind,
+    /// It has offered commits that this replica has yet to fetch.
+    Sending,
+    /// It lacked nothing when last seen, but that was not recently. It may have a day's work to deliver.
+    Absent,
     /// It has never been linked to this replica, and has no recent work in mainline.
     Unseen,
     /// Its work shows that it has moved on through other replicas, so this one cannot tell.
     Elsewhere,
-    /// Its mainline has as many commits as this replica's.
+    /// When last seen, its mainline had more commits than this replica's has now.
+    Ahead,
+    /// It has this replica's mainline, and was seen recently.
     Current,
     /// It has been shut out.
     Revoked,
@@ -63,6 +69,8 @@ pub struct MemberStatus {
     pub seen: Option<u64>,
     /// The commits that it lacks, if it is behind.
     pub commits_behind: u64,
+    /// The commits that this replica lacks, if the member is ahead.
+    pub commits_ahead: u64,
     /// The bytes that it must fetch, unless the deltas from its mainline are not stored here.
     pub bytes_behind: Option<u64>,
     /// Commits that it has offered, which are still to be fetched.
@@ -84,12 +92,14 @@ struct Work {
 
 impl Standing {
     /// All of them, worst first.
-    pub const ALL: [Standing; 5] =
-        [Standing::Behind, Standing::Unseen, Standing::Elsewhere, Standing::Current, Standing::Revoked];
+    pub const ALL: [Standing; 8] = {
+        use Standing::*;
+        [Behind, Sending, Absent, Unseen, Elsewhere, Ahead, Current, Revoked]
+    };
 
     /// The word for it.
     pub fn name(self) -> &'static str {
-        ["behind", "unseen", "elsewhere", "current", "revoked"][self as usize]
+        ["behind", "sending", "absent", "unseen", "elsewhere", "ahead", "current", "revoked"][self as usize]
     }
 }
 
@@ -125,7 +135,12 @@ impl Node {
                 _ if member.revoked => Standing::Revoked,
                 None if work.is_some() => Standing::Elsewhere,
                 None => Standing::Unseen,
-                Some(seen) if seen.commits >= mainline.ledger.len() => Standing::Current,
+                Some(seen) if seen.commits > mainline.ledger.len() => Standing::Ahead,
+                Some(seen) if seen.mainline == mainline.id() => match link {
+                    Some(1..) => Standing::Sending,
+                    None if seen.time < recent_start(time) => Standing::Absent,
+                    _ => Standing::Current,
+                },
                 Some(seen) if has_moved_past(seen.commits)? => Standing::Elsewhere,
                 Some(_) => Standing::Behind,
             };
@@ -134,7 +149,9 @@ impl Node {
                 standing,
                 is_connected: link.is_some(),
                 seen: sighting.map(|seen| seen.time),
-                commits_behind: behind.map_or(0, |seen| mainline.ledger.len() - seen.commits),
+                // Another mainline of the same length lacks at least one.
+                commits_behind: behind.map_or(0, |seen| (mainline.ledger.len() - seen.commits).max(1)),
+                commits_ahead: sighting.map_or(0, |seen| seen.commits.saturating_sub(mainline.ledger.len())),
                 bytes_behind: behind
                     .map_or(Ok(Some(0)), |seen| bytes_from(&session, seen.mainline, &mut distances))?,
                 commits_to_fetch: link.copied().unwrap_or(0),

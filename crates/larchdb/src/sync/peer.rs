@@ -51,6 +51,8 @@ pub struct PeerState {
     /// Commits to pull that have not been started, and those that have.
     pub wanted: BTreeSet<CommitId>,
     pub pulling: BTreeSet<CommitId>,
+    /// Commits that this van offered and that are now here, which it has yet to be told.
+    pub taken: Vec<CommitId>,
     /// Commits of revoked authors, which are taken only if other work needs them.
     pub withheld: BTreeSet<CommitId>,
     /// Commits that it seeks for the depots.

@@ -41,7 +41,7 @@ impl Node {
     }
 
     async fn pull(&self, peer: &Peer, id: CommitId) {
-        let mut pause = FIRST_RETRY;
+        let (mut pause, mut is_here) = (FIRST_RETRY, true);
         while let Err(error) = self.claim_and_fetch(peer, id).await {
             self.report_failure("fetching a commit", &error);
             let is_final = matches!(error, Error::Refused(_) | Error::MissingChange(_));
@@ -50,12 +50,16 @@ impl Node {
                 self.update_peer(peer, |state| state.failure = Some(error.into()));
             }
             if is_final || self.is_brief {
+                is_here = false;
                 break;
             }
             // Nothing waits for a commit that has failed once, since it may go on failing for hours.
             self.update_peer(peer, |state| state.pulling.remove(&id));
             sleep(pause).await;
             pause = LAST_RETRY.min(pause * 2);
+        }
+        if is_here && !peer.is_depot() {
+            peer.state().taken.push(id);
         }
         let withheld = peer.state().withheld.clone();
         let needed = if withheld.is_empty() { Vec::new() } else { self.needed().await.unwrap_or_default() };

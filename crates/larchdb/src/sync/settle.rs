@@ -72,6 +72,11 @@ impl Node {
                 self.write(|node| node.update_branch(true)).await?;
             }
         }
+        // A seeded clone may be done before it has stored the depot's word for its mainline.
+        let unvouched = peer.state().head.filter(|_| follows && !self.view().is_published());
+        if let Some(head) = unvouched {
+            self.write(move |node| node.adopt_head(&head)).await?;
+        }
         let view = self.view();
         // The peer notes how this replica stood at parting.
         peer.told.lock().is_parting = true;

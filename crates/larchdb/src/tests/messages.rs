@@ -41,6 +41,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     let HeldCommit { id, commit, signature, change, .. } = pending_commit(van);
     let (from, to, certificate) = (commit.mainline, mainline.id(), commit.certificate.clone());
     let news = News {
+        taken: Vec::new(),
         facts: facts.clone(),
         head: Some(head),
         has_parcel: true,

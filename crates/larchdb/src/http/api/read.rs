@@ -79,7 +79,10 @@ pub fn members(call: &Call, lines: &mut Lines) -> Outcome<()> {
         let row = Row::new().with("name", it.name).text("role", it.role).with("standing", it.standing.name());
         let row = row.with("connected", it.is_connected).with("seen", it.seen);
         let row = row.with("commits_behind", it.commits_behind).with("bytes_behind", it.bytes_behind);
-        let row = row.with("commits_to_fetch", it.commits_to_fetch).with("last_work", it.last_work);
+        let row = row
+            .with("commits_ahead", it.commits_ahead)
+            .with("commits_to_fetch", it.commits_to_fetch)
+            .with("last_work", it.last_work);
         let row = row.with("recent_edits", it.recent_edits).with("recent_sent", it.recent_traffic.sent);
         Ok(row.with("recent_received", it.recent_traffic.received))
     }))

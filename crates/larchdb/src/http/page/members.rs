@@ -59,6 +59,9 @@ pub fn serve(call: &mut Call) -> Outcome {
 pub fn label(standing: Standing) -> &'static str {
     match standing {
         Standing::Behind => "Behind",
+        Standing::Sending => "Sending work",
+        Standing::Absent => "Not heard from tonight",
+        Standing::Ahead => "Ahead",
         Standing::Unseen => "Never seen here",
         Standing::Elsewhere => "Syncing elsewhere",
         Standing::Current => "Up to date",
@@ -81,7 +84,9 @@ pub fn table(members: &[&MemberStatus], heading: &str, now: u64) -> Markup {
                         th scope="row" { (member.name) }
                         td {
                             span.pill.(member.standing.name()) {
-                                @if member.standing == Standing::Behind { (number(member.commits_behind)) span.wide { " commit" @if member.commits_behind > 1 { "s" } } " behind" } @else { (label(member.standing)) }
+                                @if member.standing == Standing::Behind { (number(member.commits_behind)) span.wide { " commit" @if member.commits_behind > 1 { "s" } } " behind" }
+                                @else if member.standing == Standing::Ahead { (count(member.commits_ahead, "commit")) " ahead" }
+                                @else { (label(member.standing)) }
                             }
                         }
                         td.number { (member.bytes_behind.map_or("unknown".into(), |left| unless_zero(left, bytes))) }

@@ -46,8 +46,9 @@ pub fn serve(call: &mut Call) -> Outcome {
 fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
     let how_many = |test: &dyn Fn(&MemberStatus) -> bool| vans.iter().filter(|van| test(van)).count() as u64;
     let sum = |value: fn(&MemberStatus) -> u64| overview.members.iter().map(value).sum::<u64>();
-    let shares = [Standing::Current, Standing::Behind, Standing::Elsewhere, Standing::Unseen]
-        .map(|standing| (standing, how_many(&|van| van.standing == standing)));
+    let shares =
+        Standing::ALL.into_iter().rev().map(|it| (it, how_many(&|van| van.standing == it))).collect_vec();
+    let current = how_many(&|van| van.standing == Standing::Current);
     let is_sized = vans.iter().all(|van| van.bytes_behind.is_some());
     let left = vans.iter().filter_map(|van| van.bytes_behind).sum::<u64>();
     html! {
@@ -55,9 +56,9 @@ fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
             @if vans.is_empty() {
                 p.lead { "No vans yet. Add one with " code { "larch invite" } "." }
             } @else {
-                p.lead { b { (number(shares[0].1)) " of " (count(vans.len() as u64, "van")) } " up to date" }
+                p.lead { b { (number(current)) " of " (count(vans.len() as u64, "van")) } " up to date" }
                 .bar aria-hidden="true" {
-                    @for (standing, share) in shares { @if share > 0 { i.(standing.name()) style={ "flex-grow:" (share) } {} } }
+                    @for &(standing, share) in &shares { @if share > 0 { i.(standing.name()) style={ "flex-grow:" (share) } {} } }
                 }
                 p.legend {
                     @for (standing, share) in shares {
@@ -115,11 +116,15 @@ fn waiting(status: &Status) -> Markup {
                     code { (waiting.id.short()) }
                     @if let Some(entry) = status.inbox.iter().find(|entry| entry.id == waiting.id) { " of " b { (entry.summary.author) } }
                     " needs "
-                    @for id in waiting.needs.iter().take(1) { code { (id) } }
+                    @for id in waiting.missing().chain(waiting.needs.iter().copied()).take(1) {
+                        code { (id) } @if let Some(name) = waiting.coming.get(&id) { ", which " (name) " has" }
+                    }
                     @if waiting.needs.len() > 1 { " and " (waiting.needs.len() - 1) " more" }
                 }
             }
-            p.hint { "If a commit is lost for good, " code { "larch integrate --write-off COMMIT" } " ends the wait." }
+            @if status.waiting.iter().any(|waiting| waiting.missing().next().is_some()) {
+                p.hint { "If a commit is lost for good, " code { "larch integrate --write-off COMMIT" } " ends the wait." }
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use indicatif::DecimalBytes;
 use itertools::Itertools;
-use larchdb::{CommitId, Role, Status, Waiting};
+use larchdb::{CommitId, LocalWork, LogEntry, Role, Status, Waiting};
 
 use crate::context::Context;
 use crate::output::show;
@@ -42,26 +42,49 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
             format!("Mainline: {}\n  {commits}, as of {arrived}", show::version(&status.mainline))
         }
     });
-    if !status.inbox.is_empty() {
-        lines.push(format!(
-            "Not yet in mainline: {}; {next_step} such work",
-            show::count(status.inbox.len() as u64, "commit")
-        ));
-        lines.extend(
-            status.inbox.iter().rev().take(MOST_LISTED).map(|entry| format!("  {}", show::commit(entry))),
-        );
+    if let Some(ahead) = &status.ahead {
+        let commits = show::count(status.commits_behind(), "commit");
+        lines.push(format!("  {commits} behind {}, when last heard", ahead.peer));
     }
-    for Waiting { id, needs } in status.waiting.iter().take(MOST_LISTED) {
-        lines.push(format!(
-            "Commit {} waits for {}",
-            id.short(),
-            needs.iter().map(CommitId::to_string).join(", ")
-        ));
-    }
-    if !status.waiting.is_empty() {
+    lines.extend(unmerged_lines(status, next_step));
+    lines.extend(status.waiting.iter().take(MOST_LISTED).map(|waiting| waiting_line(waiting, status)));
+    if status.waiting.iter().any(|waiting| waiting.missing().next().is_some()) {
         lines.push("  If one is lost for good, `larch integrate --write-off COMMIT` ends the wait".into());
+    }
+    if !status.local_work.is_empty() {
+        lines.push(format!("Only on this replica, until it is merged into {branch}:"));
+        let line = |work: &LocalWork| format!("  {}: {}", work.name, show::count(work.edits, "edit"));
+        lines.extend(status.local_work.iter().map(line));
     }
     let [used, free] = [status.usage.disk_bytes, status.usage.free_bytes].map(DecimalBytes);
     lines.push(format!("Disk: {used} used, {free} free"));
     lines
+}
+
+fn unmerged_lines(status: &Status, next_step: &str) -> Vec<String> {
+    let holder = |entry: &LogEntry| status.holders.get(&entry.id);
+    let (delivered, left): (Vec<_>, Vec<_>) =
+        status.inbox.iter().partition(|entry| holder(entry).is_some_and(|it| it.role == Role::Depot));
+    let groups = [
+        (delivered, "Delivered to a depot, and not yet in this mainline", String::new()),
+        (left, "Not yet in mainline", format!("; {next_step} such work")),
+    ];
+    let mut lines = Vec::new();
+    for (entries, heading, advice) in groups.into_iter().filter(|(entries, ..)| !entries.is_empty()) {
+        lines.push(format!("{heading}: {}{advice}", show::count(entries.len() as u64, "commit")));
+        lines.extend(entries.into_iter().rev().take(MOST_LISTED).map(|entry| {
+            let place = holder(entry).map(|it| format!("  (with {})", it.name));
+            format!("  {}{}", show::commit(entry), place.unwrap_or_default())
+        }));
+    }
+    lines
+}
+
+fn waiting_line(waiting: &Waiting, status: &Status) -> String {
+    let need = |id: &CommitId| match waiting.coming.get(id) {
+        Some(name) if *name == status.name => format!("{}, which waits too", id.short()),
+        Some(name) => format!("{}, which {name} has and was sending", id.short()),
+        None => id.to_string(),
+    };
+    format!("Commit {} waits for {}", waiting.id.short(), waiting.needs.iter().map(need).join("; "))
 }
