@@ -3,11 +3,15 @@
 
 mod support;
 
+use std::io::{self, Read};
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread;
 
 use larchdb::sync::{CloneOptions, Node, ServeOptions, Standing};
 use larchdb::{Environment, LocalWork, Replica, Role};
+use rand::{RngCore, SeedableRng};
 use support::{Fleet, eventually, home, serve};
 
 #[test]
@@ -106,4 +110,37 @@ fn a_seeded_van_is_up_to_date_and_a_day_later_it_has_not_been_heard_from() {
     assert_eq!(["van-1", "van-2"].map(|name| standing(&node, name)), [Standing::Current; 2]);
     hours_later.store(20, SeqCst);
     assert_eq!(["van-1", "van-2"].map(|name| standing(&node, name)), [Standing::Absent; 2]);
+}
+
+/// Relays one connection to `address`, and passes on only the first `most` bytes that are sent there.
+fn choking_relay(address: &str, most: u64) -> String {
+    let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), address.to_owned());
+    let own_address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(address).unwrap());
+        thread::scope(|scope| {
+            scope.spawn(|| io::copy(&mut (&near).take(most), &mut &far));
+            scope.spawn(|| io::copy(&mut &far, &mut &near));
+        });
+    });
+    own_address
+}
+
+#[test]
+fn a_commit_that_is_still_arriving_is_not_offered_for_a_write_off() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van-1");
+    let mut noise = vec![0; 4 << 20];
+    rand_chacha::ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut noise);
+    home(&van).put("large", noise).unwrap();
+    let large = home(&van).commit("").unwrap().unwrap();
+    home(&van).put("small", "1").unwrap();
+    home(&van).commit("").unwrap();
+    let _served = serve(&van, &[&choking_relay(&fleet.served.address, 3 << 20)]);
+    eventually("the depot knows who has the first commit", || {
+        let waiting = fleet.depot.status().unwrap().waiting;
+        waiting
+            .iter()
+            .any(|it| it.coming.get(&large).is_some_and(|name| name == "van-1") && it.missing().count() == 0)
+    });
 }
