@@ -1,0 +1,117 @@
+//! One step as it is taken: where, with whom, and with what words.
+
+use larchdb::{Branch, CommitId, ErrorKind, Replica};
+
+use super::Slot;
+use crate::Value;
+use crate::fleet::Fleet;
+use crate::history::Step;
+use crate::machine::Machine;
+use crate::notebook::{KEYS, Notebook};
+use crate::oracle::Deed;
+use crate::violation::Checked;
+
+pub struct Scene<'f, 's> {
+    pub fleet: &'f mut Fleet,
+    step: &'s Step,
+    /// The machine that acts.
+    pub name: &'s str,
+    /// The branch that it acts on.
+    pub branch: String,
+    /// The machine that the step names after its verb, or else the one that acts.
+    pub peer: &'s str,
+}
+
+impl<'f, 's> Scene<'f, 's> {
+    /// `None` if the step names a twin that nobody has made. A local branch is made when it is first named.
+    pub fn new(fleet: &'f mut Fleet, step: &'s Step) -> Checked<Option<Scene<'f, 's>>> {
+        let (name, local) = step.place.split_once('/').map_or((&step.place[..], None), |(a, b)| (a, Some(b)));
+        let names_peer = matches!(step.action.words, [Slot::Van | Slot::Depot | Slot::Machine]);
+        let peer = if names_peer { &step.words[0] } else { name };
+        if !fleet.wake(name)? || !fleet.wake(peer)? {
+            return Ok(None);
+        }
+        let branch = local.unwrap_or(fleet.machines[name].replica.default_branch()).into();
+        let mut scene = Scene { fleet, step, name, branch, peer };
+        if !scene.fleet.machines[name].notebooks.contains_key(&scene.branch) {
+            super::branches::fork(&mut scene)?;
+        }
+        Ok(Some(scene))
+    }
+
+    pub fn machine(&mut self) -> &mut Machine {
+        self.fleet.machines.get_mut(self.name).expect("the machine is awake")
+    }
+
+    pub fn replica(&self) -> Replica {
+        self.fleet.machines[self.name].replica.clone()
+    }
+
+    pub fn handle(&self) -> Checked<Branch> {
+        Ok(self.replica().branch(&self.branch)?)
+    }
+
+    pub fn notebook(&mut self) -> &mut Notebook {
+        let branch = self.branch.clone();
+        self.machine().notebooks.get_mut(&branch).expect("the branch has been made")
+    }
+
+    pub fn word(&self, slot: Slot) -> &'s str {
+        let position = self.step.action.words.iter().position(|it| *it == slot);
+        &self.step.words[position.expect("the action has such a word")]
+    }
+
+    pub fn key(&self) -> &'static str {
+        known_key(self.word(Slot::Key).as_bytes())
+    }
+
+    pub fn value(&mut self) -> Value {
+        let (key, word) = (self.key(), self.word(Slot::Value));
+        Value::spelled(word, self.notebook().shows(key).last())
+    }
+
+    pub fn number(&self) -> usize {
+        self.word(Slot::Number).parse().expect("the step was checked")
+    }
+
+    /// The commit that the step's number names, counting back among those of the branch that wrote a value.
+    pub fn commit(&self) -> Option<(CommitId, Vec<Deed>)> {
+        let (witness, sight) =
+            (&self.fleet.witness, &self.fleet.machines[self.name].notebooks[&self.branch].sight);
+        let held = witness.commits.iter().rev().filter(|id| sight.holds(id));
+        let writers = held.map(|&id| (id, Vec::from_iter(witness.oracle.writes_of(id).cloned())));
+        writers.filter(|(_, deeds)| !deeds.is_empty()).nth(self.number())
+    }
+
+    /// Seals deeds that do not fold with saves, unless the command has done so itself.
+    pub fn seal_errand(&mut self, deeds: Vec<Deed>) -> Checked {
+        self.notebook().errand = deeds;
+        self.handle()?.commit("")?;
+        self.observe()
+    }
+
+    /// Reads both machines, and judges them.
+    pub fn observe(&mut self) -> Checked {
+        let Fleet { machines, witness, .. } = &mut *self.fleet;
+        let mut involved =
+            Vec::from_iter(machines.iter_mut().filter(|(it, _)| *it == self.name || *it == self.peer));
+        involved.iter_mut().try_for_each(|(_, machine)| witness.read_branches(machine))?;
+        involved.iter().try_for_each(|(_, machine)| witness.judge(machine))
+    }
+}
+
+pub fn known_key(key: &[u8]) -> &'static str {
+    KEYS.into_iter().find(|it| it.as_bytes() == key).expect("steps name only these keys")
+}
+
+/// `None` if the command said no, in a way that tells the crew what is wrong or missing.
+pub fn unless_refused<T>(outcome: larchdb::Result<T>) -> Checked<Option<T>> {
+    match outcome {
+        Err(error)
+            if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::NotFound | ErrorKind::Conflict) =>
+        {
+            Ok(None)
+        }
+        outcome => Ok(Some(outcome?)),
+    }
+}

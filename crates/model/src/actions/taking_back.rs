@@ -1,0 +1,61 @@
+//! Steps that take work back.
+
+use super::Scene;
+use super::scene::unless_refused;
+use super::writing::follow;
+use crate::notebook::{Move, Seal};
+use crate::oracle::{Deed, Intent};
+use crate::violation::Checked;
+use crate::witness::sight_of;
+use crate::{Fault, Sides};
+
+pub fn undo(scene: &mut Scene) -> Checked<bool> {
+    let Some(last) = scene.notebook().moves.last().cloned() else { return Ok(false) };
+    let outcome = scene.handle()?.undo();
+    let is_due = matches!(last, Move::Save { seal: Seal::NotYet, .. }) && !scene.machine().has_collected;
+    let Some(undone) = (if is_due { Some(outcome?) } else { unless_refused(outcome)? }) else {
+        return Ok(false);
+    };
+    scene.notebook().moves.pop();
+    match last {
+        Move::Save { key, before, seal: Seal::NotYet, .. } => scene.notebook().save(key, before),
+        Move::Save { key, before, after, seal: Seal::Done(commit) } => {
+            let oracle = &scene.fleet.witness.oracle;
+            let is_first_in = |id: &_| oracle.writes_of(*id).any(|it| it.key == key && it.shown == before);
+            let change = Deed { key: key.into(), intent: Intent::Put, shown: after, written: before.clone() };
+            if let Some(commit) = commit.filter(is_first_in) {
+                let shown = scene.notebook().shows(key).clone();
+                scene.seal_errand(vec![Deed { intent: Intent::Undo(commit), shown, ..change }])?;
+            } else {
+                follow(scene, &undone, &[change])?;
+            }
+        }
+        Move::Merge { brought, offered } => {
+            let sight = sight_of(&undone, "", "")?.0;
+            let is_gone = sight.pending.is_disjoint(&brought);
+            Fault::WrongView
+                .unless(is_gone, || "the branch still holds the commits of an undone merge".into())?;
+            let notebook = scene.notebook();
+            notebook.sight.pending.retain(|id| !brought.contains(id));
+            notebook.sight.merged.retain(|id| !brought.contains(id));
+            scene.fleet.witness.offered.retain(|id| !offered.contains(id));
+        }
+    }
+    Ok(true)
+}
+
+pub fn revert(scene: &mut Scene) -> Checked<bool> {
+    let Some((commit, writes)) = scene.commit() else { return Ok(false) };
+    let outcome = scene.handle()?.revert(&commit.to_string());
+    let sight = scene.notebook().sight.clone();
+    let is_due = scene.machine().is_depot() && scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
+    let Some(_) = (if is_due { Some(outcome?) } else { unless_refused(outcome)? }) else { return Ok(false) };
+    let notebook = scene.notebook();
+    let withdrawal = |write: Deed| {
+        let shown = notebook.shows(super::scene::known_key(&write.key)).clone();
+        Deed { key: write.key, intent: Intent::Revert(commit), shown, written: Sides::default() }
+    };
+    let deeds = writes.into_iter().map(withdrawal).collect();
+    notebook.moves.clear();
+    scene.seal_errand(deeds).map(|()| true)
+}

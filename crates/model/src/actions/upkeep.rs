@@ -1,0 +1,89 @@
+//! An operator's steps.
+
+use larchdb::Settings;
+
+use super::{Scene, Slot};
+use crate::Fault;
+use crate::fleet::TWIN;
+use crate::machine::{Image, Machine};
+use crate::notebook::Notebooks;
+use crate::violation::Checked;
+
+pub fn integrate(scene: &mut Scene) -> Checked<bool> {
+    Ok(scene.replica().integrate()?.commits > 0)
+}
+
+/// Switches merging by field on or off.
+pub fn fields(scene: &mut Scene) -> Checked<bool> {
+    let (replica, is_on) = (scene.replica(), scene.word(Slot::Switch) == "on");
+    let was_on = replica.merges_fields()?;
+    replica.set_merges_fields(is_on)?;
+    Ok(was_on != is_on)
+}
+
+/// Writes off all that the depot waits for, though it may not be lost at all.
+pub fn write_off(scene: &mut Scene) -> Checked<bool> {
+    let awaited = scene.machine().awaited()?;
+    if !awaited.is_empty() {
+        scene.fleet.witness.written_off.extend(&awaited);
+        scene.replica().write_off(&awaited)?;
+    }
+    Ok(!awaited.is_empty())
+}
+
+/// Collects, with the least retention.
+pub fn collect(scene: &mut Scene) -> Checked<bool> {
+    let replica = scene.replica();
+    replica.set_settings(&Settings { version_days: 0, change_days: 0 })?;
+    replica.gc()?;
+    scene.machine().has_collected = true;
+    Ok(true)
+}
+
+/// Sets a backup aside.
+pub fn backup(scene: &mut Scene) -> Checked<bool> {
+    let image = scene.machine().back_up()?;
+    scene.observe()?;
+    let machine = scene.machine();
+    let is_sealed = machine.notebooks.values().all(|notebook| notebook.contents() == notebook.sealed);
+    Fault::CameBack.unless(is_sealed, || "a restore would make an unsealed save a second time".into())?;
+    machine.spare = Some((image, copy_notebooks(machine)));
+    Ok(true)
+}
+
+/// Sets a raw copy of the files aside.
+pub fn image(scene: &mut Scene) -> Checked<bool> {
+    let machine = scene.machine();
+    machine.spare = Some((machine.raw_copy(), copy_notebooks(machine)));
+    Ok(true)
+}
+
+/// The disk is lost, and whatever was last set aside takes its place.
+pub fn restore(scene: &mut Scene) -> Checked<bool> {
+    let Some(spare) = scene.machine().spare.take() else { return Ok(false) };
+    start(scene, scene.name.into(), spare).map(|()| true)
+}
+
+/// A raw copy goes into use beside the original: `v1+` beside `v1`.
+pub fn twin(scene: &mut Scene) -> Checked<bool> {
+    let name = format!("{}{TWIN}", scene.name);
+    if scene.name.ends_with(TWIN) || scene.fleet.machines.contains_key(&name) {
+        return Ok(false);
+    }
+    let machine = scene.machine();
+    let copy = (machine.raw_copy(), copy_notebooks(machine));
+    start(scene, name, copy).map(|()| true)
+}
+
+fn copy_notebooks(machine: &mut Machine) -> Notebooks {
+    machine.notebooks.iter_mut().map(|(name, notebook)| (name.clone(), notebook.copy())).collect()
+}
+
+fn start(scene: &mut Scene, name: String, (image, notebooks): (Image, Notebooks)) -> Checked {
+    let mut machine = Machine::open(&image, notebooks, &scene.fleet.clock)?;
+    machine.has_collected = scene.machine().has_collected;
+    scene.fleet.witness.read_branches(&mut machine)?;
+    scene.fleet.witness.judge(&machine)?;
+    scene.fleet.machines.insert(name, machine);
+    Ok(())
+}

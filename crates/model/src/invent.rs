@@ -1,0 +1,128 @@
+//! The history that a seed stands for.
+
+use clap::ValueEnum;
+use itertools::Itertools;
+use larch_workload::Random;
+
+use crate::actions::{ACTIONS, Slot};
+use crate::fleet::{DEPOTS, TWIN, VANS};
+use crate::history::{History, Start, Step};
+
+/// A family of steps. Each history has only some, so that those meet each other more often.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Theme {
+    /// Plain puts that may meet a conflict.
+    Puts,
+    /// Local branches, and merges with them.
+    Branches,
+    /// Merging another crew's branch.
+    Crews,
+    /// Undo.
+    Undo,
+    /// Revert.
+    Revert,
+    /// Imported rows and cherry-picks.
+    Joins,
+    /// Records that merge by field.
+    Fields,
+    /// Switching that on and off.
+    Switches,
+    /// Collections that keep as little as they may.
+    Collections,
+    /// Backups that are restored.
+    Backups,
+    /// Raw copies that are restored.
+    Images,
+    /// Raw copies that are used beside the original.
+    Twins,
+    /// Writing off commits that a depot waits for.
+    WriteOffs,
+}
+
+impl Theme {
+    /// Every theme.
+    pub fn all() -> &'static [Theme] {
+        Theme::value_variants()
+    }
+}
+
+/// The words that one history draws from.
+struct Cast {
+    vans: Vec<String>,
+    depots: Vec<String>,
+    has_branches: bool,
+    keys: &'static [&'static str],
+    values: Vec<&'static str>,
+}
+
+/// The history of this seed, made of the basic steps and of some of `themes`.
+pub fn invent(seed: u64, themes: &[Theme]) -> History {
+    let random = &mut Random::new(seed);
+    let in_twenty = random.pick(&[4, 7, 7, 12]);
+    let themes =
+        Theme::all().iter().filter(|it| random.below(20) < in_twenty && themes.contains(it)).collect_vec();
+    let has = |theme| themes.contains(&&theme);
+    let start = match (has(Theme::Fields), has(Theme::Switches)) {
+        (true, _) => Start::Fields,
+        (false, true) => Start::Records,
+        (false, false) => Start::Letters,
+    };
+    let mut cast = Cast::new(random, start, has(Theme::Branches));
+    let actions =
+        ACTIONS.iter().filter(|it| it.themes.is_empty() || it.themes.iter().any(|theme| has(*theme)));
+    let actions = actions.flat_map(|action| std::iter::repeat_n(action, action.weight)).collect_vec();
+
+    let steps = (0..random.pick(&[8, 14, 20, 30, 45])).map(|_| {
+        let action = random.pick(&actions);
+        let place = cast.draw(random, action.place, "");
+        let words = action.words.iter().map(|slot| cast.draw(random, *slot, &place)).collect();
+        if action.verb == "twin" && !place.ends_with(TWIN) {
+            let peers = if cast.vans.contains(&place) { &mut cast.vans } else { &mut cast.depots };
+            peers.push(format!("{place}{TWIN}"));
+        }
+        Step { place, action, words }
+    });
+    History { start, steps: steps.collect() }
+}
+
+impl Cast {
+    fn new(random: &mut Random, start: Start, has_branches: bool) -> Cast {
+        let names = |all: &[&str], count: usize| all[..count].iter().map(|it| it.to_string()).collect();
+        // There are few values, so that keys keep returning to earlier ones.
+        let mut values = match start {
+            Start::Letters => ["A", "B", "C", "D"][..random.pick(&[2, 3, 3, 4])].to_vec(),
+            _ => ["A..", "B..", ".x.", ".y.", "..q", "C..", "Axp", "..p", "Byp", ".._", "T"]
+                [..random.pick(&[4, 5, 6, 8, 10, 11])]
+                .to_vec(),
+        };
+        values.extend((random.below(3) > 0).then_some("-"));
+        Cast {
+            vans: names(&VANS, random.pick(&[1, 2, 2, 2, 3, 4])),
+            depots: names(&DEPOTS, random.pick(&[1, 1, 2, 2, 3])),
+            has_branches,
+            keys: random.pick(&[&["k"][..], &["k"], &["j"], &["k", "j"], &["k", "j"]]),
+            values,
+        }
+    }
+
+    /// A word for the slot, other than `place` if there is another.
+    fn draw(&self, random: &mut Random, slot: Slot, place: &str) -> String {
+        let (vans, depots) = (self.vans.iter().cloned(), self.depots.iter().cloned());
+        let spell = |words: &[&str]| words.iter().map(|it| it.to_string()).collect_vec();
+        let mut choices = match slot {
+            Slot::Van => vans.collect(),
+            Slot::Depot => depots.collect(),
+            Slot::Machine | Slot::Branch => vans.clone().chain(vans).chain(depots).collect(),
+            Slot::Source => spell(if place.contains('/') { &["main", "home"] } else { &["t"] }),
+            Slot::Key => spell(self.keys),
+            Slot::Value => spell(&self.values),
+            Slot::Number => spell(&["0", "0", "1", "1", "2", "3"]),
+            Slot::Switch => spell(&["on", "off"]),
+        };
+        if choices.iter().any(|it| it != place) {
+            choices.retain(|it| it != place);
+        }
+        let word = choices.swap_remove(random.below(choices.len() as u64) as usize);
+        if slot == Slot::Branch && self.has_branches && random.below(3) == 0 { word + "/t" } else { word }
+    }
+}

@@ -1,0 +1,23 @@
+//! A model of what crews did and saw, which judges real replicas by it.
+//!
+//! A [`History`] is a few steps, such as `v1 put k B; v2 put k C; v1 sync d1`. [`play`] takes them through
+//! Larch's public API, on disks and links in memory, and the [`oracle`] judges every mainline that results.
+//! `docs/model.md` explains the steps and the checks.
+
+mod actions;
+mod fleet;
+mod history;
+mod invent;
+mod machine;
+mod notebook;
+pub mod oracle;
+mod search;
+mod value;
+mod violation;
+mod witness;
+
+pub use history::History;
+pub use invent::{Theme, invent};
+pub use search::{Played, play, shrink};
+pub use value::{Sides, Value};
+pub use violation::{Fault, Violation};

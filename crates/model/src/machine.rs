@@ -1,0 +1,150 @@
+//! A replica on a disk in memory, and the link between two.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use itertools::Itertools;
+use larch_store::MemoryDisk;
+use larch_trust::{PublicKey, SecretKey};
+use larchdb::sync::{CloneOptions, Link, Node, clone_over};
+use larchdb::{CommitId, Environment, Error, Hash, Replica, Result, Role};
+use tokio::io::duplex;
+
+use crate::notebook::Notebooks;
+
+const DIR: &str = "/replica";
+const EPOCH: u64 = 1_800_000_000;
+/// In simulated time, which passes only while every task waits.
+const LONGEST_SYNC: Duration = Duration::from_secs(600);
+
+/// Seconds since the fleet was founded, and a count of the secrets that it has drawn.
+#[derive(Clone, Default)]
+pub struct Clock(Arc<[AtomicU64; 2]>);
+
+impl Clock {
+    pub fn tick(&self, seconds: u64) {
+        self.0[0].fetch_add(seconds, Relaxed);
+    }
+
+    fn environment(&self, disk: &MemoryDisk) -> Environment {
+        let (time, draws) = (self.0.clone(), self.0.clone());
+        let random = move || {
+            Hash::of(format!("{:?}", [draws[0].load(Relaxed), draws[1].fetch_add(1, Relaxed)]).as_bytes()).0
+        };
+        Environment {
+            disk: Arc::new(disk.process()),
+            clock: Arc::new(move || EPOCH + time[0].load(Relaxed)),
+            random: Arc::new(random),
+        }
+    }
+}
+
+/// A replica's files, set aside.
+#[derive(Clone)]
+pub struct Image {
+    disk: MemoryDisk,
+    dir: PathBuf,
+    key: PublicKey,
+}
+
+pub struct Machine {
+    pub replica: Replica,
+    disk: MemoryDisk,
+    key: PublicKey,
+    pub notebooks: Notebooks,
+    pub spare: Option<(Image, Notebooks)>,
+    pub has_collected: bool,
+}
+
+impl Machine {
+    fn new(replica: Replica, disk: MemoryDisk, key: PublicKey) -> Machine {
+        Machine { replica, disk, key, notebooks: Notebooks::new(), spare: None, has_collected: false }
+    }
+
+    pub fn found(name: &str, clock: &Clock) -> Result<Machine> {
+        let disk = MemoryDisk::new();
+        let replica = Replica::init_in(clock.environment(&disk), DIR.as_ref(), name)?;
+        let key = replica.members()?[0].key.parse::<Hash>().expect("a key has 32 bytes");
+        Ok(Machine::new(replica, disk, PublicKey(key.0)))
+    }
+
+    /// A new member, cloned from this depot.
+    pub fn enlist(&self, name: &str, role: Role, clock: &Clock) -> Result<Machine> {
+        let (disk, invitation) = (MemoryDisk::new(), self.replica.invite(name, role)?);
+        let mut key = self.key;
+        let replica = self.serve(async |dial| {
+            let connect = async |secret: SecretKey| {
+                key = secret.public();
+                Ok(dial(key))
+            };
+            clone_over(clock.environment(&disk), DIR.as_ref(), &invitation, CloneOptions::default(), connect)
+                .await
+        })?;
+        Ok(Machine::new(replica, disk, key))
+    }
+
+    /// Starts from a fresh copy of the files.
+    pub fn open(image: &Image, notebooks: Notebooks, clock: &Clock) -> Result<Machine> {
+        let disk = image.disk.copy();
+        let replica = Replica::open_in(clock.environment(&disk), &image.dir)?;
+        Ok(Machine { notebooks, ..Machine::new(replica, disk, image.key) })
+    }
+
+    /// The very same files, which the replica cannot tell from those that it had.
+    pub fn image(&self) -> Image {
+        Image { disk: self.disk.copy(), dir: self.replica.dir().into(), key: self.key }
+    }
+
+    /// The files as `cp -a` would copy them.
+    pub fn raw_copy(&self) -> Image {
+        Image { disk: self.disk.raw_copy(), ..self.image() }
+    }
+
+    pub fn back_up(&self) -> Result<Image> {
+        let dir = PathBuf::from(format!("/backup-{}", self.disk.operations()));
+        self.replica.back_up(&dir)?;
+        Ok(Image { dir, ..self.raw_copy() })
+    }
+
+    pub fn is_depot(&self) -> bool {
+        self.replica.role() == Role::Depot
+    }
+
+    /// Whether it has the commit's change, and so could pass it on.
+    pub fn holds(&self, commit: &CommitId) -> bool {
+        self.replica.show(&commit.to_string()).is_ok_and(|commit| commit.base().is_some())
+    }
+
+    /// The commits that a depot lacks and waits for.
+    pub fn awaited(&self) -> Result<Vec<CommitId>> {
+        let needs = self.replica.status()?.waiting.into_iter().flat_map(|waiting| waiting.needs);
+        Ok(needs.filter(|id| !self.holds(id)).sorted().dedup().collect())
+    }
+
+    /// One `sync` with `server`, which serves for just that long.
+    pub fn sync(&self, server: &Machine) -> Result<()> {
+        let node = Node::brief(&self.replica, Arc::new(drop))?;
+        server.serve(async |dial| node.exchange(dial(self.key)).await.map(drop))
+    }
+
+    fn serve<T>(&self, visit: impl AsyncFnOnce(&dyn Fn(PublicKey) -> Link) -> Result<T>) -> Result<T> {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+        let tasks = tokio::task::LocalSet::new();
+        tasks.block_on(&runtime, async {
+            let node = Node::new(&self.replica, Arc::new(drop))?;
+            let dial = |visitor| {
+                let ((near, far), node) = (duplex(1 << 16), node.clone());
+                tokio::task::spawn_local(async move { node.converse(Link::over(far, visitor)).await });
+                Link::over(near, self.key)
+            };
+            tokio::select! { biased;
+                never = node.run() => match never {},
+                outcome = visit(&dial) => outcome,
+                () = tokio::time::sleep(LONGEST_SYNC) => Err(Error::Peer("the sync never ends".into())),
+            }
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! `larch-model`: plays a range of seeds, or one history.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::Instant;
+
+use clap::Parser;
+use larch_model::{Fault, History, Theme, invent, play, shrink};
+use parking_lot::Mutex;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Plays histories of crews' work on real replicas, and judges them by what the crews did and saw.
+#[derive(Parser)]
+struct Arguments {
+    /// Plays this history alone, and prints each step's result: "v1 put k B; v2 put k C".
+    history: Option<History>,
+    /// The same, for this seed's history.
+    #[arg(long, conflicts_with = "history")]
+    replay: Option<u64>,
+    /// How many seeds to play.
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// The themes that histories may have, beside the basic steps. The default is all.
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    only: Option<Vec<Theme>>,
+    /// Themes to leave out.
+    #[arg(long, value_delimiter = ',')]
+    without: Vec<Theme>,
+    /// How many failures to shrink and print. The rest are only counted.
+    #[arg(long, default_value_t = 10)]
+    shown: u64,
+    /// Shrinks and prints only failures of these kinds.
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// How many histories to play at once.
+    #[arg(long, default_value_t = thread::available_parallelism().map_or(1, usize::from))]
+    threads: usize,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let mut themes = arguments.only.clone().unwrap_or_else(|| Theme::all().into());
+    themes.retain(|theme| !arguments.without.contains(theme));
+    let is_right = match arguments.history.clone().or(arguments.replay.map(|seed| invent(seed, &themes))) {
+        Some(history) => replay(&history),
+        None => search(&arguments, &themes),
+    };
+    if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(history: &History) -> bool {
+    println!("{history}");
+    let played = play(history, true);
+    played.end.iter().for_each(|(key, sides)| println!("{key}={sides}"));
+    played.violation.inspect(|violation| println!("{violation}")).is_none()
+}
+
+fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
+    let ([next, failed, shown], started) = ([0; 3].map(AtomicU64::new), Instant::now());
+    let counts = Mutex::new(BTreeMap::<&str, [u64; 2]>::new());
+    let work = || {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        for seed in numbers.take_while(|&it| it < arguments.seeds).map(|it| arguments.from.wrapping_add(it)) {
+            let history = invent(seed, themes);
+            let played = play(&history, false);
+            for (verb, has_acted) in played.steps {
+                counts.lock().entry(verb).or_default()[usize::from(!has_acted)] += 1;
+            }
+            let Some(violation) = played.violation else { continue };
+            failed.fetch_add(1, Relaxed);
+            let is_wanted = arguments.faults.is_empty() || arguments.faults.contains(&violation.fault);
+            if is_wanted && shown.fetch_add(1, Relaxed) < arguments.shown {
+                let (short, violation) = shrink(history, violation);
+                println!("seed {seed}: {short}  => {violation}");
+            }
+        }
+    };
+    thread::scope(|scope| (0..arguments.threads.max(1)).for_each(|_| drop(scope.spawn(work))));
+
+    println!("{:>10} {:>8}", "done", "idle");
+    counts.lock().iter().for_each(|(verb, [done, idle])| println!("{done:>10} {idle:>8}  {verb}"));
+    let (failed, seconds) = (failed.into_inner(), started.elapsed().as_secs_f64());
+    println!("{failed} of {} histories went wrong, in {seconds:.1} s", arguments.seeds);
+    failed == 0
+}

@@ -1,0 +1,134 @@
+//! What the crew of one branch has done and been shown.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use larchdb::{CommitId, Origin};
+
+use crate::Sides;
+use crate::oracle::{Commits, Deed, Intent, Sight};
+
+pub const KEYS: [&str; 2] = ["j", "k"];
+
+/// What a version holds for each of [`KEYS`].
+pub type Contents = BTreeMap<&'static str, Sides>;
+/// By the name of the branch.
+pub type Notebooks = BTreeMap<String, Notebook>;
+
+#[derive(Clone)]
+pub struct Notebook {
+    /// The branch as it last stood with no saves.
+    pub origin: Origin,
+    pub sight: Sight,
+    pub sealed: Contents,
+    /// Whether the replica merged by field when it was last read.
+    pub merges_fields: bool,
+    saves: BTreeMap<&'static str, Save>,
+    /// Deeds that cannot be folded with the saves, and are sealed after them.
+    pub errand: Vec<Deed>,
+    /// What `undo` would take back, as far as the crew can be sure. The newest is last.
+    pub moves: Vec<Move>,
+}
+
+#[derive(Clone)]
+struct Save {
+    written: Sides,
+    is_copied: bool,
+    /// Shared with the copies of this save.
+    is_disowned: Rc<Cell<bool>>,
+}
+
+#[derive(Clone)]
+pub enum Move {
+    Save {
+        key: &'static str,
+        before: Sides,
+        after: Sides,
+        seal: Seal,
+    },
+    /// With the commits that it brought, and those of them that it was the first to offer to mainline.
+    Merge {
+        brought: Commits,
+        offered: Commits,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Seal {
+    NotYet,
+    /// With no commit, if the saves came to nothing.
+    Done(Option<CommitId>),
+}
+
+impl Notebook {
+    pub fn new(origin: Origin, sight: Sight, sealed: Contents, merges_fields: bool) -> Notebook {
+        Notebook {
+            origin,
+            sight,
+            sealed,
+            merges_fields,
+            saves: BTreeMap::new(),
+            errand: Vec::new(),
+            moves: Vec::new(),
+        }
+    }
+
+    pub fn shows(&self, key: &str) -> &Sides {
+        self.saves.get(key).map_or(&self.sealed[key], |save| &save.written)
+    }
+
+    pub fn contents(&self) -> Contents {
+        KEYS.map(|key| (key, self.shows(key).clone())).into()
+    }
+
+    pub fn save(&mut self, key: &'static str, written: Sides) {
+        let save = Save { written, is_copied: false, is_disowned: Rc::default() };
+        if let Some(earlier) = self.saves.insert(key, save) {
+            earlier.is_disowned.set(true);
+        }
+    }
+
+    /// A save that `undo` can take back.
+    pub fn save_as_move(&mut self, key: &'static str, after: Sides) {
+        let before = self.shows(key).clone();
+        if before != after {
+            self.save(key, after.clone());
+            self.moves.push(Move::Save { key, before, after, seal: Seal::NotYet });
+        }
+    }
+
+    /// Ends the saves so far, and gives what they come to.
+    pub fn seal(&mut self, commit: Option<CommitId>) -> Vec<Deed> {
+        for step in &mut self.moves {
+            if let Move::Save { seal: seal @ Seal::NotYet, .. } = step {
+                *seal = Seal::Done(commit);
+            }
+        }
+        let changes = std::mem::take(&mut self.saves)
+            .into_iter()
+            .filter(|(key, save)| save.written != self.sealed[key]);
+        let deed = |(key, save): (&'static str, Save)| Deed {
+            key: key.into(),
+            intent: if save.is_copied { Intent::Copied(save.is_disowned) } else { Intent::Put },
+            shown: self.sealed[key].clone(),
+            written: save.written,
+        };
+        changes.map(deed).collect()
+    }
+
+    /// The notebook of a copy of the disk. Either copy may now send what the other takes back.
+    pub fn copy(&mut self) -> Notebook {
+        for step in &mut self.moves {
+            if let Move::Merge { offered, .. } = step {
+                offered.clear();
+            }
+        }
+        let mut copy = self.clone();
+        copy.saves.values_mut().for_each(|save| save.is_copied = true);
+        if !copy.saves.is_empty() {
+            copy.moves.clear();
+        }
+        copy
+    }
+}

@@ -1,0 +1,223 @@
+//! One deed, with the earlier deeds that it may and must have replaced or taken back.
+
+use std::collections::BTreeSet;
+
+use larchdb::CommitId;
+
+use super::{Deed, Grain, Intent, Occasion};
+use crate::value::FIELDS;
+use crate::{Sides, Value};
+
+/// A deed is judged field by field, and also as a whole, which counts as one more field.
+pub const WHOLE: usize = FIELDS;
+
+/// Positions among a key's entries.
+pub type Positions = BTreeSet<usize>;
+/// An entry's position, and a value that it gave to a field.
+pub type Claim = (usize, Value);
+
+#[derive(Clone)]
+pub struct Bounds<T> {
+    pub may: BTreeSet<T>,
+    pub must: BTreeSet<T>,
+}
+
+impl<T> Default for Bounds<T> {
+    fn default() -> Self {
+        Bounds { may: BTreeSet::new(), must: BTreeSet::new() }
+    }
+}
+
+/// What a deed did to one field.
+#[derive(Clone, Default)]
+pub struct FieldWrite {
+    pub values: Sides,
+    /// False if the deed can also be read as leaving this field alone.
+    pub is_certain: bool,
+    pub replaces: Bounds<Claim>,
+}
+
+#[derive(Clone)]
+pub struct Entry {
+    /// `None` for the key's absence at the start, which everybody knows.
+    pub commit: Option<CommitId>,
+    author: String,
+    pub deed: Deed,
+    pub is_by_field: bool,
+    /// The entries that the branch held, and those of them that its mainline lacked.
+    pub knew: Positions,
+    pending: Positions,
+    pub takes_back: Bounds<usize>,
+    pub fields: [FieldWrite; FIELDS + 1],
+}
+
+impl Entry {
+    pub fn absence() -> Entry {
+        let values = Sides::from(Value::Absent);
+        let deed =
+            Deed { key: "".into(), intent: Intent::Put, shown: Sides::default(), written: values.clone() };
+        let write = FieldWrite { values, is_certain: true, ..FieldWrite::default() };
+        Entry { fields: std::array::from_fn(|_| write.clone()), ..Entry::bare(deed) }
+    }
+
+    fn bare(deed: Deed) -> Entry {
+        Entry {
+            commit: None,
+            author: String::new(),
+            deed,
+            is_by_field: false,
+            knew: Positions::new(),
+            pending: Positions::new(),
+            takes_back: Bounds::default(),
+            fields: Default::default(),
+        }
+    }
+
+    pub fn new(earlier: &[Entry], occasion: Occasion, deed: Deed, on_mainline: Option<&Sides>) -> Entry {
+        let has_record = deed.shown.0.iter().chain(&deed.written.0).any(Value::is_record);
+        let mut entry = Entry {
+            commit: Some(occasion.commit),
+            author: occasion.author.into(),
+            is_by_field: has_record && occasion.grain != Grain::Whole,
+            knew: among(earlier, |id| occasion.sight.holds(id)),
+            pending: &among(earlier, |id| occasion.sight.pending.contains(id)) - &[0].into(),
+            ..Entry::bare(deed)
+        };
+        let gone = taken_back(earlier, &entry.knew);
+        entry.takes_back = entry.targets(earlier, &gone, on_mainline);
+        entry.fields = std::array::from_fn(|field| entry.write(earlier, &gone, field, occasion.grain));
+        entry
+    }
+
+    /// Whether it made a record where there was none. Edits of single fields then rest on its other fields.
+    pub fn creates(&self) -> bool {
+        self.deed.shown.0.iter().any(|it| !it.is_record()) && self.deed.written.0.iter().any(Value::is_record)
+    }
+
+    /// The crew's own pending writes.
+    fn own<'a>(&'a self, earlier: &'a [Entry]) -> impl DoubleEndedIterator<Item = usize> + 'a {
+        let is_own =
+            |at: &usize| earlier[*at].author == self.author && !earlier[*at].deed.written.0.is_empty();
+        self.pending.iter().copied().filter(is_own)
+    }
+
+    fn targets(&self, earlier: &[Entry], gone: &Bounds<usize>, on_mainline: Option<&Sides>) -> Bounds<usize> {
+        let is_of = |at: usize, commit| earlier[at].commit == Some(commit);
+        let named: Positions = match self.deed.intent {
+            Intent::Put => return self.put_back(earlier, gone, on_mainline),
+            Intent::Revert(commit) => (0..earlier.len())
+                .filter(|&at| is_of(at, commit) && !earlier[at].deed.written.0.is_empty())
+                .collect(),
+            Intent::Undo(commit) => self
+                .own(earlier)
+                .filter(|&at| is_of(at, commit) || earlier[at].knew.iter().any(|&it| is_of(it, commit)))
+                .collect(),
+            _ => Positions::new(),
+        };
+        Bounds { may: named.clone(), must: named }
+    }
+
+    /// A crew that returns a key to where it stood before its own last writes has taken them back, if nothing
+    /// else has happened to the key. If something has, the save can be meant either way.
+    fn put_back(
+        &self,
+        earlier: &[Entry],
+        gone: &Bounds<usize>,
+        on_mainline: Option<&Sides>,
+    ) -> Bounds<usize> {
+        let mut may = Positions::new();
+        for start in self.own(earlier).rev() {
+            let first = &earlier[start];
+            let is_plain = |entry: &Entry| entry.deed.intent == Intent::Put;
+            if !is_plain(first) || first.deed.shown != self.deed.written || !first.takes_back.must.is_empty()
+            {
+                continue;
+            }
+            let run: Positions = self.own(earlier).filter(|&at| at >= start).collect();
+            let is_one_line = run
+                .iter()
+                .all(|&at| is_plain(&earlier[at]) && (at == start || earlier[at].knew.contains(&start)));
+            let is_undisturbed = &self.knew ^ &first.knew == run && self.pending.is_superset(&first.pending);
+            let is_clear = may.is_empty() && first.takes_back.may.is_empty() && !gone.may.contains(&start);
+            if is_one_line && is_undisturbed && is_clear {
+                return Bounds { may: run.clone(), must: run };
+            }
+            if run != self.pending || on_mainline.is_none_or(|held| *held == self.deed.written) {
+                may.extend(run);
+            }
+        }
+        Bounds { may, must: Positions::new() }
+    }
+
+    fn write(&self, earlier: &[Entry], gone: &Bounds<usize>, field: usize, grain: Grain) -> FieldWrite {
+        let (shown, values) = (self.deed.shown.field(field), self.deed.written.field(field));
+        let is_taken_back =
+            self.takes_back.may.iter().any(|&at| !earlier[at].fields[field].values.0.is_empty());
+        let (is_written, is_certain) = match self.deed.intent {
+            Intent::Put if shown != values || grain == Grain::Whole => (true, true),
+            Intent::Put => (is_taken_back || grain == Grain::Either, is_taken_back),
+            Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, true),
+            Intent::Join | Intent::Copied(_) => (true, true),
+            Intent::JoinAgain => (true, false),
+        };
+        if !is_written {
+            return FieldWrite::default();
+        }
+        let mut replaces = Bounds::default();
+        if matches!(self.deed.intent, Intent::Put | Intent::Copied(_)) {
+            replaces = self.replaced(earlier, gone, field, &shown);
+        }
+        if !is_certain || self.deed.intent != Intent::Put || !self.takes_back.may.is_empty() {
+            replaces.must.clear();
+        }
+        FieldWrite { values, is_certain, replaces }
+    }
+
+    /// The writes whose values the branch showed, and whatever those had replaced.
+    fn replaced(
+        &self,
+        earlier: &[Entry],
+        gone: &Bounds<usize>,
+        field: usize,
+        shown: &Sides,
+    ) -> Bounds<Claim> {
+        let mut replaces = Bounds::default();
+        for &at in &self.knew {
+            let (entry, write) = (&earlier[at], &earlier[at].fields[field]);
+            let surely_stands = !gone.may.contains(&at);
+            // With no work of its own on this key, the crew was shown mainline's verdict on every write.
+            let was_followed = self.pending.is_empty() && surely_stands && entry.takes_back.may.is_empty();
+            for value in &write.values.0 {
+                let is_shown = shown.0.contains(value);
+                if is_shown {
+                    replaces.may.insert((at, value.clone()));
+                    if !gone.must.contains(&at) || (field != WHOLE && entry.creates()) {
+                        replaces.may.extend(write.replaces.may.iter().cloned());
+                    }
+                    if surely_stands {
+                        replaces.must.extend(write.replaces.must.iter().cloned());
+                    }
+                }
+                if is_shown || was_followed {
+                    replaces.must.insert((at, value.clone()));
+                }
+            }
+        }
+        replaces
+    }
+}
+
+/// The entries of the commits that pass the test, and the absence that came before them.
+pub fn among(entries: &[Entry], test: impl Fn(&CommitId) -> bool) -> Positions {
+    (0..entries.len()).filter(|&at| entries[at].commit.as_ref().is_none_or(&test)).collect()
+}
+
+/// The entries that these have taken back.
+pub fn taken_back(entries: &[Entry], by: &Positions) -> Bounds<usize> {
+    let mut gone = Bounds::default();
+    for &at in by {
+        gone.may.extend(&entries[at].takes_back.may);
+        gone.must.extend(&entries[at].takes_back.must);
+    }
+    gone
+}

@@ -1,0 +1,170 @@
+//! What a key may hold, and must, given what each crew asked for and what its branch showed at the time.
+//!
+//! The oracle never reads a commit's change and never works out a merge. It keeps two bounds for each write:
+//! the earlier writes that it *may* have replaced, and those that it *must* have. A result is right if it
+//! keeps whatever nobody may have replaced, and shows nothing that somebody must have.
+
+mod entry;
+mod verdict;
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use entry::Entry;
+use larchdb::{Bytes, CommitId};
+
+use crate::{Sides, Violation};
+
+/// A set of commits.
+pub type Commits = BTreeSet<CommitId>;
+
+/// The commits that a branch holds.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Sight {
+    /// Those of the mainline that it rests on.
+    pub merged: Commits,
+    /// The rest.
+    pub pending: Commits,
+}
+
+impl Sight {
+    /// Whether the branch holds the commit.
+    pub fn holds(&self, commit: &CommitId) -> bool {
+        self.merged.contains(commit) || self.pending.contains(commit)
+    }
+
+    /// Every commit.
+    pub fn all(&self) -> impl Iterator<Item = &CommitId> {
+        self.merged.iter().chain(&self.pending)
+    }
+}
+
+/// What a crew asked for.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Intent {
+    /// The key is to hold this value, in place of all that the branch showed.
+    Put,
+    /// The value is to be one more side.
+    Join,
+    /// It was a side already, so the command may have done nothing.
+    JoinAgain,
+    /// A put that was not yet sealed when the disk was copied, as the copy has it. The flag is raised
+    /// if the crew at the original changes its mind before sealing.
+    Copied(Rc<Cell<bool>>),
+    /// The crew's writes from this commit on are to be taken back.
+    Undo(CommitId),
+    /// This commit's write is to be taken back.
+    Revert(CommitId),
+}
+
+/// What a crew did to one key between two seals.
+#[derive(Clone, Debug)]
+pub struct Deed {
+    /// The key.
+    pub key: Bytes,
+    /// What the crew asked for.
+    pub intent: Intent,
+    /// What the branch showed before.
+    pub shown: Sides,
+    /// What the crew wrote, or went back to. A revert writes nothing.
+    pub written: Sides,
+}
+
+/// Whether the fleet merged by field, as far as a commit's author knew.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Grain {
+    /// It did not.
+    Whole,
+    /// It did.
+    Fields,
+    /// Word of a change came in the command that made the commit.
+    Either,
+}
+
+/// Where and how a commit was made.
+#[derive(Clone, Copy)]
+pub struct Occasion<'a> {
+    /// The commit.
+    pub commit: CommitId,
+    /// The replica that made it.
+    pub author: &'a str,
+    /// What its branch held.
+    pub sight: &'a Sight,
+    /// How it merges.
+    pub grain: Grain,
+}
+
+/// Every deed anywhere in the fleet, on lost disks too.
+#[derive(Clone, Default)]
+pub struct Oracle {
+    /// For each key, in the order in which they were done. The first is the key's absence at the start.
+    entries: BTreeMap<Bytes, Vec<Entry>>,
+}
+
+impl Oracle {
+    /// Notes a deed that has been sealed. `on_mainline` is what the branch's mainline held, if that is known.
+    pub fn record(&mut self, occasion: Occasion, deed: Deed, on_mainline: Option<&Sides>) {
+        let entries = self.entries.entry(deed.key.clone()).or_insert_with(|| vec![Entry::absence()]);
+        entries.push(Entry::new(entries, occasion, deed, on_mainline));
+    }
+
+    /// Every key that anybody has written.
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.entries.keys()
+    }
+
+    /// The deeds of a commit that wrote a value.
+    pub fn writes_of(&self, commit: CommitId) -> impl Iterator<Item = &Deed> {
+        let entries = self.entries.values().flatten().filter(move |entry| entry.commit == Some(commit));
+        entries.map(|entry| &entry.deed).filter(|deed| !deed.written.0.is_empty())
+    }
+
+    /// Whether any of the commits did anything to the key.
+    pub fn is_touched(&self, key: &[u8], commits: &Commits) -> bool {
+        self.entries
+            .get(key)
+            .into_iter()
+            .flatten()
+            .any(|it| it.commit.is_some_and(|id| commits.contains(&id)))
+    }
+
+    /// Whether the commit has only ordinary writes, of which one at least still stands on this branch.
+    pub fn can_be_reverted(&self, commit: CommitId, sight: &Sight) -> bool {
+        let mut stands = false;
+        for entries in self.entries.values() {
+            let known = entry::among(entries, |id| sight.holds(id));
+            let gone = entry::taken_back(entries, &known).may;
+            for (at, entry) in entries.iter().enumerate().filter(|(_, it)| it.commit == Some(commit)) {
+                if !entry.takes_back.may.is_empty() || entry.deed.intent == Intent::JoinAgain {
+                    return false;
+                }
+                stands |= !gone.contains(&at);
+            }
+        }
+        stands
+    }
+
+    /// Judges what a mainline of these commits holds for a key.
+    pub fn judge_mainline(&self, commits: &Commits, key: &[u8], found: &Sides) -> Result<(), Violation> {
+        self.with_entries(key, |entries| verdict::of_mainline(entries, commits, found))
+    }
+
+    /// Judges what a branch shows. Only a depot knows who wrote mainline's values, so the view may be
+    /// provisional. Even then it hides none of the branch's own pending writes.
+    pub fn judge_branch(&self, sight: &Sight, key: &[u8], found: &Sides) -> Result<(), Violation> {
+        self.with_entries(key, |entries| verdict::of_branch(entries, sight, found))
+    }
+
+    fn with_entries(
+        &self,
+        key: &[u8],
+        judge: impl FnOnce(&[Entry]) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        let verdict = match self.entries.get(key) {
+            Some(entries) => judge(entries),
+            None => judge(&[Entry::absence()]),
+        };
+        verdict.map_err(|wrong| wrong.fault.with(format_args!("{}={}", key.escape_ascii(), wrong.detail)))
+    }
+}

@@ -1,0 +1,148 @@
+//! Holding one key's value, or its sides, to the deeds that led to it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use itertools::Itertools;
+
+use super::entry::{Bounds, Claim, Entry, Positions, WHOLE, among, taken_back};
+use super::{Commits, Intent, Sight};
+use crate::violation::Checked;
+use crate::{Fault, Sides, Value};
+
+/// The entries that a version holds.
+struct Case<'a> {
+    entries: &'a [Entry],
+    present: Positions,
+    gone: Bounds<usize>,
+    /// Whether a write had seen one that is written off, which hides who built on what.
+    has_holes: bool,
+}
+
+pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Checked {
+    let case = Case::new(entries, among(entries, |id| commits.contains(id)));
+    let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
+    claims.iter().try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter()))?;
+    if found.is_conflict() && case.has_holes { Ok(()) } else { allow_only(found, &claims) }
+}
+
+pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides) -> Checked {
+    let case = Case::new(entries, among(entries, |id| sight.holds(id)));
+    let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
+    let is_own = |(at, _): &&Claim| {
+        entries[*at].commit.is_some_and(|id| sight.pending.contains(&id))
+            && entries[*at].takes_back.may.is_empty()
+    };
+    claims
+        .iter()
+        .try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter().filter(is_own)))?;
+    // Only a depot can work out a withdrawal.
+    if case.has_holes || !case.gone.may.is_empty() { Ok(()) } else { allow_only(found, &claims) }
+}
+
+fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)]) -> Checked {
+    let fault = if found.is_conflict() { Fault::FalseConflict } else { Fault::CameBack };
+    let mut is_disputed = false;
+    for (field, claims) in claims {
+        let allowed = Sides(claims.may.iter().map(|(_, value)| value.clone()).collect());
+        is_disputed |= allowed.is_conflict();
+        // A side that disputes one field says nothing about another that is disputed too.
+        let is_exact = *field == WHOLE
+            || !found.is_conflict()
+            || (!allowed.is_conflict() && found.0.iter().all(Value::is_record));
+        fault.unless(!is_exact || found.field(*field).0.is_subset(&allowed.0), || {
+            format!("{found}, where only {allowed} can stand")
+        })?;
+    }
+    fault.unless(is_disputed || !found.is_conflict(), || format!("{found}, though no field is in dispute"))
+}
+
+fn require_all<'a>(found: &Sides, field: usize, needed: impl Iterator<Item = &'a Claim>) -> Checked {
+    let shown = found.field(field);
+    let lacking = Sides(needed.map(|(_, value)| value.clone()).filter(|it| !shown.0.contains(it)).collect());
+    Fault::Lost.unless(lacking.0.is_empty(), || format!("{found}, which lacks {lacking}"))
+}
+
+impl<'a> Case<'a> {
+    fn new(entries: &'a [Entry], present: Positions) -> Case<'a> {
+        let has_holes = present.iter().any(|&at| !entries[at].knew.is_subset(&present));
+        Case { entries, gone: taken_back(entries, &present), present, has_holes }
+    }
+
+    fn fields(&self) -> Range<usize> {
+        if self.present.iter().any(|&at| self.entries[at].is_by_field) { 0..WHOLE } else { WHOLE..WHOLE + 1 }
+    }
+
+    /// The writes that may hold their values, given which entries `gone` has and which take something back.
+    fn standing(&self, gone: &Positions, takes_back: impl Fn(&Entry) -> &Positions) -> Positions {
+        let stands = |at: &usize| !gone.contains(at) && takes_back(&self.entries[*at]).is_empty();
+        self.present.iter().copied().filter(stands).collect()
+    }
+
+    /// Creations that were taken back, but stay because an edit of single fields rests on them.
+    fn foundations(&self, standing: &Bounds<usize>) -> Bounds<usize> {
+        let mut kept = Bounds::default();
+        for &at in self.gone.may.intersection(&self.present).filter(|&&at| self.entries[at].creates()) {
+            let heirs = |among: &'_ Positions| {
+                let all = among.iter().map(|&it| &self.entries[it]);
+                all.filter(|heir| heir.knew.contains(&at) && !heir.deed.written.0.is_empty()).collect_vec()
+            };
+            let rests_on_it = |heir: &&Entry| {
+                heir.is_by_field
+                    && !taken_back(self.entries, &heir.knew).may.contains(&at)
+                    && heir.fields[..WHOLE].iter().any(|it| it.replaces.must.iter().any(|(by, _)| *by == at))
+            };
+            kept.may.extend((!heirs(&standing.may).is_empty()).then_some(at));
+            kept.must.extend(heirs(&standing.must).iter().any(rests_on_it).then_some(at));
+        }
+        kept
+    }
+
+    /// The values that the field may show, and those that it must.
+    fn claims(&self, field: usize) -> Bounds<Claim> {
+        let standing = Bounds {
+            may: self.standing(&self.gone.must, |entry| &entry.takes_back.must),
+            must: self.standing(&self.gone.may, |entry| &entry.takes_back.may),
+        };
+        let kept = if field == WHOLE { Bounds::default() } else { self.foundations(&standing) };
+        let replaces = |at: &usize| &self.entries[*at].fields[field].replaces;
+        let is_disowned =
+            |at: &&usize| matches!(&self.entries[**at].deed.intent, Intent::Copied(flag) if flag.get());
+        let may_be_replaced: BTreeSet<_> = standing
+            .may
+            .union(&kept.may)
+            .filter(|at| !is_disowned(at))
+            .flat_map(|at| &replaces(at).may)
+            .collect();
+        let is_replaced: BTreeSet<_> =
+            standing.must.union(&kept.must).flat_map(|at| &replaces(at).must).collect();
+
+        let mut claims = Bounds::default();
+        for &at in &self.present {
+            let (entry, write) = (&self.entries[at], &self.entries[at].fields[field]);
+            // A put-back is a side only if somebody replaced what it took back without having seen it.
+            let is_contested =
+                |by: &Positions, pick: fn(&Bounds<Claim>) -> &BTreeSet<Claim>, taken: &Positions| {
+                    let unaware = by.iter().filter(|&&it| !self.entries[it].knew.contains(&at));
+                    unaware.flat_map(|it| pick(replaces(it))).any(|(target, _)| taken.contains(target))
+                };
+            let Bounds { may: may_take, must: takes } = &entry.takes_back;
+            let must_count = write.is_certain
+                && !self.gone.may.contains(&at)
+                && (may_take.is_empty()
+                    || (!self.has_holes && is_contested(&standing.must, |it| &it.must, takes)));
+            let may_count = kept.may.contains(&at)
+                || (!self.gone.must.contains(&at)
+                    && (takes.is_empty() || is_contested(&standing.may, |it| &it.may, may_take)));
+            for claim in write.values.0.iter().map(|value| (at, value.clone())) {
+                if must_count && !may_be_replaced.contains(&claim) {
+                    claims.must.insert(claim.clone());
+                }
+                if may_count && !is_replaced.contains(&claim) {
+                    claims.may.insert(claim);
+                }
+            }
+        }
+        claims
+    }
+}

@@ -1,0 +1,64 @@
+//! Playing a history, and cutting down one that goes wrong.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use crate::fleet::Fleet;
+use crate::history::Start;
+use crate::{Fault, History, Sides, Violation};
+
+/// What came of a history.
+#[derive(Debug, Default)]
+pub struct Played {
+    /// The first wrong result.
+    pub violation: Option<Violation>,
+    /// What each key held once everything had reached mainline.
+    pub end: BTreeMap<String, Sides>,
+    /// For each step that was played: its verb, and whether it did anything.
+    pub steps: Vec<(&'static str, bool)>,
+}
+
+/// Plays the steps, and then has all work reach every depot. With `is_verbose`, prints each step's result.
+pub fn play(history: &History, is_verbose: bool) -> Played {
+    let mut played = Played::default();
+    let outcome = catch_unwind(AssertUnwindSafe(|| {
+        let mut fleet = Fleet::new(history.start, is_verbose);
+        for step in &history.steps {
+            played.steps.push((step.action.verb, fleet.take(step)?));
+        }
+        fleet.finish()
+    }));
+    match outcome.unwrap_or_else(|_| Err(Fault::Failed.with("a panic"))) {
+        Ok(end) => played.end = end,
+        Err(violation) => played.violation = Some(violation),
+    }
+    played
+}
+
+/// A history that goes wrong in the same way, and from which no step and no two neighbours can be left out.
+pub fn shrink(mut history: History, mut violation: Violation) -> (History, Violation) {
+    let mut attempt = |history: &mut History, trial: History| {
+        let again = play(&trial, false).violation.filter(|again| again.fault == violation.fault);
+        again.map(|again| (*history, violation) = (trial, again)).is_some()
+    };
+    loop {
+        let length = history.steps.len();
+        for width in [8, 4, 2, 1] {
+            for end in (width..=history.steps.len()).rev() {
+                if end <= history.steps.len() {
+                    let mut trial = history.clone();
+                    trial.steps.drain(end - width..end);
+                    attempt(&mut history, trial);
+                }
+            }
+        }
+        if history.steps.len() == length {
+            break;
+        }
+    }
+    if history.start == Start::Fields {
+        let trial = History { start: Start::Records, ..history.clone() };
+        attempt(&mut history, trial);
+    }
+    (history, violation)
+}

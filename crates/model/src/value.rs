@@ -1,0 +1,127 @@
+//! The values that crews write, and their fields.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use itertools::Itertools;
+use larchdb::{Bytes, Hash, State};
+
+pub const FIELDS: usize = 3;
+/// In place of the last field's letter: the record has no such field.
+const NO_FIELD: u8 = b'_';
+
+/// What a key can hold.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Value {
+    /// The key is not there. It prints as `-`.
+    Absent,
+    /// A JSON object with a letter in each field. `Axp` is `{"owner":"A","site":{"use":"x","area":"p"}}`.
+    Record([u8; FIELDS]),
+    /// Anything else. It has no fields, so it never merges.
+    Opaque(Bytes),
+}
+
+/// What a key shows: one value, or the sides of a conflict.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sides(pub BTreeSet<Value>);
+
+impl Value {
+    /// The value that is stored as these bytes.
+    pub fn read(stored: Option<&Bytes>) -> Value {
+        let Some(stored) = stored else { return Value::Absent };
+        let letter = |offset: usize| stored.get(offset).copied().unwrap_or(NO_FIELD);
+        let record = Value::Record([letter(10), letter(28), letter(39)]);
+        if record.stored().as_ref() == Some(stored) { record } else { Value::Opaque(stored.clone()) }
+    }
+
+    /// The bytes to store, or `None` to delete.
+    pub fn stored(&self) -> Option<Bytes> {
+        match self {
+            Value::Absent => None,
+            Value::Opaque(bytes) => Some(bytes.clone()),
+            Value::Record(letters) => {
+                let [owner, usage, area] = letters.map(char::from);
+                let area =
+                    if letters[2] == NO_FIELD { String::new() } else { format!(r#","area":"{area}""#) };
+                Some(format!(r#"{{"owner":"{owner}","site":{{"use":"{usage}"{area}}}}}"#).into())
+            }
+        }
+    }
+
+    /// A value as a step spells it. A dot in a record keeps that field of `shown`, as in `.y.`.
+    pub(crate) fn spelled(word: &str, shown: &Value) -> Value {
+        let kept = if let Value::Record(letters) = shown { *letters } else { *b"Axp" };
+        match <[u8; FIELDS]>::try_from(word.as_bytes()) {
+            Ok(new) => {
+                Value::Record(std::array::from_fn(|at| if new[at] == b'.' { kept[at] } else { new[at] }))
+            }
+            Err(_) if word == "-" => Value::Absent,
+            Err(_) => Value::Opaque(Bytes::copy_from_slice(word.as_bytes())),
+        }
+    }
+
+    pub(crate) fn is_record(&self) -> bool {
+        matches!(self, Value::Record(_))
+    }
+
+    /// A record with dots for all its other fields. Any other value, or a field past the last, is the whole.
+    pub(crate) fn field(&self, field: usize) -> Value {
+        match self {
+            Value::Record(letters) if field < FIELDS => {
+                Value::Record(std::array::from_fn(|at| if at == field { letters[at] } else { b'.' }))
+            }
+            whole => whole.clone(),
+        }
+    }
+}
+
+impl Sides {
+    /// Whether there is more than one.
+    pub fn is_conflict(&self) -> bool {
+        self.0.len() > 1
+    }
+
+    /// The value that a crew would start an edit from.
+    pub(crate) fn last(&self) -> &Value {
+        self.0.last().unwrap_or(&Value::Absent)
+    }
+
+    pub(crate) fn field(&self, field: usize) -> Sides {
+        Sides(self.0.iter().map(|value| value.field(field)).collect())
+    }
+}
+
+impl From<Value> for Sides {
+    fn from(value: Value) -> Sides {
+        Sides([value].into())
+    }
+}
+
+impl From<&State> for Sides {
+    fn from(state: &State) -> Sides {
+        match state {
+            State::Conflict(sides) => {
+                Sides(sides.iter().map(|side| Value::read(side.value.as_ref())).collect())
+            }
+            settled => Value::read(settled.value()).into(),
+        }
+    }
+}
+
+impl fmt::Display for Value {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Value::Absent => write!(out, "-"),
+            Value::Record(letters) => write!(out, "{}", letters.escape_ascii()),
+            Value::Opaque(bytes) if bytes.len() > 60 => write!(out, "#{:.6}", Hash::of(bytes).to_string()),
+            Value::Opaque(bytes) if bytes.is_empty() => write!(out, "\"\""),
+            Value::Opaque(bytes) => write!(out, "{}", bytes.escape_ascii()),
+        }
+    }
+}
+
+impl fmt::Display for Sides {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}", self.0.iter().format("|"))
+    }
+}

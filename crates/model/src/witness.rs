@@ -1,0 +1,188 @@
+//! Reading replicas through the public API after each step, to tell the oracle and to have it judge.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use larchdb::{CommitId, MainlineId, Replica, Snapshot};
+
+use crate::machine::Machine;
+use crate::notebook::{Contents, KEYS, Notebook};
+use crate::oracle::{Commits, Deed, Grain, Intent, Occasion, Oracle, Sight};
+use crate::violation::Checked;
+use crate::{Fault, Sides};
+
+/// Everything that has been seen anywhere in the fleet.
+#[derive(Clone, Default)]
+pub struct Witness {
+    pub oracle: Oracle,
+    /// In the order in which they were made.
+    pub commits: Vec<CommitId>,
+    /// Those that a default branch has held, and that no undo has taken off it again.
+    pub offered: Commits,
+    pub written_off: Commits,
+    mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
+}
+
+impl Witness {
+    /// Notes the commits that the machine has made since it was last read.
+    pub fn read_branches(&mut self, machine: &mut Machine) -> Checked {
+        let replica = &machine.replica;
+        for (name, notebook) in &mut machine.notebooks {
+            self.read_branch(replica, name, notebook)?;
+            if name == replica.default_branch() {
+                self.offered.extend(notebook.sight.all());
+            }
+        }
+        Ok(())
+    }
+
+    fn read_branch(&mut self, replica: &Replica, name: &str, notebook: &mut Notebook) -> Checked {
+        let snapshot = replica.snapshot(name)?;
+        let (origin, found, expected) = (snapshot.origin(), contents_of(&snapshot)?, notebook.contents());
+        let merges_fields = replica.merges_fields()?;
+        let grain = match (std::mem::replace(&mut notebook.merges_fields, merges_fields), merges_fields) {
+            (false, false) => Grain::Whole,
+            (true, true) => Grain::Fields,
+            _ => Grain::Either,
+        };
+        let errand = std::mem::take(&mut notebook.errand);
+        let is_as_left = || {
+            let detail = || format!("{name} shows {}, but was left at {}", show(&found), show(&expected));
+            Fault::WrongView.unless(found == expected, detail)
+        };
+        if (origin.mainline, &origin.commits) == (notebook.origin.mainline, &notebook.origin.commits) {
+            return self.require_idle(&errand, &notebook.sight).and_then(|()| is_as_left());
+        }
+
+        let (sight, own) = sight_of(&snapshot, replica.name(), name)?;
+        let made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
+        self.commits.extend(&made);
+        let saves = notebook.seal(made.first().copied());
+        let only_sealed = origin.mainline == notebook.origin.mainline
+            && sight.pending == notebook.sight.pending.iter().chain(&made).copied().collect();
+        if only_sealed
+            && !made.is_empty()
+            && errand.is_empty()
+            && saves.iter().all(|it| it.intent == Intent::Put)
+        {
+            is_as_left()?;
+        }
+        let dropped = notebook.sight.all().find(|id| !sight.holds(id) && !self.written_off.contains(id));
+        Fault::Lost.unless(dropped.is_none(), || format!("{name} has dropped a commit"))?;
+
+        for (deeds, commit) in [(saves, made.first()), (errand, made.last())] {
+            let Some(&commit) = commit else {
+                self.require_idle(&deeds, &notebook.sight)?;
+                continue;
+            };
+            let occasion = Occasion { commit, author: replica.name(), sight: &notebook.sight, grain };
+            for deed in deeds {
+                let mainline = self.mainlines.get(&notebook.origin.mainline);
+                let held = mainline.and_then(|(_, contents)| contents.get(str::from_utf8(&deed.key).ok()?));
+                self.oracle.record(occasion, deed, held);
+            }
+            notebook.sight.pending.insert(commit);
+        }
+        Fault::WrongView.unless(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
+        (notebook.origin, notebook.sight, notebook.sealed) = (origin, sight, found);
+        Ok(())
+    }
+
+    /// Deeds that made no commit must have had nothing to do.
+    fn require_idle(&self, deeds: &[Deed], sight: &Sight) -> Checked {
+        deeds.iter().try_for_each(|deed| {
+            let is_idle = match deed.intent {
+                Intent::JoinAgain => true,
+                Intent::Revert(commit) | Intent::Undo(commit) => !self.oracle.can_be_reverted(commit, sight),
+                _ => false,
+            };
+            let key = deed.key.escape_ascii();
+            Fault::Lost.unless(is_idle, || format!("what was done to {key} is in no commit"))
+        })
+    }
+
+    /// Judges the machine's mainline and branches. Every commit that they hold must have been noted.
+    pub fn judge(&mut self, machine: &Machine) -> Checked {
+        self.judge_mainline(&mainline_of(machine)?)?;
+        for (name, notebook) in &machine.notebooks {
+            let mainline = self.mainlines.get(&notebook.origin.mainline);
+            for (key, found) in &notebook.sealed {
+                let on_branch = |detail| format!("on {name}, {detail}");
+                if self.oracle.is_touched(key.as_bytes(), &notebook.sight.pending) {
+                    let verdict = self.oracle.judge_branch(&notebook.sight, key.as_bytes(), found);
+                    verdict.map_err(|wrong| Fault::WrongView.with(on_branch(wrong.detail)))?;
+                } else if let Some((_, held)) = mainline {
+                    let detail =
+                        || on_branch(format!("{key}={found}, though its mainline has {}", held[key]));
+                    Fault::WrongView.unless(*found == held[key], detail)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn judge_mainline(&mut self, mainline: &Snapshot) -> Checked {
+        let id = mainline.origin().mainline;
+        if self.mainlines.contains_key(&id) {
+            return Ok(());
+        }
+        let (commits, contents) = (sight_of(mainline, "", "")?.0.merged, contents_of(mainline)?);
+        self.judge_contents(&commits, &contents)?;
+        Fault::CameBack
+            .unless(commits.is_subset(&self.offered), || "mainline has a merge that was undone".into())?;
+        if let Some((_, other)) = self.mainlines.values().find(|(same, _)| *same == commits) {
+            return Err(Fault::Order.with(format_args!(
+                "{} here, and {} elsewhere",
+                show(&contents),
+                show(other)
+            )));
+        }
+        self.mainlines.insert(id, (commits, contents));
+        Ok(())
+    }
+
+    pub fn judge_contents(&self, commits: &Commits, contents: &Contents) -> Checked {
+        contents
+            .iter()
+            .try_for_each(|(key, found)| self.oracle.judge_mainline(commits, key.as_bytes(), found))
+    }
+
+    /// The commits and the contents of a machine's mainline, once that has been judged.
+    pub fn mainline(&self, machine: &Machine) -> Checked<&(Commits, Contents)> {
+        Ok(&self.mainlines[&mainline_of(machine)?.origin().mainline])
+    }
+}
+
+/// A notebook for a branch that has no saves.
+pub fn open_notebook(replica: &Replica, name: &str) -> Checked<Notebook> {
+    let snapshot = replica.snapshot(name)?;
+    let sight = sight_of(&snapshot, "", "")?.0;
+    Ok(Notebook::new(snapshot.origin(), sight, contents_of(&snapshot)?, replica.merges_fields()?))
+}
+
+fn mainline_of(machine: &Machine) -> Checked<Snapshot> {
+    Ok(if machine.is_depot() {
+        machine.replica.status()?.mainline
+    } else {
+        machine.replica.snapshot("main")?
+    })
+}
+
+/// The commits of a version, and those of them that were made on this branch, oldest first.
+pub fn sight_of(snapshot: &Snapshot, author: &str, branch: &str) -> Checked<(Sight, Commits)> {
+    let (mut sight, mut own) = (Sight::default(), Commits::new());
+    for entry in snapshot.log()? {
+        let entry = entry?;
+        if entry.in_mainline { &mut sight.merged } else { &mut sight.pending }.insert(entry.id);
+        own.extend((entry.summary.author == author && entry.summary.branch == branch).then_some(entry.id));
+    }
+    Ok((sight, own))
+}
+
+pub fn contents_of(snapshot: &Snapshot) -> Checked<Contents> {
+    KEYS.into_iter().map(|key| Ok((key, Sides::from(&snapshot.state(key)?)))).collect()
+}
+
+pub fn show(contents: &Contents) -> String {
+    contents.iter().map(|(key, sides)| format!("{key}={sides}")).join(" ")
+}
