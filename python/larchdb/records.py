@@ -47,7 +47,11 @@ class Change(NamedTuple):
 
 
 class Commit(NamedTuple):
-    """A commit in a log. `edits` counts the keys that it changed."""
+    """A commit in a log. `edits` counts the keys that it changed, `added` and `deleted` among them.
+
+    Its saves were made from `first_saved` until `time`, and this replica's mainline took it at `taken`.
+    What Larch 0.1 did not record is `None`.
+    """
 
     id: str
     author: str
@@ -56,6 +60,10 @@ class Commit(NamedTuple):
     message: str
     edits: int
     in_mainline: bool
+    first_saved: int
+    added: int | None
+    deleted: int | None
+    taken: int | None
 
 
 class Write(NamedTuple):

@@ -43,9 +43,9 @@ pub use larch_store::{Collected, OnProgress, Progress, Stage, Usage, Verified};
 pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE, Proof};
 pub use larch_trust::{FleetId, Invitation, Refusal, Role};
 pub use replica::{
-    Ahead, Branch, Changed, Choice, CommitView, Conflict, Cursor, Holder, Integrated, KeyHistory, KeyWrite,
-    Lent, LocalWork, LogEntry, Member, Origin, Replica, Settings, Snapshot, Status, Transaction, Waiting,
-    Watch,
+    Ahead, Arrival, Branch, Changed, Choice, CommitView, Conflict, Cursor, Holder, Integrated, KeyHistory,
+    KeyWrite, Lent, LocalWork, LogEntry, Member, Origin, Replica, Settings, Snapshot, Status, Transaction,
+    Waiting, Watch, Writes,
 };
 
 // Tests that need private parts, to forge what a peer sends. They share the other tests' fleet.

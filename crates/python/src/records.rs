@@ -73,8 +73,25 @@ impl Record for Update {
 
 impl Record for LogEntry {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        let LogEntry { id, summary: it, in_mainline } = self;
-        record!(py, Commit(id.to_string(), it.author, it.branch, it.time, it.message, it.edits, in_mainline))
+        let LogEntry { id, summary: it, in_mainline, taken } = self;
+        let (first_saved, taken) = (it.first_saved(), taken.map(|taken| taken.time));
+        let (added, deleted) = it.tally.map(|tally| (tally.added, tally.deleted)).unzip();
+        record!(
+            py,
+            Commit(
+                id.to_string(),
+                it.author,
+                it.branch,
+                it.time,
+                it.message,
+                it.edits,
+                in_mainline,
+                first_saved,
+                added,
+                deleted,
+                taken
+            )
+        )
     }
 }
 

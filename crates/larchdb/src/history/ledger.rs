@@ -2,6 +2,7 @@
 //! and two sets are compared in time proportional to their difference.
 
 use bytes::Bytes;
+use itertools::Itertools;
 use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
 
 use super::{CommitId, HeldCommit, Stored, Summary};
@@ -55,11 +56,18 @@ impl Ledger {
         nodes: &'a dyn Nodes,
         prefix: &[u8],
     ) -> impl DoubleEndedIterator<Item = Result<(CommitId, Summary)>> + use<'a> {
-        let read = |entry: larch_tree::Result<(Bytes, Bytes)>| {
-            let (key, value) = entry?;
-            read_entry(&value)?.map(|summary| Ok((CommitId::from_bytes(&key)?, summary))).transpose()
-        };
-        self.0.range(nodes, KeyRange::prefix(prefix)).filter_map(move |entry| read(entry).transpose())
+        self.0.range(nodes, KeyRange::prefix(prefix)).filter_map(|entry| read_merged(entry).transpose())
+    }
+
+    /// The merged commits that `old` has not merged, lowest first.
+    pub fn gained_since(
+        self,
+        nodes: &dyn Nodes,
+        old: Ledger,
+    ) -> impl Iterator<Item = Result<(CommitId, Summary)>> {
+        let entries =
+            old.0.diff(nodes, self.0, KeyRange::ALL).map_ok(|it| (it.key, it.new.unwrap_or_default()));
+        entries.filter_map(|entry| read_merged(entry).transpose())
     }
 
     /// The height of a commit that has seen this ledger and `parents`.
@@ -116,6 +124,11 @@ impl Ledger {
             |(id, entry): (CommitId, Bytes)| Ok(Edit { key: id.to_bytes().into(), value: Some(entry) });
         Ok(Ledger(self.0.apply(nodes, entries.into_iter().map(edit))?))
     }
+}
+
+fn read_merged(entry: larch_tree::Result<(Bytes, Bytes)>) -> Result<Option<(CommitId, Summary)>> {
+    let (key, value) = entry?;
+    read_entry(&value)?.map(|summary| Ok((CommitId::from_bytes(&key)?, summary))).transpose()
 }
 
 fn read_entry(entry: &[u8]) -> Result<Option<Summary>> {

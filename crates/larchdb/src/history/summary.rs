@@ -24,7 +24,7 @@ pub struct Summary {
     pub tally: Option<Tally>,
     /// How many seconds before `time` its first save was made.
     pub span: u64,
-    /// How many seconds after `time` the saves were made into this commit.
+    /// How many seconds after `time` it was [sealed](Summary::sealed).
     pub delay: u64,
     /// Tells a replica from its copies, which have the same name and key.
     pub life: u32,
@@ -66,7 +66,7 @@ impl Summary {
         self.time.saturating_sub(self.span)
     }
 
-    /// When the saves were made into a commit.
+    /// When the saves were made into a commit, or when one that it had seen was, if the clocks put that later.
     pub fn sealed(&self) -> u64 {
         self.time.saturating_add(self.delay)
     }

@@ -2,6 +2,7 @@
 
 use larch_store::{Batch, Guard, Session};
 
+use super::save_times::{SAVE_TIMES, SaveTimes};
 use super::{Policy, Replica, Snapshot, undo};
 use crate::history::{
     BranchHead, Change, CommitId, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version, tables,
@@ -103,12 +104,13 @@ impl<'a> HeadEdit<'a> {
         if message.len() > MAX_MESSAGE {
             return Err(Error::Invalid(format!("a commit message may have at most {MAX_MESSAGE} bytes")));
         }
+        let now = self.replica.now();
+        let times = self.save_times()?.unwrap_or(SaveTimes::with(None, now));
         let summary = Summary {
             author: self.replica.name().into(),
             branch: self.name.clone(),
-            time: self.replica.now(),
             message: message.into(),
-            ..Summary::default()
+            ..times.dates(&self.session, &self.head.tips, &self.fresh, now)?
         };
         let merges_fields = Policy::read(&self.session)?.merges_fields;
         let held = self.head.seal(
@@ -118,7 +120,7 @@ impl<'a> HeadEdit<'a> {
             writes_off,
             merges_fields,
         )?;
-        let is_shared = self.is_home();
+        let (held, is_shared) = (HeldCommit { arrived: now, ..held }, self.is_home());
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
         self.note_held(held.id)?;
         self.fresh.push(held.clone());
@@ -154,9 +156,22 @@ impl<'a> HeadEdit<'a> {
         Ok(())
     }
 
+    /// When the saves that are not yet a commit were made, if there are any.
+    fn save_times(&self) -> Result<Option<SaveTimes>> {
+        let are_old_saves_open = self.original.has_saves() && self.fresh.is_empty();
+        let old = SAVE_TIMES.get(&self.session, &self.name)?.filter(|_| are_old_saves_open);
+        let unchanged = old.filter(|_| self.head.working == self.original.working);
+        Ok(self
+            .head
+            .has_saves()
+            .then(|| unchanged.unwrap_or_else(|| SaveTimes::with(old, self.replica.now()))))
+    }
+
     /// Makes the edit durable, and returns the branch as it then stood.
     pub fn finish(mut self) -> Result<Snapshot> {
         if self.head != self.original || !self.batch.is_empty() {
+            let times = self.save_times()?;
+            SaveTimes::store(&self.session, &mut self.batch, &self.name, times)?;
             tables::BRANCHES.expect_unchanged(&mut self.batch, &self.session, &self.name)?;
             tables::BRANCHES.set(&mut self.batch, &self.name, &self.head);
             self.session.commit(self.batch)?;

@@ -1,18 +1,14 @@
 //! Reading history.
 
-use std::collections::BTreeSet;
-
-use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
+use super::arrivals::{Arrival, Order};
 use super::revision::find_commit;
 use super::{Replica, Snapshot, current};
-use crate::history::{
-    Change, CommitId, HeldCommit, Ledger, MainlineId, Sight, Summary, Update, Writers, held, tables,
-};
+use crate::history::{Change, CommitId, HeldCommit, Ledger, MainlineId, Summary, Update, held, tables};
 use crate::{Error, Result};
 
 /// One commit in a log.
@@ -24,6 +20,8 @@ pub struct LogEntry {
     pub summary: Summary,
     /// False while it is only on the branch.
     pub in_mainline: bool,
+    /// When this replica's mainline took it, unless that was long before the upgrade from Larch 0.1.
+    pub taken: Option<Arrival>,
 }
 
 /// A commit, with its change where this replica keeps that.
@@ -32,24 +30,6 @@ pub struct CommitView {
     pub entry: LogEntry,
     held: Option<HeldCommit>,
     session: Session,
-}
-
-/// The commits that wrote one key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeyHistory {
-    /// Newest first.
-    pub writes: Vec<KeyWrite>,
-    /// Commits that could not be searched. A van keeps few changes; a depot keeps them all.
-    pub commits_not_here: u64,
-}
-
-/// One commit's write to a key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeyWrite {
-    /// The commit.
-    pub entry: LogEntry,
-    /// The key's state before and after it.
-    pub update: Update,
 }
 
 impl Replica {
@@ -63,7 +43,8 @@ impl Replica {
         let in_mainline = merged.is_some();
         let summary =
             merged.or_else(|| Some(held.as_ref()?.commit.summary.clone())).ok_or(Error::MissingChange(id))?;
-        Ok(CommitView { entry: LogEntry { id, summary, in_mainline }, held, session })
+        let taken = Order::read(&session)?.arrival_of(&session, id)?.filter(|_| in_mainline);
+        Ok(CommitView { entry: LogEntry { id, summary, in_mainline, taken }, held, session })
     }
 }
 
@@ -86,43 +67,75 @@ impl CommitView {
 }
 
 impl Snapshot {
-    /// The commits in this version. Each comes before every commit that it had seen.
+    /// The commits in this version, newest first: those that mainline lacks, and then the rest in the order that
+    /// this replica's mainline took them. Each comes before every commit that it had seen.
     pub fn log(&self) -> Result<impl Iterator<Item = Result<LogEntry>> + Send> {
-        let pending = self.head.pending(&self.session, &[])?.into_iter().rev().map(|id| {
-            Ok(LogEntry { id, summary: held(&self.session, id)?.commit.summary, in_mainline: false })
-        });
-        let merged = self.head.mainline.ledger.commits(&self.session, &[]).rev();
-        Ok(pending.chain(merged.map_ok(|(id, summary)| LogEntry { id, summary, in_mainline: true })))
+        self.log_after(None)
     }
 
-    /// The commits in this version that wrote `key`, with their authors.
-    ///
-    /// ```
-    /// # let dir = tempfile::tempdir()?;
-    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
-    /// # let main = replica.branch("main")?;
-    /// main.put("parcel/1", "orchard")?;
-    /// main.commit("First survey")?;
-    /// let history = main.snapshot()?.history("parcel/1")?;
-    /// assert_eq!(history.writes[0].entry.summary.author, "depot-1");
-    /// # Ok::<(), Box<dyn std::error::Error>>(())
-    /// ```
-    pub fn history(&self, key: impl AsRef<[u8]>) -> Result<KeyHistory> {
-        let key = [Bytes::copy_from_slice(key.as_ref())];
-        let (session, ledger) = (&self.session, self.head.mainline.ledger);
-        let (sight, pending) = (Sight::new(session, &[]), self.head.pending(session, &[])?);
-        let merged = Ledger::default().difference(session, ledger)?.gained;
-        let (writers, missing) =
-            Writers::among_held(&sight, pending.iter().copied().chain(merged).collect())?;
-        let mut writes = Vec::new();
-        for id in BTreeSet::from_iter(writers.of(&sight, &key)?.concat()).into_iter().rev() {
-            let (held, in_mainline) = (sight.commit(id)?, ledger.has_merged(session, id)?);
-            if in_mainline || pending.contains(&id) {
-                let entry = LogEntry { id, summary: held.commit.summary.clone(), in_mainline };
-                let update = held.change.updates_of(session, &key)?.next().transpose()?.flatten();
-                writes.extend(update.map(|update| KeyWrite { entry, update }));
-            }
+    /// The rest of the [log](Snapshot::log) after that commit, which is how to read it in pages.
+    pub fn log_after(
+        &self,
+        after: Option<CommitId>,
+    ) -> Result<impl Iterator<Item = Result<LogEntry>> + Send> {
+        let log = Log::of(self)?;
+        Ok(log.commits(after)?.map(move |id| log.entry(id?)))
+    }
+}
+
+/// The commits of one version.
+pub(super) struct Log<'a> {
+    session: &'a Session,
+    ledger: Ledger,
+    order: Order,
+    /// Those that come first, because this replica's mainline has not taken them. Highest first.
+    untaken: Vec<CommitId>,
+}
+
+impl<'a> Log<'a> {
+    pub fn of(Snapshot { session, head, .. }: &'a Snapshot) -> Result<Log<'a>> {
+        let (ledger, order) = (head.mainline.ledger, Order::read(session)?);
+        let mut untaken = head.pending(session, &[])?;
+        // The version may rest on another depot's mainline, which a van keeps beside its own.
+        for gained in ledger.gained_since(session, current(session)?.mainline.ledger) {
+            let (id, _) = gained?;
+            untaken.extend((!order.lists(session, id)?).then_some(id));
         }
-        Ok(KeyHistory { writes, commits_not_here: missing.len() as u64 })
+        Ok(Log { session, ledger, order, untaken: untaken.into_iter().rev().collect() })
+    }
+
+    pub fn commits(
+        &self,
+        after: Option<CommitId>,
+    ) -> Result<impl Iterator<Item = Result<CommitId>> + use<'a>> {
+        let Log { session, ledger, .. } = *self;
+        let (untaken, after) = match after.map(|id| (id, self.untaken.iter().position(|it| *it == id))) {
+            None => (&self.untaken[..], None),
+            Some((_, Some(position))) => (&self.untaken[position + 1..], None),
+            Some((id, None)) if ledger.has_merged(session, id)? => (&[][..], Some(id)),
+            Some((id, None)) => {
+                return Err(Error::NotFound { kind: "commit in this version", name: id.short() });
+            }
+        };
+        let taken = self.order.newest_first(session, after)?.map(move |id| {
+            let id = id?;
+            Ok(ledger.has_merged(session, id)?.then_some(id))
+        });
+        Ok(Vec::from(untaken).into_iter().map(Ok).chain(taken.flatten_ok()))
+    }
+
+    pub fn entry(&self, id: CommitId) -> Result<LogEntry> {
+        Ok(match self.ledger.summary(self.session, id)? {
+            Some(summary) => {
+                LogEntry { id, summary, in_mainline: true, taken: self.order.arrival_of(self.session, id)? }
+            }
+            None => LogEntry::pending(&held(self.session, id)?),
+        })
+    }
+}
+
+impl LogEntry {
+    pub(crate) fn pending(held: &HeldCommit) -> LogEntry {
+        LogEntry { id: held.id, summary: held.commit.summary.clone(), in_mainline: false, taken: None }
     }
 }

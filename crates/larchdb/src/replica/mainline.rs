@@ -4,6 +4,7 @@ use larch_store::{Batch, Guard, OnProgress, Progress, Session, Stage};
 use larch_tree::Hash;
 use larch_trust::Refusal;
 
+use super::arrivals::Order;
 use super::{HeadEdit, Replica, Snapshot};
 use crate::history::{
     BranchHead, Commit, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, MainlineId,
@@ -174,8 +175,10 @@ impl Replica {
                 tables::INBOX.remove(batch, &id);
             }
         }
+        let old = current(session)?.mainline.ledger;
+        Order::read(session)?.record(session, batch, old, std::slice::from_ref(new))?;
         // A commit that was given up for lost goes round again if it is here after all.
-        for id in current(session)?.mainline.ledger.difference(session, new.mainline.ledger)?.written_off {
+        for id in old.difference(session, new.mainline.ledger)?.written_off {
             if tables::COMMITS.has(session, &id)? {
                 tables::INBOX.set(batch, &id, &());
             }

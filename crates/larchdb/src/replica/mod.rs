@@ -1,19 +1,23 @@
 //! The public API: every interface is a thin layer on [`Replica`].
 
+mod arrivals;
 mod branch;
 mod cursor;
 mod group;
 mod guard;
 mod head_edit;
+mod key_history;
 mod local_work;
 mod locks;
 mod log;
 mod mainline;
 mod members;
 mod merging;
+mod migration;
 mod refs;
 mod retention;
 mod revision;
+mod save_times;
 mod settings;
 mod snapshot;
 mod status;
@@ -25,16 +29,19 @@ mod watch;
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 
+pub use arrivals::Arrival;
 pub use branch::{Branch, Choice};
 pub use cursor::{Cursor, Lent};
 pub(crate) use head_edit::HeadEdit;
+pub use key_history::{KeyHistory, KeyWrite, Writes};
 use larch_store::{Batch, OnProgress, Options, Session, Store, Verified};
 use larch_trust::{FleetId, Identity, Role, SecretKey};
 pub use local_work::LocalWork;
-pub use log::{CommitView, KeyHistory, KeyWrite, LogEntry};
+pub use log::{CommitView, LogEntry};
 pub use mainline::Integrated;
 pub(crate) use mainline::{LARGEST_STEP, NEXT, current, first_step, next_step};
 pub use members::Member;
+pub(crate) use migration::migrated;
 pub(crate) use retention::{BYTES_PER_EDIT, MIRRORED, days};
 pub(crate) use revision::{base_for, retained};
 pub(crate) use settings::Policy;
@@ -80,7 +87,7 @@ impl Replica {
     pub fn init_in(environment: Environment, dir: &Path, name: &str) -> Result<Replica> {
         let key = SecretKey::from_seed((environment.random)());
         let identity = Identity::found(name, key, (environment.clock)())?;
-        let store = Store::create(environment.disk.clone(), dir)?;
+        let store = migrated(Store::create(environment.disk.clone(), dir)?)?;
         let replica = Replica::assemble(environment, dir, store, identity);
         let (session, mut batch) = (replica.session()?, Batch::default());
         members::store_first_fact(&mut batch, &replica.0.identity.certificate);
@@ -109,7 +116,7 @@ impl Replica {
     }
 
     fn open_sized(environment: Environment, dir: &Path, options: Options) -> Result<Replica> {
-        let store = Store::open_with(environment.disk.clone(), dir, options)?;
+        let store = migrated(Store::open_with(environment.disk.clone(), dir, options)?)?;
         let identity =
             IDENTITY.get(&store.session()?, &())?.ok_or_else(|| Error::UnfinishedClone(dir.into()))?;
         Ok(Replica::assemble(environment, dir, store, identity))

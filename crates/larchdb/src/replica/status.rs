@@ -8,7 +8,7 @@ use larch_trust::{FleetId, Role};
 use super::local_work::local_work;
 use super::{Ahead, Holder, LocalWork, LogEntry, Replica, Snapshot, Underway, current};
 use crate::Result;
-use crate::history::{BranchHead, Change, CommitId, HeldCommit, Inbox};
+use crate::history::{BranchHead, Change, CommitId, Inbox};
 
 /// A summary of a replica.
 #[derive(Clone, Debug)]
@@ -52,6 +52,8 @@ pub struct Waiting {
     pub needs: Vec<CommitId>,
     /// Those of them that are not lost: each is here, or this is the peer that was last sending it.
     pub coming: BTreeMap<CommitId, String>,
+    /// The rules that it names and only a later release of Larch can merge by.
+    pub unknown_rules: Vec<u32>,
 }
 
 impl Status {
@@ -75,18 +77,14 @@ impl Replica {
         let session = branch.session.clone();
         let newest = current(&session)?;
         let Inbox { ready, waiting } = Inbox::read(&session, newest.mainline.ledger)?;
-        let entry = |held: &HeldCommit| LogEntry {
-            id: held.id,
-            summary: held.commit.summary.clone(),
-            in_mainline: false,
-        };
-        let mut inbox: Vec<_> = ready.iter().chain(waiting.iter().map(|(held, _)| held)).map(entry).collect();
+        let mut inbox: Vec<_> =
+            ready.iter().chain(waiting.iter().map(|(held, _)| held)).map(LogEntry::pending).collect();
         inbox.sort_by_key(|entry| entry.id);
         let Underway { holders, mut senders, ahead } = Underway::read(&session)?;
         senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
         let waiting = waiting.into_iter().filter(|_| self.is_depot()).map(|(held, needs)| {
             let coming = needs.iter().filter_map(|id| Some((*id, senders.get(id)?.clone()))).collect();
-            Waiting { id: held.id, needs, coming }
+            Waiting { id: held.id, needs, coming, unknown_rules: held.commit.rules.unknown() }
         });
         Ok(Status {
             name: self.name().into(),

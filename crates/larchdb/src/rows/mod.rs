@@ -24,7 +24,12 @@ pub fn commit_row(entry: &LogEntry) -> Row {
     let row =
         Row::new().text("commit", entry.id).with("author", &summary.author).with("branch", &summary.branch);
     let row = row.with("time", summary.time).with("message", &summary.message).with("edits", summary.edits);
-    row.with("in_mainline", entry.in_mainline)
+    let row = row.with("in_mainline", entry.in_mainline).with("first_saved", summary.first_saved());
+    let row = row
+        .with("added", summary.tally.map(|it| it.added))
+        .with("deleted", summary.tally.map(|it| it.deleted));
+    row.with("taken", entry.taken.map(|it| it.time))
+        .with("taken_into", entry.taken.map(|it| it.mainline.to_string()))
 }
 
 /// A value, or that there is none, as in a row for import.
@@ -113,7 +118,8 @@ pub fn status_row(status: &Status, replica: &Replica) -> Row {
     let mainline = mainline.with("commits", status.mainline_commits).with("arrived", status.mainline_arrived);
     let branch = version_row(Row::new().with("name", replica.default_branch()), &status.branch);
     let waiting = |it: &Waiting| {
-        Row::new().text("commit", it.id).texts("needs", &it.needs).texts("missing", it.missing())
+        let row = Row::new().text("commit", it.id).texts("needs", &it.needs).texts("missing", it.missing());
+        row.with("unknown_rules", &it.unknown_rules)
     };
     let unmerged = |entry: &LogEntry| {
         let holder = status.holders.get(&entry.id);

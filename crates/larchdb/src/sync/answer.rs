@@ -30,10 +30,13 @@ impl Node {
             Request::Roots { is_for_ledger } => {
                 encode(&self.work(move |node| node.lend_head(is_for_ledger)).await?)
             }
-            Request::History { key } => {
-                // It reads every commit's summary.
+            Request::History { key, after } => {
                 let _turn = self.coders.turn(0, || false).await;
-                encode(&self.work(|node| node.replica.snapshot(crate::names::MAIN)?.history(key)).await?)
+                encode(&self.work(move |node| node.history_page(&key, after)).await?)
+            }
+            Request::Write { id, key, part } => {
+                let _turn = self.coders.turn(0, || false).await;
+                encode(&self.work(move |node| node.part_of_write(id, key, part)).await?)
             }
             Request::Settle => encode(&match self.settle(peer).await {
                 Err(Error::Refused(refusal)) => Err(refusal),

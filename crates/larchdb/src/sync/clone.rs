@@ -14,7 +14,7 @@ use super::{Node, Observer};
 use crate::bundle::Seed;
 use crate::encoding::digest;
 use crate::history::{CommitId, Mainline, Table, Version, plain_record, tables};
-use crate::replica::{IDENTITY, current};
+use crate::replica::{IDENTITY, current, migrated};
 use crate::{Environment, Error, Hash, Replica, Result, names};
 
 const JOINING: Table<(), Joining> = Table::new("joining");
@@ -54,7 +54,7 @@ pub async fn clone_over(
 ) -> Result<Replica> {
     let seed = options.seed.as_deref();
     let bundle = seed.filter(|it| it.is_file()).map(|path| Seed::open(path, invitation.fleet)).transpose()?;
-    let store = open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()))?;
+    let store = migrated(open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()))?)?;
     let _alone = store
         .try_lock("clone")?
         .ok_or_else(|| Error::Invalid(format!("{} is being cloned already", dir.display())))?;

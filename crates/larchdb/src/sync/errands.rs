@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use larch_net::Link;
 use larch_store::Verified;
 use tokio::time::timeout;
 
 use super::Node;
-use super::message::{Request, ask};
 use super::peer::Peer;
-use crate::{KeyHistory, Result};
+use crate::Result;
 
 const FLUSH: Duration = Duration::from_millis(20);
 
@@ -19,11 +17,6 @@ impl Node {
     pub async fn repair(&self, link: Link) -> Result<Verified> {
         self.visit(link, async |peer| self.repair_from(peer, self.find_damage().await?).await).await?;
         self.work(|node| node.replica.verify()).await
-    }
-
-    /// Asks the peer on `link` who wrote `key` on its mainline.
-    pub async fn history(&self, link: Link, key: Bytes) -> Result<KeyHistory> {
-        self.visit(link, async |peer| ask(&peer.caller, &Request::History { key }).await).await
     }
 
     /// Runs `errand` while talking with the peer, then hangs up.

@@ -97,8 +97,10 @@ pub enum Request {
     Roots { is_for_ledger: bool },
     /// Answered once all offers so far are pulled and, by a depot, merged. Answer: `Result<Settled, Refusal>`.
     Settle,
-    /// Answer: `KeyHistory`, on the answerer's `main`.
-    History { key: Bytes },
+    /// Answer: `Bytes`, a page of the key's history on the answerer's `main`.
+    History { key: Bytes, after: Option<CommitId> },
+    /// Answer: `Bytes`, a part of a write that is too large for such a page.
+    Write { id: CommitId, key: Bytes, part: usize },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::PeerWrites;
 use super::{CloneOptions, Event, Node, Observer, Synced, clone_over};
 use crate::{Environment, Error, KeyHistory, Replica, Result, Verified};
 
@@ -115,10 +116,25 @@ impl Replica {
         self.call_on(address, Arc::new(drop), async |node, link| node.repair(link).await)
     }
 
-    /// Who wrote `key` on the mainline of the replica that serves at `address`. A depot knows it all.
+    /// Who wrote `key` on the mainline of the replica that serves at `address`, all at once. A depot knows it
+    /// all. A history of over 256 MiB is refused, and [`writes_from`](Replica::writes_from) reads one of any length.
     pub fn history_from(&self, address: &str, key: impl AsRef<[u8]>) -> Result<KeyHistory> {
-        let key = Bytes::copy_from_slice(key.as_ref());
-        self.call_on(address, Arc::new(drop), async |node, link| node.history(link, key).await)
+        let mut writes = self.writes_from(address, key)?;
+        Ok(KeyHistory {
+            writes: KeyHistory::gather(&mut writes)?,
+            commits_not_here: writes.commits_not_here(),
+        })
+    }
+
+    /// The same writes, fetched as they are read. Dropping the result hangs up.
+    pub fn writes_from(&self, address: &str, key: impl AsRef<[u8]>) -> Result<PeerWrites> {
+        let (replica, address, key) =
+            (self.clone(), address.to_owned(), Bytes::copy_from_slice(key.as_ref()));
+        PeerWrites::fetched_by(move |pages| {
+            replica.call_on(&address, Arc::new(drop), async |node, link| {
+                node.ask_history(link, key, pages).await
+            })
+        })
     }
 
     fn call_on<T>(

@@ -1,5 +1,7 @@
 //! One of every message of the protocol, made from the stored fleet.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 use larch_trust::Refusal;
 
@@ -10,8 +12,8 @@ use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
 use crate::sync::message::*;
 use crate::sync::packing::sections_of;
-use crate::sync::sections;
 use crate::sync::step::HEAD;
+use crate::sync::{Node, sections};
 use crate::{Bytes, Hash, Replica};
 
 /// The commit that the stored van has made and no depot has.
@@ -68,7 +70,8 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("request plan", encode(&Request::Plan { from })),
         ("request roots", encode(&Request::Roots { is_for_ledger: true })),
         ("request settle", encode(&Request::Settle)),
-        ("request history", encode(&Request::History { key: key(1).into() })),
+        ("request history", encode(&Request::History { key: key(1).into(), after: None })),
+        ("request write", encode(&Request::Write { id, key: key(1).into(), part: 0 })),
         ("answer join", encode(&Ok::<_, Refusal>(Welcome { certificate, facts }))),
         ("answer commit in blocks", package(Cargo::Blocks { is_patched: true, blocks })),
         ("answer commit in a parcel", package(Cargo::Parcel { is_patched: false, parcel })),
@@ -77,7 +80,12 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("answer plan", encode(&Some(vec![PlanStep { from, to, commits: vec![id] }]))),
         ("answer roots", encode(&(head, mainline.roots()))),
         ("answer settle", encode(&Ok::<_, Refusal>(Settled { news_sent: 300 }))),
-        ("answer history", encode(&main_of(depot).history(key(2)).unwrap())),
+        (
+            "answer history",
+            encode(
+                &Node::brief(depot, Arc::new(drop)).unwrap().history_page(key(2).as_bytes(), None).unwrap(),
+            ),
+        ),
         ("refusals", encode(&refusals())),
         ("proof", main_of(depot).prove(key(399)).unwrap().to_bytes().into()),
     ]

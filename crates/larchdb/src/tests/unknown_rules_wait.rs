@@ -44,7 +44,8 @@ fn assert_waits_whole(depot: &Replica, id: CommitId) {
     let held = held(&session, id).unwrap();
     assert_eq!(held.commit.rules.get::<Later>().unwrap().unwrap().0, "its data");
     assert_eq!(held.marks.range(&session, KeyRange::ALL).map(Result::unwrap).count(), 3000);
-    assert_eq!(depot.status().unwrap().waiting[0].id, id);
+    let waiting = &depot.status().unwrap().waiting[0];
+    assert_eq!((waiting.id, &waiting.unknown_rules[..]), (id, &[Later::TAG][..]));
     assert_eq!(text(&main_of(depot), &key(1)).unwrap(), "value 1");
 }
 

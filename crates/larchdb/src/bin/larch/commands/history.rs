@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Args;
 use itertools::Itertools;
-use larchdb::KeyWrite;
+use larchdb::{CommitId, KeyWrite};
 
 use crate::context::Context;
 use crate::options::{Key, Revision};
@@ -19,15 +19,21 @@ pub struct Log {
     /// Only the commits of this replica
     #[arg(long, value_name = "NAME")]
     author: Option<String>,
+    /// Go on from this commit, which an earlier `log` ended with
+    #[arg(long, value_name = "COMMIT")]
+    after: Option<String>,
 }
 
-pub fn log(context: &mut Context, Log { revision, limit, author }: Log) -> Result<()> {
+pub fn log(context: &mut Context, Log { revision, limit, author, after }: Log) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
     if snapshot.origin().has_saves && !context.out.json {
         context.out.note("the newest saves are not in a commit yet; `larch commit` makes one");
     }
-    let entries =
-        snapshot.log()?.filter_ok(|entry| author.as_ref().is_none_or(|name| *name == entry.summary.author));
+    let after: Option<CommitId> =
+        after.map(|name| anyhow::Ok(context.replica()?.show(&name)?.entry.id)).transpose()?;
+    let entries = snapshot
+        .log_after(after)?
+        .filter_ok(|entry| author.as_ref().is_none_or(|name| *name == entry.summary.author));
     for entry in entries.take(limit.unwrap_or(usize::MAX)) {
         let entry = entry?;
         context.out.emit(|| show::commit_row(&entry), || show::commit(&entry))?;
@@ -44,24 +50,42 @@ pub struct History {
     /// Ask the replica that serves at this host:port about its mainline. A depot knows every write
     #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address, conflicts_with = "revision")]
     from: Option<String>,
+    /// Stop after this many writes
+    #[arg(short = 'n', long, value_name = "N")]
+    limit: Option<usize>,
 }
 
-pub fn history(context: &mut Context, History { key, revision, from }: History) -> Result<()> {
+pub fn history(context: &mut Context, History { key, revision, from, limit }: History) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
-    let history = match &from {
-        Some(address) => context.replica()?.history_from(address, key.bytes()?)?,
-        None => snapshot.history(key.bytes()?)?,
+    let commits_not_here = match &from {
+        Some(address) => {
+            let mut writes = context.replica()?.writes_from(address, key.bytes()?)?;
+            list(context, &mut writes, limit).map(|()| writes.commits_not_here())?
+        }
+        None => {
+            let mut writes = snapshot.writes(key.bytes()?, None)?;
+            list(context, &mut writes, limit).map(|()| writes.commits_not_here())?
+        }
     };
-    for KeyWrite { entry, update } in &history.writes {
-        let text = || format!("{}\n  {}", show::commit(entry), show::update(update));
-        context.out.emit(|| show::update_row(show::commit_row(entry), update), text)?;
-    }
-    if history.commits_not_here > 0 {
-        let commits = show::count(history.commits_not_here, "commit");
+    if commits_not_here > 0 {
+        let commits = show::count(commits_not_here, "commit");
         context.out.note(format_args!("{commits} could not be searched; ask a depot, with --from ADDRESS"));
     }
     if from.is_none() && snapshot.origin().has_saves {
         context.out.note("saves that are not in a commit yet are not listed; `larch diff` shows them");
+    }
+    Ok(())
+}
+
+fn list(
+    context: &mut Context,
+    writes: impl Iterator<Item = larchdb::Result<KeyWrite>>,
+    limit: Option<usize>,
+) -> Result<()> {
+    for write in writes.take(limit.unwrap_or(usize::MAX)) {
+        let KeyWrite { entry, update } = &write?;
+        let text = || format!("{}\n  {}", show::commit(entry), show::update(update));
+        context.out.emit(|| show::update_row(show::commit_row(entry), update), text)?;
     }
     Ok(())
 }

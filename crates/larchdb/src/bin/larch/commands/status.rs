@@ -81,6 +81,12 @@ fn unmerged_lines(status: &Status, next_step: &str) -> Vec<String> {
 }
 
 fn waiting_line(waiting: &Waiting, status: &Status) -> String {
+    if let Some(rule) = waiting.unknown_rules.first() {
+        let id = waiting.id.short();
+        return format!(
+            "Commit {id} merges by rule {rule}, which is newer than this program: upgrade Larch here"
+        );
+    }
     let need = |id: &CommitId| match waiting.coming.get(id) {
         Some(name) if *name == status.name => format!("{}, which waits too", id.short()),
         Some(name) => format!("{}, which {name} has and was sending", id.short()),

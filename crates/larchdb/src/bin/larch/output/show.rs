@@ -29,8 +29,13 @@ pub fn version(version: &Snapshot) -> String {
 }
 
 pub fn commit(entry: &LogEntry) -> String {
+    const DATE: &str = "2027-01-31";
     let summary = &entry.summary;
-    let (id, time, edits) = (entry.id.short(), time(summary.time), count(summary.edits, "edit"));
+    let (id, edits) = (entry.id.short(), count(summary.edits, "edit"));
+    let time = match (time(summary.first_saved()), time(summary.time)) {
+        (first, last) if first.get(..DATE.len()) == last.get(..DATE.len()) => last,
+        (first, last) => format!("{first} to {last}"),
+    };
     let standing = if entry.in_mainline { "" } else { " (not yet in mainline)" };
     let line = format!(
         "{id}  {time}  {}  {edits}{standing}  {}",

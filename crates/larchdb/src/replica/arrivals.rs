@@ -1,0 +1,149 @@
+//! When this replica took each mainline, and so each commit. Retention drops none of it.
+//!
+//! A ledger cannot say this, because it must be the same whatever the order of merging.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::{Edit, KeyRange, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, Table, plain_record};
+
+/// Counted from 1, in the order that the mainlines became current here.
+const ARRIVALS: Table<u64, Arrival> = Table::new("arrival/");
+const ORDER: Table<(), Order> = Table::new("commit-order");
+/// A new replica's first mainline brings every commit at once.
+const COMMITS_PER_WRITE: usize = 1 << 16;
+
+/// A mainline, and when it became this replica's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The mainline.
+    pub mainline: MainlineId,
+    /// Unix seconds by this replica's clock.
+    pub time: u64,
+}
+plain_record!(Arrival);
+
+/// The commits that this replica's mainline has taken, in that order.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Order {
+    arrivals: u64,
+    /// The latest that any of them was [sealed](crate::Summary::sealed).
+    pub last_sealed: u64,
+    /// Has a key for each commit: its place, and then its id.
+    #[serde(skip)]
+    by_place: Tree,
+    /// Each commit's place: the number of its arrival, and then when it was sealed.
+    #[serde(skip)]
+    places: Tree,
+    /// Commits that came so long before the upgrade from 0.1 that nothing says when. They go by height.
+    #[serde(skip)]
+    undated: Ledger,
+}
+
+const PLACE_BYTES: usize = 16;
+
+impl Stored for Order {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        vec![&mut self.by_place, &mut self.places, &mut self.undated.0]
+    }
+}
+
+impl Order {
+    pub fn read(session: &Session) -> Result<Order> {
+        Ok(ORDER.get(session, &())?.unwrap_or_default())
+    }
+
+    pub fn starting_after(undated: Ledger) -> Order {
+        Order { undated, ..Order::default() }
+    }
+
+    /// Notes that `mainlines` became current in turn, after the one that had the ledger `old`.
+    pub fn record(
+        mut self,
+        session: &Session,
+        batch: &mut Batch,
+        mut old: Ledger,
+        mainlines: &[Retained],
+    ) -> Result<()> {
+        let mut placed = BTreeMap::new();
+        for Retained { mainline, arrived, .. } in mainlines {
+            self.arrivals += 1;
+            ARRIVALS.set(batch, &self.arrivals, &Arrival { mainline: mainline.id(), time: *arrived });
+            for gained in mainline.ledger.gained_since(session, old) {
+                let (id, summary) = gained?;
+                // 0.1 dated a commit by its author's clock alone, so only heights order those safely.
+                let sealed = if summary.is_format_1() { 0 } else { summary.sealed() };
+                self.last_sealed = self.last_sealed.max(sealed);
+                placed.insert(id, [self.arrivals, sealed].map(u64::to_be_bytes).concat());
+                if placed.len() == COMMITS_PER_WRITE {
+                    self.place(session, std::mem::take(&mut placed))?;
+                }
+            }
+            old = mainline.ledger;
+        }
+        self.place(session, placed)?;
+        ORDER.set(batch, &(), &self);
+        Ok(())
+    }
+
+    fn place(&mut self, session: &Session, placed: BTreeMap<CommitId, Vec<u8>>) -> Result<()> {
+        let ids = placed.keys().map(|id| Bytes::from(id.to_bytes())).collect_vec();
+        let mut edits = Vec::new();
+        for (id, place, earlier) in
+            itertools::izip!(&ids, placed.values(), self.places.get_many(session, &ids)?)
+        {
+            // A commit that was written off and turned up again has only its newer place.
+            edits.extend(earlier.map(|earlier| Edit::delete([&earlier[..], id].concat())));
+            edits.push(Edit::put([&place[..], id].concat(), ""));
+        }
+        edits.sort_by(|left, right| left.key.cmp(&right.key));
+        self.by_place = self.by_place.apply(session, edits.into_iter().map(Ok))?;
+        let places = ids.into_iter().zip(placed.into_values()).map(|(id, place)| Ok(Edit::put(id, place)));
+        self.places = self.places.apply(session, places)?;
+        Ok(())
+    }
+
+    /// Whether [`newest_first`](Order::newest_first) lists the commit.
+    pub fn lists(&self, session: &Session, id: CommitId) -> Result<bool> {
+        Ok(self.places.get(session, &id.to_bytes())?.is_some() || self.undated.has_merged(session, id)?)
+    }
+
+    /// The mainline that brought the commit.
+    pub fn arrival_of(&self, session: &Session, id: CommitId) -> Result<Option<Arrival>> {
+        let place = self.places.get(session, &id.to_bytes())?;
+        let number = place.and_then(|place| place.first_chunk().copied().map(u64::from_be_bytes));
+        number.map_or(Ok(None), |number| ARRIVALS.get(session, &number))
+    }
+
+    /// Every commit, or those that follow `after`, which must be one of them.
+    pub fn newest_first<'a>(
+        &self,
+        session: &'a Session,
+        after: Option<CommitId>,
+    ) -> Result<impl Iterator<Item = Result<CommitId>> + use<'a>> {
+        let below = |key: Vec<u8>| KeyRange { start: Bound::Unbounded, end: Bound::Excluded(key.into()) };
+        let (dated, undated) = match after.map(CommitId::to_bytes) {
+            None => (KeyRange::ALL, KeyRange::ALL),
+            Some(id) => match self.places.get(session, &id)? {
+                Some(place) => (below([&place[..], &id].concat()), KeyRange::ALL),
+                None => (below(Vec::new()), below(id)),
+            },
+        };
+        let dated = self.by_place.range(session, dated).rev();
+        let dated = dated.map(|entry| CommitId::from_bytes(entry?.0.get(PLACE_BYTES..).unwrap_or_default()));
+        let places = self.places;
+        let undated = self.undated.0.range(session, undated).rev().map(move |entry| {
+            let (id, summary) = entry?;
+            let is_undated = !summary.is_empty() && places.get(session, &id)?.is_none();
+            is_undated.then(|| CommitId::from_bytes(&id)).transpose()
+        });
+        Ok(dated.chain(undated.flatten_ok()))
+    }
+}

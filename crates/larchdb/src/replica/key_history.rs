@@ -1,0 +1,169 @@
+//! The commits that wrote one key, found and read a few at a time.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::Session;
+use serde::{Deserialize, Serialize};
+
+use super::log::Log;
+use super::{LogEntry, Snapshot};
+use crate::history::{CommitId, Sight, Update, Writers, held};
+use crate::{Error, Result};
+
+/// The first search is small, so that the newest writes come at once. Each is four times the one before.
+const FIRST_SEARCH: usize = 256;
+const LARGEST_SEARCH: usize = 1 << 16;
+/// The most that a [`KeyHistory`] holds, in bytes.
+const LONGEST_HISTORY: usize = 256 << 20;
+
+/// The commits that wrote one key.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct KeyHistory {
+    /// Newest first.
+    pub writes: Vec<KeyWrite>,
+    /// Commits that could not be searched. A van keeps few changes; a depot keeps them all.
+    pub commits_not_here: u64,
+}
+
+/// One commit's write to a key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyWrite {
+    /// The commit.
+    pub entry: LogEntry,
+    /// The key's state before and after it.
+    pub update: Update,
+}
+
+impl KeyWrite {
+    /// Roughly the bytes of memory that it takes.
+    pub fn weight(&self) -> usize {
+        let encoded = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
+        size_of::<KeyWrite>() + encoded.expect("postcard can measure any sized value")
+    }
+}
+
+impl KeyHistory {
+    /// All of `writes`, unless they are too many for memory.
+    pub(crate) fn gather(writes: impl Iterator<Item = Result<KeyWrite>>) -> Result<Vec<KeyWrite>> {
+        let mut weight = 0;
+        let within_bounds = writes.map(|write| {
+            weight += write.as_ref().map_or(0, KeyWrite::weight);
+            if weight > LONGEST_HISTORY {
+                let advice = "read it a write at a time, with `writes` or `writes_from`";
+                return Err(Error::Invalid(format!(
+                    "the key's history is too long to hold at once; {advice}"
+                )));
+            }
+            write
+        });
+        within_bounds.collect()
+    }
+}
+
+/// The writes to one key, in the order of the log. See [`Snapshot::writes`].
+pub struct Writes<'a> {
+    session: &'a Session,
+    key: [Bytes; 1],
+    log: Log<'a>,
+    unsearched: Box<dyn Iterator<Item = Result<CommitId>> + Send + 'a>,
+    search_size: usize,
+    /// What the last search found and has not been read, each with whether the commit is here.
+    found: std::vec::IntoIter<(CommitId, bool)>,
+    commits_not_here: u64,
+}
+
+impl Snapshot {
+    /// The commits in this version that wrote `key`, all at once. A history of over 256 MiB is refused, and
+    /// [`writes`](Snapshot::writes) reads one of any length.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// main.put("parcel/1", "orchard")?;
+    /// main.commit("First survey")?;
+    /// let history = main.snapshot()?.history("parcel/1")?;
+    /// assert_eq!(history.writes[0].entry.summary.author, "depot-1");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn history(&self, key: impl AsRef<[u8]>) -> Result<KeyHistory> {
+        let mut writes = self.writes(key, None)?;
+        Ok(KeyHistory {
+            writes: KeyHistory::gather(&mut writes)?,
+            commits_not_here: writes.commits_not_here(),
+        })
+    }
+
+    /// The commits in this version that wrote `key`, in the order of the [log](Snapshot::log), read as they are
+    /// asked for. With `after`, it goes on from that commit.
+    pub fn writes(&self, key: impl AsRef<[u8]>, after: Option<CommitId>) -> Result<Writes<'_>> {
+        let log = Log::of(self)?;
+        Ok(Writes {
+            session: &self.session,
+            key: [Bytes::copy_from_slice(key.as_ref())],
+            unsearched: Box::new(log.commits(after)?),
+            log,
+            search_size: FIRST_SEARCH,
+            found: Vec::new().into_iter(),
+            commits_not_here: 0,
+        })
+    }
+}
+
+impl Writes<'_> {
+    /// How many of the commits so far could not be searched. A van keeps few changes; a depot keeps them all.
+    pub fn commits_not_here(&self) -> u64 {
+        self.commits_not_here
+    }
+
+    /// Searches the next commits, and says which was the last of them. `None` at the end of the log.
+    pub(crate) fn search(&mut self) -> Result<Option<CommitId>> {
+        let commits: Vec<_> = self.unsearched.by_ref().take(self.search_size).try_collect()?;
+        self.search_size = LARGEST_SEARCH.min(self.search_size * 4);
+        let last = commits.last().copied();
+        let sight = Sight::new(self.session, &[]);
+        let (writers, missing) = Writers::among_held(&sight, commits.iter().copied().collect())?;
+        let (writers, missing) =
+            (BTreeSet::from_iter(writers.of(&sight, &self.key)?.concat()), BTreeSet::from_iter(missing));
+        let found = commits.into_iter().filter(|id| writers.contains(id) || missing.contains(id));
+        self.found = found.map(|id| (id, !missing.contains(&id))).collect_vec().into_iter();
+        Ok(last)
+    }
+
+    /// The next write among the commits that have been searched.
+    pub(crate) fn next_found(&mut self) -> Result<Option<KeyWrite>> {
+        for (id, is_here) in self.found.by_ref() {
+            if !is_here {
+                self.commits_not_here += 1;
+            } else if let Some(update) = held(self.session, id)?
+                .change
+                .updates_of(self.session, &self.key)?
+                .next()
+                .transpose()?
+                .flatten()
+            {
+                return Ok(Some(KeyWrite { entry: self.log.entry(id)?, update }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn next_write(&mut self) -> Result<Option<KeyWrite>> {
+        loop {
+            let write = self.next_found()?;
+            if write.is_some() || self.search()?.is_none() {
+                return Ok(write);
+            }
+        }
+    }
+}
+
+impl Iterator for Writes<'_> {
+    type Item = Result<KeyWrite>;
+
+    fn next(&mut self) -> Option<Result<KeyWrite>> {
+        self.next_write().transpose()
+    }
+}

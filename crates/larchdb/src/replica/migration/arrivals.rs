@@ -1,0 +1,28 @@
+//! 0.1 knew when a mainline came only for as long as it kept that mainline.
+
+use std::cmp::Reverse;
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+
+use crate::Result;
+use crate::history::{Retained, tables};
+use crate::replica::arrivals::Order;
+
+pub fn date_retained_mainlines(session: &Session, batch: &mut Batch) -> Result<()> {
+    let Some(mut oldest) = tables::MAINLINE.get(session, &())? else { return Ok(()) };
+    let mut retained: Vec<Retained> = tables::RETAINED.all(session).map_ok(|(_, it)| it).try_collect()?;
+    retained.sort_by_key(|it| Reverse(it.number));
+    let mut chain = vec![oldest.clone()];
+    for earlier in retained {
+        // A van also keeps mainlines of other depots' chains, which were never its own.
+        if earlier.number < oldest.number
+            && oldest.mainline.ledger.covers(session, earlier.mainline.ledger)?
+        {
+            chain.push(earlier.clone());
+            oldest = earlier;
+        }
+    }
+    chain.reverse();
+    Order::starting_after(oldest.mainline.ledger).record(session, batch, oldest.mainline.ledger, &chain)
+}

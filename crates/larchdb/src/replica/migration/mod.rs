@@ -1,0 +1,59 @@
+//! Bringing the records of an earlier release up to date, when its store is opened.
+//!
+//! By then the store has made sure that no earlier release has it open, or ever will again. Data and commits
+//! are never rewritten, so no step's time depends on the number of keys.
+
+mod arrivals;
+mod save_times;
+
+use larch_store::{Batch, Session, Store};
+
+use crate::history::Table;
+use crate::{Error, Result};
+
+/// Reads old records and puts their successors in the batch, which is stored whole or not at all. A step
+/// runs once on every store, a new and empty one too. It declares for itself how the old records were laid out.
+type Step = fn(&Session, &mut Batch) -> Result<()>;
+
+/// New steps go at the end.
+const STEPS: &[Step] = &[save_times::date_unsealed_saves, arrivals::date_retained_mainlines];
+
+/// How many of the steps have run. Format 1 has no such record.
+const STEPS_DONE: Table<(), u64> = Table::new("migrated");
+
+/// Runs the steps that `store` has not had, and gives it back.
+pub fn migrated(store: Store) -> Result<Store> {
+    if steps_left(&store.session()?)?.is_empty() {
+        return Ok(store);
+    }
+    let _alone = store.lock("migration")?;
+    match run_steps(&store) {
+        // No `gc` can make room in a replica that does not open.
+        Err(Error::Store(larch_store::Error::Full)) => {
+            store.collect()?;
+            run_steps(&store)?;
+        }
+        done => done?,
+    }
+    Ok(store)
+}
+
+fn steps_left(session: &Session) -> Result<&'static [Step]> {
+    let done = STEPS_DONE.get(session, &())?.unwrap_or(0);
+    let newer = || Error::Invalid("the replica's records are newer than this program: upgrade Larch".into());
+    usize::try_from(done).ok().and_then(|done| STEPS.get(done..)).ok_or_else(newer)
+}
+
+fn run_steps(store: &Store) -> Result<()> {
+    let mut left = steps_left(&store.session()?)?;
+    while let Some(step) = left.split_off_first() {
+        let (session, mut batch) = (store.session()?, Batch::default());
+        step(&session, &mut batch)?;
+        // A step that found nothing to do can safely run again, so it costs no sync.
+        if !batch.is_empty() || left.is_empty() {
+            STEPS_DONE.set(&mut batch, &(), &((STEPS.len() - left.len()) as u64));
+            session.commit(batch)?;
+        }
+    }
+    Ok(())
+}

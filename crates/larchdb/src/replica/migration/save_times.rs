@@ -1,0 +1,46 @@
+//! 0.1 knew when a save was made only from the log for undo.
+
+use larch_store::{Batch, Session};
+use larch_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::history::{Change, Stored, Table, tables};
+use crate::replica::save_times::{SAVE_TIMES, SaveTimes};
+
+const MOVES: Table<(String, u64), Move> = Table::new("undo/");
+const HELD_BY: Table<(String, u64), crate::CommitId> = Table::new("undo-held/");
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Move {
+    time: u64,
+    #[serde(skip)]
+    change: Change,
+}
+
+impl Stored for Move {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.change.trees_mut().collect()
+    }
+}
+
+/// Where the log no longer shows which move was the first since the last commit, the span is too wide.
+pub fn date_unsealed_saves(session: &Session, batch: &mut Batch) -> Result<()> {
+    for item in tables::BRANCHES.all(session) {
+        let (branch, head) = item?;
+        let mut times = None;
+        for number in (0..head.moves).rev().take_while(|_| head.has_saves()) {
+            let key = (branch.clone(), number);
+            let Some(Move { time, change }) = MOVES.get(session, &key)? else { break };
+            if times.is_some() && HELD_BY.has(session, &key)? {
+                break;
+            }
+            times = Some(SaveTimes { first: time, last: times.map_or(time, |it: SaveTimes| it.last) });
+            if change.before == head.sealed {
+                break;
+            }
+        }
+        times.inspect(|times| SAVE_TIMES.set(batch, &branch, times));
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! When a branch's saves were made, so that a commit sealed days later still has their dates.
+
+use larch_store::{Batch, Session};
+use serde::{Deserialize, Serialize};
+
+use super::arrivals::Order;
+use crate::Result;
+use crate::history::{CommitId, HeldCommit, Summary, Table, held, plain_record};
+
+/// For each branch that has saves which are not yet a commit.
+pub const SAVE_TIMES: Table<String, SaveTimes> = Table::new("saved/");
+
+/// Unix seconds.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct SaveTimes {
+    pub first: u64,
+    pub last: u64,
+}
+plain_record!(SaveTimes);
+
+impl SaveTimes {
+    /// The times once a save at `now` has followed those `so_far`.
+    pub fn with(so_far: Option<SaveTimes>, now: u64) -> SaveTimes {
+        SaveTimes { first: so_far.map_or(now, |times| times.first.min(now)), last: now }
+    }
+
+    /// Stores `new` if it differs, which is once a second at most.
+    pub fn store(
+        session: &Session,
+        batch: &mut Batch,
+        branch: &String,
+        new: Option<SaveTimes>,
+    ) -> Result<()> {
+        match new {
+            _ if new == SAVE_TIMES.get(session, branch)? => {}
+            Some(times) => SAVE_TIMES.set(batch, branch, &times),
+            None => SAVE_TIMES.remove(batch, branch),
+        }
+        Ok(())
+    }
+
+    /// The dates of a commit of these saves that is made `now`, on `parents`. Some of those may be `fresh`.
+    pub fn dates(
+        self,
+        session: &Session,
+        parents: &[CommitId],
+        fresh: &[HeldCommit],
+        now: u64,
+    ) -> Result<Summary> {
+        // Whatever the clocks say, a log must not put a commit before one that it saw.
+        let mut sealed = now.max(Order::read(session)?.last_sealed);
+        for &id in parents {
+            let parent =
+                fresh.iter().find(|it| it.id == id).cloned().map_or_else(|| held(session, id), Ok)?;
+            sealed = sealed.max(parent.commit.summary.sealed());
+        }
+        let (span, delay) = (self.last.saturating_sub(self.first), sealed.saturating_sub(self.last));
+        Ok(Summary { time: self.last, span, delay, ..Summary::default() })
+    }
+}
