@@ -8,13 +8,21 @@ use larch_tree::Tree;
 
 use crate::catalog::Catalog;
 use crate::collect::copy_live;
-use crate::directory::Directory;
+use crate::directory::{Directory, FORMAT};
+use crate::log::read_head;
 use crate::processes::Word;
 use crate::segment::{Segment, SegmentId};
 use crate::walk::Walk;
 use crate::{Batch, Disk, Options, Record, Result, Store};
 
 impl Store {
+    /// Opens a store to copy from. One of an older format opens read-only, and so stays fit for the older program.
+    pub fn open_as_seed(disk: Arc<dyn Disk>, dir: &Path) -> Result<Store> {
+        let mut directory = Directory::new(disk, dir);
+        directory.is_read_only = read_head(&directory)?.1 < FORMAT;
+        Store::open_in(directory, Options::default())
+    }
+
     /// Makes a store in `dir` whose only record, named `record`, holds `trees` from the store in `from`.
     ///
     /// Segments of bulk data are hard-linked, or copied across file systems. No record of `from` comes
@@ -27,7 +35,7 @@ impl Store {
         trees: &[Tree],
         record: &[u8],
     ) -> Result<Store> {
-        let source = Store::open(disk.clone(), from)?;
+        let source = Store::open_as_seed(disk.clone(), from)?;
         let session = source.session()?;
         let mut batch = Batch::default();
         batch.set(record, Record { trees: trees.to_vec(), ..Record::default() });

@@ -12,7 +12,7 @@ impl Store {
     /// Copies every record, and the nodes that they reach, into a new store in `dir`.
     ///
     /// Writes and collections go on meanwhile. The copy shares no file with this store, and does not
-    /// open until it is whole and durable.
+    /// open until it is whole and durable. If any node is damaged, no copy is left.
     pub fn back_up(&self, dir: &Path) -> Result<Store> {
         let (session, log) = (self.session()?, &self.core.log);
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
@@ -22,7 +22,12 @@ impl Store {
                 walk.mark(&item?.1.trees)?;
             }
             for (&id, live) in &walk.marks.0 {
-                copy_live(&self.core, directory, id, live)?;
+                if !copy_live(&self.core, directory, id, live)? {
+                    return Err(log.directory.corrupt(
+                        &id.name(),
+                        "a node fails its checksum; `larch verify --repair-from` mends it",
+                    ));
+                }
             }
             crate::usage::record_baseline(directory)?;
             Ok((log.shared.get(Word::NextSegment), session.catalog().clone()))

@@ -2,14 +2,16 @@
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::error::unless_damaged;
+use crate::processes::LOCK_FILE;
 use crate::segment::SegmentId;
-use crate::{Access, Disk, DiskFile, Error, Result};
+use crate::{Access, Disk, DiskFile, Error, FileId, Result};
 
 const MAGIC: [u8; 8] = *b"larchdb\n";
 pub(crate) const FORMAT: u32 = 2;
@@ -24,6 +26,15 @@ pub(crate) const RUN: &str = "run";
 pub(crate) struct Directory {
     pub disk: Arc<dyn Disk>,
     pub root: PathBuf,
+    pub is_read_only: bool,
+    anchor: Option<Arc<Anchor>>,
+}
+
+/// What ties an open store to its directory. The path alone may come to name another.
+struct Anchor {
+    lock_file: FileId,
+    /// The first file that was found out of place.
+    displaced: OnceLock<PathBuf>,
 }
 
 impl Directory {
@@ -31,10 +42,54 @@ impl Directory {
         self.root.join(name)
     }
 
+    /// From now on, no file is opened or changed unless this lock file is still the directory's.
+    pub fn anchor_at(&mut self, lock_file: FileId) {
+        self.anchor =
+            (!self.is_read_only).then(|| Arc::new(Anchor { lock_file, displaced: OnceLock::new() }));
+    }
+
+    /// Whether `name` is still that of the open file `id`.
+    pub fn holds(&self, name: &str, id: FileId) -> Result<bool> {
+        let found = unless_missing(self.disk.identity(&self.path(name)))?;
+        Ok(found.is_some_and(|found| (found.device, found.inode) == (id.device, id.inode)))
+    }
+
+    /// Remembers that `name` is out of place.
+    pub fn displaced(&self, name: &str) -> Error {
+        let first = self.anchor.as_ref().map(|anchor| anchor.displaced.get_or_init(|| self.path(name)));
+        Error::Displaced(first.cloned().unwrap_or_else(|| self.path(name)))
+    }
+
+    /// Fails if any check has. It makes no system call.
+    pub fn require_not_displaced(&self) -> Result<()> {
+        let displaced = self.anchor.as_ref().and_then(|anchor| anchor.displaced.get());
+        displaced.map_or(Ok(()), |path| Err(Error::Displaced(path.clone())))
+    }
+
+    pub fn check_in_place(&self) -> Result<()> {
+        match &self.anchor {
+            Some(anchor) if !self.holds(LOCK_FILE, anchor.lock_file)? => Err(self.displaced(LOCK_FILE)),
+            _ => self.require_not_displaced(),
+        }
+    }
+
+    pub fn require_writable(&self) -> Result<()> {
+        if self.is_read_only { Err(Error::ReadOnly(self.root.clone())) } else { Ok(()) }
+    }
+
+    fn check_changeable(&self) -> Result<()> {
+        self.require_writable().and_then(|()| self.check_in_place())
+    }
+
     pub fn open(&self, name: &str, access: Access) -> Result<Arc<dyn DiskFile>> {
+        if access != Access::Read {
+            self.check_changeable()?;
+        }
         let path = self.path(name);
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        Ok(self.disk.open(&path, access).map_err(named)?.into())
+        let opened = self.disk.open(&path, access).map_err(named);
+        self.check_in_place()?;
+        Ok(opened?.into())
     }
 
     /// Creates an empty file. An old one is unlinked, not truncated, since it may have other names.
@@ -50,10 +105,12 @@ impl Directory {
 
     /// Removes a file, if it is there.
     pub fn remove(&self, name: &str) -> Result<()> {
+        self.check_changeable()?;
         unless_missing(self.disk.remove(&self.path(name))).map(drop)
     }
 
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {
+        self.check_changeable()?;
         Ok(self.disk.rename(&self.path(from), &self.path(to))?)
     }
 
@@ -76,9 +133,7 @@ impl Directory {
 
     /// Durably writes two copies of `value` over those in a small file. A crash may leave one of each.
     pub fn overwrite(&self, name: &str, access: Access, value: &impl Serialize) -> Result<()> {
-        let (file, mut bytes) = (self.open(name, access)?, encode(value)?);
-        // The file's length then stays the same, which spares the sync a write.
-        bytes.resize(bytes.len().next_multiple_of(64), 0);
+        let (file, bytes) = (self.open(name, access)?, encode(value)?);
         file.write_at(&bytes, 0)?;
         file.write_at(&bytes, COPY_BYTES as u64)?;
         Ok(file.sync()?)
@@ -109,13 +164,16 @@ impl Directory {
     }
 
     pub fn new(disk: Arc<dyn Disk>, root: &Path) -> Directory {
-        Directory { disk, root: root.into() }
+        Directory { disk, root: root.into(), is_read_only: false, anchor: None }
     }
 }
 
-fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
+/// One copy of a small file's contents.
+pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     let mut bytes = postcard::to_extend(value, [&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    // The file's length then stays the same, which spares a sync a write.
+    bytes.resize(bytes.len().next_multiple_of(64), 0);
     Ok(bytes)
 }
 
@@ -129,7 +187,7 @@ fn decode(copy: &[u8]) -> Option<(u32, &[u8])> {
 
 fn unless_missing<T>(outcome: io::Result<T>) -> Result<Option<T>> {
     match outcome {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
         outcome => Ok(Some(outcome?)),
     }
 }
@@ -138,5 +196,14 @@ fn unless_missing<T>(outcome: io::Result<T>) -> Result<Option<T>> {
 pub(crate) fn read_range(file: &dyn DiskFile, offset: u32, len: u32) -> Result<Vec<u8>> {
     let mut bytes = vec![0; len as usize];
     file.read_exact_at(&mut bytes, offset.into())?;
+    Ok(bytes)
+}
+
+/// As [`read_range`], with zeros for each sector that cannot be read.
+pub(crate) fn read_around_damage(file: &dyn DiskFile, offset: u32, len: u32) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; len as usize];
+    for (sector, at) in bytes.chunks_mut(COPY_BYTES).zip((u64::from(offset)..).step_by(COPY_BYTES)) {
+        unless_damaged(file.read_exact_at(sector, at).map_err(Error::from))?;
+    }
     Ok(bytes)
 }

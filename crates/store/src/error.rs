@@ -20,9 +20,30 @@ pub enum Error {
     /// There is no room on the disk. The store stays usable, and can still collect.
     #[error("the disk is full: free some space or collect garbage, then try again")]
     Full,
-    /// The disk failed. A commit that fails this way may still take effect, as a whole.
+    /// The disk failed.
     #[error("disk error: {0}")]
     Io(io::Error),
+    /// The disk failed while a commit was being written. The commit may take effect all the same, as a whole.
+    #[error(
+        "disk error: {0}; it is unknown whether the change was saved, so read it back before trying again"
+    )]
+    OutcomeUnknown(io::Error),
+    /// The store's directory cannot be written to.
+    #[error("{0} is read-only: to change it, copy it to a disk that you can write to")]
+    ReadOnly(PathBuf),
+    /// A file that this process has open is no longer the store's. From then on it refuses everything.
+    #[error(
+        "{0} was moved, removed or replaced while this program had the replica open: restart the program"
+    )]
+    Displaced(PathBuf),
+    /// Another process has the store open with files that are no longer in it.
+    #[error(
+        "files in {0} were removed or replaced under a program that still has it open: stop that program first"
+    )]
+    HeldByDisplaced(PathBuf),
+    /// The operation needs the store to itself.
+    #[error("another program has {0} open: stop it, then try again")]
+    InUse(PathBuf),
     /// The directory holds no store.
     #[error("there is no store in {0}")]
     NotAStore(PathBuf),
@@ -41,6 +62,16 @@ pub enum Error {
     /// One of the store's own files is damaged.
     #[error("{path} is damaged ({reason}): if reopening does not help, restore a copy or clone again")]
     Corrupt {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: &'static str,
+    },
+    /// The store does not open, but [`Store::recover`](crate::Store::recover) can get back what is left.
+    #[error(
+        "{path} is damaged ({reason}), and nothing was changed: `larch recover` gets back the data that is left"
+    )]
+    NeedsRecovery {
         /// The file.
         path: PathBuf,
         /// What is wrong with it.
@@ -66,13 +97,29 @@ impl Error {
     /// Whether stored bytes are missing, unreadable or wrong.
     pub fn is_damage(&self) -> bool {
         match self {
-            Error::Corrupt { .. } | Error::Tree(larch_tree::Error::Damaged { .. }) => true,
+            Error::Corrupt { .. }
+            | Error::NeedsRecovery { .. }
+            | Error::Tree(larch_tree::Error::Damaged { .. }) => true,
             Error::Io(error) => {
                 matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
-                    || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+                    || self.is_failing_disk()
             }
             _ => false,
         }
+    }
+
+    /// Whether the disk could not read or write a sector. What was stored there is damage too.
+    pub fn is_failing_disk(&self) -> bool {
+        matches!(self, Error::Io(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()))
+    }
+
+    /// The same failure, met after a commit's frame may have been written whole.
+    pub(crate) fn with_unknown_outcome(self) -> Error {
+        Error::OutcomeUnknown(match self {
+            Error::Io(error) => error,
+            Error::Full => ErrorKind::StorageFull.into(),
+            other => io::Error::other(other),
+        })
     }
 }
 

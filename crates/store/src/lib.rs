@@ -27,6 +27,7 @@ mod backup;
 mod cache;
 mod catalog;
 mod collect;
+mod create;
 mod directory;
 mod disk;
 mod error;
@@ -46,8 +47,9 @@ mod usage;
 mod walk;
 
 pub use collect::Collected;
-pub use disk::{Access, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, SharedWords};
+pub use disk::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, SharedWords};
 pub use error::{Error, Result};
+pub use log::Recovered;
 pub use options::Options;
 pub use processes::Guard;
 pub use progress::{OnProgress, Progress, Stage};

@@ -96,6 +96,7 @@ impl Core {
         }
         attempt().map_err(|error| match error {
             crate::Error::Tree(_) => error,
+            _ if error.is_failing_disk() => error,
             _ if error.is_damage() => {
                 larch_tree::Error::Damaged { hash: link.hash, reason: "its segment is missing or unreadable" }
                     .into()

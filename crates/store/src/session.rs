@@ -98,7 +98,7 @@ impl Session {
         let outcome = self.append_and_sync(batch);
         // Its frame may be whole in the log. If the disk lets it, that takes effect now and not at some later
         // commit, so that the caller can read what became of it.
-        if let Err(Error::Io(_)) = outcome {
+        if let Err(Error::Io(_) | Error::OutcomeUnknown(_)) = outcome {
             self.0.core.log.settle().ok();
         }
         outcome
@@ -107,20 +107,28 @@ impl Session {
     fn append_and_sync(&self, batch: Batch) -> Result<()> {
         let core = &self.0.core;
         batch.check_limits()?;
+        core.log.check_in_place()?;
         self.prepare(batch.trees().copied())?;
         let appender = core.log.appender()?;
         let admitted = appender.newest().admit(&OnThisThread(core), batch);
         let outcome = match admitted {
-            Ok(update) if update.changes.is_empty() => Ok(()),
-            Ok(update) => Ok(appender.append_update(update).map(drop)?),
+            Ok(update) if update.changes.is_empty() => Ok(false),
+            Ok(update) => match appender.append_update(update) {
+                Err(error @ Error::Io(_)) => return Err(error.with_unknown_outcome()),
+                appended => appended.map(|_| Ok(true))?,
+            },
             Err(changed @ Error::Changed { .. }) => Err(changed),
             Err(error) => return Err(error),
         };
         let (end, needs_folding) = (appender.end(), appender.newest().needs_folding(&core.log.options));
         drop(appender);
         // A refusal waits too: it tells of a commit, which a retry must be able to see.
-        core.log.sync_to(end)?;
-        outcome?;
+        let is_appended = matches!(outcome, Ok(true));
+        match core.log.sync_to(end).and_then(|()| core.log.check_in_place()) {
+            Err(error @ Error::Displaced(_)) => return Err(error),
+            Err(error) if is_appended => return Err(error.with_unknown_outcome()),
+            synced => synced.and(outcome)?,
+        };
         self.0.uncommitted.store(0, Relaxed);
         if let Err(error) = if needs_folding { Session::fold(core) } else { core.log.look_ahead() } {
             tracing::warn!(%error, "could not tidy the log; the next commit tries again");

@@ -6,13 +6,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::cache::NodeCache;
-use crate::catalog::Catalog;
-use crate::directory::{Directory, RUN, SEGMENTS};
-use crate::log::{HEAD, Log, create_first};
-use crate::processes::{FairLock, NamedLocks, Pins};
-use crate::reserve::Reserve;
+use crate::directory::Directory;
+use crate::log::Log;
+use crate::processes::{FairLock, NamedLocks};
 use crate::segment::{Bulk, Segments};
-use crate::{Access, Disk, Error, FileId, Guard, Lock, Options, Result, Session};
+use crate::{Disk, FileId, Guard, Options, Result, Session};
 
 /// Durable nodes and records in one directory. Clones share everything.
 ///
@@ -37,63 +35,25 @@ pub(crate) struct Core {
 }
 
 impl Store {
-    /// Makes an empty store in `dir`, creating the directory if need be.
-    pub fn create(disk: Arc<dyn Disk>, dir: &Path) -> Result<Store> {
-        Store::create_with(disk, dir, Options::default())
-    }
-
-    /// As [`Store::create`], with other sizes.
-    pub fn create_with(disk: Arc<dyn Disk>, dir: &Path, options: Options) -> Result<Store> {
-        Store::build(Directory::new(disk, dir), options, |_| Ok((1, Catalog::default())))
-    }
-
-    /// Makes a store from the segments that `fill` puts in place. It returns the first free segment number
-    /// and the records. The store exists only from the last step on, so a crash earlier leaves none.
-    pub(crate) fn build(
-        directory: Directory,
-        options: Options,
-        fill: impl FnOnce(&Directory) -> Result<(u64, Catalog)>,
-    ) -> Result<Store> {
-        let options = options.bounded();
-        directory.disk.create_dir_all(&directory.root)?;
-        // A mount point has `lost+found`, and an attempt that was cut short left `run` before any file.
-        let names = directory.disk.list(&directory.root)?;
-        let has = |own: &str| names.iter().any(|name| name == own);
-        let is_ours = has(SEGMENTS) && (has(RUN) || has(HEAD));
-        if !is_ours && names.iter().any(|name| !["lost+found", SEGMENTS, RUN].contains(&name.as_str())) {
-            return Err(Error::NotEmpty(directory.root));
-        }
-        for name in [SEGMENTS, RUN] {
-            directory.disk.create_dir_all(&directory.path(name))?;
-        }
-        let creating = directory.open(&format!("{RUN}/create.lock"), Access::Create)?;
-        creating.lock(Lock::Exclusive)?;
-        if directory.size(HEAD)?.is_some() {
-            return Err(Error::Exists(directory.root));
-        }
-        Pins::prepare_slots(&directory)?;
-        Reserve { directory: directory.clone(), options }.provide_for(0)?;
-        let (number, catalog) = fill(&directory)?;
-        create_first(&directory, &options, number, &catalog)?;
-        let store = Store::open_with(directory.disk, &directory.root, options)?;
-        // The first to append makes the head durable.
-        store.core.log.appender()?;
-        Ok(store)
-    }
-
     /// Opens a store, recovering from a crash if there was one. It reads one log, whatever the store's size.
+    ///
+    /// A store that cannot be written to opens [read-only](Store::is_read_only).
     pub fn open(disk: Arc<dyn Disk>, dir: &Path) -> Result<Store> {
         Store::open_with(disk, dir, Options::default())
     }
 
     /// As [`Store::open`], with other sizes.
     pub fn open_with(disk: Arc<dyn Disk>, dir: &Path, options: Options) -> Result<Store> {
-        let log = Log::open(Directory::new(disk, dir), options.bounded())?;
+        Store::open_in(Directory::new(disk, dir), options)
+    }
+
+    pub(crate) fn open_in(directory: Directory, options: Options) -> Result<Store> {
+        let log = Log::open(directory, options.bounded())?;
         let core = Core {
             bulk: Bulk::new(log.reserve.clone(), log.shared.clone(), log.pins.clone()),
             segments: Segments::new(log.directory.clone(), log.shared.clone(), options.room_for_rows()),
             cache: NodeCache::new(options.cache_bytes),
-            rewrite_lock: FairLock::open(&log.directory, &log.shared, "rewrite")?,
+            rewrite_lock: FairLock::new(&log.shared, "rewrite"),
             folding: Mutex::default(),
             mend_seen: Mutex::default(),
             named_locks: NamedLocks::default(),
@@ -115,17 +75,38 @@ impl Store {
     /// Waits for the lock of that name, which excludes other threads and processes. Death frees it.
     /// A session taken afterwards sees all that the last holder will ever have committed, however that ended.
     pub fn lock(&self, name: &str) -> Result<Guard> {
-        let guard = self.named_lock(name)?.lock()?;
+        let guard = self.named_lock(name).lock()?;
         self.core.log.settle().map(|()| guard)
     }
 
     /// Takes the lock of that name if it is free.
     pub fn try_lock(&self, name: &str) -> Result<Option<Guard>> {
-        self.named_lock(name)?.try_lock()?.map(|guard| self.core.log.settle().map(|()| guard)).transpose()
+        self.named_lock(name).try_lock()?.map(|guard| self.core.log.settle().map(|()| guard)).transpose()
     }
 
-    fn named_lock(&self, name: &str) -> Result<FairLock> {
-        self.core.named_locks.get(&self.core.log.directory, &self.core.log.shared, name)
+    fn named_lock(&self, name: &str) -> FairLock {
+        self.core.named_locks.get(&self.core.log.shared, name)
+    }
+
+    /// Whether every write is refused. Such a store shows the state that it had when it was opened.
+    pub fn is_read_only(&self) -> bool {
+        self.core.log.directory.is_read_only
+    }
+
+    /// Fails with [`Displaced`](crate::Error::Displaced) if the files that this process has open are no longer
+    /// the directory's. Each commit checks that; a process that mostly reads calls this now and then.
+    pub fn check_in_place(&self) -> Result<()> {
+        self.core.log.check_in_place()
+    }
+
+    /// Finishes what a failed write or sync left undone, and fails if the log cannot take a commit.
+    ///
+    /// After [`Corrupt`](crate::Error::Corrupt), no commit can succeed until every process has closed the store.
+    pub fn check_log(&self) -> Result<()> {
+        let log = &self.core.log;
+        log.check_in_place()?;
+        log.appender()?.check_last_frame()?;
+        log.settle()
     }
 
     /// The identity of the store's directory, which a copy of it does not share.

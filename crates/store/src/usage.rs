@@ -6,7 +6,7 @@ use crate::reserve::RESERVE;
 use crate::{Access, Result, Store};
 
 /// Holds the size of all segments after the last collection.
-const BASELINE: &str = "collected";
+pub(crate) const BASELINE: &str = "collected";
 
 /// Sizes in bytes, for deciding when to collect.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

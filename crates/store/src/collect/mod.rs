@@ -38,6 +38,7 @@ impl Store {
     /// [`collect`](Store::collect), telling how far it has come.
     pub fn collect_observed(&self, on_progress: OnProgress) -> Result<Collected> {
         let core = &*self.core;
+        core.log.check_in_place()?;
         let _rewriting = core.rewrite_lock.lock()?;
         let mut room = Room { reserve: &core.log.reserve, released: None };
         core.log.directory.remove(REWRITE)?;

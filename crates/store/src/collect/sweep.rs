@@ -6,7 +6,7 @@ use super::{Collected, Room};
 use crate::directory::Directory;
 use crate::error::unless_damaged;
 use crate::load::read_spans;
-use crate::segment::{Rewrite, Segment, SegmentId, footer_bytes};
+use crate::segment::{Entry, Rewrite, Segment, SegmentId, footer_bytes};
 use crate::store::Core;
 use crate::walk::{Marks, Ordinals};
 use crate::{OnProgress, Progress, Result, Stage};
@@ -111,9 +111,9 @@ fn worth_doing(mut plans: Vec<Plan>) -> Vec<Plan> {
 }
 
 /// Writes segment `id` in `to`, with only the `live` nodes that it has in `from`. Bytes are copied as they
-/// are, so damage stays detectable.
-pub(crate) fn copy_live(from: &Core, to: &Directory, id: SegmentId, live: &Ordinals) -> Result<()> {
-    let mut rewrite = Rewrite::begin(to, id)?;
+/// are, so damage stays detectable. Returns whether they were all intact.
+pub(crate) fn copy_live(from: &Core, to: &Directory, id: SegmentId, live: &Ordinals) -> Result<bool> {
+    let (mut rewrite, mut is_intact) = (Rewrite::begin(to, id)?, true);
     for ordinals in &live.iter().chunks(COPIES_PER_READ) {
         let found: Vec<_> =
             ordinals.map(|ordinal| from.locate(id.place(ordinal)).map(|at| (ordinal, at))).try_collect()?;
@@ -122,8 +122,10 @@ pub(crate) fn copy_live(from: &Core, to: &Directory, id: SegmentId, live: &Ordin
         read_spans(&spans, |index, stored| entries[index] = Some(stored.to_vec()));
         for ((ordinal, (file, row)), stored) in found.iter().zip(entries) {
             // Any failure is met again, and reported, by reading that entry alone.
-            rewrite.put(*ordinal, row.fingerprint, &stored.map_or_else(|| row.read(&**file), Ok)?)?;
+            let stored = stored.map_or_else(|| row.read(&**file), Ok)?;
+            is_intact &= Entry::is_intact(&stored, row.fingerprint, id.place(*ordinal));
+            rewrite.put(*ordinal, row.fingerprint, &stored)?;
         }
     }
-    rewrite.finish(0)
+    rewrite.finish(0).map(|()| is_intact)
 }

@@ -4,11 +4,15 @@ mod memory;
 mod os;
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 
 pub use memory::MemoryDisk;
 pub use os::OsDisk;
+
+/// The bytes that [`DiskFile::share`] maps.
+pub(crate) const PAGE: u64 = 4096;
 
 /// How [`Disk::open`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +27,7 @@ pub enum Access {
     CreateNew,
 }
 
-/// The kind of an advisory lock on a whole file.
+/// The kind of an advisory lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lock {
     /// Excludes only `Exclusive`.
@@ -49,6 +53,8 @@ pub struct FileId {
 pub trait Disk: Send + Sync {
     /// Opens a file.
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>>;
+    /// Opens an existing file, or with [`Access::Read`] a directory, to lock its bytes.
+    fn locks(&self, path: &Path, access: Access) -> io::Result<Box<dyn ByteLocks>>;
     /// Creates a directory and its missing parents, durably.
     fn create_dir_all(&self, dir: &Path) -> io::Result<()>;
     /// The names in a directory, sorted.
@@ -112,8 +118,15 @@ pub trait DiskFile: Send + Sync {
     fn unlock(&self) -> io::Result<()>;
     /// Hints that a range will be read soon.
     fn prefetch(&self, offset: u64, len: u64);
-    /// Maps the file as memory that all processes share. It holds anything at all after a power loss.
-    fn share(&self) -> io::Result<Box<dyn SharedWords>>;
+    /// Maps the 4 KiB page of that number as memory that all processes share. It holds anything at all after a power loss.
+    fn share(&self, page: u64) -> io::Result<Box<dyn SharedWords>>;
+    /// Which file this is, whatever its name is by now.
+    fn identity(&self) -> io::Result<FileId>;
+
+    /// Sees to it that changing a shared page will need no more room. It may empty the file.
+    fn prepare_for_sharing(&self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Fills `buffer` if that needs no waiting for the disk. It may always decline.
     fn read_if_cached(&self, _buffer: &mut [u8], _offset: u64) -> bool {
@@ -142,8 +155,21 @@ pub trait DiskFile: Send + Sync {
     }
 }
 
-/// A file mapped by [`DiskFile::share`].
+/// Advisory locks on single bytes, which the file need not have. They belong to this handle, and end when it
+/// closes or its process dies.
+pub trait ByteLocks: Send + Sync {
+    /// Waits for an exclusive lock.
+    fn lock(&self, byte: u64) -> io::Result<()>;
+    /// Takes a lock if that needs no waiting. An exclusive one needs [`Access::Write`].
+    fn try_lock(&self, byte: u64, kind: Lock) -> io::Result<bool>;
+    /// Gives a lock up.
+    fn unlock(&self, byte: u64) -> io::Result<()>;
+    /// Whether another handle has a lock on any of these bytes.
+    fn is_held_by_another(&self, bytes: Range<u64>) -> io::Result<bool>;
+}
+
+/// A page mapped by [`DiskFile::share`].
 pub trait SharedWords: Send + Sync {
-    /// The file's contents.
+    /// The page's contents.
     fn words(&self) -> &[AtomicU64];
 }

@@ -30,6 +30,8 @@ pub(crate) struct Appender<'a> {
 
 impl Log {
     pub fn appender(&self) -> Result<Appender<'_>> {
+        self.directory.require_writable()?;
+        self.directory.require_not_displaced()?;
         let appender = Appender { log: self, _guard: self.append_lock.lock()? };
         appender.catch_up()?;
         Ok(appender)
@@ -109,6 +111,7 @@ impl Appender<'_> {
         if start.offset as usize + frames.len() > MAX_FILE as usize / 2 {
             return Err(Error::TooLarge { what: "the log", limit: MAX_FILE as usize / 2 });
         }
+        self.check_last_frame()?;
         let end = start.at(start.offset + frames.len() as u32);
         if end.offset + slack > known_size {
             let size =

@@ -64,6 +64,12 @@ struct Header {
 }
 
 impl Header {
+    fn read(file: &dyn DiskFile, at: Position) -> std::io::Result<Option<Header>> {
+        let mut bytes = [0; HEADER];
+        file.read_at(&mut bytes, at.offset.into())?;
+        Ok(Header::parse(&bytes, at))
+    }
+
     fn parse(bytes: &[u8], at: Position) -> Option<Header> {
         let (fields, rest) = bytes.split_first_chunk::<16>()?;
         let [a, b, c, d, e, f, g, h, checksum @ ..] = *fields;
@@ -75,6 +81,11 @@ impl Header {
             && *rest.first_chunk()? == xxh3_64_with_seed(fields, at.to_word()).to_le_bytes())
         .then_some(Header { kind, len: len as usize, durable, checksum: u64::from_le_bytes(checksum) })
     }
+}
+
+pub(super) fn first_frame_end(file: &dyn DiskFile, log: SegmentId) -> std::io::Result<Option<Position>> {
+    let start = Cursor::start(log).at;
+    Ok(Header::read(file, start)?.map(|header| start.at((HEADER + header.len) as u32)))
 }
 
 pub(super) struct Frame<'a> {
@@ -89,16 +100,25 @@ pub(super) struct Frame<'a> {
 pub(super) struct Cursor {
     pub at: Position,
     chain: u64,
+    /// Where the frame before begins.
+    last_frame: u32,
 }
 
 impl Cursor {
     pub fn start(log: SegmentId) -> Cursor {
-        Cursor { at: Position { log, offset: 0 }, chain: 0 }
+        Cursor { at: Position { log, offset: 0 }, chain: 0, last_frame: 0 }
     }
 
     fn pass(&mut self, body_len: usize, checksum: u64) {
+        self.last_frame = self.at.offset;
         self.at.offset += (HEADER + body_len) as u32;
         self.chain = checksum;
+    }
+
+    /// Whether `file` still has the header of the frame that led here.
+    pub fn follows_a_frame_in(&self, file: &dyn DiskFile) -> std::io::Result<bool> {
+        Ok(Header::read(file, self.at.at(self.last_frame))?
+            .is_some_and(|header| header.checksum == self.chain))
     }
 
     /// Appends a frame to `out`.

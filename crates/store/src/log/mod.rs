@@ -5,12 +5,16 @@
 
 mod append;
 mod frame;
+mod head;
 mod history;
+mod in_place;
 mod recover;
 mod rotate;
+mod salvage;
 mod spare;
 mod sync;
 mod tail;
+mod upgrade;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -18,13 +22,15 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::{Condvar, Mutex};
 
 pub(crate) use frame::Position;
+pub(crate) use head::{ACKNOWLEDGED, DRAFT_HEAD, HEAD, read_head};
 pub(crate) use history::History;
-pub(crate) use rotate::{HEAD, create_first};
+pub(crate) use rotate::create_first;
+pub use salvage::Recovered;
 use tail::Tail;
 
 use crate::catalog::Catalog;
 use crate::directory::Directory;
-use crate::processes::{FairLock, Pin, Pinned, Pins, Shared, Word};
+use crate::processes::{FairLock, Pin, Pinned, Pins, PlainLock, Shared, Word};
 use crate::reserve::Reserve;
 use crate::segment::{Row, SegmentId};
 use crate::{DiskFile, Options, Result};
@@ -35,8 +41,8 @@ pub(crate) struct Log {
     pub reserve: Reserve,
     pub shared: Arc<Shared>,
     pub pins: Arc<Pins>,
-    /// Held to join the processes that have the store open, or to count them.
-    door: FairLock,
+    acknowledged: head::Acknowledged,
+    door: PlainLock,
     append_lock: FairLock,
     sync_lock: FairLock,
     tail: Mutex<Tail>,
@@ -50,6 +56,7 @@ pub(crate) struct Log {
 impl Log {
     /// The newest durable catalog, and the pin that keeps all that it reaches.
     pub fn snapshot(&self) -> Result<(Pin, Arc<Catalog>)> {
+        self.directory.require_not_displaced()?;
         loop {
             let durable = self.shared.position(Word::Durable);
             let pin = self.pins.snapshot(durable);
@@ -92,6 +99,6 @@ impl Log {
 
     pub fn pinned(&self) -> Result<Pinned> {
         let _door = self.door.lock()?;
-        Pinned::read(&self.directory)
+        Pinned::read(&self.pins)
     }
 }

@@ -1,38 +1,53 @@
 //! Opening the log, and carrying on after a process or the machine died.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 
 use super::append::{Appender, write_zeros};
 use super::frame::Survey;
-use super::rotate::{HEAD, read_head, write_head};
-use super::{Log, Tail};
-use crate::directory::{Directory, FORMAT, RUN, read_range};
-use crate::processes::{FairLock, Pinned, Pins, Shared, Word};
+use super::head::{Acknowledged, find_current, read_head, write_head};
+use super::upgrade::upgrade;
+use super::{Log, Position, Tail};
+use crate::directory::{Directory, FORMAT, read_range};
+use crate::processes::{DOOR, FairLock, LockFile, Pins, PlainLock, Shared, Word};
 use crate::reserve::Reserve;
+use crate::segment::SegmentId;
 use crate::{Error, Options, Result};
 
 impl Log {
-    pub fn open(directory: Directory, options: Options) -> Result<Log> {
+    pub fn open(mut directory: Directory, options: Options) -> Result<Log> {
         // Nothing is created in a directory that is not a store.
         read_head(&directory)?;
-        directory.disk.create_dir_all(&directory.path(RUN))?;
-        let reserve = Reserve { directory: directory.clone(), options };
-        let shared = Arc::new(reserve.for_opening(|| Shared::open(&directory))?);
-        let door = FairLock::open(&directory, &shared, "door")?;
+        let file = match (Reserve { directory: directory.clone(), options })
+            .for_opening(|| LockFile::open(&directory))
+        {
+            Err(Error::Io(error))
+                if matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
+            {
+                directory.is_read_only = true;
+                LockFile::open(&directory)?
+            }
+            file => file?,
+        };
+        directory.anchor_at(file.id);
+        let (reserve, door) =
+            (Reserve { directory: directory.clone(), options }, PlainLock::new(&file, DOOR));
 
         let entering = door.lock()?;
         // A process claims its slot only once the shared words are right, so they are if any slot is held.
-        let is_first = Pinned::read(&directory)?.processes == 0;
-        if let Some((start, ..FORMAT)) = directory.load_with_format(HEAD)? {
-            if !is_first {
-                return Err(Error::UpgradeBlocked(directory.root));
-            }
-            write_head(&directory, start)?;
+        let is_first = !Pins::are_others_present(&file)?;
+        if is_first && !directory.is_read_only {
+            reserve.for_opening(|| upgrade(&directory))?;
         }
-        let recovered = is_first.then(|| recover(&directory, &options, &shared)).transpose()?;
-        let pins = reserve.for_opening(|| Pins::claim(&directory))?;
+        let shared = Arc::new(reserve.for_opening(|| Shared::open(&file, is_first))?);
+        if !shared.is_own() {
+            return Err(Error::HeldByDisplaced(directory.root));
+        }
+        let recovered =
+            is_first.then(|| reserve.for_opening(|| recover(&directory, &options, &shared))).transpose()?;
+        let pins = reserve.for_opening(|| Pins::claim(&file))?;
         drop(entering);
 
         let tail = match recovered {
@@ -44,8 +59,9 @@ impl Log {
             && shared.position(Word::Durable).offset > tail.checkpoint_end
             && shared.get(Word::Syncing) == 0;
         let log = Log {
-            append_lock: FairLock::open(&directory, &shared, "append")?,
-            sync_lock: FairLock::open(&directory, &shared, "sync")?,
+            append_lock: FairLock::new(&shared, "append"),
+            sync_lock: FairLock::new(&shared, "sync"),
+            acknowledged: Acknowledged::open(&directory),
             reserve,
             tail: Mutex::new(tail),
             has_leader: Mutex::new(false),
@@ -58,6 +74,7 @@ impl Log {
             door,
         };
         if is_unmarked {
+            log.acknowledged.note(log.shared.position(Word::Durable));
             log.mark();
         }
         Ok(log)
@@ -75,32 +92,61 @@ fn open_current(directory: &Directory, shared: &Shared) -> Result<Tail> {
     }
 }
 
+/// Reads as much of the log as is known to have been durable. Damage is never taken for the log's end.
+fn read_log(
+    directory: &Directory,
+    start: Position,
+    acknowledged: Option<Position>,
+) -> Result<(Tail, Survey)> {
+    let needs_recovery =
+        |log: SegmentId, reason| Error::NeedsRecovery { path: directory.path(&log.name()), reason };
+    let latest = acknowledged.map_or(start, |acknowledged| acknowledged.max(start));
+    if latest.log > start.log || directory.size(&start.log.name())?.is_none() {
+        return Err(needs_recovery(latest.log, "this log is missing"));
+    }
+    let mut tail = Tail::open(directory, start.log)?;
+    let mut read = || {
+        let mut survey = Survey::of(&*tail.file, tail.size_from(directory, latest.offset)?, start)?;
+        survey.durable = survey.durable.max(latest.offset);
+        tail.read_to(directory, start.at(survey.durable), start.at(survey.durable)).map(|()| survey)
+    };
+    match read() {
+        Ok(survey) if tail.checkpoint_end == start.offset => Ok((tail, survey)),
+        Err(error) if !error.is_damage() => Err(error),
+        _ => Err(needs_recovery(start.log, "saves that were acknowledged cannot be read")),
+    }
+}
+
 /// Finds the end of the log with nothing but the disk to go by, and sets the shared words.
 /// It changes no byte of a sound frame, so it can be cut short and run again.
 fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<Tail> {
-    let start = read_head(directory)?;
-    let mut tail = Tail::open(directory, start.log)?;
-    let survey = Survey::of(&*tail.file, tail.size_from(directory, start.offset)?, start)?;
-    let mut durable = start.at(survey.durable);
-    tail.read_to(directory, durable, durable)?;
-    let unsure = read_range(&*tail.file, durable.offset, survey.frames_end - durable.offset)?;
-    tail.accept(&unsure, durable);
-    if tail.checkpoint_end != start.offset {
-        return Err(tail.corrupt(directory));
+    let ((named, format), is_writable) = (read_head(directory)?, !directory.is_read_only);
+    let acknowledged = Acknowledged::read(directory)?.filter(|_| format == FORMAT);
+    let start = find_current(directory, named, acknowledged)?;
+    let (mut tail, survey) = read_log(directory, start, acknowledged)?;
+    if start != named && is_writable {
+        tracing::warn!("the file `head` was an old one, and now names the newest log");
+        write_head(directory, start)?;
     }
+    let mut durable = start.at(survey.durable);
+    let unsure = read_range(&*tail.file, durable.offset, survey.frames_end.saturating_sub(durable.offset))?;
+    tail.accept(&unsure, durable);
 
     let (end, used) = (tail.end(), survey.used);
-    if tail.last_commit_end > durable.offset || used > end.offset {
+    let needs_sync = is_writable && (tail.last_commit_end > durable.offset || used > end.offset);
+    if needs_sync {
         // The last commits may be in memory only, and even marked clean there by a sync that failed.
         tail.file.write_at(&unsure[..(end.offset - durable.offset) as usize], durable.offset.into())?;
         write_zeros(&*tail.file, end.offset, used, options.log_step())?;
         tail.file.sync()?;
+    }
+    if needs_sync || !is_writable {
         durable = end;
     }
     shared.set(Word::Durable, durable.to_word());
     shared.set(Word::End, end.to_word());
     shared.set(Word::Syncing, u64::from(durable < end));
-    shared.set(Word::Appending, u64::from(end == start));
+    shared.set(Word::Appending, u64::from(end == start && is_writable));
     shared.set(Word::NextSegment, tail.next_segment);
     shared.set(Word::Mended, 0);
     shared.set(Word::LastCommit, 0);
@@ -115,7 +161,7 @@ impl Appender<'_> {
         let Log { directory, shared, tail, .. } = self.log;
         let was_interrupted = shared.get(Word::Appending) != 0;
         if was_interrupted {
-            let start = read_head(directory)?;
+            let (start, _) = read_head(directory)?;
             // Nothing is appended to a log before both copies of the head that names it are durable.
             if start >= shared.position(Word::End) {
                 write_head(directory, start)?;

@@ -2,23 +2,13 @@
 
 use super::append::{Appender, commit_frame, write_zeros};
 use super::frame::Cursor;
+use super::head::{DRAFT_HEAD, HEAD, write_head};
 use super::{Log, Position};
 use crate::catalog::Catalog;
 use crate::directory::Directory;
 use crate::processes::Word;
 use crate::segment::{SegmentId, footer_bytes, write_footer};
-use crate::{Access, DiskFile, Error, Guard, Options, Result};
-
-/// Holds the position after the current log's first frame.
-pub(crate) const HEAD: &str = "head";
-
-pub(super) fn read_head(directory: &Directory) -> Result<Position> {
-    directory.load(HEAD)?.ok_or_else(|| Error::NotAStore(directory.root.clone()))
-}
-
-pub(super) fn write_head(directory: &Directory, start: Position) -> Result<()> {
-    directory.overwrite(HEAD, Access::Write, &start)
-}
+use crate::{Access, DiskFile, Guard, Options, Result};
 
 /// Makes a new log durable with its first frame, and returns the position after that.
 fn begin(
@@ -42,12 +32,11 @@ pub(crate) fn create_first(
     number: u64,
     catalog: &Catalog,
 ) -> Result<()> {
-    let (id, draft) = (SegmentId(2 * number as u32), format!("{HEAD}.new"));
+    let id = SegmentId(2 * number as u32);
     let start = begin(&*directory.create_afresh(&id.name())?, id, number + 1, catalog, options)?;
     directory.sync_segments()?;
-    directory.remove(&draft)?;
-    directory.overwrite(&draft, Access::CreateNew, &start)?;
-    directory.rename(&draft, HEAD)
+    directory.overwrite(DRAFT_HEAD, Access::Write, &start)?;
+    directory.rename(DRAFT_HEAD, HEAD)
 }
 
 impl Appender<'_> {
@@ -67,6 +56,8 @@ impl Appender<'_> {
 
     fn rotate(&self) -> Result<()> {
         let Log { directory, options, shared, .. } = self.log;
+        self.log.check_in_place()?;
+        self.check_last_frame()?;
         let spare = self.take_spare()?;
         let has_durable_name = spare.is_some();
         let (id, file) = spare.map_or_else(|| SegmentId::create_log(directory, shared), Ok)?;
@@ -101,6 +92,7 @@ impl Appender<'_> {
     pub(super) fn publish(&self, start: Position) -> Result<()> {
         self.log.shared.advance(Word::Durable, start);
         self.log.shared.advance(Word::End, start);
+        self.log.acknowledged.note(start);
         self.log.follow(&mut self.log.tail.lock(), start, start)
     }
 }

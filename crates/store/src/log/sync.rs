@@ -67,6 +67,7 @@ impl Log {
         sync()?;
         self.shared.advance(Word::Durable, end);
         self.shared.set(Word::Syncing, 0);
+        self.acknowledged.note(end);
         Ok(())
     }
 }

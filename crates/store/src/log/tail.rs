@@ -7,13 +7,14 @@ use super::frame::{Commit, Cursor, Kind, Position, read_lengths};
 use crate::catalog::Catalog;
 use crate::directory::{Directory, read_range};
 use crate::segment::{MAX_FILE, Row, SegmentId};
-use crate::{Access, DiskFile, Error, Options, Result};
+use crate::{Access, DiskFile, Error, FileId, Options, Result};
 
 /// A log holds at most about this many changes, which bounds the time to open it.
 const MAX_CHANGES: usize = 8192;
 
 pub(super) struct Tail {
     pub file: Arc<dyn DiskFile>,
+    pub id: FileId,
     /// The file is at least this long, unless a rotation was cut short.
     pub known_size: u32,
     pub cursor: Cursor,
@@ -31,8 +32,11 @@ pub(super) struct Tail {
 
 impl Tail {
     pub fn open(directory: &Directory, log: SegmentId) -> Result<Tail> {
+        let file =
+            directory.open(&log.name(), if directory.is_read_only { Access::Read } else { Access::Write })?;
         Ok(Tail {
-            file: directory.open(&log.name(), Access::Write)?,
+            id: file.identity()?,
+            file,
             known_size: 0,
             cursor: Cursor::start(log),
             rows: Vec::new(),

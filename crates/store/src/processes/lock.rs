@@ -4,24 +4,38 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use larch_tree::Hash;
 use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Shared, Word};
-use crate::directory::{Directory, RUN};
-use crate::{Access, DiskFile, Lock, Result};
+use super::lock_file::LOCKABLE;
+use super::{LockFile, Shared, Word};
+use crate::{Lock, Result};
 
-/// Idle named locks keep their files open up to this many.
+/// Idle named locks are forgotten once there are this many.
 const MAX_IDLE_LOCKS: usize = 16;
+
+/// A byte of the lock file. Those in the lower half stand for the slots of pins.
+struct Byte {
+    file: Arc<LockFile>,
+    offset: u64,
+}
+
+impl Byte {
+    /// An even offset, which leaves the next for a queue.
+    fn named(file: &Arc<LockFile>, name: &str) -> Arc<Mutex<Byte>> {
+        let offset = (xxh3_64(name.as_bytes()) % LOCKABLE) & !1 | (LOCKABLE / 2);
+        Arc::new(Mutex::new(Byte { file: file.clone(), offset }))
+    }
+}
 
 /// Holds a lock until it is dropped.
 #[must_use = "the lock is released at once if the guard is not kept"]
-pub struct Guard(ArcMutexGuard<RawMutex, Arc<dyn DiskFile>>);
+pub struct Guard(ArcMutexGuard<RawMutex, Byte>);
 
 impl Drop for Guard {
     fn drop(&mut self) {
         // Unlocking an open file cannot fail.
-        let _ = self.0.unlock();
+        let _ = self.0.file.locks.unlock(self.0.offset);
     }
 }
 
@@ -31,39 +45,51 @@ impl std::fmt::Debug for Guard {
     }
 }
 
+/// A lock that needs no shared memory, and so can guard the making of it.
+pub(crate) struct PlainLock(Arc<Mutex<Byte>>);
+
+impl PlainLock {
+    pub fn new(file: &Arc<LockFile>, name: &str) -> PlainLock {
+        PlainLock(Byte::named(file, name))
+    }
+
+    pub fn lock(&self) -> Result<Guard> {
+        let guard = Guard(self.0.lock_arc());
+        guard.0.file.locks.lock(guard.0.offset)?;
+        Ok(guard)
+    }
+}
+
 /// A file lock goes to whoever asks first once it is free, which is nearly always its last holder.
 /// So a process that must wait holds a second lock meanwhile, and the last holder queues for that.
 #[derive(Clone)]
 pub(crate) struct FairLock {
-    file: Arc<Mutex<Arc<dyn DiskFile>>>,
-    queue: Arc<dyn DiskFile>,
+    byte: Arc<Mutex<Byte>>,
     shared: Arc<Shared>,
 }
 
 impl FairLock {
-    pub fn open(directory: &Directory, shared: &Arc<Shared>, name: &str) -> Result<FairLock> {
-        Ok(FairLock {
-            file: Arc::new(Mutex::new(directory.open(&format!("{RUN}/{name}.lock"), Access::Create)?)),
-            queue: directory.open(&format!("{RUN}/{name}.queue"), Access::Create)?,
-            shared: shared.clone(),
-        })
+    /// A store makes only one for each name, since the system cannot tell its threads apart.
+    pub fn new(shared: &Arc<Shared>, name: &str) -> FairLock {
+        FairLock { byte: Byte::named(&shared.file, name), shared: shared.clone() }
     }
 
     pub fn lock(&self) -> Result<Guard> {
-        let guard = Guard(self.file.lock_arc());
-        if self.shared.get(Word::Waiters) == 0 && guard.0.try_lock(Lock::Exclusive)? {
+        let guard = Guard(self.byte.lock_arc());
+        let (locks, byte, queue) = (&self.shared.file.locks, guard.0.offset, guard.0.offset + 1);
+        if self.shared.get(Word::Waiters) == 0 && locks.try_lock(byte, Lock::Exclusive)? {
             return Ok(guard);
         }
         self.shared.increment(Word::Waiters);
-        let locked = self.queue.lock(Lock::Exclusive).and_then(|()| guard.0.lock(Lock::Exclusive));
+        let locked = locks.lock(queue).and_then(|()| locks.lock(byte));
         self.shared.word(Word::Waiters).fetch_sub(1, SeqCst);
-        self.queue.unlock().and(locked)?;
+        locks.unlock(queue).and(locked)?;
         Ok(guard)
     }
 
     pub fn try_lock(&self) -> Result<Option<Guard>> {
-        let Some(file) = self.file.try_lock_arc() else { return Ok(None) };
-        Ok(file.try_lock(Lock::Exclusive)?.then(|| Guard(file)))
+        let Some(byte) = self.byte.try_lock_arc() else { return Ok(None) };
+        Ok(byte.file.locks.try_lock(byte.offset, Lock::Exclusive)?.then(|| Guard(byte)))
     }
 }
 
@@ -72,16 +98,16 @@ impl FairLock {
 pub(crate) struct NamedLocks(Mutex<HashMap<String, FairLock>>);
 
 impl NamedLocks {
-    pub fn get(&self, directory: &Directory, shared: &Arc<Shared>, name: &str) -> Result<FairLock> {
+    pub fn get(&self, shared: &Arc<Shared>, name: &str) -> FairLock {
         let mut locks = self.0.lock();
         if let Some(lock) = locks.get(name) {
-            return Ok(lock.clone());
+            return lock.clone();
         }
         if locks.len() >= MAX_IDLE_LOCKS {
-            locks.retain(|_, lock| Arc::strong_count(&lock.file) > 1);
+            locks.retain(|_, lock| Arc::strong_count(&lock.byte) > 1);
         }
-        let lock = FairLock::open(directory, shared, &Hash::of(name.as_bytes()).to_string()[..32])?;
+        let lock = FairLock::new(shared, &format!("named/{name}"));
         locks.insert(name.into(), lock.clone());
-        Ok(lock)
+        lock
     }
 }

@@ -1,6 +1,6 @@
 //! What each process tells the collector that it is using.
 //!
-//! A process owns a slot: a one-page file that it keeps locked while it lives. The first word is the oldest
+//! A process owns a slot: a page of the lock file, whose number it keeps locked while it lives. The first word is the oldest
 //! log position that any of its sessions reads. The rest is a bitmap of pinned segments, indexed by id
 //! modulo its length; a collision only keeps a segment for longer.
 
@@ -11,22 +11,18 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 
-use super::shared::map_page;
-use crate::directory::{Directory, RUN};
+use super::LockFile;
+use super::lock_file::LOCKABLE;
 use crate::log::Position;
 use crate::segment::SegmentId;
-use crate::{Access, DiskFile, Lock, Result, SharedWords};
+use crate::{Lock, Result, SharedWords};
 
 const BITMAP_WORDS: usize = 511;
-/// Slots made ahead, since a full disk may refuse even an empty file.
-const READY_SLOTS: usize = 3;
+/// Slots made ahead, for the processes that must open a full disk.
+const READY_SLOTS: u64 = 3;
 
 fn bit_of(segment: SegmentId) -> usize {
     segment.0 as usize % (BITMAP_WORDS * 64)
-}
-
-fn slot_name(slot: usize) -> String {
-    format!("{RUN}/pins-{slot}")
 }
 
 /// Counts holders, and reports whether this was the last.
@@ -46,28 +42,30 @@ struct Counts {
 pub(crate) struct Pins {
     page: Box<dyn SharedWords>,
     counts: Mutex<Counts>,
-    _locked: Arc<dyn DiskFile>,
+    file: Arc<LockFile>,
+    slot: u64,
 }
 
 impl Pins {
-    pub fn prepare_slots(directory: &Directory) -> Result<()> {
-        (0..READY_SLOTS)
-            .try_for_each(|slot| map_page(&*directory.open(&slot_name(slot), Access::Create)?).map(drop))
+    /// Whether any other process has the store open. The caller holds the door.
+    pub fn are_others_present(file: &LockFile) -> Result<bool> {
+        Ok(file.locks.is_held_by_another(1..LOCKABLE / 2)?)
     }
 
     /// Takes the first free slot. The caller holds the door.
-    pub fn claim(directory: &Directory) -> Result<Arc<Pins>> {
-        let mut slot = 0;
-        loop {
-            let file = directory.open(&slot_name(slot), Access::Create)?;
-            if file.try_lock(Lock::Exclusive)? {
-                let page = map_page(&*file)?;
-                page.words().iter().for_each(|word| word.store(0, SeqCst));
-                page.words()[0].store(u64::MAX, SeqCst);
-                return Ok(Arc::new(Pins { page, counts: Mutex::default(), _locked: file }));
-            }
+    pub fn claim(file: &Arc<LockFile>) -> Result<Arc<Pins>> {
+        let mut slot = 1;
+        while !file.locks.try_lock(slot, Lock::Exclusive)? {
             slot += 1;
         }
+        let _ = file.extend_to(1 + READY_SLOTS);
+        let page = file
+            .extend_to(slot + 1)
+            .and_then(|()| file.map(slot))
+            .inspect_err(|_| _ = file.locks.unlock(slot))?;
+        page.words().iter().for_each(|word| word.store(0, SeqCst));
+        page.words()[0].store(u64::MAX, SeqCst);
+        Ok(Arc::new(Pins { page, counts: Mutex::default(), file: file.clone(), slot }))
     }
 
     /// Keeps a segment whole.
@@ -115,25 +113,19 @@ impl Drop for Pin {
 
 /// The pins of all living processes together.
 pub(crate) struct Pinned {
-    pub processes: usize,
     pub oldest: Position,
     bitmap: [u64; BITMAP_WORDS],
 }
 
 impl Pinned {
     /// The caller holds the door, so no slot is half claimed.
-    pub fn read(directory: &Directory) -> Result<Pinned> {
-        let mut pinned =
-            Pinned { processes: 0, oldest: Position::from_word(u64::MAX), bitmap: [0; BITMAP_WORDS] };
-        for name in directory.disk.list(&directory.path(RUN))?.iter().filter(|name| name.starts_with("pins-"))
-        {
-            let file = directory.open(&format!("{RUN}/{name}"), Access::Write)?;
-            if file.try_lock(Lock::Shared)? {
-                file.unlock()?;
+    pub fn read(Pins { file, slot: own, .. }: &Pins) -> Result<Pinned> {
+        let mut pinned = Pinned { oldest: Position::from_word(u64::MAX), bitmap: [0; BITMAP_WORDS] };
+        for slot in 1..file.pages()? {
+            if slot != *own && !file.locks.is_held_by_another(slot..slot + 1)? {
                 continue;
             }
-            let page = map_page(&*file)?;
-            pinned.processes += 1;
+            let page = file.map(slot)?;
             pinned.oldest = pinned.oldest.min(Position::from_word(page.words()[0].load(SeqCst)));
             for (all, own) in pinned.bitmap.iter_mut().zip(&page.words()[1..]) {
                 *all |= own.load(SeqCst);

@@ -1,14 +1,12 @@
 //! The words that every process of a store sees. The first process to open the store sets them.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::directory::Directory;
-use crate::directory::RUN;
+use super::LockFile;
 use crate::log::Position;
-use crate::{Access, DiskFile, Result, SharedWords};
-
-const PAGE: usize = 4096;
+use crate::{Result, SharedWords};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Word {
@@ -33,27 +31,36 @@ pub(crate) enum Word {
     LastCommit,
     /// The segment that is ready to be the next log, or zero. It changes under the append lock.
     Spare,
+    /// The number of the lock file itself, which shows when another store's was copied over it.
+    Owner,
 }
 
-pub(crate) struct Shared(Box<dyn SharedWords>);
-
-/// Maps one page of `file`.
-pub(super) fn map_page(file: &dyn DiskFile) -> Result<Box<dyn SharedWords>> {
-    // Real blocks, since touching a hole on a full disk is a signal and not an error.
-    if file.size()? != PAGE as u64 {
-        file.write_at(&[0; PAGE], 0)?;
-        file.set_len(PAGE as u64)?;
-    }
-    Ok(file.share()?)
+/// The first page of the lock file.
+pub(crate) struct Shared {
+    page: Box<dyn SharedWords>,
+    pub file: Arc<LockFile>,
 }
 
 impl Shared {
-    pub fn open(directory: &Directory) -> Result<Shared> {
-        Ok(Shared(map_page(&*directory.open(&format!("{RUN}/shared"), Access::Create)?)?))
+    /// The caller holds the door.
+    pub fn open(file: &Arc<LockFile>, is_first: bool) -> Result<Shared> {
+        if is_first {
+            file.prepare_for_sharing()?;
+        }
+        file.extend_to(1)?;
+        let shared = Shared { page: file.map(0)?, file: file.clone() };
+        if is_first {
+            shared.set(Word::Owner, file.id.inode);
+        }
+        Ok(shared)
+    }
+
+    pub fn is_own(&self) -> bool {
+        self.get(Word::Owner) == self.file.id.inode
     }
 
     pub fn word(&self, word: Word) -> &AtomicU64 {
-        &self.0.words()[word as usize]
+        &self.page.words()[word as usize]
     }
 
     pub fn get(&self, word: Word) -> u64 {

@@ -7,7 +7,7 @@ use larch_tree::{Link, Node, Place};
 
 use super::Damage;
 use crate::catalog::Update;
-use crate::directory::read_range;
+use crate::directory::read_around_damage;
 use crate::error::unless_damaged;
 use crate::processes::Word;
 use crate::segment::{
@@ -15,8 +15,7 @@ use crate::segment::{
 };
 use crate::{Result, Store};
 
-/// A sector that cannot be read costs no more than this of what lies around it.
-const COPY_BYTES: u32 = 4096;
+const COPY_BYTES: u32 = 64 << 10;
 /// So many nodes have fewer children than a segment has ordinals.
 const MEND_BATCH: usize = MAX_ORDINALS / 256;
 
@@ -102,9 +101,11 @@ impl Store {
         let mut frames_end = 0;
         if let Some(old) = unless_damaged(Segment::open(directory, id))? {
             for offset in (0..old.trailer.rows_start).step_by(COPY_BYTES as usize) {
-                let len = COPY_BYTES.min(old.trailer.rows_start - offset);
-                let bytes = unless_damaged(read_range(&*old.file, offset, len))?;
-                rewrite.append(&bytes.unwrap_or_else(|| vec![0; len as usize]))?;
+                rewrite.append(&read_around_damage(
+                    &*old.file,
+                    offset,
+                    COPY_BYTES.min(old.trailer.rows_start - offset),
+                )?)?;
             }
             for ordinal in 0..old.ordinal_limit() {
                 rewrite.rows.push(unless_damaged(old.row(ordinal))?.unwrap_or_default());

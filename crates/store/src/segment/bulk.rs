@@ -114,6 +114,9 @@ impl Bulk {
         let _sealing = self.sealing.lock();
         while let Some(segment) = self.begin_sealing(last) {
             let id = segment.pin.segment;
+            if !self.directory.holds(&id.name(), segment.file.identity()?)? {
+                return Err(self.directory.displaced(&id.name()));
+            }
             if segment.state == State::Sealing {
                 self.write_again(&segment)?;
             }
@@ -127,6 +130,11 @@ impl Bulk {
 
     fn begin_sealing(&self, last: SegmentId) -> Option<Unsealed> {
         let mut unsealed = self.unsealed.lock();
+        // One whose sync failed may never be sealed, and must not stop later writers once its own have gone.
+        while unsealed
+            .pop_front_if(|first| first.state == State::Sealing && Arc::strong_count(&first.pin) == 1)
+            .is_some()
+        {}
         let first = unsealed.front_mut().filter(|first| first.pin.segment <= last)?;
         let before = first.clone();
         first.state = State::Sealing;

@@ -1,5 +1,7 @@
 //! One write or sync fails. A failed sync leaves pages readable that never reach the disk.
 
+use larch_store::Error;
+
 use crate::script::*;
 use crate::support::*;
 
@@ -70,4 +72,49 @@ fn a_log_that_is_sealed_at_the_second_try_keeps_its_footer() {
             }
         }
     }
+}
+
+#[test]
+fn a_failed_commit_that_takes_effect_has_said_that_it_might() {
+    let unknown = std::cell::Cell::new(0);
+    for_each_operation(|operation| {
+        let (disk, store) = new_store();
+        disk.fail_after(operation);
+        let failed = (1..=STEPS).find_map(|step| Some((step, run_step(&store, step).err()?)));
+        match failed {
+            Some((_, Error::OutcomeUnknown(_))) => unknown.set(unknown.get() + 1),
+            Some((step, _)) => {
+                store.check_log().unwrap();
+                assert_eq!(steps_held(&store), step - 1);
+            }
+            None => {}
+        }
+    });
+    assert!(unknown.get() >= STEPS);
+}
+
+/// The system may drop the pages that it failed to write before anyone can write them again.
+#[test]
+fn a_process_that_has_lost_unsynced_writes_carries_on_or_asks_to_be_restarted() {
+    let mut restarts = 0;
+    for operation in 0..60 {
+        let disk = new_store().0;
+        let dropping = disk.clone();
+        let (_, store) =
+            crate::hooked_disk::HookedDisk::open_store_with(&disk, || (), move || dropping.drop_caches());
+        disk.fail_after(operation);
+        let acknowledged = run_from(&store, 0);
+        let store = match store.check_log() {
+            Err(Error::Corrupt { .. }) => {
+                restarts += 1;
+                drop(store);
+                open(&disk).unwrap()
+            }
+            checked => checked.map(|()| store).unwrap(),
+        };
+        assert_eq!(run_from(&store, assert_holds(&store, acknowledged)), STEPS);
+        disk.crash(operation);
+        assert_eq!(steps_held(&open(&disk).unwrap()), STEPS);
+    }
+    assert!(restarts > 0);
 }

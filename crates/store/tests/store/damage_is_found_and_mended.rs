@@ -192,3 +192,15 @@ fn a_thin_segment_stays_small_and_any_byte_of_its_footer_is_mended() {
         kept.iter().for_each(|(key, name)| assert_eq!(load(&store, name).unwrap(), entries([*key], 0)));
     }
 }
+
+#[test]
+fn a_backup_of_a_damaged_leaf_leaves_nothing() {
+    let (disk, store) = new_store();
+    save(&store, "head", &entries(0..700, 0)).unwrap();
+    let (bulk, copy) = (segments(&disk).remove(1), std::path::Path::new("/copy"));
+    disk.flip(&bulk, 100).unwrap();
+    assert!(store.back_up(copy).unwrap_err().is_damage());
+    assert!(disk.files().iter().all(|path| !path.starts_with(copy) || path.starts_with("/copy/run")));
+    disk.flip(&bulk, 100).unwrap();
+    assert_sound(&store.back_up(copy).unwrap());
+}

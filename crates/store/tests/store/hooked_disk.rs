@@ -1,14 +1,15 @@
-//! A simulated disk that calls a test back before each sync of a file, and counts open files.
+//! A simulated disk that calls a test back around each sync of a file, and counts open files.
 
 use std::io::Result;
 use std::path::Path;
 use std::sync::Arc;
 
-use larch_store::{Access, Disk, DiskFile, FileId, Lock, MemoryDisk, SharedWords, Store};
+use larch_store::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, MemoryDisk, SharedWords, Store};
 
 use crate::support::{DIR, TINY};
 
-type Hook = Arc<dyn Fn() + Send + Sync>;
+/// What to call before a sync, and after it.
+type Hook = Arc<[Box<dyn Fn() + Send + Sync>; 2]>;
 
 pub struct HookedDisk(MemoryDisk, Hook);
 struct HookedFile(Box<dyn DiskFile>, Hook);
@@ -18,7 +19,16 @@ impl HookedDisk {
         disk: &MemoryDisk,
         before_sync: impl Fn() + Send + Sync + 'static,
     ) -> (Arc<Self>, Store) {
-        let hooked = Arc::new(HookedDisk(disk.clone(), Arc::new(before_sync)));
+        HookedDisk::open_store_with(disk, before_sync, || ())
+    }
+
+    pub fn open_store_with(
+        disk: &MemoryDisk,
+        before_sync: impl Fn() + Send + Sync + 'static,
+        after_sync: impl Fn() + Send + Sync + 'static,
+    ) -> (Arc<Self>, Store) {
+        let hooked =
+            Arc::new(HookedDisk(disk.clone(), Arc::new([Box::new(before_sync), Box::new(after_sync)])));
         (hooked.clone(), Store::open_with(hooked, Path::new(DIR), TINY).unwrap())
     }
 
@@ -40,6 +50,7 @@ impl Disk for HookedDisk {
 
     forward! {
         create_dir_all(dir: &Path) -> Result<()>;
+        locks(path: &Path, access: Access) -> Result<Box<dyn ByteLocks>>;
         list(dir: &Path) -> Result<Vec<String>>;
         file_len(path: &Path) -> Result<u64>;
         identity(path: &Path) -> Result<FileId>;
@@ -53,8 +64,10 @@ impl Disk for HookedDisk {
 
 impl DiskFile for HookedFile {
     fn sync(&self) -> Result<()> {
-        self.1();
-        self.0.sync()
+        self.1[0]();
+        let synced = self.0.sync();
+        self.1[1]();
+        synced
     }
 
     forward! {
@@ -66,6 +79,7 @@ impl DiskFile for HookedFile {
         try_lock(kind: Lock) -> Result<bool>;
         unlock() -> Result<()>;
         prefetch(offset: u64, len: u64) -> ();
-        share() -> Result<Box<dyn SharedWords>>;
+        share(page: u64) -> Result<Box<dyn SharedWords>>;
+        identity() -> Result<FileId>;
     }
 }

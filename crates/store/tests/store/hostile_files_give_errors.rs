@@ -21,7 +21,7 @@ fn flipped_cut_extended_and_swapped_files() {
     assert_eq!(run_from(&store, 0), STEPS);
     drop(store);
     let expected = everything(&disk.copy()).unwrap();
-    let (files, log) = (disk.files(), segments(&disk).into_iter().rfind(|path| is_log(path)).unwrap());
+    let files = disk.files();
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
     let mut refusals = 0;
     for (path, round) in files.iter().flat_map(|path| (0..60).map(move |round| (path, round))) {
@@ -34,8 +34,6 @@ fn flipped_cut_extended_and_swapped_files() {
             0 | 1 => disk.flip(path, anywhere),
             2 => disk.flip(path, size.saturating_sub(rng.random_range(0..200))),
             3 => file.write_at(&rng.random::<[u8; 32]>(), anywhere),
-            // A log that loses its whole end is a log that was never longer.
-            _ if *path == log => continue,
             4 => file.set_len(rng.random_range(0..=size * 2)),
             _ => file.write_at(&other, 0),
         }
@@ -51,10 +49,6 @@ fn flipped_cut_extended_and_swapped_files() {
     assert!(refusals > 50);
 }
 
-fn is_log(path: &Path) -> bool {
-    path.to_str().unwrap().ends_with(['0', '2', '4', '6', '8'])
-}
-
 #[test]
 fn rot_in_any_byte_of_the_log_never_passes_for_a_torn_write() {
     let (disk, store) = new_store();
@@ -65,7 +59,7 @@ fn rot_in_any_byte_of_the_log_never_passes_for_a_torn_write() {
         disk.flip(&segments(&disk)[0], offset).unwrap();
         match open(&disk) {
             Ok(store) => assert_eq!(store.session().unwrap().get(b"head").unwrap(), Some(data(3))),
-            Err(error) => assert!(matches!(error, Error::Corrupt { .. })),
+            Err(error) => assert!(matches!(error, Error::Corrupt { .. } | Error::NeedsRecovery { .. })),
         }
     }
 }

@@ -1,8 +1,9 @@
 //! A stored directory for each format. Never change one: add the next beside it.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use larch_store::{Access, Batch, Disk, MemoryDisk, OsDisk};
+use larch_store::{Access, Batch, Disk, Error, Lock, MemoryDisk, OsDisk, Store};
 use larch_workload::{Kind, Workload};
 
 use crate::support::*;
@@ -34,6 +35,55 @@ fn format_1() {
     save(&store, "small", &entries(2..3, 0)).unwrap();
     store.collect().unwrap();
     assert_sound(&store);
+}
+
+fn copy_of_format_1() -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    copy_store(&OsDisk, &fixture(1), &disk, Path::new(DIR));
+    for path in disk.files() {
+        disk.open(&path, Access::Write).unwrap().sync().unwrap();
+        disk.sync_dir(path.parent().unwrap()).unwrap();
+    }
+    disk
+}
+
+/// The number in each copy of the head.
+fn formats(disk: &MemoryDisk) -> Vec<u8> {
+    disk.read(Path::new("/store/head"), u64::MAX).unwrap().chunks(4096).map(|copy| copy[8]).collect()
+}
+
+#[test]
+fn format_1_is_stamped_only_once_no_old_process_has_it_open() {
+    let disk = copy_of_format_1();
+    disk.create_dir_all(Path::new("/store/run")).unwrap();
+    let slot_of_an_old_process = disk.open(Path::new("/store/run/pins-1"), Access::Create).unwrap();
+    slot_of_an_old_process.lock(Lock::Exclusive).unwrap();
+    assert!(matches!(open(&disk), Err(Error::UpgradeBlocked(_))));
+    let seed = Store::open_as_seed(Arc::new(disk.clone()), Path::new(DIR)).unwrap();
+    assert_sound(&seed);
+    assert!(matches!(set(&seed.session().unwrap(), "small", data(1)), Err(Error::ReadOnly(_))));
+    assert_eq!(formats(&disk), [1, 1]);
+    drop(slot_of_an_old_process);
+    assert_sound(&open(&disk).unwrap());
+    assert_eq!(formats(&disk), [2, 2]);
+}
+
+#[test]
+fn the_stamp_survives_a_crash_or_a_failure_at_every_operation() {
+    for (operation, seed) in (0..30).flat_map(|operation| (0..8).map(move |seed| (operation, seed))) {
+        let disk = copy_of_format_1();
+        if seed % 2 == 0 {
+            disk.power_off_after(operation)
+        } else {
+            disk.fail_after(operation)
+        }
+        let has_opened = open(&disk).or_else(|_| open(&disk)).is_ok();
+        disk.crash(operation * 8 + seed);
+        assert!(!has_opened || formats(&disk) == [2, 2]);
+        let store = open(&disk).unwrap();
+        assert_eq!(load(&store, "small").unwrap().len(), 2);
+        assert_sound(&store);
+    }
 }
 
 /// A folded catalog, a bulk segment, a compacted log and a live log, with every packing.

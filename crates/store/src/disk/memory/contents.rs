@@ -36,6 +36,8 @@ pub(super) struct Contents {
     visible: Arc<Vec<u8>>,
     durable: Arc<Vec<u8>>,
     unsynced: Vec<Change>,
+    /// Offsets that cannot be read.
+    pub bad_sectors: Vec<usize>,
 }
 
 impl Contents {
@@ -44,6 +46,7 @@ impl Contents {
     }
 
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.bad_sectors.retain(|bad| !(offset..offset + bytes.len()).contains(bad));
         self.change(Change::Write { offset, bytes: bytes.to_vec() });
     }
 
@@ -90,6 +93,11 @@ impl Contents {
     pub fn lose_power(&mut self, rng: &mut impl Rng) {
         self.fail_sync(rng);
         self.visible = self.durable.clone();
+    }
+
+    pub fn drop_cache(&mut self) {
+        self.visible = self.durable.clone();
+        self.unsynced.iter().for_each(|change| change.apply(&mut self.visible));
     }
 
     pub fn flip(&mut self, offset: usize) {

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::MemoryDisk;
 use super::state::{Inode, State};
-use crate::disk::{DiskFile, Lock, SharedWords};
+use crate::disk::{DiskFile, FileId, Lock, PAGE, SharedWords};
 
 pub(super) struct MemoryFile {
     pub disk: MemoryDisk,
@@ -20,7 +20,7 @@ pub(super) struct MemoryFile {
 }
 
 impl MemoryFile {
-    fn state(&self) -> io::Result<MutexGuard<'_, State>> {
+    pub fn state(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.disk.state()?;
         self.check_open(&state)?;
         Ok(state)
@@ -47,6 +47,16 @@ impl MemoryFile {
         Ok(state)
     }
 
+    /// Tries to take a lock each time that any changes.
+    pub fn wait_until(&self, take: impl Fn(&mut State) -> bool) -> io::Result<()> {
+        let mut state = self.state()?;
+        while !take(&mut state) {
+            self.disk.machine.locks_changed.wait(&mut state);
+            self.check_open(&state)?;
+        }
+        Ok(())
+    }
+
     fn set_lock(&self, state: &mut State, lock: Option<Lock>) -> bool {
         let excludes =
             |other: Lock| lock.is_some_and(|lock| lock == Lock::Exclusive || other == Lock::Exclusive);
@@ -64,7 +74,15 @@ impl MemoryFile {
 impl DiskFile for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.state()?;
-        let rest = state.contents(self.file).bytes().get(offset as usize..).unwrap_or_default();
+        let contents = state.contents(self.file);
+        if contents
+            .bad_sectors
+            .iter()
+            .any(|bad| (offset as usize..offset as usize + buffer.len()).contains(bad))
+        {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let rest = contents.bytes().get(offset as usize..).unwrap_or_default();
         let count = rest.len().min(buffer.len());
         buffer[..count].copy_from_slice(&rest[..count]);
         Ok(count)
@@ -102,12 +120,7 @@ impl DiskFile for MemoryFile {
     }
 
     fn lock(&self, kind: Lock) -> io::Result<()> {
-        let mut state = self.state()?;
-        while !self.set_lock(&mut state, Some(kind)) {
-            self.disk.machine.locks_changed.wait(&mut state);
-            self.check_open(&state)?;
-        }
-        Ok(())
+        self.wait_until(|state| self.set_lock(state, Some(kind)))
     }
 
     fn try_lock(&self, kind: Lock) -> io::Result<bool> {
@@ -121,15 +134,14 @@ impl DiskFile for MemoryFile {
 
     fn prefetch(&self, _offset: u64, _len: u64) {}
 
-    fn share(&self) -> io::Result<Box<dyn SharedWords>> {
-        let mut state = self.state()?;
-        let count = state.contents(self.file).bytes().len() / size_of::<u64>();
-        let words = state.shared.entry(self.file).or_default();
-        if words.len() != count {
-            // Rubbish, as after a power loss.
-            *words = (0..count as u64).map(|index| AtomicU64::new(index + 1)).collect();
-        }
-        Ok(Box::new(words.clone()))
+    fn share(&self, page: u64) -> io::Result<Box<dyn SharedWords>> {
+        // Rubbish, as after a power loss.
+        let rubbish = || (1..=PAGE / 8).map(AtomicU64::new).collect();
+        Ok(Box::new(self.state()?.shared.entry((self.file, page)).or_insert_with(rubbish).clone()))
+    }
+
+    fn identity(&self) -> io::Result<FileId> {
+        Ok(self.state()?.identity(self.file))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod contents;
 mod file;
+mod locks;
 mod state;
 
 use std::io::{self, ErrorKind};
@@ -9,11 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Access, Disk, DiskFile, FileId};
+use super::{Access, ByteLocks, Disk, DiskFile, FileId};
 use file::MemoryFile;
-use state::{Handle, State};
+use state::{Handle, Inode, State};
 
 #[derive(Default)]
 struct Machine {
@@ -121,6 +121,27 @@ impl MemoryDisk {
         Ok(())
     }
 
+    /// Makes reads of one byte fail with `EIO` until it is written again, as a bad sector does.
+    pub fn spoil(&self, path: &Path, offset: u64) -> io::Result<()> {
+        let mut state = self.machine.state.lock();
+        let file = state.find(path)?;
+        state.contents(file).bad_sectors.push(offset as usize);
+        Ok(())
+    }
+
+    /// Forgets the writes that a failed sync left only in memory, as a system does when it needs the room.
+    pub fn drop_caches(&self) {
+        self.machine.state.lock().files.values_mut().for_each(contents::Contents::drop_cache);
+    }
+
+    fn new_handle(&self, state: &mut State, file: Inode, access: Access) -> MemoryFile {
+        let handle = state.new_id();
+        state
+            .handles
+            .insert(handle, Handle { file, process: self.process, lock: None, bytes: Default::default() });
+        MemoryFile { disk: self.clone(), handle, file, writable: access != Access::Read }
+    }
+
     fn state(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.machine.state.lock();
         if state.powered_off() || (self.process != 0 && !state.processes.contains(&self.process)) {
@@ -142,9 +163,13 @@ impl Disk for MemoryDisk {
             }
             (found, _) => found?,
         };
-        let handle = state.new_id();
-        state.handles.insert(handle, Handle { file, process: self.process, lock: None });
-        Ok(Box::new(MemoryFile { disk: self.clone(), handle, file, writable: access != Access::Read }))
+        Ok(Box::new(self.new_handle(&mut state, file, access)))
+    }
+
+    fn locks(&self, path: &Path, access: Access) -> io::Result<Box<dyn ByteLocks>> {
+        let mut state = self.state()?;
+        let file = state.find_file_or_directory(path)?;
+        Ok(Box::new(self.new_handle(&mut state, file, access)))
     }
 
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
@@ -170,9 +195,7 @@ impl Disk for MemoryDisk {
 
     fn identity(&self, path: &Path) -> io::Result<FileId> {
         let state = self.state()?;
-        let as_directory =
-            |_| state.check_directory(Some(path)).map(|()| xxh3_64(path.as_os_str().as_encoded_bytes()));
-        Ok(state.identity(state.find(path).or_else(as_directory)?))
+        Ok(state.identity(state.find_file_or_directory(path)?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicU64;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::contents::Contents;
 use crate::disk::{FileId, Lock};
@@ -22,6 +23,7 @@ pub(super) struct Handle {
     pub file: Inode,
     pub process: u64,
     pub lock: Option<Lock>,
+    pub bytes: BTreeMap<u64, Lock>,
 }
 
 #[derive(Clone, Default)]
@@ -31,7 +33,7 @@ pub(super) struct State {
     durable_names: BTreeMap<PathBuf, Inode>,
     unsynced_names: Vec<Renaming>,
     pub files: BTreeMap<Inode, Contents>,
-    pub shared: BTreeMap<Inode, Arc<[AtomicU64]>>,
+    pub shared: BTreeMap<(Inode, u64), Arc<[AtomicU64]>>,
     pub handles: BTreeMap<u64, Handle>,
     /// Besides process 0, which never dies.
     pub processes: BTreeSet<u64>,
@@ -75,6 +77,11 @@ impl State {
 
     pub fn find(&self, path: &Path) -> io::Result<Inode> {
         self.names.get(path).copied().ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    pub fn find_file_or_directory(&self, path: &Path) -> io::Result<Inode> {
+        let of_directory = || xxh3_64(path.as_os_str().as_encoded_bytes());
+        self.find(path).or_else(|_| self.check_directory(Some(path)).map(|()| of_directory()))
     }
 
     pub fn identity(&self, inode: Inode) -> FileId {

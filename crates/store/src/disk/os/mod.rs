@@ -1,29 +1,51 @@
 //! The operating system's files.
 
+mod locks;
+
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 
-use memmap2::MmapRaw;
+use memmap2::{Advice, MmapOptions, MmapRaw};
+use rustix::fs::{AtFlags, IFlags, StatxFlags};
 
-use super::{Access, Disk, DiskFile, FileId, Lock, SharedWords};
+use super::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, PAGE, SharedWords};
 
 /// The real file system.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsDisk;
 
+fn open(path: &Path, access: Access) -> io::Result<File> {
+    OpenOptions::new()
+        .read(true)
+        .write(access != Access::Read)
+        .create(access == Access::Create)
+        .create_new(access == Access::CreateNew)
+        .mode(0o600)
+        .open(path)
+}
+
+/// It asks for no time of change. Once that has been read, Linux records a finer one at the next write, at a cost.
+fn identity(base: impl AsFd, path: &Path, flags: AtFlags) -> io::Result<FileId> {
+    let status = rustix::fs::statx(base, path, flags, StatxFlags::INO | StatxFlags::BTIME)?;
+    let knows_birth = StatxFlags::from_bits_retain(status.stx_mask).contains(StatxFlags::BTIME);
+    Ok(FileId {
+        device: rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor),
+        inode: status.stx_ino,
+        born: knows_birth.then_some((status.stx_btime.tv_sec, status.stx_btime.tv_nsec)),
+    })
+}
+
 impl Disk for OsDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
-        let file = OpenOptions::new()
-            .read(true)
-            .write(access != Access::Read)
-            .create(access == Access::Create)
-            .create_new(access == Access::CreateNew)
-            .mode(0o600)
-            .open(path)?;
-        Ok(Box::new(OsFile(file)))
+        Ok(Box::new(OsFile(open(path, access)?)))
+    }
+
+    fn locks(&self, path: &Path, access: Access) -> io::Result<Box<dyn ByteLocks>> {
+        Ok(Box::new(locks::OsLocks::open(|| open(path, access))?))
     }
 
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
@@ -46,10 +68,7 @@ impl Disk for OsDisk {
     }
 
     fn identity(&self, path: &Path) -> io::Result<FileId> {
-        let status = fs::metadata(path)?;
-        let born = status.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
-        let born = born.map(|born| (born.as_secs() as i64, born.subsec_nanos()));
-        Ok(FileId { device: status.dev(), inode: status.ino(), born })
+        identity(rustix::fs::CWD, path, AtFlags::empty())
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -109,9 +128,7 @@ impl DiskFile for OsFile {
         self.0.sync_data()
     }
 
-    #[cfg(target_os = "linux")]
     fn start_sync(&self, offset: u64, len: u64) {
-        use std::os::fd::AsRawFd;
         // Without a flag that waits, this leaves any failure for `sync` to report.
         // SAFETY: the call takes no pointer, and the descriptor is open for as long as `self` lives.
         unsafe {
@@ -171,28 +188,46 @@ impl DiskFile for OsFile {
         self.0.unlock()
     }
 
-    #[cfg(target_os = "linux")]
     fn read_if_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
         let (length, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
         rustix::io::preadv2(&self.0, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(length)
     }
 
-    #[cfg(target_os = "linux")]
     fn prefetch(&self, offset: u64, len: u64) {
         // Only a hint: the read that follows reports any real failure.
         let _ = rustix::fs::fadvise(&self.0, offset, len.try_into().ok(), rustix::fs::Advice::WillNeed);
     }
 
-    #[cfg(not(target_os = "linux"))]
-    fn prefetch(&self, _offset: u64, _len: u64) {}
+    fn identity(&self) -> io::Result<FileId> {
+        identity(&self.0, Path::new(""), AtFlags::EMPTY_PATH)
+    }
 
-    fn share(&self) -> io::Result<Box<dyn SharedWords>> {
+    fn prepare_for_sharing(&self) -> io::Result<()> {
+        // Btrfs takes new room for each change to a page, unless the file got this flag while it was empty.
+        // File systems that write in place know no such flag.
+        let is_btrfs = rustix::fs::fstatfs(&self.0)?.f_type as u32 == libc::BTRFS_SUPER_MAGIC as u32;
+        if is_btrfs && !rustix::fs::ioctl_getflags(&self.0)?.contains(IFlags::NOCOW) {
+            self.set_len(0)?;
+            let inherited = rustix::fs::ioctl_getflags(&self.0)? - IFlags::COMPRESSED;
+            rustix::fs::ioctl_setflags(&self.0, inherited | IFlags::NOCOW)?;
+        }
+        Ok(())
+    }
+
+    fn share(&self, page: u64) -> io::Result<Box<dyn SharedWords>> {
         // A power cut can leave the length without the blocks, and touching a hole on a full disk is a signal.
         let file = self.0.metadata()?;
         if file.blocks() * 512 < file.len() {
             self.allocate(file.len())?;
         }
-        Ok(Box::new(MmapRaw::map_raw(&self.0)?))
+        let map = MmapOptions::new().offset(page * PAGE).len(PAGE as usize).map_raw(&self.0)?;
+        // So is touching a block that a snapshot shares. This makes it an error, from Linux 5.14 on.
+        match map.advise(Advice::PopulateWrite) {
+            Err(error) if error.raw_os_error() == Some(libc::EFAULT) => {
+                Err(io::ErrorKind::StorageFull.into())
+            }
+            _ => Ok(Box::new(map)),
+        }
     }
 }
 

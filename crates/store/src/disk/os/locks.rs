@@ -1,0 +1,105 @@
+//! Linux's open file description locks, kept from forked children.
+//!
+//! A child shares its parent's descriptions, so an idle one would hold the locks of a parent that was killed.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::{Mutex, MutexGuard, Once, PoisonError};
+
+use crate::disk::{ByteLocks, Lock};
+
+static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
+
+thread_local! {
+    static HELD_OVER_FORK: Cell<Option<MutexGuard<'static, Vec<RawFd>>>> = const { Cell::new(None) };
+}
+
+fn descriptors() -> MutexGuard<'static, Vec<RawFd>> {
+    DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+extern "C" fn before_fork() {
+    HELD_OVER_FORK.set(Some(descriptors()));
+}
+
+extern "C" fn in_parent() {
+    HELD_OVER_FORK.take();
+}
+
+/// Each number stays taken, by a descriptor on which every lock fails.
+extern "C" fn in_child() {
+    for &descriptor in HELD_OVER_FORK.take().iter().flat_map(|all| all.iter()) {
+        // SAFETY: these calls are allowed after a fork, and the listed descriptors are open and ours.
+        unsafe {
+            let useless = libc::open(c"/".as_ptr(), libc::O_PATH | libc::O_CLOEXEC);
+            libc::dup3(useless, descriptor, libc::O_CLOEXEC);
+            libc::close(useless);
+        }
+    }
+}
+
+pub(super) struct OsLocks(File);
+
+impl OsLocks {
+    pub fn open(open: impl FnOnce() -> io::Result<File>) -> io::Result<OsLocks> {
+        static WATCHING: Once = Once::new();
+        // SAFETY: the handlers are plain functions, and the child's allocates nothing.
+        WATCHING.call_once(|| {
+            _ = unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) }
+        });
+        let mut descriptors = descriptors();
+        let file = open()?;
+        descriptors.push(file.as_raw_fd());
+        Ok(OsLocks(file))
+    }
+
+    /// Returns the kind of lock that the system leaves in the request.
+    fn control(&self, command: i32, kind: i32, bytes: Range<u64>) -> io::Result<i32> {
+        // SAFETY: all zeros are a valid `flock`.
+        let mut request: libc::flock = unsafe { std::mem::zeroed() };
+        (request.l_type, request.l_start, request.l_len) =
+            (kind as _, bytes.start as _, (bytes.end - bytes.start) as _);
+        // SAFETY: the descriptor is open, and these commands take a pointer to one `flock`.
+        while unsafe { libc::fcntl(self.0.as_raw_fd(), command, &raw mut request) } < 0 {
+            let error = io::Error::last_os_error();
+            if error.kind() != io::ErrorKind::Interrupted {
+                return Err(error);
+            }
+        }
+        Ok(request.l_type.into())
+    }
+}
+
+impl ByteLocks for OsLocks {
+    fn lock(&self, byte: u64) -> io::Result<()> {
+        self.control(libc::F_OFD_SETLKW, libc::F_WRLCK, byte..byte + 1).map(drop)
+    }
+
+    fn try_lock(&self, byte: u64, kind: Lock) -> io::Result<bool> {
+        let kind = if kind == Lock::Shared { libc::F_RDLCK } else { libc::F_WRLCK };
+        match self.control(libc::F_OFD_SETLK, kind, byte..byte + 1) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    fn unlock(&self, byte: u64) -> io::Result<()> {
+        self.control(libc::F_OFD_SETLK, libc::F_UNLCK, byte..byte + 1).map(drop)
+    }
+
+    fn is_held_by_another(&self, bytes: Range<u64>) -> io::Result<bool> {
+        // To the system, an empty range is the rest of the file.
+        Ok(!bytes.is_empty() && self.control(libc::F_OFD_GETLK, libc::F_WRLCK, bytes)? != libc::F_UNLCK)
+    }
+}
+
+impl Drop for OsLocks {
+    fn drop(&mut self) {
+        // Closing is not enough while a program that is being spawned shares the description.
+        let _ = self.control(libc::F_OFD_SETLK, libc::F_UNLCK, 0..0);
+        descriptors().retain(|other| *other != self.0.as_raw_fd());
+    }
+}

@@ -1,0 +1,101 @@
+//! Which log is current, and how far it is known to go.
+//!
+//! `head` decides the first. But it can be lost or put back, and a log that has lost its end looks like one that
+//! was never longer. So each sync also notes its position in `acknowledged`. That file is never synced: it may
+//! lag, but whatever it says was once durable.
+
+use std::sync::Arc;
+
+use super::Position;
+use super::frame::{Survey, first_frame_end};
+use crate::directory::{Directory, encode};
+use crate::error::unless_damaged;
+use crate::segment::{MAX_FILE, Segment, SegmentId};
+use crate::{Access, DiskFile, Error, Result};
+
+/// Holds the position after the current log's first frame.
+pub(crate) const HEAD: &str = "head";
+/// Becomes the head. While it is there, the directory holds an unfinished store and nothing of value.
+pub(crate) const DRAFT_HEAD: &str = "head.new";
+pub(crate) const ACKNOWLEDGED: &str = "acknowledged";
+
+/// The head's position and format.
+pub(crate) fn read_head(directory: &Directory) -> Result<(Position, u32)> {
+    let load = || directory.load_with_format(HEAD);
+    let needs_recovery = |reason| Error::NeedsRecovery { path: directory.path(HEAD), reason };
+    match load() {
+        Ok(Some(head)) => Ok(head),
+        Err(Error::Corrupt { reason, .. }) => Err(needs_recovery(reason)),
+        Err(error) => Err(error),
+        Ok(None) => {
+            let has_data = unless_damaged(directory.segments())?.is_some_and(|all| !all.is_empty());
+            if !has_data || directory.size(DRAFT_HEAD)?.is_some() {
+                return Err(Error::NotAStore(directory.root.clone()));
+            }
+            // Another process may have finished the store just now.
+            load()?.ok_or_else(|| needs_recovery("it is missing"))
+        }
+    }
+}
+
+pub(super) fn write_head(directory: &Directory, start: Position) -> Result<()> {
+    directory.overwrite(HEAD, Access::Write, &start)
+}
+
+/// The file `acknowledged`. The store works without it, so no failure to write it is one of the caller's.
+pub(super) struct Acknowledged(Option<Arc<dyn DiskFile>>);
+
+impl Acknowledged {
+    pub fn open(directory: &Directory) -> Acknowledged {
+        Acknowledged(directory.open(ACKNOWLEDGED, Access::Create).ok())
+    }
+
+    pub fn note(&self, durable: Position) {
+        if let (Some(file), Ok(bytes)) = (&self.0, encode(&durable)) {
+            let _ = file.write_at(&bytes, 0);
+        }
+    }
+
+    pub fn read(directory: &Directory) -> Result<Option<Position>> {
+        Ok(unless_damaged(directory.load(ACKNOWLEDGED))?.flatten())
+    }
+}
+
+/// Where the first frame of the current log ends, though the head that names `named` may be an old one.
+pub(super) fn find_current(
+    directory: &Directory,
+    named: Position,
+    acknowledged: Option<Position>,
+) -> Result<Position> {
+    let is_unsealed = matches!(Segment::open(directory, named.log), Err(Error::Corrupt { .. }));
+    if is_unsealed && acknowledged.is_none_or(|acknowledged| acknowledged.log <= named.log) {
+        return Ok(named);
+    }
+    for log in logs_newest_first(directory)?.take_while(|log| *log > named.log) {
+        if was_current(directory, log, acknowledged)? {
+            return start_of(directory, log);
+        }
+    }
+    Ok(named)
+}
+
+pub(super) fn logs_newest_first(directory: &Directory) -> Result<impl Iterator<Item = SegmentId> + use<>> {
+    Ok(directory.segments()?.into_iter().rev().filter(|id| id.is_log()))
+}
+
+/// A rotation that was cut short leaves a log too, but nothing follows a first frame until the head names it.
+pub(super) fn was_current(
+    directory: &Directory,
+    log: SegmentId,
+    acknowledged: Option<Position>,
+) -> Result<bool> {
+    let file = directory.open(&log.name(), Access::Read)?;
+    let size = file.size()?.min(MAX_FILE.into()) as u32;
+    Ok(acknowledged.is_some_and(|acknowledged| acknowledged.log == log)
+        || Survey::of(&*file, size, Position { log, offset: 0 })?.durable > 0)
+}
+
+pub(super) fn start_of(directory: &Directory, log: SegmentId) -> Result<Position> {
+    let end = first_frame_end(&*directory.open(&log.name(), Access::Read)?, log)?;
+    end.ok_or_else(|| directory.corrupt(&log.name(), "its first frame is unreadable"))
+}

@@ -1,0 +1,42 @@
+//! Taking a store over from format 1. Only the number in `head` changes, which keeps Larch 0.1 out from then on.
+
+use super::head::{ACKNOWLEDGED, read_head, write_head};
+use crate::directory::{Directory, FORMAT, RUN};
+use crate::processes::LOCK_FILE;
+use crate::{Access, Error, Lock, Result};
+
+/// A process of 0.1 holds this while it joins the others. If there are none, it reads `head` again.
+const OLD_DOOR: &str = "run/door.lock";
+
+/// The caller holds the door, and no other process of this format has the store open.
+pub(super) fn upgrade(directory: &Directory) -> Result<()> {
+    // The old door goes last, so if it is still there, an earlier try may have failed to sync the head.
+    if read_head(directory)?.1 == FORMAT && directory.size(OLD_DOOR)?.is_none() {
+        return Ok(());
+    }
+    without_old_processes(directory, || {
+        let (start, format) = read_head(directory)?;
+        if format < FORMAT {
+            // It tells of another log, if an old backup was copied over a newer store.
+            directory.remove(ACKNOWLEDGED)?;
+            directory.sync_root()?;
+        }
+        write_head(directory, start)
+    })
+}
+
+/// Runs `stamp` unless a process of 0.1 has the store open. That would ignore the new number, and write the old one back.
+pub(super) fn without_old_processes(directory: &Directory, stamp: impl FnOnce() -> Result<()>) -> Result<()> {
+    let door = directory.open(OLD_DOOR, Access::Create)?;
+    door.lock(Lock::Exclusive)?;
+    let names = directory.disk.list(&directory.path(RUN))?.into_iter().map(|name| format!("{RUN}/{name}"));
+    let old_files: Vec<_> = names.filter(|name| ![LOCK_FILE, OLD_DOOR].contains(&name.as_str())).collect();
+    for slot in old_files.iter().filter(|name| name.starts_with("run/pins-")) {
+        if !directory.open(slot, Access::Read)?.try_lock(Lock::Shared)? {
+            return Err(Error::UpgradeBlocked(directory.root.clone()));
+        }
+    }
+    stamp()?;
+    old_files.iter().try_for_each(|name| directory.remove(name))?;
+    directory.remove(OLD_DOOR)
+}

@@ -1,0 +1,141 @@
+//! Files that lose their end, go back in time or vanish never take acknowledged commits with them in silence.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use larch_store::{Access, Disk, Error, MemoryDisk, Recovered, Result, Store};
+
+use crate::script::*;
+use crate::support::*;
+
+const HEAD: &str = "/store/head";
+const ACKNOWLEDGED: &str = "/store/acknowledged";
+
+fn recover(disk: &MemoryDisk) -> Result<Recovered> {
+    Store::recover(Arc::new(disk.clone()), Path::new(DIR))
+}
+
+fn write_over(disk: &MemoryDisk, path: impl AsRef<Path>, bytes: &[u8], offset: usize) {
+    let file = disk.open(path.as_ref(), Access::Write).unwrap();
+    file.write_at(bytes, offset as u64).and_then(|()| file.sync()).unwrap();
+}
+
+/// Fifteen commits by a process that is then killed, with the log and the length that they take in it.
+fn fifteen_commits() -> (MemoryDisk, std::path::PathBuf, usize) {
+    let (disk, store) = new_store();
+    (1..=15).for_each(|n| set(&store.session().unwrap(), "n", data(n)).unwrap());
+    let log = segments(&disk).remove(0);
+    let used = disk.read(&log, u64::MAX).unwrap().iter().rposition(|byte| *byte != 0).unwrap() + 1;
+    (disk.copy(), log, used)
+}
+
+#[test]
+fn a_log_that_is_zeroed_or_cut_anywhere_is_damage_and_its_start_can_be_recovered() {
+    let (disk, log, used) = fifteen_commits();
+    // The last 24 bytes are only a mark, and the first frame holds all that came before the log.
+    for (from, is_cut) in (40..used - 24).flat_map(|from| [(from, false), (from, true)]) {
+        let disk = disk.copy();
+        match is_cut {
+            true => disk.open(&log, Access::Write).unwrap().set_len(from as u64).unwrap(),
+            false => write_over(&disk, &log, &vec![0; used - from], from),
+        }
+        let found = disk.read(&log, u64::MAX).unwrap();
+        assert!(matches!(open(&disk), Err(Error::NeedsRecovery { .. })), "from {from}");
+        let recovered = recover(&disk).unwrap();
+        assert!(recovered.lost_commits && !recovered.rebuilt_head);
+        assert_eq!(disk.read(&recovered.damaged_log.unwrap(), u64::MAX).unwrap(), found);
+        let session = open(&disk).unwrap().session().unwrap();
+        let kept = session.sequence();
+        assert!(kept < 15 && (kept + 2) * used as u64 / 15 > from as u64, "{kept} kept before {from}");
+        assert_eq!(session.get(b"n").unwrap(), (kept > 0).then(|| data(kept)));
+        set(&session, "n", data("later")).unwrap();
+    }
+}
+
+#[test]
+fn a_log_that_is_zeroed_under_a_process_takes_no_more_commits() {
+    let (disk, log, used) = fifteen_commits();
+    let store = open(&disk).unwrap();
+    write_over(&disk, &log, &[0; 200], used - 200);
+    assert!(matches!(set(&store.session().unwrap(), "n", data(16)), Err(Error::Corrupt { .. })));
+    assert!(matches!(store.check_log(), Err(Error::Corrupt { .. })));
+}
+
+#[test]
+fn any_older_head_leads_to_the_newest_log() {
+    let (disk, store) = new_store();
+    let mut heads = Vec::new();
+    for step in 1..=STEPS {
+        heads.push(disk.read(Path::new(HEAD), u64::MAX).unwrap());
+        run_step(&store, step).unwrap();
+        for (head, forgets) in heads.iter().flat_map(|head| [(head, false), (head, true)]) {
+            let disk = disk.copy();
+            write_over(&disk, HEAD, head, 0);
+            if forgets {
+                disk.remove(Path::new(ACKNOWLEDGED)).unwrap();
+            }
+            assert_eq!(steps_held(&open(&disk).unwrap()), step);
+        }
+    }
+    heads.dedup();
+    assert!(heads.len() > 2);
+}
+
+#[test]
+fn an_old_head_does_not_hide_that_the_newest_log_is_gone() {
+    let (disk, store) = new_store();
+    set(&store.session().unwrap(), "n", data(1)).unwrap();
+    let (old, _keeps_the_log) = (disk.read(Path::new(HEAD), u64::MAX).unwrap(), store.session().unwrap());
+    store.collect().unwrap();
+    set(&store.session().unwrap(), "n", data(2)).unwrap();
+    let disk = disk.copy();
+    write_over(&disk, HEAD, &old, 0);
+    disk.remove(&segments(&disk).pop().unwrap()).unwrap();
+    assert!(matches!(open(&disk), Err(Error::NeedsRecovery { .. })));
+    assert!(recover(&disk).unwrap().lost_commits);
+    assert_eq!(open(&disk).unwrap().session().unwrap().get(b"n").unwrap(), Some(data(1)));
+}
+
+#[test]
+fn a_store_without_its_head_is_left_alone_and_comes_back_whole() {
+    for steps in 0..=STEPS {
+        let (disk, store) = new_store();
+        (1..=steps).for_each(|step| run_step(&store, step).unwrap());
+        assert!(matches!(recover(&disk), Err(Error::InUse(_))));
+        drop(store);
+        assert_eq!(recover(&disk).unwrap(), Recovered::default());
+        disk.remove(Path::new(HEAD)).unwrap();
+        if steps % 2 == 0 {
+            disk.remove(Path::new(ACKNOWLEDGED)).unwrap();
+        }
+        let before = disk.operations();
+        assert!(matches!(open(&disk), Err(Error::NeedsRecovery { .. })));
+        let created = Store::create(Arc::new(disk.clone()), Path::new(DIR));
+        assert!(matches!(created, Err(Error::NeedsRecovery { .. })));
+        assert_eq!(disk.operations(), before);
+        assert_eq!(recover(&disk).unwrap(), Recovered { rebuilt_head: true, ..Recovered::default() });
+        assert_eq!(steps_held(&open(&disk).unwrap()), steps);
+    }
+}
+
+#[test]
+fn power_fails_at_every_operation_of_getting_back() {
+    let (disk, log, used) = fifteen_commits();
+    write_over(&disk, &log, &[0; 200], used - 200);
+    disk.open(Path::new(ACKNOWLEDGED), Access::Write).unwrap().sync().unwrap();
+    disk.remove(Path::new(HEAD)).and_then(|()| disk.sync_dir(Path::new(DIR))).unwrap();
+    let undisturbed = disk.copy();
+    recover(&undisturbed).unwrap();
+    let operations = undisturbed.operations() - disk.operations();
+    let expected = open(&undisturbed).unwrap().sequence().unwrap();
+    for (operation, seed) in (0..operations).flat_map(|at| (0..4).map(move |seed| (at, seed))) {
+        let disk = disk.copy();
+        disk.power_off_after(operation);
+        assert!(recover(&disk).is_err());
+        disk.crash(operation * 4 + seed);
+        if open(&disk).is_err() {
+            assert!(recover(&disk).unwrap().lost_commits);
+        }
+        assert_eq!(open(&disk).unwrap().sequence().unwrap(), expected);
+    }
+}

@@ -1,0 +1,111 @@
+//! Files are moved, removed or replaced under a process, on the real file system. It must not acknowledge a commit
+//! that the directory does not hold, or harm the store that is there now.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use larch_store::{Error, OsDisk, Result, Store};
+use larch_tree::Tree;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+fn open_in(dir: &Path) -> Result<Store> {
+    Store::open_with(Arc::new(OsDisk), &dir.join("store"), TINY)
+}
+
+/// A folder with `store`, which is open, and an older `backup` of it.
+fn store_and_backup() -> (TempDir, Store) {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::create_with(Arc::new(OsDisk), &dir.path().join("store"), TINY).unwrap();
+    save(&store, "head", &entries(0..300, 0)).unwrap();
+    store.back_up(&dir.path().join("backup")).unwrap();
+    save(&store, "head", &entries(0..3, 1)).unwrap();
+    (dir, store)
+}
+
+fn shell(dir: &TempDir, script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(dir).status().unwrap().success());
+}
+
+#[test]
+fn every_kind_of_write_is_refused() {
+    let writes: [fn(&Store) -> Result<()>; 4] = [
+        |store| set(&store.session()?, "small", data(1)),
+        |store| save(store, "large", &entries(0..2000, 2)).map(drop),
+        |store| store.collect().map(drop),
+        Store::check_in_place,
+    ];
+    let restores =
+        ["mv store aside; cp -a backup store", "rm -r store/*; cp -a backup/. store", "cp -a backup/. store"];
+    let removals =
+        ["mv store aside", "rm -r store/run", "rm store/run/*", "rm store/segments/*", "rm store/head"];
+    for (script, write) in
+        restores.iter().chain(&removals).flat_map(|script| writes.map(|write| (script, write)))
+    {
+        let (dir, store) = store_and_backup();
+        shell(&dir, script);
+        assert!(matches!(write(&store), Err(Error::Displaced(_))), "{script}");
+        assert!(matches!(store.session(), Err(Error::Displaced(_))), "{script}");
+        drop(store);
+        if restores.contains(script) {
+            let restored = open_in(dir.path()).unwrap();
+            assert_sound(&restored);
+            assert_eq!(load(&restored, "head").unwrap(), entries(0..300, 0));
+        }
+    }
+}
+
+#[test]
+fn deleting_the_lock_file_lets_nobody_past_a_lock() {
+    let (dir, store) = store_and_backup();
+    let guard = store.lock("branch").unwrap();
+    assert!(open_in(dir.path()).unwrap().try_lock("branch").unwrap().is_none());
+    fs::remove_dir_all(dir.path().join("store/run")).unwrap();
+    assert!(matches!(open_in(dir.path()), Err(Error::HeldByDisplaced(_))));
+    drop((guard, store));
+    assert_sound(&open_in(dir.path()).unwrap());
+}
+
+#[test]
+fn a_bulk_segment_that_is_removed_before_its_commit_is_missed() {
+    let (dir, store) = store_and_backup();
+    let session = store.session().unwrap();
+    let tree = write(&session, Tree::EMPTY, &entries(0..200, 2)).unwrap();
+    shell(&dir, "rm $(ls store/segments/*[13579] | tail -n 1)");
+    assert!(matches!(set(&session, "large", holding(tree)), Err(Error::Displaced(_))));
+}
+
+#[test]
+fn a_forked_child_holds_none_of_its_parents_locks() {
+    let (dir, _survivor) = store_and_backup();
+    let mut parent = Command::new(std::env::current_exe().unwrap())
+        .args(["--ignored", "--exact", "a_process_notices_that_its_files_are_gone::lock_fork_and_die"])
+        .env("STORE_TO_LOCK", dir.path())
+        .stdin(std::process::Stdio::piped())
+        .stdout(std::process::Stdio::null())
+        .spawn()
+        .unwrap();
+    let _keeps_the_child_alive = parent.stdin.take();
+    assert_eq!(parent.wait().unwrap().code(), Some(42));
+    assert!(open_in(dir.path()).unwrap().try_lock("branch").unwrap().is_some());
+}
+
+#[test]
+#[ignore = "run by the test above"]
+fn lock_fork_and_die() {
+    let Some(dir) = std::env::var_os("STORE_TO_LOCK") else { return };
+    let store = open_in(dir.as_ref()).unwrap();
+    let _guard = store.lock("branch").unwrap();
+    let (child_has_started, in_child) = std::io::pipe().unwrap();
+    // SAFETY: the child only closes a pipe, waits for the end of its input and exits.
+    unsafe {
+        let is_child = libc::fork() == 0;
+        drop(in_child);
+        let input = if is_child { 0 } else { std::os::fd::AsRawFd::as_raw_fd(&child_has_started) };
+        libc::read(input, [0_u8].as_mut_ptr().cast(), 1);
+        libc::_exit(42);
+    }
+}
