@@ -46,7 +46,7 @@ impl Store {
         directory.remove(ACKNOWLEDGED)?;
         directory.sync_root()?;
         let finish = || {
-            Reserve { directory: directory.clone(), options }.provide_for(0)?;
+            Reserve::new(&directory, options).provide_for(0)?;
             let (number, catalog) = fill(&directory)?;
             create_first(&directory, &options, number, &catalog)?;
             let store = Store::open_with(directory.disk.clone(), &directory.root, options)?;

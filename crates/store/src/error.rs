@@ -110,7 +110,7 @@ impl Error {
 
     /// Whether the disk could not read or write a sector. What was stored there is damage too.
     pub fn is_failing_disk(&self) -> bool {
-        matches!(self, Error::Io(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()))
+        matches!(self, Error::Io(error) if is_bad_sector(error))
     }
 
     /// The same failure, met after a commit's frame may have been written whole.
@@ -121,6 +121,11 @@ impl Error {
             other => io::Error::other(other),
         })
     }
+}
+
+/// Whether a read or a write failed with `EIO`.
+pub fn is_bad_sector(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
 }
 
 /// Turns damage into `None`, and keeps every other error.

@@ -48,7 +48,7 @@ mod walk;
 
 pub use collect::Collected;
 pub use disk::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, SharedWords};
-pub use error::{Error, Result};
+pub use error::{Error, Result, is_bad_sector};
 pub use log::Recovered;
 pub use options::Options;
 pub use processes::Guard;

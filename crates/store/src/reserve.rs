@@ -1,9 +1,11 @@
 //! Room that is set aside, so that a full disk can still be collected.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 
 use crate::directory::Directory;
-use crate::{Access, DiskFile, Error, Lock, Options, Result};
+use crate::{Access, DiskFile, Error, Lock, Options, Result, Store};
 
 pub(crate) const RESERVE: &str = "reserve";
 /// A page of shared memory.
@@ -13,18 +15,43 @@ const OPENING_BYTES: u32 = 4096;
 pub(crate) struct Reserve {
     pub directory: Directory,
     pub options: Options,
+    /// While there are any, this process does not top the reserve up.
+    borrowers: Arc<AtomicUsize>,
+}
+
+impl Store {
+    /// Runs `job` with most of the room that is set aside for collection. It is for work that must be done
+    /// on a full disk, and that takes little room for good. What `job` leaves is set aside again.
+    pub fn with_reserve<T, E: From<Error>>(&self, job: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+        let reserve = &self.core.log.reserve;
+        let file = reserve.directory.open(RESERVE, Access::Create)?;
+        let _released = Released::down_to(file, reserve.least() / 4)?;
+        reserve.borrowers.fetch_add(1, SeqCst);
+        let outcome = job();
+        reserve.borrowers.fetch_sub(1, SeqCst);
+        outcome
+    }
 }
 
 impl Reserve {
+    pub fn new(directory: &Directory, options: Options) -> Reserve {
+        Reserve { directory: directory.clone(), options, borrowers: Arc::default() }
+    }
+
     /// Makes the reserve fit for `added` more bytes of data. Writers call this before they take room,
     /// so that they, and not the collector, are the ones who find the disk full.
     pub fn provide_for(&self, added: u32) -> Result<()> {
+        if self.borrowers.load(SeqCst) > 0 {
+            return Ok(());
+        }
         let file = self.directory.open(RESERVE, Access::Create)?;
         let least = self.least();
         // The live part of a segment that is worth rewriting.
         let most = least + u64::from(self.options.segment_bytes / 4 * 3);
         let size = file.size()?;
-        let wanted = (size + u64::from(added / 4)).clamp(least, most);
+        // In a small store, one segment may hold all the garbage and all the data.
+        let is_small = size < least + u64::from(self.options.log_bytes / 2);
+        let wanted = (size + u64::from(added / if is_small { 2 } else { 4 })).clamp(least, most);
         if size < wanted {
             if !file.try_lock(Lock::Shared)? {
                 return Err(Error::Full);
@@ -60,9 +87,7 @@ impl Reserve {
     pub fn release(&self) -> Result<Released> {
         let file = self.directory.open(RESERVE, Access::Create)?;
         file.lock(Lock::Exclusive)?;
-        let size = file.size()?;
-        file.set_len(0)?;
-        Ok(Released { file, size })
+        Released::down_to(file, 0)
     }
 }
 
@@ -71,9 +96,17 @@ pub(crate) struct Released {
     size: u64,
 }
 
+impl Released {
+    fn down_to(file: Arc<dyn DiskFile>, kept: u64) -> Result<Released> {
+        let size = file.size()?;
+        file.set_len(kept.min(size))?;
+        Ok(Released { file, size })
+    }
+}
+
 impl Drop for Released {
     fn drop(&mut self) {
-        // If there is still no room, the next writer tries again and reports it.
-        let _ = self.file.allocate(self.size);
+        // Whatever room is left, before another program takes it. The next writer reports any that is lacking.
+        let _ = (1..=8).rev().find(|eighths| self.file.allocate(self.size * eighths / 8).is_ok());
     }
 }

@@ -56,8 +56,10 @@ impl Store {
         collected.live_nodes = marks.0.values().map(|ordinals| ordinals.count() as u64).sum();
         let missing = marks.0.keys().filter(|id| !segments.contains(id) && !roots.keeps_whole(**id));
         collected.damaged_segments += missing.count() as u64;
-        room.run(|| crate::usage::record_baseline(&core.log.directory))?;
-        Ok(collected)
+        match room.run(|| crate::usage::record_baseline(&core.log.directory)) {
+            Ok(()) | Err(Error::Full) => Ok(collected),
+            Err(error) => Err(error),
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use crate::load::read_spans;
 use crate::segment::{Entry, Rewrite, Segment, SegmentId, footer_bytes};
 use crate::store::Core;
 use crate::walk::{Marks, Ordinals};
-use crate::{OnProgress, Progress, Result, Stage};
+use crate::{Error, OnProgress, Progress, Result, Stage};
 
 /// A collection leaves at most one dead byte for so many live ones.
 const LIVE_PER_DEAD: u64 = 8;
@@ -53,7 +53,12 @@ pub(super) fn sweep(
     for Plan { id, live, kept, freed, .. } in sparse {
         on_progress.inspect(|tell| tell(progress));
         progress.done += kept;
-        if unless_damaged(room.run(|| copy_live(core, directory, id, live)))?.is_some() {
+        let copied = match room.run(|| copy_live(core, directory, id, live)) {
+            // What has been freed so far stands, and no later copy is smaller.
+            Err(Error::Full) => break,
+            copied => unless_damaged(copied)?,
+        };
+        if copied.is_some() {
             collected.freed_bytes += freed;
             collected.rewritten_segments += 1;
         } else {

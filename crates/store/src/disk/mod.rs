@@ -138,7 +138,7 @@ pub trait DiskFile: Send + Sync {
 
     /// Extends the file to `len` bytes that take up room on the disk.
     fn allocate(&self, len: u64) -> io::Result<()> {
-        self.set_len(len)
+        self.set_len(len.max(self.size()?))
     }
 
     /// How many names the file has.

@@ -149,11 +149,11 @@ impl Appender<'_> {
         if old >= needed {
             return Ok(old);
         }
-        self.log.reserve.provide_for(0)?;
         let step = options.log_step();
         // Zeros pay only if several syncs will fit in them. The one that grows the log waits for them, so they are few.
         let ahead = if unsynced < 2 * step { old.min(4 * step) } else { 0 };
         let generous = (old + ahead).max(needed).next_multiple_of(step);
+        self.log.reserve.provide_for(generous - old)?;
         match write_zeros(file, old, generous, step) {
             Err(Error::Full) if size()? >= needed => size(),
             outcome => outcome.map(|()| generous),

@@ -20,9 +20,7 @@ impl Log {
     pub fn open(mut directory: Directory, options: Options) -> Result<Log> {
         // Nothing is created in a directory that is not a store.
         read_head(&directory)?;
-        let file = match (Reserve { directory: directory.clone(), options })
-            .for_opening(|| LockFile::open(&directory))
-        {
+        let file = match Reserve::new(&directory, options).for_opening(|| LockFile::open(&directory)) {
             Err(Error::Io(error))
                 if matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
             {
@@ -32,8 +30,7 @@ impl Log {
             file => file?,
         };
         directory.anchor_at(file.id);
-        let (reserve, door) =
-            (Reserve { directory: directory.clone(), options }, PlainLock::new(&file, DOOR));
+        let (reserve, door) = (Reserve::new(&directory, options), PlainLock::new(&file, DOOR));
 
         let entering = door.lock()?;
         // A process claims its slot only once the shared words are right, so they are if any slot is held.

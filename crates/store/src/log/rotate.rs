@@ -43,7 +43,7 @@ impl Appender<'_> {
     pub fn rotate_if_full(&self) -> Result<()> {
         let options = &self.log.options;
         if self.log.tail.lock().is_full(options) {
-            self.log.reserve.provide_for(self.end().offset.min(options.log_bytes))?;
+            self.log.reserve.provide_for(0)?;
             self.rotate()?;
         }
         Ok(())

@@ -48,7 +48,7 @@ pub(crate) struct Bulk {
 
 impl Bulk {
     pub fn new(reserve: Reserve, shared: Arc<Shared>, pins: Arc<Pins>) -> Bulk {
-        let Reserve { directory, options } = reserve.clone();
+        let Reserve { directory, options, .. } = reserve.clone();
         Bulk {
             directory,
             shared,

@@ -1,6 +1,9 @@
 //! A full disk gives a clear error, loses nothing, and leaves a way out.
 
-use larch_store::Error;
+use std::path::Path;
+use std::sync::Arc;
+
+use larch_store::{Error, MemoryDisk, Store};
 
 use crate::support::*;
 
@@ -45,5 +48,18 @@ fn live_data_can_be_let_go() {
         assert!(store.collect().unwrap().freed_bytes > 30 << 10);
         assert_eq!(load(&store, "tag/1").unwrap(), entries(0..keys, 1));
         assert_sound(&store);
+    }
+}
+
+/// All its data and all its garbage are in the one log, which must be rewritten.
+#[test]
+fn a_store_of_a_few_megabytes() {
+    for (versions, least_freed) in [(1, 0), (3, 1 << 20), (4, 2 << 20)] {
+        let disk = MemoryDisk::new();
+        let store = Store::create(Arc::new(disk.clone()), Path::new(DIR)).unwrap();
+        (0..versions).for_each(|version| _ = save(&store, "head", &entries(0..6000, version)).unwrap());
+        disk.set_capacity(Some(disk.used_bytes()));
+        assert!(store.collect().unwrap().freed_bytes >= least_freed);
+        assert_eq!(load(&store, "head").unwrap(), entries(0..6000, versions - 1));
     }
 }

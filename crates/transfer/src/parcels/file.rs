@@ -2,9 +2,11 @@
 //! record can run ahead of the data after a crash.
 
 use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use larch_store::DiskFile;
+use larch_store::{Disk, DiskFile};
 use larch_tree::Hash;
 use roaring::RoaringBitmap;
 
@@ -16,9 +18,24 @@ pub struct ParcelFile {
     pub file: Box<dyn DiskFile>,
     pub parcel: Parcel,
     pub layout: Layout,
+    pub disk: Arc<dyn Disk>,
+    pub path: PathBuf,
 }
 
 impl ParcelFile {
+    /// Reads nothing from a bad sector, and removes the file. Writing the piece again might not cure it.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        match self.file.read_at(buffer, offset) {
+            Err(error) if larch_store::is_bad_sector(&error) => {
+                tracing::warn!(%error, "parcel {} cannot be read, and is dropped", self.parcel.id);
+                // Another reader may have removed it first.
+                let _ = self.disk.remove(&self.path);
+                Ok(0)
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Whether `bytes` are what the file's manifest says that the piece is.
     pub fn matches(&self, piece: u32, bytes: &[u8]) -> io::Result<bool> {
         if bytes.len() != self.layout.place(piece).1 {
@@ -28,7 +45,7 @@ impl ParcelFile {
             return Ok(parcel_id(self.parcel.bytes, bytes) == self.parcel.id);
         };
         let mut expected = [0; HASH];
-        self.file.read_at(&mut expected, offset)?;
+        self.read_at(&mut expected, offset)?;
         Ok(Hash::of(bytes).0 == expected)
     }
 
@@ -36,7 +53,7 @@ impl ParcelFile {
     pub fn read(&self, piece: u32) -> io::Result<Option<Bytes>> {
         let (offset, len) = self.layout.place(piece);
         let mut bytes = vec![0; len];
-        let sound = self.file.read_at(&mut bytes, offset)? == len && self.matches(piece, &bytes)?;
+        let sound = self.read_at(&mut bytes, offset)? == len && self.matches(piece, &bytes)?;
         Ok(sound.then(|| bytes.into()))
     }
 

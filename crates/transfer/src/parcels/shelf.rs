@@ -82,6 +82,17 @@ impl Shelf {
         Ok(Blocks::new(self.clone(), file, bytes))
     }
 
+    /// Reads a whole parcel through, if it is here. Damage is set aside, as it is by any reader.
+    pub fn is_damaged(&self, parcel: Parcel) -> Result<bool> {
+        let Some(file) = self.open_whole(parcel).map_err(Error::Shelf)? else { return Ok(false) };
+        for piece in file.layout.pieces() {
+            if self.read_held(&file, piece).map_err(Error::Shelf)?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Every parcel's id and the length of its file, partial ones included.
     pub fn list(&self) -> Result<Vec<(Hash, u64)>> {
         let mut found = std::collections::BTreeMap::new();
@@ -238,7 +249,13 @@ impl Shelf {
 
     fn open_file(&self, path: &Path, parcel: Parcel, access: Access) -> io::Result<ParcelFile> {
         let layout = Layout::of(parcel.bytes).map_err(io::Error::other)?;
-        Ok(ParcelFile { file: self.disk.open(path, access)?, parcel, layout })
+        Ok(ParcelFile {
+            file: self.disk.open(path, access)?,
+            parcel,
+            layout,
+            disk: self.disk.clone(),
+            path: path.into(),
+        })
     }
 
     fn whole_path(&self, id: Hash) -> PathBuf {

@@ -1,7 +1,7 @@
 //! Mends damaged nodes with a peer's copies.
 //!
 //! No replica has an index by hash, so a node is named by a key that lies below it. That finds it in any
-//! version that shares it, and the peer tries the versions that it keeps.
+//! version that shares it, and the peer tries the likeliest versions, and then all that it keeps.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -20,9 +20,11 @@ use crate::Result;
 const MENDED_AT_ONCE: usize = 2048;
 /// The most nodes in one request.
 const MAX_PATHS: usize = 32;
-/// A server searches the trees of this many records of each kind, and of no more kinds than this.
+/// A server first searches the trees of this many records of each kind, and of no more kinds than this.
 const RECORDS_OF_A_KIND: usize = 32;
 const MAX_KINDS: usize = 64;
+/// The rest are searched so many to a request, so that none holds the server for long.
+const RECORDS_IN_A_PAGE: usize = 1024;
 
 /// Mends those of the `damaged` nodes that `peer` has, and returns how many that was.
 ///
@@ -45,12 +47,30 @@ pub async fn repair(store: &Store, peer: &Caller, damaged: &[Damage]) -> Result<
 
 /// The nodes of `batch`, all in one tree, that the peer has.
 async fn ask(store: &Store, peer: &Caller, batch: Vec<Damage>) -> Result<Vec<(Damage, Bytes)>> {
-    let (session, root) = (store.session()?, batch[0].root.hash());
+    let (session, root, record) = (store.session()?, batch[0].root.hash(), batch[0].record.clone());
     // A node whose path cannot be read lies below other damage, or in a tree that has been collected since.
     let name = move |damage: Damage| Some((path_to(&session, &damage)?, damage));
     let (paths, batch): (Vec<_>, Vec<_>) = work(|| batch.into_iter().filter_map(name).unzip()).await;
-    let request = Request { root, keep: false, ask: Ask::Nodes(paths) };
-    let (nodes, _): (Vec<Option<Bytes>>, _) = wire::call(peer, &request).await?;
+    let request = |ask| Request { root, keep: false, ask };
+    let (mut nodes, _): (Vec<Option<Bytes>>, _) =
+        wire::call(peer, &request(Ask::Nodes(paths.clone()))).await?;
+    // A commit's record has the same name everywhere, so the search starts there. No peer has the catalog.
+    for (mut from, until) in [(record.clone(), None), (Bytes::new(), Some(&record))] {
+        while nodes.contains(&None) && !record.is_empty() && until.is_none_or(|until| from < *until) {
+            let paths = paths
+                .iter()
+                .zip(&nodes)
+                .filter(|(_, node)| node.is_none())
+                .map(|(path, _)| path.clone())
+                .collect();
+            let ((found, next), _): (Page, _) =
+                wire::call(peer, &request(Ask::Search { paths, from: from.clone() })).await?;
+            nodes.iter_mut().filter(|node| node.is_none()).zip(found).for_each(|(node, found)| *node = found);
+            let Some(next) = next else { break };
+            require(next > from, "a search does not move on")?;
+            from = next;
+        }
+    }
     let found = batch.into_iter().zip(nodes).filter_map(|(damage, node)| Some((damage, node?))).collect_vec();
     let are_true = found.iter().all(|(damage, node)| Hash::of(node) == damage.link.hash);
     require(are_true, "a node does not have the hash asked for").map(|()| found)
@@ -78,8 +98,7 @@ fn path_to(nodes: &dyn Nodes, damage: &Damage) -> Option<NodePath> {
 
 /// The server's half: the canonical bytes at each path, from `asked` or else from any likely tree.
 pub fn look_up(session: &Session, asked: Option<Tree>, paths: &[NodePath]) -> Result<Vec<Option<Bytes>>> {
-    let is_bounded = paths.len() <= MAX_PATHS && paths.iter().all(|path| path.key.len() <= MAX_KEY);
-    require(is_bounded, "a request asks for too much")?;
+    require_bounded(paths)?;
     let find = |tree: &Tree, path| follow(session, tree.root()?, path);
     let mut found = paths.iter().map(|path| find(asked.as_ref()?, path)).collect_vec();
     if found.contains(&None) {
@@ -89,6 +108,30 @@ pub fn look_up(session: &Session, asked: Option<Tree>, paths: &[NodePath]) -> Re
         }
     }
     Ok(found)
+}
+
+fn require_bounded(paths: &[NodePath]) -> Result<()> {
+    let is_bounded = paths.len() <= MAX_PATHS && paths.iter().all(|path| path.key.len() <= MAX_KEY);
+    require(is_bounded, "a request asks for too much")
+}
+
+/// What was found of each path, and the record at which to go on.
+type Page = (Vec<Option<Bytes>>, Option<Bytes>);
+
+/// The server's half of searching everything: one page of records, from the name `from` on.
+pub fn search(session: &Session, from: &[u8], paths: &[NodePath]) -> Result<Page> {
+    require_bounded(paths)?;
+    let (mut found, mut records) = (vec![None; paths.len()], session.scan_from(b"", from));
+    for record in records.by_ref().take(RECORDS_IN_A_PAGE) {
+        let roots = record?.1.trees.iter().filter_map(Tree::root).collect_vec();
+        for (path, found) in paths.iter().zip(&mut found).filter(|(_, found)| found.is_none()) {
+            *found = roots.iter().find_map(|root| follow(session, *root, path));
+        }
+        if !found.contains(&None) {
+            break;
+        }
+    }
+    Ok((found, records.next().transpose()?.map(|(name, _)| name)))
 }
 
 /// The trees of the first few records of each kind, a kind being a name up to its first slash. A depot has

@@ -87,6 +87,7 @@ impl Shared {
             Ask::Compare(ask) => wire::encode(&answer::compare(&session, pinned()?, ask)?),
             Ask::Part { rank, bytes } => wire::encode(&answer::part(&session, pinned()?, rank, bytes)?),
             Ask::Nodes(paths) => wire::encode(&repair::look_up(&session, tree, &paths)?),
+            Ask::Search { paths, from } => wire::encode(&repair::search(&session, &from, &paths)?),
         }
     }
 }

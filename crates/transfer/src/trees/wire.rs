@@ -37,6 +37,8 @@ pub enum Ask {
     Part { rank: u64, bytes: Range<u64> },
     /// Canonical bytes for each path, or nothing where the server lacks the node.
     Nodes(Vec<NodePath>),
+    /// As `Nodes`, from a page of all the server's records, with the name at which the next page starts.
+    Search { paths: Vec<NodePath>, from: Bytes },
 }
 
 /// Asks how some gaps differ at one level: 0 for entries, 1 for links to leaves, and so on.

@@ -54,3 +54,24 @@ async fn a_parcel_removed_while_it_is_fetched_starts_again() {
     fetch.await.unwrap();
     van.assert_holds(parcel);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_is_damage_too() {
+    for (offset, is_checked) in
+        [0, 500_000, MB as u64 + 100].into_iter().flat_map(|at| [(at, false), (at, true)])
+    {
+        let (depot, van) = (Replica::new("depot"), Replica::new("van"));
+        let (parcel, _) = (depot.put(MB, 1), van.put(MB, 1));
+        assert!(!van.shelf.is_damaged(parcel).unwrap());
+        van.disk.spoil(&Path::new("/parcels/whole").join(parcel.id.to_string()), offset).unwrap();
+        if is_checked {
+            assert!(van.shelf.is_damaged(parcel).unwrap());
+        } else {
+            assert!(matches!(van.shelf.blocks(parcel).unwrap().last(), Some(Err(Error::DamagedParcel(_)))));
+        }
+        assert!(!van.shelf.has(parcel));
+        van.dial_at(&depot, 2.0, 50).await;
+        van.swarm.fetch(parcel, "depot").await.unwrap();
+        van.assert_holds(parcel);
+    }
+}

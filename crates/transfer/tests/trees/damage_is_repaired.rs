@@ -1,4 +1,4 @@
-use larch_store::{Damage, Disk};
+use larch_store::{Batch, Damage, Disk, Record};
 use larch_transfer::{Error, repair};
 use larch_tree::{Kind::Value, Link, Nodes};
 use larch_workload::{Kind, Random};
@@ -85,4 +85,24 @@ async fn a_peer_without_the_node_or_with_a_false_one_mends_nothing() {
     });
     assert!(matches!(repair(&van.store, &liar, &damaged).await, Err(Error::Protocol(_))));
     assert_eq!(van.store.verify().unwrap().damaged, damaged);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_found_in_any_of_thousands_of_records() {
+    let sound = sound();
+    // The van's record is `head`, so one name lies before where the search starts, and one after.
+    for name in ["commit/2500", "tag/2500"] {
+        let (van, damaged) = damaged(&sound, &links(&sound)[40]);
+        let (peer, mut batch) = (sound.copy(), Batch::default());
+        let session = peer.store.session().unwrap();
+        session.scan(b"").for_each(|found| batch.remove(found.unwrap().0));
+        for (kind, number) in ["commit", "tag"].into_iter().flat_map(|kind| (0..3000).map(move |n| (kind, n)))
+        {
+            batch.set(format!("{kind}/{number:04}"), Record::default());
+        }
+        batch.set(name, Record { trees: vec![sound.head()], ..Record::default() });
+        session.commit(batch).unwrap();
+        assert_eq!(repair(&van.store, &peer.connect(Shape::default()), &damaged).await.unwrap(), 1);
+        van.assert_holds_the_same_as(&sound);
+    }
 }
