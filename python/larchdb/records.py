@@ -101,7 +101,11 @@ class Member(NamedTuple):
 
 
 class Synced(NamedTuple):
-    """What one sync did. `commits_waiting` are here but not yet in mainline."""
+    """What one sync did. `commits_waiting` are here but not yet in mainline.
+
+    `commits_stuck` are those of them that a depot was given and cannot merge until it gets work that they were
+    built on. `write_off_tags` keep mainlines from which a write-off took values.
+    """
 
     peer: str
     commits_gained: int
@@ -109,6 +113,8 @@ class Synced(NamedTuple):
     is_same_mainline: bool
     bytes_sent: int
     bytes_received: int
+    commits_stuck: int
+    write_off_tags: list[str]
 
 
 class Status(NamedTuple):

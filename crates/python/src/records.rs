@@ -116,9 +116,30 @@ impl Record for Member {
 
 impl Record for Synced {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        let Synced { peer, commits_gained, commits_waiting, is_same_mainline, traffic, .. } = self;
+        let Synced {
+            peer,
+            commits_gained,
+            commits_waiting,
+            commits_stuck,
+            write_off_tags,
+            is_same_mainline,
+            traffic,
+            ..
+        } = self;
         let (sent, received) = (traffic.sent, traffic.received);
-        record!(py, Synced(peer, commits_gained, commits_waiting, is_same_mainline, sent, received))
+        record!(
+            py,
+            Synced(
+                peer,
+                commits_gained,
+                commits_waiting,
+                is_same_mainline,
+                sent,
+                received,
+                commits_stuck,
+                write_off_tags
+            )
+        )
     }
 }
 

@@ -58,7 +58,7 @@ impl Replica {
         } else {
             self.seal_default_branch()?;
         }
-        let session = self.session()?;
+        let session = self.session_for_sending(|_| !matches!(scope, Scope::Whole))?;
         let Contents { commits, known, legs } = choose(&node, &session, scope)?;
 
         let mine = current(&session)?.mainline;

@@ -1,5 +1,7 @@
 //! The one way that a branch's head moves: under its lock, by compare-and-swap, in one durable batch.
 
+use std::collections::BTreeSet;
+
 use larch_store::{Batch, Guard, Session};
 
 use super::save_times::{SAVE_TIMES, SaveTimes};
@@ -11,8 +13,8 @@ use crate::{Error, Result};
 
 /// Changes to one head. Nothing is stored until [`finish`](HeadEdit::finish).
 pub struct HeadEdit<'a> {
-    replica: &'a Replica,
-    name: String,
+    pub(super) replica: &'a Replica,
+    pub(super) name: String,
     pub session: Session,
     pub head: BranchHead,
     pub batch: Batch,
@@ -56,7 +58,12 @@ impl<'a> HeadEdit<'a> {
         })
     }
 
-    fn is_home(&self) -> bool {
+    /// Every commit on the branch that its mainline lacks.
+    pub fn pending(&self) -> Result<BTreeSet<CommitId>> {
+        self.head.pending(&self.session, &self.fresh)
+    }
+
+    pub(super) fn is_home(&self) -> bool {
         self.name == self.replica.default_branch()
     }
 
@@ -89,11 +96,6 @@ impl<'a> HeadEdit<'a> {
         }
     }
 
-    /// Notes that `commit` holds the moves so far, so that undo can tell when mainline has them.
-    pub fn note_held(&mut self, commit: CommitId) -> Result<()> {
-        if self.is_home() { undo::note_held(self, &self.name.clone(), commit) } else { Ok(()) }
-    }
-
     /// Folds the saves into a commit, if there are any.
     pub fn seal(&mut self, message: &str) -> Result<Option<CommitId>> {
         self.head.has_saves().then(|| self.commit(message, Vec::new())).transpose()
@@ -122,7 +124,7 @@ impl<'a> HeadEdit<'a> {
         )?;
         let (held, is_shared) = (HeldCommit { arrived: now, ..held }, self.is_home());
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
-        self.note_held(held.id)?;
+        undo::note_held(self, held.id)?;
         self.fresh.push(held.clone());
         Ok(held.id)
     }
@@ -149,7 +151,7 @@ impl<'a> HeadEdit<'a> {
         self.seal("")?;
         self.head = self.head.joined(&self.session, &self.fresh, mainline, tips)?;
         if self.is_home() && !tips.is_empty() {
-            for id in self.head.pending(&self.session, &self.fresh)? {
+            for id in self.pending()? {
                 tables::INBOX.set(&mut self.batch, &id, &());
             }
         }

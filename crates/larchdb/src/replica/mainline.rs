@@ -20,6 +20,8 @@ pub const LARGEST_STEP: u64 = 4_000_000;
 /// Every later commit is higher than one that was written off, so a false height could use them all up.
 const LONGEST_LOST_CHAIN: u32 = 1 << 20;
 
+const WRITE_OFF_TAG: &str = "before-write-off-";
+
 /// What [`Replica::integrate`] did.
 #[derive(Clone, Debug)]
 pub struct Integrated {
@@ -178,12 +180,27 @@ impl Replica {
         let old = current(session)?.mainline.ledger;
         Order::read(session)?.record(session, batch, old, std::slice::from_ref(new))?;
         // A commit that was given up for lost goes round again if it is here after all.
-        for id in old.difference(session, new.mainline.ledger)?.written_off {
+        let (old, mut lost) = (current(session)?.mainline, None);
+        for id in old.ledger.difference(session, new.mainline.ledger)?.written_off {
             if tables::COMMITS.has(session, &id)? {
                 tables::INBOX.set(batch, &id, &());
+            } else {
+                lost = Some(id);
             }
         }
+        // If it is not, the old mainline may be the last place that has its values.
+        if let Some(id) = lost {
+            let tag = format!("{WRITE_OFF_TAG}{}", id.short());
+            tracing::warn!(tag, "a write-off takes values from mainline, so the version before it is tagged");
+            tables::TAGS.set(batch, &tag, &BranchHead::at(old));
+        }
         Ok(())
+    }
+
+    /// The tags that keep mainlines from which a write-off took values.
+    pub(crate) fn write_off_tags(&self) -> Result<Vec<String>> {
+        let session = self.session()?;
+        tables::TAGS.starting_with(&session, WRITE_OFF_TAG.as_bytes()).map(|item| Ok(item?.0)).collect()
     }
 
     /// Merges mainline into the default branch.

@@ -49,15 +49,7 @@ impl Branch {
         }
         let mainline =
             base_for(&session, &candidates, &tips)?.ok_or_else(|| Error::MainlineBehind(revision.into()))?;
-        let before = edit.head.working;
-        edit.join(mainline, &tips)?;
-        edit.note_move(before, edit.head.working);
-        if before != edit.head.working {
-            let newest_on_mainline = mainline.ledger.commits(&session, &[]).next_back().transpose()?;
-            if let Some(commit) = tips.last().copied().or(newest_on_mainline.map(|(id, _)| id)) {
-                edit.note_held(commit)?;
-            }
-        }
+        edit.merge(mainline, &tips)?;
         let merged = edit.finish()?;
 
         if self.name != names::MAIN {

@@ -42,7 +42,7 @@ pub use mainline::Integrated;
 pub(crate) use mainline::{LARGEST_STEP, NEXT, current, first_step, next_step};
 pub use members::Member;
 pub(crate) use migration::migrated;
-pub(crate) use retention::{BYTES_PER_EDIT, MIRRORED, days};
+pub(crate) use retention::{BYTES_PER_EDIT, KEYS_PER_KEPT_EDIT, MIRRORED, days};
 pub(crate) use revision::{base_for, retained};
 pub(crate) use settings::Policy;
 pub use settings::Settings;

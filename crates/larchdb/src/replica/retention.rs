@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use larch_store::{Batch, Collected, OnProgress, Usage};
+use larch_trust::Role;
 
 use super::{NEXT, Replica, Settings, commit_if_any, current, held, undo};
 use crate::history::{HeldCommit, KeptLedger, Mainline, Retained, Table, tables};
@@ -21,8 +22,10 @@ const SMALL_VAN: u64 = 64 << 20;
 const SMALL_DEPOT: u64 = 1 << 30;
 /// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
 const MOST_VAN_MAINLINES: usize = 64;
-/// A van keeps one edit of its own for so many keys. With its old value, that is a thirtieth of the data.
-const KEYS_PER_OWN_EDIT: u64 = 64;
+/// A van keeps one edit, of its own or a depot's, for so many keys. With its old value, that is a thirtieth of the data.
+pub const KEYS_PER_KEPT_EDIT: u64 = 64;
+/// And no more commits than this, which is over a month for a crew that is linked all day.
+const MOST_KEPT_COMMITS: usize = 20_000;
 /// A depot that has not published a step after this many seconds is not serving.
 const PUBLISHED_WITHIN: u64 = 3600;
 
@@ -58,12 +61,8 @@ impl Replica {
         let Settings { version_days, change_days } = settings;
         self.drop_mainlines(since(version_days), self.version_allowance(&usage))?;
         let is_tight = is_full || usage.free_bytes < usage.disk_bytes / 16;
-        undo::trim(
-            self,
-            since(if is_tight { 0 } else { change_days }),
-            since(version_days.min(change_days)),
-        )?;
-        self.drop_commits(since(change_days), usage.disk_bytes < SMALL_VAN)?;
+        undo::trim(self, change_days > 0 && !is_tight, since(version_days.min(change_days)))?;
+        self.drop_commits(change_days > 0, since(change_days), usage.disk_bytes < SMALL_VAN)?;
         crate::sync::drop_old_parcels(self, since(change_days), &usage)
     }
 
@@ -106,11 +105,13 @@ impl Replica {
         commit_if_any(&session, batch)
     }
 
-    fn drop_commits(&self, oldest: u64, is_small: bool) -> Result<()> {
+    /// A commit may be the last copy of a day's work, and any clock may be wrong. So room decides how many are
+    /// kept, and age only lengthens the stay of a deleted branch's commits, if they are from after `oldest`.
+    fn drop_commits(&self, keeps_any: bool, oldest: u64, is_small: bool) -> Result<()> {
         let _commits = self.lock_commits()?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let Mainline { ledger, version, .. } = current(&session)?.mainline;
-        let most_own_edits = if is_small { u64::MAX } else { version.contents.len() / KEYS_PER_OWN_EDIT };
+        let most_own_edits = if is_small { u64::MAX } else { version.contents.len() / KEYS_PER_KEPT_EDIT };
         let mirrored = MIRRORED.get(&session, &())?.map(|kept| kept.ledger).unwrap_or_default();
         let roster = self.roster(&session)?;
         // No depot will take what a van is carrying for a van that has since been revoked.
@@ -119,7 +120,7 @@ impl Replica {
                 && held.author() != self.name()
                 && roster.standing(&held.commit.certificate).is_err()
         };
-        let mut needed = BTreeSet::new();
+        let mut needed = BTreeSet::from_iter(undo::commits_of_earlier_heads(&session)?);
         for item in tables::BRANCHES.all(&session).chain(tables::TAGS.all(&session)) {
             needed.extend(item?.1.pending(&session, &[])?);
         }
@@ -140,16 +141,19 @@ impl Replica {
                 droppable.push((id, held));
             }
         }
-        let mut newer_own_edits = 0u64;
+        // The edits and the commits that are kept so far: of deleted branches, and of mainline.
+        let mut newer = [(0u64, 0); 2];
         // Highest first, so that a commit of a deleted branch keeps its ancestors for as long as it stays.
         for (id, held) in droppable.into_iter().rev() {
             let is_own = held.author() == self.name();
             let is_merged = ledger.lists(&session, id)?;
             let is_safe_elsewhere = !self.is_depot() && mirrored.has_merged(&session, id)?;
-            let is_expired =
-                held.arrived < oldest || !is_own || (is_merged && newer_own_edits > most_own_edits);
-            if is_own && is_merged {
-                newer_own_edits = newer_own_edits.saturating_add(held.commit.summary.edits);
+            let is_entrusted = is_own || held.commit.certificate.role() == Role::Depot;
+            let (edits, commits) = &mut newer[usize::from(is_merged)];
+            let has_room = keeps_any && *edits <= most_own_edits && *commits < MOST_KEPT_COMMITS;
+            let is_expired = !is_entrusted || !(has_room || !is_merged && held.arrived >= oldest);
+            if is_entrusted && !needed.contains(&id) {
+                (*edits, *commits) = (edits.saturating_add(held.commit.summary.edits), *commits + 1);
             }
             if !needed.contains(&id)
                 && is_expired

@@ -30,7 +30,7 @@ impl Policy {
 pub struct Settings {
     /// Days that earlier mainlines stay readable. The default is 2 on a van and 45 on a depot.
     pub version_days: u32,
-    /// Days that undo, deltas and a van's own changes are kept. The default is 45.
+    /// Days that deltas are kept. The default is 45, and 0 also gives up undo and a van's changes that depots have.
     pub change_days: u32,
 }
 

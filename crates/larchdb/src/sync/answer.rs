@@ -19,6 +19,10 @@ impl Node {
     pub(super) async fn answer(&self, peer: &Peer, request: Request) -> Result<Bytes> {
         Ok(match request {
             Request::Commit { id, whole } => encode(&self.package(peer, id, whole).await?),
+            Request::Safekeep { id, around } => {
+                let _turn = self.coders.turn(0, || false).await;
+                encode(&self.work(move |node| node.package_for_safekeeping(id, around)).await?)
+            }
             Request::Route { mut from } => {
                 from.truncate(MOST_ROUTE_STARTS);
                 encode(&self.route(from).await?)

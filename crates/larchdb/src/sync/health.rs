@@ -42,6 +42,8 @@ pub struct Health {
     pub damaged_nodes: usize,
     /// Whether the disk is full, or nearly.
     pub is_disk_full: bool,
+    /// Whether commits cannot merge, because they were built on others that no depot in reach has.
+    pub has_stuck_work: bool,
 }
 
 impl TaskFailures {
@@ -52,11 +54,15 @@ impl TaskFailures {
 }
 
 impl Health {
-    /// Those of `failing`, `damaged` and `disk_full` that apply. None means healthy.
+    /// Those of `failing`, `damaged`, `disk_full` and `waiting` that apply. None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
-        let all =
-            [("failing", is_failing), ("damaged", self.damaged_nodes > 0), ("disk_full", self.is_disk_full)];
+        let all = [
+            ("failing", is_failing),
+            ("damaged", self.damaged_nodes > 0),
+            ("disk_full", self.is_disk_full),
+            ("waiting", self.has_stuck_work),
+        ];
         all.into_iter().filter_map(|(name, applies)| applies.then_some(name)).collect()
     }
 }
@@ -88,12 +94,14 @@ impl Node {
     /// How this node is faring. It is cheap enough to ask often.
     pub fn health(&self) -> Result<Health> {
         let is_disk_full = self.lacks_room_for(0)?;
-        self.replica.session()?;
+        self.replica.store().check_in_place()?;
+        let has_stuck_work = self.has_stuck_work()?;
         let troubles = self.troubles.lock();
         Ok(Health {
             failures: troubles.by_task.values().cloned().collect(),
             damaged_nodes: troubles.damaged_nodes,
             is_disk_full,
+            has_stuck_work,
         })
     }
 }

@@ -10,6 +10,7 @@ use larch_trust::{Certificate, Fact, Refusal, Signature};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
 use crate::history::{Commit, CommitId, MainlineId};
@@ -101,6 +102,9 @@ pub enum Request {
     History { key: Bytes, after: Option<CommitId> },
     /// Answer: `Bytes`, a part of a write that is too large for such a page.
     Write { id: CommitId, key: Bytes, part: usize },
+    /// Answer: `Option<Package>`, if no other depot has this commit of the answerer's own. A patched change refers
+    /// to those mainlines.
+    Safekeep { id: CommitId, around: Option<Around> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,7 +146,8 @@ pub fn tell(caller: &Caller, notice: &Notice) {
 }
 
 pub async fn ask<T: DeserializeOwned>(caller: &Caller, request: &Request) -> Result<T> {
-    let channel = if matches!(request, Request::Commit { .. }) { COMMITS } else { CONTROL };
+    let channel =
+        if matches!(request, Request::Commit { .. } | Request::Safekeep { .. }) { COMMITS } else { CONTROL };
     let answer = caller.call(channel, encode(request)).await?;
     if channel == COMMITS && answer.len() > LARGEST_PACKAGE {
         return Err(Error::Malformed("answer: it is too large for a commit".into()));

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use itertools::Itertools;
 use tokio::time::{sleep, timeout};
 
 use super::Node;
@@ -33,14 +34,46 @@ impl Node {
     pub(super) async fn list_missing(&self) -> Result<()> {
         let mut before = BTreeSet::new();
         loop {
-            self.until(None, |view| (!before.is_empty() || !view.inbox.is_empty()).then_some(())).await;
+            self.until(None, |view| {
+                (!before.is_empty() || !view.inbox.is_empty() || *self.search.lock() != Search::default())
+                    .then_some(())
+            })
+            .await;
             sleep(LOOK_EVERY).await;
-            let (needed, view) = (self.needed().await?, self.view());
-            let missing = needed.into_iter().filter(|id| !view.inbox.contains_key(id)).collect();
-            let sought = before.intersection(&missing).copied().take(MOST_SOUGHT).collect();
-            self.set_search(Search { sought, ..Search::default() });
+            let missing = self.missing().await?;
+            before.extend(&self.search.lock().sought);
+            self.seek(&before & &missing);
             before = missing;
         }
+    }
+
+    /// The commits that the inbox waits for and lacks.
+    pub(super) async fn missing(&self) -> Result<BTreeSet<CommitId>> {
+        let (needed, view) = (self.needed().await?, self.view());
+        Ok(needed.into_iter().filter(|id| !view.inbox.contains_key(id)).collect())
+    }
+
+    pub(super) fn seek(&self, missing: BTreeSet<CommitId>) {
+        self.set_search(Search {
+            sought: missing.into_iter().take(MOST_SOUGHT).collect(),
+            ..Search::default()
+        });
+    }
+
+    /// Whether work waits for commits that depots are known to lack: any in a depot's inbox, or a van's own.
+    pub(super) fn has_stuck_work(&self) -> Result<bool> {
+        let (view, session) = (self.view(), self.replica.session()?);
+        let ledger = current(&session)?.mainline.ledger;
+        if self.replica.is_depot() {
+            let sought = self.search.lock().sought.clone();
+            let is_here = |id| Ok(ledger.lists(&session, id)? || tables::INBOX.has(&session, &id)?);
+            return sought.into_iter().map(is_here).process_results(|mut found| found.contains(&false));
+        }
+        if view.inbox_of(self.replica.name()).next().is_none() || !self.is_stranded(&view) {
+            return Ok(false);
+        }
+        let was_seen = |id| ledger.lists(&session, id);
+        self.sought_upstream().into_iter().map(was_seen).process_results(|mut seen| seen.contains(&true))
     }
 
     pub(super) async fn help_search(&self) -> Result<()> {

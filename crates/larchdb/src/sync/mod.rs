@@ -46,6 +46,7 @@ mod pulse;
 mod rejoin;
 mod repair;
 mod replay;
+mod safekeeping;
 pub(crate) mod sections;
 mod server;
 mod settle;

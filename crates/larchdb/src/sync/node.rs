@@ -160,6 +160,7 @@ impl Node {
         } else {
             tasks.push(self.retrying("seeking commits", || self.help_search()).boxed());
             tasks.push(self.retrying("seeking commits", || self.speak_up_if_stranded()).boxed());
+            tasks.push(self.retrying("fetching a commit", || self.keep_depots_commits()).boxed());
             tasks.push(self.retrying("following mainline", || self.follow()).boxed());
         }
         join_all(tasks).await;

@@ -19,7 +19,7 @@ use crate::Result;
 use crate::history::{
     Change, Commit, CommitId, Counts, HeldCommit, Mainline, State, Update, Version, tables,
 };
-use crate::replica::retained;
+use crate::replica::{current, retained};
 use crate::streams::batches;
 
 /// A parcel up to this size comes with its commit, which saves two round trips. A cut resends it whole.
@@ -34,9 +34,16 @@ impl Node {
         // Depots keep the mainlines that they have passed. A van is likely to have only the one that it reported.
         let their_mainline = peer.state().mainline();
         let passed = if peer.is_depot() { peer.state().commits() } else { 0 };
+        let is_sought = peer.state().sought.contains(&id);
         self.work(move |node| {
-            let session = node.replica.session()?;
+            let session = node.replica.session_for_sending(|it| *it == id)?;
             let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
+            // The merge that shared it may have been undone since it was offered.
+            let is_shared = tables::INBOX.has(&session, &id)?
+                || current(&session)?.mainline.ledger.lists(&session, id)?;
+            if !is_shared && !is_sought {
+                return Ok(None);
+            }
             let may_patch = !whole && (passed > held.ledger.len() || their_mainline == held.commit.mainline);
             let cargo = if held.commit.bulk {
                 Cargo::Trees(held.change.roots())
@@ -48,7 +55,7 @@ impl Node {
         .await
     }
 
-    fn cargo(&self, session: &Session, held: &HeldCommit, may_patch: bool) -> Result<Cargo> {
+    pub(super) fn cargo(&self, session: &Session, held: &HeldCommit, may_patch: bool) -> Result<Cargo> {
         let base = retained(session, held.commit.mainline)?.filter(|_| may_patch).map(|it| it.version);
         let is_usable = |packed: &Packed| {
             (if packed.is_patched { may_patch } else { base.is_none() }) && self.shelf.has(packed.parcel)
@@ -75,6 +82,10 @@ impl Node {
                 packed
             }
         };
+        self.cargo_of(parcel, is_patched)
+    }
+
+    pub(super) fn cargo_of(&self, parcel: Parcel, is_patched: bool) -> Result<Cargo> {
         if parcel.bytes > LARGEST_INLINE {
             return Ok(Cargo::Parcel { is_patched, parcel });
         }
@@ -169,13 +180,19 @@ fn sections_from<'a>(
 
 /// The entries of `tree`. One that `base` has too travels as its deletion, which costs only its rank. So a crew
 /// that overwrites a conflict does not send back its sides.
-fn selection(session: &Session, base: Tree, tree: Tree) -> Section<'_> {
+pub fn selection(session: &Session, base: Tree, tree: Tree) -> Section<'_> {
     let changes = tree.range(session, KeyRange::ALL).map(move |entry| {
         let (key, value) = entry?;
         let old = base.get(session, &key)?;
         Ok(Difference { new: (old.as_ref() != Some(&value)).then_some(value), key, old })
     });
     Section { base, changes: Box::new(changes) }
+}
+
+/// The tree whose [`selection`] from `base` is the next section.
+pub fn read_selection(reader: &mut Reader, session: &Session, base: Tree) -> Result<Tree> {
+    let entry = |Difference { key, old, new }| Edit { key, value: new.or(old) };
+    Ok(Tree::EMPTY.apply(session, reader.changes(session, base).map(|change| Ok(entry(change?))))?)
 }
 
 /// The change and the marks that `reader` holds, checked against `commit`.
@@ -203,8 +220,7 @@ pub fn unpack(
     add(&mut reader.changes(session, start).map_ok(update))?;
     let mut conflicted = Change::default();
     for (tree, base) in conflicted.trees_mut().zip(base.trees().into_iter().cycle()) {
-        let entry = |Difference { key, old, new }| Edit { key, value: new.or(old) };
-        *tree = Tree::EMPTY.apply(session, reader.changes(session, base).map(|change| Ok(entry(change?))))?;
+        *tree = read_selection(&mut reader, session, base)?;
     }
     add(&mut conflicted.updates(session))?;
     commit.check_change(change, counts, reader.apply(session, Tree::EMPTY)?)

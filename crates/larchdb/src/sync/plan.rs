@@ -82,7 +82,9 @@ impl Node {
         let ours = current(&sessions[0])?.mainline;
         let theirs = Ledger(self.fetch_tree(depot, roots[0], ours.ledger.0, &mut sessions).await?);
         let difference = self.work(move |_| ours.ledger.difference(&sessions[1], theirs)).await?;
-        let is_ahead = difference.lost.is_empty() && !difference.gained.is_empty();
+        // Merging never takes a commit out, so no step leads to a mainline that wrote off one of ours.
+        let is_ahead =
+            difference.lost.is_empty() && difference.written_off.is_empty() && !difference.gained.is_empty();
         let step = is_ahead.then(|| PlanStep {
             from: ours.id(),
             to: head.claim.to,

@@ -14,6 +14,7 @@ use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::packing::unpack;
 use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
+use super::safekeeping::Around;
 use super::sections::Reader;
 use super::{Event, Node};
 use crate::history::{Change, Commit, CommitId, HeldCommit, Inbox, Ledger, Version, tables};
@@ -22,6 +23,15 @@ use crate::{Error, Result};
 
 /// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
 const AT_ONCE: usize = 192;
+
+/// How to ask for a commit's change.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Form {
+    /// Against the mainline that it was made on, if the peer sees fit.
+    Patched,
+    Whole,
+    ForSafekeeping(Option<Around>),
+}
 
 impl Node {
     pub(super) async fn keep_pulling(&self, peer: &Peer) -> Infallible {
@@ -93,10 +103,10 @@ impl Node {
             return Ok(());
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
-        let mut whole = false;
-        while !self.fetch_commit(peer, id, whole).await? {
+        let mut form = Form::Patched;
+        while !self.fetch_commit(peer, id, form).await? {
             tracing::debug!(?id, "a commit's base is not here, so it is fetched whole");
-            if std::mem::replace(&mut whole, true) {
+            if std::mem::replace(&mut form, Form::Whole) == Form::Whole {
                 return Err(Error::Malformed(
                     "answer: it is patched, though a whole change was asked for".into(),
                 ));
@@ -122,8 +132,12 @@ impl Node {
     }
 
     /// False if the change came patched against a mainline that is not here.
-    async fn fetch_commit(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<bool> {
-        let package: Option<Package> = ask(&peer.caller, &Request::Commit { id, whole }).await?;
+    pub(super) async fn fetch_commit(&self, peer: &Peer, id: CommitId, form: Form) -> Result<bool> {
+        let (request, around) = match form {
+            Form::ForSafekeeping(around) => (Request::Safekeep { id, around }, around),
+            form => (Request::Commit { id, whole: form == Form::Whole }, None),
+        };
+        let package: Option<Package> = ask(&peer.caller, &request).await?;
         let Package { commit, signature, cargo } = package.ok_or(Error::MissingChange(id))?;
         if commit.id() != id {
             return Err(Error::Malformed(format!("answer: it is not commit {}", id.short())));
@@ -176,7 +190,7 @@ impl Node {
                 return Err(Error::Malformed(format!("commit {}: its trees do not match it", id.short())));
             }
             Cargo::Blocks { is_patched, .. } | Cargo::Parcel { is_patched, .. }
-                if is_patched && retained(&session, held.commit.mainline)?.is_none() =>
+                if is_patched && around.is_none() && retained(&session, held.commit.mainline)?.is_none() =>
             {
                 return Ok(false);
             }
@@ -196,6 +210,10 @@ impl Node {
             let base = retained(&session, held.commit.mainline)?.filter(|_| is_patched).unwrap_or_default();
             let keeper = sessions.last().unwrap_or(&session);
             let reader = Reader::new(node.shelf.blocks(parcel)?);
+            if let Some(around) = around.filter(|_| is_patched) {
+                (held.change, held.marks) = node.code(|| around.unpack(reader, keeper, &held.commit))?;
+                return keep(keeper, &held, None).map(|()| true);
+            }
             (held.change, held.marks) = node.code(|| unpack(reader, keeper, base.version, &held.commit))?;
             keep(keeper, &held, Some(Packed { is_patched, parcel, made: held.arrived })).map(|()| true)
         })

@@ -25,6 +25,11 @@ pub struct Synced {
     pub commits_gained: u64,
     /// Commits here that are not in it yet.
     pub commits_waiting: usize,
+    /// How many of those the peer, a depot, was given and could not merge. They were built on commits that it
+    /// lacks, and wait there until some replica brings those. The sync has not finished its job while there are any.
+    pub commits_stuck: usize,
+    /// Tags that keep a mainline from before a write-off, which took values from it that are nowhere else.
+    pub write_off_tags: Vec<String>,
     /// Whether the peer ended on the same mainline. If not, depots have yet to merge the two.
     pub is_same_mainline: bool,
     /// Bytes on the link.
@@ -59,6 +64,7 @@ impl Node {
         if has_branch {
             self.write(|node| node.update_branch(true)).await?;
         }
+        let mut offered = self.view();
         self.round(peer, follows).await?;
         let is_settled = peer.state().mainline() == self.view().mainline && self.view().inbox.is_empty();
         if follows && peer.is_depot() && !is_settled {
@@ -68,6 +74,7 @@ impl Node {
         if has_branch {
             self.write(|node| node.update_branch(true)).await?;
             if follows && self.speak_up_now().await? {
+                offered = self.view();
                 self.round(peer, follows).await?;
                 self.write(|node| node.update_branch(true)).await?;
             }
@@ -77,6 +84,12 @@ impl Node {
         if let Some(head) = unvouched {
             self.write(move |node| node.adopt_head(&head)).await?;
         }
+        let has_depot_merged = has_branch && peer.is_depot();
+        if has_depot_merged && follows {
+            self.take_for_safekeeping(&[peer]).await?;
+        }
+        let commits_stuck = if has_depot_merged { self.count_stuck(&offered).await? } else { 0 };
+        let write_off_tags = self.work(|node| node.replica.write_off_tags()).await?;
         let view = self.view();
         // The peer notes how this replica stood at parting.
         peer.told.lock().is_parting = true;
@@ -86,9 +99,27 @@ impl Node {
             mainline: view.mainline,
             commits_gained: view.commits - commits_before,
             commits_waiting: view.inbox.len(),
+            commits_stuck,
+            write_off_tags,
             is_same_mainline: peer.state().mainline() == view.mainline,
             traffic: peer.caller.traffic(),
         })
+    }
+
+    /// A van's own commits that were `offered` and have not come back in mainline. A depot can tell for itself.
+    async fn count_stuck(&self, offered: &View) -> Result<usize> {
+        if !self.replica.is_depot() {
+            let view = self.view();
+            return Ok(offered
+                .inbox_of(self.replica.name())
+                .filter(|id| view.inbox.contains_key(id))
+                .count());
+        }
+        self.work(|node| {
+            let session = node.replica.session()?;
+            Ok(Inbox::read(&session, current(&session)?.mainline.ledger)?.waiting.len())
+        })
+        .await
     }
 
     async fn round(&self, peer: &Peer, follows: bool) -> Result<()> {
@@ -164,6 +195,9 @@ impl Node {
             })
             .await?;
             self.write(|node| node.update_branch(true)).await?;
+            if self.view().inbox_of(peer.name()).next().is_some() && self.claims.lock().is_empty() {
+                self.seek(self.missing().await?);
+            }
         }
         Ok(Settled { news_sent: self.announce(peer, &self.view()) })
     }

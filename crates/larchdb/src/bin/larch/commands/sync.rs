@@ -11,6 +11,7 @@ use larchdb::{Invitation, Replica};
 
 use super::write::print_save;
 use crate::context::Context;
+use crate::exit::failure;
 use crate::exit::invalid;
 use crate::options::read_text;
 use crate::output::{Row, progress, show};
@@ -51,15 +52,25 @@ pub struct Exchange {
 
 pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()> {
     let replica = context.replica()?;
-    let Synced { peer, mainline, commits_gained, commits_waiting, is_same_mainline, traffic } =
-        replica.sync_observed(&address, showing_progress("Syncing"))?;
+    let Synced {
+        peer,
+        mainline,
+        commits_gained,
+        commits_waiting,
+        commits_stuck,
+        write_off_tags,
+        is_same_mainline,
+        traffic,
+    } = replica.sync_observed(&address, showing_progress("Syncing"))?;
     let row =
         Row::new().with("peer", &peer).text("mainline", mainline).with("same_mainline", is_same_mainline);
     let row = row.with("commits_gained", commits_gained).with("commits_waiting", commits_waiting);
+    let row = row.with("commits_stuck", commits_stuck).texts("write_off_tags", &write_off_tags);
     let row = row.with("sent", traffic.sent).with("received", traffic.received);
     let (sent, received) = (DecimalBytes(traffic.sent), DecimalBytes(traffic.received));
     let gained = show::count(commits_gained, "commit");
-    let done = format!("Synced with {peer}: {sent} sent, {received} received, {gained} new in mainline");
+    let outcome = if commits_stuck == 0 { "Synced" } else { "Only partly synced" };
+    let done = format!("{outcome} with {peer}: {sent} sent, {received} received, {gained} new in mainline");
     let branch = replica.default_branch();
     print_save(context, &done, row, branch, &replica.snapshot(branch)?)?;
     let current = context.branch_name()?;
@@ -67,6 +78,22 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
         context
             .out
             .note(format_args!("a sync sends only {branch}; merge {current} into it to share that work"));
+    }
+    for tag in write_off_tags {
+        context.out.note(format_args!(
+            "a write-off took values from mainline. `larch diff main {tag}` lists them among other changes; \
+             save any that you need again, then delete that tag"
+        ));
+    }
+    if commits_stuck > 0 {
+        return Err(failure(
+            larchdb::ErrorKind::Peer,
+            format!(
+                "{} cannot merge yet: {peer} lacks earlier work that this was built on. Nothing is lost, and it merges \
+             when a replica with that work syncs; `larch status` on {peer} names what is missing",
+                show::count(commits_stuck as u64, "commit")
+            ),
+        ));
     }
     if commits_waiting > 0 && !context.out.json {
         let waiting = show::count(commits_waiting as u64, "commit");

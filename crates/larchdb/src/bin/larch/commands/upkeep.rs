@@ -28,6 +28,11 @@ pub fn integrate(context: &mut Context, Integrate { write_off }: Integrate) -> R
             replica.write_off(&write_off)
         }
     })?;
+    if !write_off.is_empty() {
+        context.out.note(format_args!(
+            "vans that have the lost values will keep them under a tag before-write-off-…, and say so when they sync"
+        ));
+    }
     let done = format!("Merged {}", show::count(commits as u64, "commit"));
     print_save(context, &done, Row::new().with("merged", commits), "main", &main)
 }
@@ -37,7 +42,7 @@ pub struct Settings {
     /// Days that earlier mainlines stay readable
     #[arg(long, value_name = "DAYS")]
     version_days: Option<u32>,
-    /// Days that undo, deltas and a van's own changes are kept
+    /// Days that deltas are kept. 0 also gives up undo, and a van's changes that depots have
     #[arg(long, value_name = "DAYS")]
     change_days: Option<u32>,
     /// On a depot, for the whole fleet: merge edits to different fields of a JSON object with no conflict

@@ -1,0 +1,63 @@
+//! Moves of format 1, which recorded a merge just like a save.
+
+use itertools::Itertools;
+
+use crate::history::{Change, CommitId, State, Update, held};
+use crate::replica::HeadEdit;
+use crate::streams::batches;
+use crate::{Error, Result};
+
+/// Fails if the move may have been a merge: the head from before it is not known, and saving the old values
+/// would erase the merged work. A move is a save if it brought no value that a merge could have brought.
+pub(super) fn require_save(
+    edit: &HeadEdit,
+    branch: &str,
+    change: Change,
+    holder: Option<CommitId>,
+) -> Result<()> {
+    let (session, mainline) = (&edit.session, edit.head.mainline);
+    let refusal = || {
+        Error::Invalid(format!(
+            "the last change on {branch} is from Larch 0.1 and may be a merge, which undo cannot take back \
+             safely; revert the commits that it brought"
+        ))
+    };
+    let pending: Vec<_> = edit.pending()?.into_iter().map(|id| held(session, id)).try_collect()?;
+    let (own, merged): (Vec<_>, Vec<_>) = pending
+        .iter()
+        .partition(|held| held.commit.summary.branch == branch && held.author() == edit.replica.name());
+    if merged.iter().any(|held| Some(held.id) == holder) {
+        return Err(refusal());
+    }
+    for batch in batches(change.updates(session), Update::weight) {
+        let batch = batch?;
+        let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
+        let brought = |update: &Update, state: &State| {
+            state
+                .sides(None)
+                .iter()
+                .any(|side| update.new.holds(&side.value) && !update.old.holds(&side.value))
+        };
+        let mut is_suspect = false;
+        for held in &merged {
+            for (ours, theirs) in batch.iter().zip(held.change.updates_of(session, &keys)?) {
+                is_suspect |= theirs?.is_some_and(|it| held.commit.merges_fields || brought(ours, &it.new));
+            }
+        }
+        // On the default branch a merge of mainline has a holder, and undo stops there.
+        if !edit.is_home() {
+            for (ours, theirs) in batch.iter().zip(mainline.version.states(session, &keys)?) {
+                is_suspect |= brought(ours, &theirs?);
+            }
+            // Fields may have merged into a value that neither side wrote.
+            for held in own.iter().filter(|held| held.commit.merges_fields && held.ledger != mainline.ledger)
+            {
+                is_suspect |= held.change.touches(session, &keys)?.contains(&true);
+            }
+        }
+        if is_suspect {
+            return Err(refusal());
+        }
+    }
+    Ok(())
+}

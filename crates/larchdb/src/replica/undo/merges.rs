@@ -1,0 +1,168 @@
+//! Undoing a merge, by going back to the head from before it.
+//!
+//! Writing the old values back would not do. The branch would still have seen the merged commits, so those
+//! writes would replace another crew's work on mainline, and merging it again would bring nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use super::{Form, Move, Place, append, clear, prefix, refusal};
+use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Stored, Table, Version, tables};
+use crate::replica::{HeadEdit, commit_if_any, current};
+use crate::{Error, Replica, Result};
+
+/// A merge can be undone only while it has a record here. Sending its commits removes that.
+const MERGES: Table<Place, Merge> = Table::new("undo-merge/");
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Merge {
+    time: u64,
+    #[serde(skip)]
+    mainline_before: Mainline,
+    #[serde(skip)]
+    version_before: Version,
+    tips_before: Vec<CommitId>,
+    after: Ancestry,
+    /// The commits that it brought beyond mainline.
+    gained: BTreeSet<CommitId>,
+    /// Those of them that only this merge has put on their way to mainline.
+    shared: Vec<CommitId>,
+}
+
+/// A head's mainline and tips.
+type Ancestry = (MainlineId, Vec<CommitId>);
+
+fn ancestry(head: &BranchHead) -> Ancestry {
+    (head.mainline.id(), head.tips.clone())
+}
+
+impl Merge {
+    fn head_before(&self) -> BranchHead {
+        let (tips, version) = (self.tips_before.clone(), self.version_before);
+        BranchHead { tips, sealed: version, working: version, ..BranchHead::at(self.mainline_before) }
+    }
+}
+
+impl Stored for Merge {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.mainline_before.trees_mut().chain(self.version_before.trees_mut()).collect()
+    }
+}
+
+impl HeadEdit<'_> {
+    /// [`join`](HeadEdit::join), as a move that can be undone.
+    pub fn merge(&mut self, mainline: Mainline, tips: &[CommitId]) -> Result<()> {
+        if mainline == self.head.mainline && tips.is_empty() {
+            return Ok(());
+        }
+        self.seal("")?;
+        let (before, pending_before) = (self.head.clone(), self.pending()?);
+        self.join(mainline, tips)?;
+        let gained = &self.pending()? - &pending_before;
+        let newest = match gained.last() {
+            Some(&newest) => Some(newest),
+            None => before.mainline.ledger.difference(&self.session, mainline.ledger)?.gained.pop(),
+        };
+        let Some(newest) = newest else { return Ok(()) };
+        let mut shared = Vec::new();
+        for id in gained.iter().filter(|_| self.is_home()) {
+            shared.extend((!tables::INBOX.has(&self.session, id)?).then_some(*id));
+        }
+        let (place, time) = ((self.name.clone(), self.head.moves), self.replica.now());
+        let merge = Merge {
+            time,
+            mainline_before: before.mainline,
+            version_before: before.sealed,
+            tips_before: before.tips,
+            after: ancestry(&self.head),
+            gained,
+            shared,
+        };
+        MERGES.set(&mut self.batch, &place, &merge);
+        append(&mut self.batch, &place, &Move { time, form: Form::Merge(newest), change: Change::default() });
+        self.head.moves += 1;
+        Ok(())
+    }
+}
+
+pub(super) fn undo(edit: &mut HeadEdit, place: &Place, newest: CommitId) -> Result<()> {
+    let refuse = |reason| Err(refusal(place, "merge", reason, newest));
+    let (session, mainline) = (edit.session.clone(), current(&edit.session)?.mainline);
+    if edit.is_home() && mainline.ledger.lists(&session, newest)? {
+        return refuse("is in mainline already");
+    }
+    let Some(merge) = MERGES.get(&session, place)? else {
+        return refuse("cannot be undone, since its commits may have been sent or the branch has moved on");
+    };
+    if merge.after != ancestry(&edit.head) || edit.head.has_saves() {
+        return refuse("cannot be undone, since the branch has committed or moved to another mainline");
+    }
+    let (before, moves) = (merge.head_before(), edit.head.moves);
+    // The default branch follows mainline, with or without the merge.
+    let head = if edit.is_home() { before.joined(&session, &[], edit.head.mainline, &[])? } else { before };
+    edit.head = BranchHead { moves, ..head };
+    merge.shared.iter().for_each(|id| tables::INBOX.remove(&mut edit.batch, id));
+    // Sending takes no lock. Whichever of the two commits first wins.
+    MERGES.expect_unchanged(&mut edit.batch, &session, place)?;
+    MERGES.remove(&mut edit.batch, place);
+    Ok(())
+}
+
+/// Makes the branch's merges so far final.
+pub fn bar_merges(batch: &mut Batch, session: &Session, branch: &str) -> Result<()> {
+    clear(MERGES, batch, session, branch)
+}
+
+impl Replica {
+    /// A session to send commits from. The merges that brought any that `is_sent` can no longer be undone.
+    pub(crate) fn session_for_sending(&self, is_sent: impl Fn(&CommitId) -> bool) -> Result<Session> {
+        loop {
+            let (session, mut batch) = (self.session()?, Batch::default());
+            for item in MERGES.starting_with(&session, &prefix(self.default_branch())) {
+                let (place, merge) = item?;
+                if merge.gained.iter().any(&is_sent) {
+                    MERGES.expect_unchanged(&mut batch, &session, &place)?;
+                    MERGES.remove(&mut batch, &place);
+                }
+            }
+            match commit_if_any(&session, batch) {
+                Err(Error::Store(larch_store::Error::Changed { .. })) => {}
+                barred => return barred.map(|()| session),
+            }
+        }
+    }
+}
+
+/// The pending commits of the heads that undo could go back to.
+pub fn commits_of_earlier_heads(session: &Session) -> Result<Vec<CommitId>> {
+    MERGES.all(session).map(|item| item?.1.head_before().pending(session, &[])).flatten_ok().collect()
+}
+
+pub(super) fn earlier_versions(session: &Session, branch: &str) -> impl Iterator<Item = Result<Version>> {
+    MERGES.starting_with(session, &prefix(branch)).map_ok(|(_, merge)| merge.version_before)
+}
+
+/// Lets go of the heads that no undo can reach, and of those from before `oldest`.
+pub(super) fn drop_spent(replica: &Replica, oldest: u64) -> Result<()> {
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    let heads = tables::BRANCHES.all(&session).map_ok(|(name, head)| (name, ancestry(&head)));
+    let mut reachable: BTreeMap<_, _> = heads.try_collect()?;
+    let all: Vec<_> = MERGES.all(&session).try_collect()?;
+    for (place, merge) in all.into_iter().rev() {
+        if merge.time >= oldest && reachable.get(&place.0) == Some(&merge.after) {
+            reachable.insert(place.0, ancestry(&merge.head_before()));
+        } else {
+            MERGES.expect_unchanged(&mut batch, &session, &place)?;
+            MERGES.remove(&mut batch, &place);
+        }
+    }
+    match commit_if_any(&session, batch) {
+        // The rest can wait for the next collection.
+        Err(Error::Store(larch_store::Error::Changed { .. })) => Ok(()),
+        dropped => dropped,
+    }
+}

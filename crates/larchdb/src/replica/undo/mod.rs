@@ -1,0 +1,195 @@
+//! The local log of a branch's moves.
+
+mod format_1;
+mod merges;
+mod trim;
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::Tree;
+pub use merges::{bar_merges, commits_of_earlier_heads};
+use serde::{Deserialize, Serialize};
+pub use trim::trim;
+
+use super::{Branch, HeadEdit, Snapshot, current};
+use crate::history::{Change, CommitId, Stored, Table, Update, Version};
+use crate::streams::batches;
+use crate::{Error, Result};
+
+/// A branch, and the number of one of its moves.
+type Place = (String, u64);
+
+const MOST_MOVES: u64 = 1000;
+const MOVES: Table<Place, Move> = Table::new("undo/");
+/// The commit that holds a move, and the moves below it down to the next entry.
+const HELD_BY: Table<Place, CommitId> = Table::new("undo-held/");
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Move {
+    time: u64,
+    form: Form,
+    #[serde(skip)]
+    change: Change,
+}
+
+/// A save starts as its two whole versions, which costs it nothing. Collection trims it to the keys that changed.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Form {
+    /// A move of format 1, which does not say whether it was a save or a merge.
+    OldWhole,
+    OldTrimmed,
+    Whole,
+    Trimmed,
+    /// A merge, with the newest commit that it brought. It has no change.
+    Merge(CommitId),
+}
+
+impl Form {
+    /// What it becomes when it is trimmed, if it is whole.
+    fn trimmed(self) -> Option<Form> {
+        match self {
+            Form::OldWhole => Some(Form::OldTrimmed),
+            Form::Whole => Some(Form::Trimmed),
+            _ => None,
+        }
+    }
+}
+
+impl Stored for Move {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.change.trees_mut().collect()
+    }
+}
+
+impl Branch {
+    /// Takes back the newest save or merge that has not been taken back, up to 1,000 of them. A save that is
+    /// in a commit already is withdrawn, so what other crews have written to its keys stands.
+    ///
+    /// A merge is taken back as if it had never been made. That is refused once the branch has committed, sent
+    /// the merged commits or moved to another mainline. A save is refused once the branch's mainline has it.
+    /// [`revert`](Branch::revert) takes such work back for the whole fleet.
+    pub fn undo(&self) -> Result<Snapshot> {
+        self.update(|edit| {
+            let place = (self.name.clone(), edit.head.moves.wrapping_sub(1));
+            let last = MOVES.get(&edit.session, &place)?;
+            if let Some(Move { form: Form::Merge(newest), .. }) = last {
+                merges::undo(edit, &place, newest)?;
+            } else {
+                let holder = pending_holder(edit, &place)?;
+                let nothing = || Error::Invalid(format!("nothing is left to undo on {}", self.name));
+                undo_save(edit, &place, &last.ok_or_else(nothing)?, holder)?;
+            }
+            edit.head.moves = place.1;
+            MOVES.remove(&mut edit.batch, &place);
+            Ok(())
+        })
+    }
+}
+
+/// The commit that holds the move, if any. Fails if mainline has that commit.
+fn pending_holder(edit: &HeadEdit, place: &Place) -> Result<Option<CommitId>> {
+    let Some(commit) = HELD_BY.get(&edit.session, place)? else { return Ok(None) };
+    let mainline = if edit.is_home() { current(&edit.session)?.mainline } else { edit.head.mainline };
+    if mainline.ledger.lists(&edit.session, commit)? {
+        return Err(refusal(place, "save or merge", "is in mainline already", commit));
+    }
+    Ok(Some(commit))
+}
+
+fn refusal((branch, _): &Place, what: &str, reason: &str, commit: CommitId) -> Error {
+    Error::Invalid(format!(
+        "the last {what} on {branch} {reason}; to take it back for the whole fleet, revert {}",
+        commit.short()
+    ))
+}
+
+fn undo_save(edit: &mut HeadEdit, place: &Place, last: &Move, holder: Option<CommitId>) -> Result<()> {
+    if matches!(last.form, Form::OldWhole | Form::OldTrimmed) {
+        format_1::require_save(edit, &place.0, last.change, holder)?;
+    }
+    let Some(commit) = holder else {
+        let is_whole_head = last.form.trimmed().is_some() && edit.head.working == last.change.after;
+        edit.head.working = if is_whole_head { last.change.before } else { without(edit, last.change)? };
+        return Ok(());
+    };
+    edit.head.working = without(edit, last.change)?; // UNDO_SEALED
+    HELD_BY.remove(&mut edit.batch, place);
+    place.1.checked_sub(1).map_or(Ok(()), |below| hold_if_free(edit, &(place.0.clone(), below), commit))
+}
+
+/// The branch's version with the old states of `change`, whose new ones it must still show.
+fn without(edit: &HeadEdit, change: Change) -> Result<Version> {
+    let (session, mut version) = (&edit.session, edit.head.working);
+    for batch in batches(change.updates(session), Update::weight) {
+        let batch = batch?;
+        let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
+        for (update, shown) in batch.iter().zip(edit.head.working.states(session, &keys)?) {
+            if shown? != update.new {
+                return Err(Error::Invalid(format!(
+                    "the last save cannot be undone, because other work has changed the key \"{}\" since",
+                    update.key.escape_ascii()
+                )));
+            }
+        }
+        version = version.apply(session, batch.into_iter().map(|update| Ok((update.key, update.old))))?;
+    }
+    Ok(version)
+}
+
+/// Notes that `commit` holds the branch's moves so far, apart from those that earlier commits hold.
+pub fn note_held(edit: &mut HeadEdit, commit: CommitId) -> Result<()> {
+    let Some(newest) = edit.head.moves.checked_sub(1) else { return Ok(()) };
+    for item in HELD_BY.starting_with(&edit.session, &prefix(&edit.name)) {
+        let (place, _) = item?;
+        if newest.saturating_sub(place.1) < MOST_MOVES {
+            break;
+        }
+        HELD_BY.remove(&mut edit.batch, &place);
+    }
+    hold_if_free(edit, &(edit.name.clone(), newest), commit)
+}
+
+fn hold_if_free(edit: &mut HeadEdit, place: &Place, commit: CommitId) -> Result<()> {
+    if !HELD_BY.has(&edit.session, place)? {
+        HELD_BY.set(&mut edit.batch, place, &commit);
+    }
+    Ok(())
+}
+
+pub fn push(batch: &mut Batch, branch: &str, number: u64, change: Change, time: u64) {
+    append(batch, &(branch.into(), number), &Move { time, form: Form::Whole, change });
+}
+
+fn append(batch: &mut Batch, place: &Place, new: &Move) {
+    MOVES.set(batch, place, new);
+    if let Some(oldest) = place.1.checked_sub(MOST_MOVES) {
+        MOVES.remove(batch, &(place.0.clone(), oldest));
+    }
+}
+
+pub fn forget(batch: &mut Batch, session: &Session, branch: &str) -> Result<()> {
+    clear(MOVES, batch, session, branch)?;
+    clear(HELD_BY, batch, session, branch)?;
+    bar_merges(batch, session, branch)
+}
+
+fn clear(table: Table<Place, impl Stored>, batch: &mut Batch, session: &Session, branch: &str) -> Result<()> {
+    for item in table.starting_with(session, &prefix(branch)) {
+        table.remove(batch, &item?.0);
+    }
+    Ok(())
+}
+
+/// The versions that the branch has had and that its log still holds whole.
+#[allow(dead_code)]
+pub fn whole_versions(session: &Session, branch: &str) -> Result<Vec<Version>> {
+    let whole =
+        MOVES.starting_with(session, &prefix(branch)).filter_ok(|(_, it)| it.form.trimmed().is_some());
+    let saves = whole.map_ok(|(_, it)| [it.change.before, it.change.after]).flatten_ok();
+    saves.chain(merges::earlier_versions(session, branch)).collect()
+}
+
+/// What the names of a branch's records start with.
+fn prefix(branch: &str) -> Vec<u8> {
+    [branch.as_bytes(), &[0]].concat()
+}

@@ -1,0 +1,70 @@
+//! Keeping the log of moves small.
+
+use larch_store::{Batch, Session};
+
+use super::{HELD_BY, MOVES, Move, Place, merges, prefix};
+use crate::history::Change;
+use crate::replica::current;
+use crate::{Replica, Result};
+
+/// How many moves a collection swaps while saves wait for it.
+const MOVES_PER_TURN: usize = 128;
+
+/// The default branch's newest move that mainline has. Undo cannot reach it, nor any below it.
+fn newest_in_mainline(session: &Session, branch: &str) -> Result<Option<Place>> {
+    let ledger = current(session)?.mainline.ledger;
+    for (key, commit) in
+        HELD_BY.starting_with(session, &prefix(branch)).collect::<Result<Vec<_>>>()?.into_iter().rev()
+    {
+        if ledger.lists(session, commit)? {
+            return Ok(Some(key));
+        }
+    }
+    Ok(None)
+}
+
+/// Drops moves that are out of reach, or all unless it `keeps_any`, and makes the rest keep only the keys that
+/// they changed. A bulk save or a merge needs whole versions, so it goes if it is from before `oldest_version`.
+pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<()> {
+    merges::drop_spent(replica, if keeps_any { oldest_version } else { u64::MAX })?;
+    let session = replica.session()?;
+    let (mut trimmed, barrier) = (Vec::new(), newest_in_mainline(&session, replica.default_branch())?);
+    for item in MOVES.all(&session) {
+        let (key, found) = item?;
+        if !keeps_any || barrier.as_ref().is_some_and(|last| last.0 == key.0 && last.1 >= key.1) {
+            trimmed.push((key, found.change, None));
+        } else if let Some(form) = found.form.trimmed() {
+            let cut = Change::between(&session, found.change.before, found.change.after)?;
+            if !cut.bulk {
+                trimmed.push((key, found.change, Some(Move { form, change: cut.change, ..found })));
+            } else if found.time < oldest_version {
+                trimmed.push((key, found.change, None));
+            }
+        }
+    }
+    // Saves go on meanwhile, so each branch is locked only to swap in the moves that still stand.
+    session.prepare(
+        trimmed
+            .iter()
+            .flat_map(|(.., kept)| kept)
+            .flat_map(|kept| [kept.change.before, kept.change.after])
+            .flat_map(|version| version.trees()),
+    )?;
+    for moves in
+        trimmed.chunk_by(|left, right| left.0.0 == right.0.0).flat_map(|all| all.chunks(MOVES_PER_TURN))
+    {
+        let _turn = replica.lock_branch(&moves[0].0.0)?;
+        let (latest, mut batch) = (replica.session()?, Batch::default());
+        for (key, change, replacement) in moves {
+            match (MOVES.get(&latest, key)?, replacement) {
+                (Some(found), Some(replacement)) if found.change == *change => {
+                    MOVES.set(&mut batch, key, replacement)
+                }
+                (Some(found), None) if found.change == *change => MOVES.remove(&mut batch, key),
+                _ => {}
+            }
+        }
+        latest.commit(batch)?;
+    }
+    Ok(())
+}
