@@ -4,55 +4,14 @@
 
 mod support;
 
-use std::fmt::Write;
 use std::fs::{self, File};
 
 use itertools::Itertools;
 use larchdb::bundle::Scope;
 use larchdb::sync::Event;
-use larchdb::{Edit, ErrorKind, Hash, KeyRange, Replica, Role, Snapshot, State};
+use larchdb::{Edit, ErrorKind, Replica, Role, State};
 use support::frozen::*;
 use support::*;
-
-fn describe_version(name: &str, version: &Snapshot) -> String {
-    let mut text = format!("{name}: root {} at {}\n", version.root(), version.origin());
-    let entries = version.range(KeyRange::ALL).map(Result::unwrap).collect_vec();
-    let everything =
-        Hash::of(&entries.iter().flat_map(|(key, value)| [&key[..], value]).collect_vec().concat());
-    writeln!(text, "  {} keys that hash to {everything}", entries.len()).unwrap();
-    for conflict in version.conflicts(KeyRange::ALL).map(Result::unwrap) {
-        let mut sides = conflict.sides.iter().map(|side| {
-            let size = side.value.as_ref().map_or("deleted".into(), |value| format!("{} bytes", value.len()));
-            format!("{size} by {}", side.authors.join(" and "))
-        });
-        writeln!(text, "  conflict on {}: {}", conflict.key.escape_ascii(), sides.join(", ")).unwrap();
-    }
-    for entry in version.log().unwrap().map(Result::unwrap) {
-        let larchdb::Summary { author, branch, time, message, edits, .. } = entry.summary;
-        writeln!(text, "  {} by {author} on {branch} at {time}, {edits} edits: {message}", entry.id).unwrap();
-    }
-    text
-}
-
-fn describe(replica: &Replica) -> String {
-    assert!(replica.verify().unwrap().damaged.is_empty());
-    let mut text = format!("{} {} of fleet {}\n", replica.role(), replica.name(), replica.fleet());
-    for member in replica.members().unwrap() {
-        let standing = if member.revoked { "revoked".into() } else { format!("until {}", member.expires) };
-        writeln!(text, "member {} {} {standing}", member.name, member.key).unwrap();
-    }
-    let (settings, merges_fields) = (replica.settings().unwrap(), replica.merges_fields().unwrap());
-    writeln!(
-        text,
-        "{} and {} days, merges fields: {merges_fields}",
-        settings.version_days, settings.change_days
-    )
-    .unwrap();
-    for name in [replica.branches().unwrap(), replica.tags().unwrap()].concat() {
-        text += &describe_version(&name, &replica.snapshot(&name).unwrap());
-    }
-    text
-}
 
 /// The stored van has a save that is not yet a commit. Sealed now, it has another id than 0.1 gave it, and so has
 /// a mainline that holds it. A log's order depends on when its commits arrived. All else must be the same.

@@ -1,10 +1,12 @@
 //! The fleet that is stored under `tests/fixtures`. Its keys are text that says so, and its clock stands still.
 
+use std::fmt::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use larchdb::sync::{CloneOptions, clone_over};
-use larchdb::{Environment, Invitation, Replica};
+use larchdb::{Environment, Hash, Invitation, KeyRange, Replica, Snapshot};
 
 pub fn fixture(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1").join(name)
@@ -51,4 +53,44 @@ pub fn assert_frozen(name: &str, found: &str) {
     };
     std::iter::zip(found.lines(), frozen.lines()).for_each(|(found, frozen)| assert_eq!(found, frozen));
     assert_eq!(found.lines().count(), frozen.lines().count());
+}
+
+pub fn describe_version(name: &str, version: &Snapshot) -> String {
+    let mut text = format!("{name}: root {} at {}\n", version.root(), version.origin());
+    let entries = version.range(KeyRange::ALL).map(Result::unwrap).collect_vec();
+    let everything =
+        Hash::of(&entries.iter().flat_map(|(key, value)| [&key[..], value]).collect_vec().concat());
+    writeln!(text, "  {} keys that hash to {everything}", entries.len()).unwrap();
+    for conflict in version.conflicts(KeyRange::ALL).map(Result::unwrap) {
+        let mut sides = conflict.sides.iter().map(|side| {
+            let size = side.value.as_ref().map_or("deleted".into(), |value| format!("{} bytes", value.len()));
+            format!("{size} by {}", side.authors.join(" and "))
+        });
+        writeln!(text, "  conflict on {}: {}", conflict.key.escape_ascii(), sides.join(", ")).unwrap();
+    }
+    for entry in version.log().unwrap().map(Result::unwrap) {
+        let larchdb::Summary { author, branch, time, message, edits, .. } = entry.summary;
+        writeln!(text, "  {} by {author} on {branch} at {time}, {edits} edits: {message}", entry.id).unwrap();
+    }
+    text
+}
+
+pub fn describe(replica: &Replica) -> String {
+    assert!(replica.verify().unwrap().damaged.is_empty());
+    let mut text = format!("{} {} of fleet {}\n", replica.role(), replica.name(), replica.fleet());
+    for member in replica.members().unwrap() {
+        let standing = if member.revoked { "revoked".into() } else { format!("until {}", member.expires) };
+        writeln!(text, "member {} {} {standing}", member.name, member.key).unwrap();
+    }
+    let (settings, merges_fields) = (replica.settings().unwrap(), replica.merges_fields().unwrap());
+    writeln!(
+        text,
+        "{} and {} days, merges fields: {merges_fields}",
+        settings.version_days, settings.change_days
+    )
+    .unwrap();
+    for name in [replica.branches().unwrap(), replica.tags().unwrap()].concat() {
+        text += &describe_version(&name, &replica.snapshot(&name).unwrap());
+    }
+    text
 }

@@ -1,0 +1,137 @@
+//! Opening a store of format 1 upgrades it, whatever interrupts that and whoever else has it open.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use larch_store::{Access, Disk, MemoryDisk};
+use larchdb::{Environment, LogEntry, Replica, Result};
+use support::frozen::*;
+use support::*;
+
+const DIR: &str = "/replica";
+
+fn load(from: &Path, disk: &MemoryDisk, to: &Path) {
+    if from.is_dir() {
+        disk.create_dir_all(to).unwrap();
+        for name in fs::read_dir(from).unwrap().map(|entry| entry.unwrap().file_name()) {
+            load(&from.join(&name), disk, &to.join(name));
+        }
+    } else {
+        let file = disk.open(to, Access::CreateNew).unwrap();
+        file.write_at(&fs::read(from).unwrap(), 0).unwrap();
+        file.sync().unwrap();
+    }
+    disk.sync_dir(to.parent().unwrap()).unwrap();
+}
+
+fn stored(name: &str) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    load(&fixture(name), &disk, Path::new(DIR));
+    disk
+}
+
+fn open(disk: &MemoryDisk) -> Result<Replica> {
+    Replica::open_in(Environment { disk: Arc::new(disk.clone()), ..environment("any") }, Path::new(DIR))
+}
+
+/// All that the replica holds, with what the upgrade adds, and what undo then gives.
+fn everything(replica: &Replica) -> (String, Vec<LogEntry>, Option<String>) {
+    let log = home(replica).snapshot().unwrap().log().unwrap().try_collect().unwrap();
+    (describe(replica), log, text(&replica.branch("survey").unwrap().undo().unwrap(), "note"))
+}
+
+#[test]
+fn power_fails_or_the_process_is_killed_at_every_operation() {
+    for name in ["depot-1", "van-1"] {
+        let (old, upgraded) = (stored(name), stored(name));
+        let start = upgraded.operations();
+        let replica = open(&upgraded).unwrap();
+        let (operations, expected) = (upgraded.operations() - start, everything(&replica));
+        assert!(fs::read_to_string(fixture("opened.txt")).unwrap().contains(&expected.0));
+
+        for (operation, seed) in (0..=operations).cartesian_product(0..4) {
+            let disk = old.copy();
+            disk.power_off_after(operation);
+            drop(open(&disk));
+            // A copy is the same disk after a kill: the unsynced writes are still in memory.
+            let disk = disk.copy();
+            if seed > 0 {
+                disk.crash(operation * 4 + seed);
+            }
+            assert_eq!(everything(&open(&disk).unwrap()), expected, "{name}, operation {operation}");
+        }
+    }
+}
+
+#[test]
+fn commits_of_the_mainlines_that_0_1_still_kept_are_dated() {
+    let log: Vec<_> = main_of(&open(&stored("depot-1")).unwrap()).log().unwrap().try_collect().unwrap();
+    // The oldest mainline may have come whole, so it says nothing of when its commits were merged.
+    let dated = log.iter().map(|entry| entry.taken.map(|taken| taken.time)).collect_vec();
+    assert_eq!(dated, [[Some(1_800_000_000); 4].as_slice(), &[None]].concat());
+}
+
+#[test]
+fn a_save_from_before_keeps_its_date() {
+    let disk = stored("van-1");
+    let later = Environment { disk: Arc::new(disk), clock: Arc::new(|| 1_802_000_000), ..environment("any") };
+    let van = Replica::open_in(later, Path::new(DIR)).unwrap();
+    let sealed = home(&van).commit("").unwrap().unwrap();
+    let summary = van.show(&sealed.to_string()).unwrap().entry.summary;
+    assert_eq!((summary.time, summary.sealed()), (1_800_000_000, 1_802_000_000));
+}
+
+#[test]
+fn it_is_refused_and_changes_nothing_while_0_1_has_the_store_open() {
+    let dir = tempfile::tempdir().unwrap();
+    let van = dir.path().join("van-1");
+    copy_dir(&fixture("van-1"), &van);
+    // Each process of 0.1 holds such a lock for as long as it has the store open.
+    fs::create_dir(van.join("run")).unwrap();
+    let slot = File::create(van.join("run/pins-1")).unwrap();
+    slot.lock().unwrap();
+
+    let error = Replica::open(&van).unwrap_err().to_string();
+    assert!(error.contains("stop"), "{error}");
+    for name in ["head", "segments/0000000004"] {
+        assert_eq!(fs::read(van.join(name)).unwrap(), fs::read(fixture("van-1").join(name)).unwrap());
+    }
+    drop(slot);
+    assert!(
+        fs::read_to_string(fixture("opened.txt")).unwrap().contains(&describe(&Replica::open(&van).unwrap()))
+    );
+}
+
+#[test]
+fn many_that_open_it_at_once_upgrade_it_once() {
+    let expected =
+        main_of(&open(&stored("depot-1")).unwrap()).log().unwrap().map(Result::unwrap).collect_vec();
+    let disk = stored("depot-1");
+    std::thread::scope(|scope| {
+        for process in [(); 8].map(|()| disk.process()) {
+            let expected = &expected;
+            scope.spawn(move || {
+                let main = main_of(&open(&process).unwrap());
+                assert_eq!(&main.log().unwrap().map(Result::unwrap).collect_vec(), expected);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_disk_with_no_room_for_it_is_upgraded_once_it_has_some() {
+    let disk = stored("van-1");
+    let expected = everything(&open(&disk.copy()).unwrap());
+    for room in (0..64).map(|pages| pages << 12) {
+        let disk = disk.copy();
+        disk.set_capacity(Some(disk.used_bytes() + room));
+        drop(open(&disk));
+        disk.set_capacity(None);
+        assert_eq!(everything(&open(&disk).unwrap()), expected);
+    }
+}
