@@ -59,6 +59,11 @@ impl Ledger {
         self.0.range(nodes, KeyRange::prefix(prefix)).filter_map(|entry| read_merged(entry).transpose())
     }
 
+    /// The commit that has `rank` entries below it, if that one is merged.
+    pub fn at_rank(self, nodes: &dyn Nodes, rank: u64) -> Result<Option<(CommitId, Summary)>> {
+        self.0.select_many(nodes, &[rank])?.pop().map_or(Ok(None), |entry| read_merged(Ok(entry)))
+    }
+
     /// The merged commits that `old` has not merged, lowest first.
     pub fn gained_since(
         self,

@@ -8,7 +8,7 @@ use larch_delta::Effort;
 use larch_tree::{Difference, KeyRange, Nodes, Tree};
 
 use super::conflict_blocks;
-use crate::history::{Mainline, MainlineId};
+use crate::history::{Ledger, Mainline, MainlineId};
 use crate::replica::LARGEST_STEP;
 use crate::{Error, Result};
 
@@ -54,7 +54,7 @@ pub fn step_blocks(
     let plain = |number, old, new| Section::between(nodes, old, new).blocks(nodes, number, effort);
     plain(0, old.ledger.0, new.ledger.0)
         .chain(plain(1, from.contents, to.contents))
-        .chain(conflict_blocks::blocks(nodes, from, to, effort).map(|block| numbered(2, block)))
+        .chain(conflict_blocks::blocks(nodes, from, new, effort).map(|block| numbered(2, block)))
         .chain(plain(3, from.long_sides, to.long_sides))
 }
 
@@ -121,7 +121,13 @@ impl<'b> Reader<'b> {
         let [ledger, contents, conflicts, long_sides] = so_far.trees();
         let ledger = self.apply_to(nodes, base.ledger.0, ledger)?;
         let contents = self.apply_to(nodes, base.version.contents, contents)?;
-        let edits = conflict_blocks::edits(nodes, base.version, contents, self.section().map(|it| Ok(it?)));
+        let edits = conflict_blocks::edits(
+            nodes,
+            base.version,
+            contents,
+            Ledger(ledger),
+            self.section().map(|it| Ok(it?)),
+        );
         let conflicts = conflicts.apply(nodes, edits.map(|edit| Ok(edit?)))?;
         let long_sides = self.apply_to(nodes, base.version.long_sides, long_sides)?;
         Ok(Mainline::from_trees([ledger, contents, conflicts, long_sides]))

@@ -6,6 +6,7 @@
 mod outline;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
@@ -13,10 +14,11 @@ use larch_delta::Effort;
 use larch_tree::{Difference, Edit, KeyRange, MAX_VALUE, MemoryNodes, Nodes, Tree, Value};
 use outline::{Item, Known};
 use serde::{Deserialize, Serialize};
+use writers::Writers;
 
 use crate::encoding::{decode, encode};
-use crate::history::Version;
 use crate::history::conflict_entry::{LONGEST_INLINE, sides_in};
+use crate::history::{Ledger, Mainline, Version};
 use crate::streams::{BATCH_WEIGHT, batches, map_in_windows};
 use crate::{Error, Result};
 
@@ -39,38 +41,43 @@ struct Block {
 pub fn blocks(
     nodes: &dyn Nodes,
     old: Version,
-    new: Version,
+    new: Mainline,
     effort: Effort,
 ) -> impl Iterator<Item = Result<Bytes>> {
     let weigh = |it: &Difference| {
         let bytes = it.key.len() + it.old.iter().chain(&it.new).map(Bytes::len).sum::<usize>();
         (BATCH_WEIGHT / BLOCK_KEYS).max(bytes * (BATCH_WEIGHT / BLOCK_BYTES))
     };
-    let changes = old.conflicts.diff(nodes, new.conflicts, KeyRange::ALL).map(|change| Ok(change?));
-    map_in_windows(batches(changes, weigh), move |changes| write(nodes, old, new.contents, changes, effort))
+    let changes = old.conflicts.diff(nodes, new.version.conflicts, KeyRange::ALL).map(|change| Ok(change?));
+    map_in_windows(batches(changes, weigh), move |changes| write(nodes, old, new, changes, effort))
 }
 
-/// The edits to the conflicts of `old` that `blocks` hold. `contents` are those after the step.
+/// The edits to the conflicts of `old` that `blocks` hold. `contents` and `ledger` are those after the step.
 pub fn edits(
     nodes: &dyn Nodes,
     old: Version,
     contents: Tree,
+    ledger: Ledger,
     blocks: impl Iterator<Item = Result<Bytes>>,
 ) -> impl Iterator<Item = Result<Edit>> {
-    map_in_windows(blocks, move |block| read(nodes, old, contents, decode(&block)?)).flatten_ok()
+    map_in_windows(blocks, move |block| read(nodes, old, contents, ledger, decode(&block)?)).flatten_ok()
 }
 
 fn write(
     nodes: &dyn Nodes,
     old: Version,
-    contents: Tree,
+    new: Mainline,
     changes: Vec<Difference>,
     effort: Effort,
 ) -> Result<Bytes> {
     let keys = changes.iter().map(|change| change.key.clone()).collect_vec();
     let (mut outlines, mut patches) = (Vec::new(), Vec::new());
-    for (known, Difference { key, new, .. }) in known_of(nodes, old, contents, &keys)?.iter().zip(changes) {
+    let mut writers = Writers::new(nodes, new.ledger);
+    for (known, Difference { key, new, .. }) in
+        known_of(nodes, old, new.version.contents, &keys)?.iter().zip(changes)
+    {
         let items = new.map(|entry| known.outline(entry, &mut patches)).unwrap_or_default();
+        let items: Vec<_> = items.into_iter().map(|item| writers.shorten(item)).try_collect()?;
         let text = serde_json::to_vec(&items).map_err(|error| Error::Malformed(error.to_string()))?;
         outlines.push(Ok(Difference { key, old: None, new: Some(text.into()) }));
     }
@@ -84,12 +91,14 @@ fn write(
     }))
 }
 
-fn read(nodes: &dyn Nodes, old: Version, contents: Tree, block: Block) -> Result<Vec<Edit>> {
+fn read(nodes: &dyn Nodes, old: Version, contents: Tree, ledger: Ledger, block: Block) -> Result<Vec<Edit>> {
     let (mut room, mut keys, mut outlines) = (Room(MOST_WEIGHT), Vec::new(), Vec::<Vec<Item>>::new());
+    let mut writers = Writers::new(nodes, ledger);
     for outline in larch_delta::decode(nodes, Tree::EMPTY, block.outlines.into_iter().map(Ok)) {
         let Difference { key, new, .. } = outline?;
         room.take(new.as_ref().map_or(0, Bytes::len) + 2 * LONGEST_INLINE)?;
-        outlines.push(serde_json::from_slice(&new.unwrap_or_default()).map_err(|_| malformed())?);
+        let items: Vec<_> = serde_json::from_slice(&new.unwrap_or_default()).map_err(|_| malformed())?;
+        outlines.push(items.into_iter().map(|item| writers.lengthen(item, &mut room)).try_collect()?);
         keys.push(key);
     }
     let known = known_of(nodes, old, contents, &keys)?;
@@ -148,7 +157,7 @@ fn key_of(number: u32) -> Bytes {
 }
 
 /// The memory that a block may still take.
-struct Room(usize);
+pub struct Room(usize);
 
 impl Room {
     fn take(&mut self, bytes: usize) -> Result<()> {

@@ -16,6 +16,9 @@ pub enum Item {
     Kept(usize, usize),
     #[serde(rename = "s")]
     Side(Source, Vec<String>),
+    /// A side with its commits' [places](super::writers::Writers), which stand for all its labels.
+    #[serde(rename = "c")]
+    Written(Source, Vec<u64>),
     /// An entry that is not a list of sides.
     #[serde(rename = "w")]
     Whole(Bytes),
@@ -95,6 +98,7 @@ impl Known {
         for item in items {
             match item {
                 Item::Whole(entry) => return Some(entry),
+                Item::Written(..) => return None,
                 Item::Kept(skipped, count) => {
                     sides.extend_from_slice(old.split_off(..skipped.checked_add(count)?)?.get(skipped..)?);
                 }

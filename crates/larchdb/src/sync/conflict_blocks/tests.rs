@@ -23,7 +23,7 @@ fn edited(nodes: &MemoryNodes, version: Version, keys: u32, random: &mut ChaCha8
 }
 
 fn applied(nodes: &MemoryNodes, old: Version, new: Version, blocks: Vec<Bytes>) -> Result<Tree> {
-    let edits = edits(nodes, old, new.contents, blocks.into_iter().map(Ok));
+    let edits = edits(nodes, old, new.contents, Ledger::default(), blocks.into_iter().map(Ok));
     Ok(old.conflicts.apply(nodes, edits.map(|edit| Ok(edit?)))?)
 }
 
@@ -33,7 +33,9 @@ fn any_change_to_conflicts_survives_the_trip() {
     let mut old = Version::default();
     for keys in (1..60).chain([2 * BLOCK_KEYS as u32]) {
         let new = edited(&nodes, old, keys, random);
-        let blocks = blocks(&nodes, old, new, Effort::Strong).try_collect().unwrap();
+        let blocks = blocks(&nodes, old, Mainline { version: new, ..Mainline::default() }, Effort::Strong)
+            .try_collect()
+            .unwrap();
         assert_eq!(applied(&nodes, old, new, blocks).unwrap(), new.conflicts);
         old = new;
     }
@@ -45,7 +47,9 @@ fn an_entry_in_parts_travels_whole() {
     let conflicts = Tree::EMPTY.apply(&nodes, [Ok(Edit::put("key", vec![0, 1, 7, 7]))]).unwrap();
     let (old, new) = (Version::default(), Version { conflicts, ..Version::default() });
     for (old, new) in [(old, new), (new, old)] {
-        let blocks = blocks(&nodes, old, new, Effort::Strong).try_collect().unwrap();
+        let blocks = blocks(&nodes, old, Mainline { version: new, ..Mainline::default() }, Effort::Strong)
+            .try_collect()
+            .unwrap();
         assert_eq!(applied(&nodes, old, new, blocks).unwrap(), new.conflicts);
     }
 }
@@ -54,7 +58,15 @@ fn an_entry_in_parts_travels_whole() {
 fn an_outline_that_names_what_is_not_there_is_refused() {
     let (nodes, nothing) = (MemoryNodes::new(), Version::default());
     let huge = format!(r#"[{{"k":[{},2]}}]"#, usize::MAX);
-    for outline in [r#"[{"k":[0,1]}]"#, &huge, r#"[{"s":["b",[]]}]"#, "[[", ""] {
+    for outline in [
+        r#"[{"k":[0,1]}]"#,
+        &huge,
+        r#"[{"s":["b",[]]}]"#,
+        r#"[{"c":["d",[0]]}]"#,
+        r#"[{"c":["d",[1]]}]"#,
+        "[[",
+        "",
+    ] {
         let change = Difference { key: "key".into(), old: None, new: Some(outline.to_owned().into()) };
         let outlines = larch_delta::encode(&nodes, Tree::EMPTY, [Ok(change)].into_iter(), Effort::Fast);
         let block = encode(&Block { outlines: outlines.try_collect().unwrap(), patches: Vec::new() });
