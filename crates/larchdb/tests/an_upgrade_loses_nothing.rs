@@ -11,6 +11,7 @@ use itertools::Itertools;
 use larch_store::{Access, Disk, MemoryDisk};
 use larchdb::{Environment, LogEntry, Replica, Result};
 use support::frozen::*;
+use support::read_only::ReadOnly;
 use support::*;
 
 const DIR: &str = "/replica";
@@ -43,6 +44,12 @@ fn open(disk: &MemoryDisk) -> Result<Replica> {
 fn everything(replica: &Replica) -> (String, Vec<LogEntry>, Option<String>) {
     let log = home(replica).snapshot().unwrap().log().unwrap().try_collect().unwrap();
     (describe(replica), log, text(&replica.branch("survey").unwrap().undo().unwrap(), "note"))
+}
+
+fn assert_untouched(van: &Path) {
+    for name in ["head", "segments/0000000002", "segments/0000000004"] {
+        assert_eq!(fs::read(van.join(name)).unwrap(), fs::read(fixture("van-1").join(name)).unwrap());
+    }
 }
 
 #[test]
@@ -98,13 +105,31 @@ fn it_is_refused_and_changes_nothing_while_0_1_has_the_store_open() {
 
     let error = Replica::open(&van).unwrap_err().to_string();
     assert!(error.contains("stop"), "{error}");
-    for name in ["head", "segments/0000000004"] {
-        assert_eq!(fs::read(van.join(name)).unwrap(), fs::read(fixture("van-1").join(name)).unwrap());
-    }
+    assert_untouched(&van);
     drop(slot);
     assert!(
         fs::read_to_string(fixture("opened.txt")).unwrap().contains(&describe(&Replica::open(&van).unwrap()))
     );
+}
+
+#[test]
+fn a_copy_that_seeds_a_clone_stays_fit_for_0_1() {
+    let Thawed { depot, dir, .. } = thaw();
+    let seed = dir.path().join("seed");
+    copy_dir(&fixture("van-1"), &seed);
+    let invitation = fs::read_to_string(fixture("van-4.invite")).unwrap().parse().unwrap();
+    let van = join(&serve(&depot, &[]).address, &dir.path().join("van-4"), &invitation, Some(seed.clone()));
+    assert_eq!(states(&main_of(&van)), states(&main_of(&depot)));
+    assert_untouched(&seed);
+}
+
+#[test]
+fn a_read_only_copy_is_read_whole_as_it_is() {
+    let disk = Arc::new(ReadOnly(stored("van-1")));
+    let van = Replica::open_in(Environment { disk, ..environment("any") }, Path::new(DIR)).unwrap();
+    assert!(fs::read_to_string(fixture("opened.txt")).unwrap().contains(&describe(&van)));
+    assert_eq!(main_of(&van).log().unwrap().count(), 3);
+    assert!(home(&van).put("k", "v").is_err());
 }
 
 #[test]

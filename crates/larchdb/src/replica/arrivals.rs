@@ -11,6 +11,7 @@ use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
+use super::current;
 use crate::Result;
 use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, Table, plain_record};
 
@@ -57,7 +58,10 @@ impl Stored for Order {
 
 impl Order {
     pub fn read(session: &Session) -> Result<Order> {
-        Ok(ORDER.get(session, &())?.unwrap_or_default())
+        // Only a new replica has none, or a read-only one of format 1.
+        ORDER
+            .get(session, &())?
+            .map_or_else(|| Ok(Order::starting_after(current(session)?.mainline.ledger)), Ok)
     }
 
     pub fn starting_after(undated: Ledger) -> Order {

@@ -165,10 +165,10 @@ fn open_or_create(
     Ok(match (Store::open(disk.clone(), dir), seed) {
         (Err(larch_store::Error::NotAStore(_)), None) => Store::create(disk, dir)?,
         (Err(larch_store::Error::NotAStore(_)), Some(seed)) => {
-            let source = Replica::open_in(environment.clone(), seed)?;
-            let session = source.session()?;
+            let session = Store::open_as_seed(disk.clone(), seed)?.session()?;
+            let source = IDENTITY.get(&session, &())?.ok_or_else(|| Error::UnfinishedClone(seed.into()))?;
             let mainline = current(&session)?.mainline;
-            if source.fleet() == invitation.fleet && !mainline.version.is_empty() {
+            if source.certificate.fleet() == invitation.fleet && !mainline.version.is_empty() {
                 Store::adopt(disk, seed, dir, &mainline.trees(), SEED)?
             } else {
                 let main = tables::BRANCHES.get(&session, &names::MAIN.into())?;

@@ -3,6 +3,7 @@
 
 pub mod damage;
 pub mod frozen;
+pub mod read_only;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};

@@ -21,9 +21,10 @@ const STEPS: &[Step] = &[save_times::date_unsealed_saves, arrivals::date_retaine
 /// How many of the steps have run. Format 1 has no such record.
 const STEPS_DONE: Table<(), u64> = Table::new("migrated");
 
-/// Runs the steps that `store` has not had, and gives it back.
+/// Runs the steps that `store` has not had, and gives it back. A read-only one stays as it is, so reads must
+/// work without them.
 pub fn migrated(store: Store) -> Result<Store> {
-    if steps_left(&store.session()?)?.is_empty() {
+    if steps_left(&store.session()?)?.is_empty() || store.is_read_only() {
         return Ok(store);
     }
     let _alone = store.lock("migration")?;
