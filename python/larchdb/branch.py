@@ -144,9 +144,9 @@ class Branch(Version, Writable):
         """Takes back the newest save or merge that has not been taken back, unless mainline has it."""
         return Snapshot(self._replica, self._writer().undo())
 
-    def watch(self) -> Watch:
-        """Follows the branch from where it stands now."""
-        return Watch(self._replica, self.name)
+    def watch(self, since: str | None = None) -> Watch:
+        """Follows the branch from where it stands, or from a cursor or stamp, which may have expired."""
+        return Watch(self._replica, self.name, since)
 
 
 def revision_name(replica: _native.Replica, revision: str | Branch) -> str:

@@ -13,6 +13,10 @@ class NotFoundError(LarchError, LookupError):
     """The replica, branch, tag or commit is not here. An absent key is a plain `KeyError`."""
 
 
+class ExpiredError(NotFoundError):
+    """A watch cannot resume, since its cursor's version is no longer kept. Read the branch afresh."""
+
+
 class HeadMovedError(LarchError):
     """The branch is not at the stamp or root that the save expected."""
 

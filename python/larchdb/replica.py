@@ -100,9 +100,9 @@ class Replica:
         """What a commit did, ascending."""
         return chain.from_iterable(self._replica.changes(commit, (prefix, start, stop)))
 
-    def watch(self, branch: str | Branch | None = None) -> Watch:
-        """Follows a branch from where it stands now. A van may watch `main`."""
-        return Watch(self._replica, self._name(branch))
+    def watch(self, branch: str | Branch | None = None, since: str | None = None) -> Watch:
+        """Follows a branch from where it stands, or from a cursor or stamp. A van may watch `main`."""
+        return Watch(self._replica, self._name(branch), since)
 
     def invite(self, name: str, role: Role = "van") -> str:
         """On a depot, a secret, single-use invitation for `clone`."""

@@ -119,7 +119,7 @@ class Version(Ordered):
         return self._now().history(key)
 
     def prove(self, key: Data) -> bytes:
-        """Evidence of the key's value or absence under `root`, for `check_proof`."""
+        """Evidence of the key's value or absence, and of whether it is in conflict, for `check_proof`."""
         return self._now().prove(key)
 
 
@@ -151,6 +151,7 @@ class Snapshot(Version):
 def check_proof(proof: bytes, root: str, key: Data) -> bytes | None:
     """The value that `proof` shows for `key` under `root`, or None if it shows that the key is absent.
 
-    It needs no replica. A proof that shows neither raises `InvalidError`.
+    `root` may be the version's stamp, and only that can rule out a conflict. A key in conflict gives a
+    `Conflicted`, without its sides. It needs no replica. A proof that shows nothing raises `InvalidError`.
     """
     return _native.check_proof(proof, root, key)

@@ -16,6 +16,11 @@ class Moved(NamedTuple):
     old: Snapshot
     new: Snapshot
 
+    @property
+    def cursor(self) -> str:
+        """Resumes a watch after this move, as `watch(since=cursor)`."""
+        return self.new._now().watch_cursor()
+
     def changes(self) -> Iterator[Change]:
         """The keys that differ, ascending."""
         return self.old.diff(self.new)
@@ -24,8 +29,13 @@ class Moved(NamedTuple):
 class Watch(Iterator[Moved]):
     """The moves of a branch since the watch was made, by any process. Iterating waits for each."""
 
-    def __init__(self, replica: _native.Replica, branch: str) -> None:
-        self._replica, self._watch = replica, replica.watch(branch)
+    def __init__(self, replica: _native.Replica, branch: str, since: str | None = None) -> None:
+        self._replica, self._watch = replica, replica.watch(branch, since)
+
+    @property
+    def cursor(self) -> str:
+        """Resumes a watch from where this one stands, as `watch(since=cursor)`."""
+        return self._watch.position().watch_cursor()
 
     def wait(self, timeout: float | None = None) -> Moved | None:
         """The next move, or None if `timeout` seconds pass first."""

@@ -48,6 +48,7 @@ def test_every_kind_of_read_shows_a_conflict(depot: Replica, main: Branch) -> No
         assert isinstance(value, Conflicted) and value == b"side"
         assert [it.value for it in value.sides] == [b"main", b"side"]
     assert [conflict.key for conflict in main.conflicts()] == [b"a", b"b"]
+    assert isinstance(check_proof(main.prove("a"), main.stamp, "a"), Conflicted)
     assert main.resolve("b", side=0) == 1
     with pytest.raises(ConflictError, match="resolve=True"):
         main["a"] = "both"

@@ -29,6 +29,12 @@ pub enum Error {
         .key.escape_ascii()
     )]
     RootHidesSides { key: Bytes },
+    #[error("the key \"{}\" is in conflict, so its value is only provisional", .key.escape_ascii())]
+    Provisional { key: Bytes },
+    #[error(
+        "that cursor has expired, or is not one of this replica's; read the data afresh, and watch from that read's stamp"
+    )]
+    Expired,
     #[error("no {kind} is called {name:?}")]
     NotFound { kind: &'static str, name: String },
     #[error("a {kind} called {name:?} already exists")]
@@ -75,6 +81,8 @@ pub enum ErrorKind {
     HeadMoved,
     /// The write would drop the sides of a conflict unasked, or unseen.
     Conflict,
+    /// A watch cannot resume, since its cursor's version is no longer kept.
+    Expired,
     /// This replica or its peer is not allowed to do that.
     Refused,
     /// A peer could not be reached, or could not supply something.
@@ -102,7 +110,10 @@ impl Error {
             Error::Transfer(larch_transfer::Error::Shelf(_)) => ErrorKind::Disk,
             Error::Shared(error) => error.kind(),
             Error::HeadMoved { .. } | Error::Unmet => ErrorKind::HeadMoved,
-            Error::InConflict { .. } | Error::RootHidesSides { .. } => ErrorKind::Conflict,
+            Error::InConflict { .. } | Error::RootHidesSides { .. } | Error::Provisional { .. } => {
+                ErrorKind::Conflict
+            }
+            Error::Expired => ErrorKind::Expired,
             Error::UnfinishedClone(_)
             | Error::NotFound { .. }
             | Error::NotRetained(_)

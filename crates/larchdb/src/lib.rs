@@ -22,6 +22,7 @@
 //! ```
 
 pub mod bundle;
+mod descriptors;
 mod encoding;
 mod environment;
 mod error;
@@ -30,6 +31,7 @@ mod history;
 #[cfg(feature = "http")]
 pub mod http;
 mod names;
+mod proof;
 mod replica;
 pub mod rows;
 mod streams;
@@ -40,8 +42,9 @@ pub use environment::Environment;
 pub use error::{Error, ErrorKind, Result};
 pub use history::{CommitId, MAX_MESSAGE, MainlineId, Side, State, Summary, Tally, Update};
 pub use larch_store::{Collected, OnProgress, Progress, Stage, Usage, Verified};
-pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE, Proof};
+pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE};
 pub use larch_trust::{FleetId, Invitation, Refusal, Role};
+pub use proof::{Proof, Proven};
 pub use replica::{
     Ahead, Arrival, Branch, Changed, Choice, CommitView, Conflict, Cursor, Holder, Integrated, KeyHistory,
     KeyWrite, Lent, LocalWork, LogEntry, Member, Origin, Replica, Settings, Snapshot, Status, Transaction,

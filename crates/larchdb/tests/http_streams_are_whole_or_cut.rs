@@ -3,6 +3,8 @@
 
 mod http_support;
 
+use std::io::{BufRead, BufReader, Read};
+
 use http_support::Served;
 
 #[test]
@@ -39,6 +41,15 @@ fn history_is_made_and_read() {
         client.ok(&format!("POST /v1/{line}"));
         assert_eq!(client.ok("GET /v1/value?key=a").text(), value);
     }
+    let commits = client.ok("GET /v1/log").column("commit");
+    assert_eq!(client.ok(&format!("GET /v1/log?after={}", commits[0])).column("commit"), commits[1..]);
+    let writes = |more: &str| {
+        client.ok(&format!("GET /v1/history?key=a{more}")).json()["writes"].as_array().unwrap().clone()
+    };
+    let (all, first) = (writes(""), writes("&limit=1"));
+    let rest = writes(&format!("&after={}", first[0]["commit"].as_str().unwrap()));
+    assert_eq!((first.len(), [first, rest].concat()), (1, all));
+    assert!(writes("&limit=0").is_empty());
     client.ok("DELETE /v1/branches?name=survey");
     client.ok("DELETE /v1/tags?name=before");
     assert_eq!(client.ok("GET /v1/branches").column("branch"), ["main"]);
@@ -82,4 +93,37 @@ fn a_watch_whose_branch_is_deleted_says_so() {
     replica.delete_branch("brief").unwrap();
     assert_eq!(lines.next().unwrap().unwrap()["error"], "not_found");
     assert!(lines.next().unwrap().is_err());
+}
+
+/// The head's lines, and the body still to come, as a proxy that speaks HTTP/1.0 gets them.
+fn as_proxy(served: &Served, path: &str) -> (Vec<String>, impl BufRead + use<>) {
+    let mut answer = BufReader::new(served.client.raw_in("1.0", &format!("GET /v1/{path}"), "Accept: */*"));
+    let head = answer.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+    (head, answer)
+}
+
+#[test]
+fn without_chunks_a_length_tells_a_whole_answer_from_a_cut_one() {
+    let served = Served::new();
+    served.replica.tag("empty", "main").unwrap();
+    served.fill(30_000);
+    let commit = served.replica.branch("main").unwrap().commit("").unwrap().unwrap();
+    for path in [
+        "scan",
+        "scan?reverse=true",
+        "scan?limit=2",
+        "diff?old=empty",
+        "history?key=k000001",
+        &format!("show?commit={commit}"),
+    ] {
+        let (whole, (head, mut answer)) =
+            (served.client.ok(&format!("GET /v1/{path}")).body, as_proxy(&served, path));
+        assert!(head.contains(&format!("Content-Length: {}", whole.len())), "{path}: {head:?}");
+        let mut body = Vec::new();
+        answer.read_to_end(&mut body).unwrap();
+        assert!(body == whole, "{path}");
+    }
+    let (head, watch) = as_proxy(&served, "watch");
+    assert!(head.contains(&"X-Accel-Buffering: no".into()));
+    assert!(watch.lines().next().unwrap().unwrap().contains("cursor"));
 }

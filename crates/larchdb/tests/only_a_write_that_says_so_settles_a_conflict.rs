@@ -83,6 +83,7 @@ fn the_command_line_resolves_exactly_the_sides_that_were_read() {
     }
     larch.fails(10, "put k D", "the key \"k\" is in conflict");
     larch.fails(10, "delete k", "--resolve");
+    larch.exits(4, "resolve --prefix= --provisional");
     let name = |member: &str| larch.json("root")[0][member].as_str().unwrap().to_owned();
     let (root, stamp) = (name("root"), name("stamp"));
     larch.ok("merge a");

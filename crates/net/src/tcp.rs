@@ -8,9 +8,10 @@ use std::time::Duration;
 use larch_trust::SecretKey;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream, lookup_host};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_util::io::InspectWriter;
 
 use crate::{Error, Link, Result};
 
@@ -51,18 +52,30 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
 pub struct Listener {
     address: SocketAddr,
     links: Mutex<mpsc::Receiver<Link>>,
+    sockets: Arc<Semaphore>,
 }
 
 impl Listener {
     /// Listens on `address`. Port 0 picks a free port.
     pub async fn bind(address: &str, key: &SecretKey) -> Result<Listener> {
+        Listener::bind_within(address, key, usize::MAX).await
+    }
+
+    /// [`bind`](Listener::bind), with at most so many accepted sockets open. Further callers wait in the kernel.
+    pub async fn bind_within(address: &str, key: &SecretKey, most_sockets: usize) -> Result<Listener> {
         let failed = |cause| Error::Listen { address: address.into(), cause };
         let socket = TcpListener::bind(address).await.map_err(failed)?;
         SockRef::from(&socket).listen(BACKLOG).map_err(failed)?;
         let address = socket.local_addr().map_err(failed)?;
         let (ready, links) = mpsc::channel(1);
-        tokio::spawn(listen(socket, Arc::new(key.clone()), ready));
-        Ok(Listener { address, links: Mutex::new(links) })
+        let sockets = Arc::new(Semaphore::new(most_sockets.min(Semaphore::MAX_PERMITS)));
+        tokio::spawn(listen(socket, sockets.clone(), Arc::new(key.clone()), ready));
+        Ok(Listener { address, links: Mutex::new(links), sockets })
+    }
+
+    /// Whether it can take at most one more socket.
+    pub fn is_full(&self) -> bool {
+        self.sockets.available_permits() == 0
     }
 
     /// Where it listens.
@@ -76,15 +89,21 @@ impl Listener {
     }
 }
 
-async fn listen(socket: TcpListener, key: Arc<SecretKey>, ready: mpsc::Sender<Link>) {
+async fn listen(
+    socket: TcpListener,
+    sockets: Arc<Semaphore>,
+    key: Arc<SecretKey>,
+    ready: mpsc::Sender<Link>,
+) {
     let mut handshakes = JoinSet::new();
     loop {
+        let next = async { (sockets.clone().acquire_owned().await.ok(), socket.accept().await) };
         tokio::select! {
             biased;
             () = ready.closed() => return,
             Some(_) = handshakes.join_next() => {}
-            accepted = socket.accept(), if handshakes.len() < MAX_HANDSHAKES => match accepted {
-                Ok((stream, from)) => _ = handshakes.spawn(greet(stream, from, key.clone(), ready.clone())),
+            (room, accepted) = next, if handshakes.len() < MAX_HANDSHAKES => match accepted {
+                Ok((stream, from)) => _ = handshakes.spawn(greet(stream, room, from, key.clone(), ready.clone())),
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
                     sleep(PAUSE_AFTER_ERROR).await;
@@ -94,8 +113,20 @@ async fn listen(socket: TcpListener, key: Arc<SecretKey>, ready: mpsc::Sender<Li
     }
 }
 
-async fn greet(stream: TcpStream, from: SocketAddr, key: Arc<SecretKey>, ready: mpsc::Sender<Link>) {
-    let handshake = async { Link::accept(tuned(stream).map_err(Error::Handshake)?, &key).await };
+async fn greet(
+    stream: TcpStream,
+    room: Option<OwnedSemaphorePermit>,
+    from: SocketAddr,
+    key: Arc<SecretKey>,
+    ready: mpsc::Sender<Link>,
+) {
+    // The stream owns the permit, which so lasts exactly as long as its descriptor.
+    let keep = move |_: &[u8]| {
+        let _kept = &room;
+    };
+    let handshake = async {
+        Link::accept(InspectWriter::new(tuned(stream).map_err(Error::Handshake)?, keep), &key).await
+    };
     match timeout(DEADLINE, handshake).await {
         Ok(Ok(link)) => _ = ready.send(link).await,
         Ok(Err(error)) => tracing::debug!("{from}: {error}"),

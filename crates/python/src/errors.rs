@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 import_exception!(larchdb.errors, ConflictError);
 import_exception!(larchdb.errors, DamagedError);
 import_exception!(larchdb.errors, DiskError);
+import_exception!(larchdb.errors, ExpiredError);
 import_exception!(larchdb.errors, ForkError);
 import_exception!(larchdb.errors, HeadMovedError);
 import_exception!(larchdb.errors, InvalidError);
@@ -32,6 +33,7 @@ impl From<larchdb::Error> for Failure {
             ErrorKind::NotFound => NotFoundError::new_err,
             ErrorKind::HeadMoved => HeadMovedError::new_err,
             ErrorKind::Conflict => ConflictError::new_err,
+            ErrorKind::Expired => ExpiredError::new_err,
             ErrorKind::Refused => RefusedError::new_err,
             ErrorKind::Peer => PeerError::new_err,
             ErrorKind::Damaged => DamagedError::new_err,

@@ -133,8 +133,12 @@ impl Replica {
         })
     }
 
-    fn watch(&self, py: Python, branch: &str) -> Result<Watch> {
-        Ok(Watch(Unforked::new(Mutex::new(self.read(py, |replica| replica.watch(branch))?))))
+    fn watch(&self, py: Python, branch: String, since: Option<String>) -> Result<Watch> {
+        let watch = self.run(py, move |replica| match since {
+            Some(since) => replica.watch_since(&branch, &since),
+            None => replica.watch(&branch),
+        })?;
+        Ok(Watch(Unforked::new(Mutex::new(watch))))
     }
 
     fn invite(&self, py: Python, name: String, role: &str) -> Result<String> {
@@ -193,6 +197,11 @@ pub struct Watch(Unforked<Mutex<larchdb::Watch>>);
 
 #[pymethods]
 impl Watch {
+    fn position(&self, py: Python) -> Result<Snapshot> {
+        let watch = self.0.get()?;
+        Ok(py.detach(|| watch.lock().position().clone()).into())
+    }
+
     /// Waits only briefly, however long `seconds` is, so that Python can run its signal handlers.
     fn wait_briefly(&self, py: Python, seconds: f64) -> Result<Option<(Snapshot, Snapshot)>> {
         let timeout = Duration::try_from_secs_f64(seconds.clamp(0.0, CHECK_SIGNALS_EVERY.as_secs_f64()));

@@ -36,6 +36,10 @@ impl Snapshot {
         Ok(self.0.get()?.stamp().to_string())
     }
 
+    fn watch_cursor(&self) -> Result<String> {
+        Ok(self.0.get()?.watch_cursor())
+    }
+
     fn origin(&self) -> Result<String> {
         Ok(self.0.get()?.origin().to_string())
     }
@@ -102,6 +106,11 @@ impl Snapshot {
 #[pyfunction]
 pub fn check_proof<'py>(py: Python<'py>, proof: &[u8], root: &str, key: Data) -> Result<Bound<'py, PyAny>> {
     let root = parse(root)?;
-    let value = py.detach(|| Proof::from_bytes(proof)?.check(root, &key.0)).map_err(invalid)?;
-    Ok(value.to_python(py)?)
+    let proven = py.detach(|| Proof::from_bytes(proof)?.verdict(root, &key.0)).map_err(invalid)?;
+    let value = proven.value.to_python(py)?;
+    Ok(if proven.in_conflict {
+        py.import("larchdb.records")?.call_method1("Conflicted", (value,))?
+    } else {
+        value
+    })
 }

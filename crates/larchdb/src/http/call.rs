@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hyper::HeaderMap;
 
-use super::conditions::Conditions;
+use super::conditions::{Conditions, tag_of};
 use super::problem::{Outcome, Problem};
 use super::query::Query;
 use super::server::Shared;
@@ -38,9 +39,21 @@ impl Call {
     }
 
     /// The branch to write, whatever the request's conditions.
-    pub fn unguarded_branch(&self) -> Outcome<Branch> {
+    fn unguarded_branch(&self) -> Outcome<Branch> {
         let branch = self.replica().branch(self.branch_name())?;
         Ok(if self.query.flag("resolve") { branch.resolving() } else { branch })
+    }
+
+    /// The branch to write one key of, whose conditions may name that key's own tag.
+    pub fn branch_for(&self, key: &Bytes) -> Outcome<Branch> {
+        let (branch, key, conditions) = (self.unguarded_branch()?, key.clone(), self.conditions.clone());
+        if conditions.is_empty() {
+            return Ok(branch);
+        }
+        Ok(branch.provided(move |version| {
+            let tag = tag_of(version, &key)?;
+            Ok(conditions.is_matched(tag, version) && !conditions.is_known(tag))
+        }))
     }
 
     /// The branch to write, which must be at a version that `If-Match` lists.

@@ -1,11 +1,11 @@
 //! `If-Match` and `If-None-Match`, as RFC 9110 section 13 defines them.
 
-use hyper::HeaderMap;
-use hyper::header::{HeaderName, IF_MATCH, IF_NONE_MATCH};
+use hyper::header::{ETAG, HeaderName, IF_MATCH, IF_NONE_MATCH};
+use hyper::{HeaderMap, StatusCode};
 
 use super::problem::{Outcome, Problem};
-use crate::encoding::digest;
-use crate::{Hash, Snapshot, State};
+use super::reply::{self, Reply, STAMP};
+use crate::{Error, Hash, Snapshot};
 
 #[derive(Clone)]
 pub struct Conditions {
@@ -35,6 +35,22 @@ impl Conditions {
     /// `If-Match` on one key takes the key's own tag, or that of the whole version.
     pub fn is_matched(&self, tag: Option<Hash>, version: &Snapshot) -> bool {
         self.if_match.as_ref().is_none_or(|tags| tags.matches(tag) || tags.names(version))
+    }
+
+    /// Holds a finished read to the conditions, by the version that its headers name.
+    pub fn judge(&self, read: Reply) -> Reply {
+        if self.is_empty() || !read.status().is_success() {
+            return read;
+        }
+        let tag = |name| read.headers().get(name)?.to_str().ok()?.trim_matches('"').parse().ok();
+        let fits = |tags: &Tags| tags.has_star || tags.matches(tag(ETAG)) || tags.matches(tag(STAMP));
+        if !self.if_match.as_ref().is_none_or(fits) {
+            Problem::from(Error::Unmet).reply()
+        } else if self.if_none_match.as_ref().is_some_and(fits) {
+            reply::with_status(StatusCode::NOT_MODIFIED, read.map(|_| reply::Body::default()))
+        } else {
+            read
+        }
     }
 
     pub fn is_known(&self, tag: Option<Hash>) -> bool {
@@ -81,9 +97,6 @@ pub fn version_tag(version: &Snapshot) -> Hash {
 }
 
 /// The ETag of one key, or `None` if it is absent. It changes when a conflict opens or closes too.
-pub fn tag_of(state: &State) -> Option<Hash> {
-    match state {
-        State::Settled(value) => value.as_ref().map(|value| digest("larch value tag", &Hash::of(value))),
-        State::Conflict(sides) => Some(digest("larch conflict tag", sides)),
-    }
+pub fn tag_of(version: &Snapshot, key: &[u8]) -> crate::Result<Option<Hash>> {
+    Ok(version.stored(key)?.map(|stored| stored.tag()))
 }

@@ -14,20 +14,21 @@ use tokio::sync::oneshot;
 use super::Token;
 use super::call::Call;
 use super::conditions::Conditions;
+use super::connections::Seat;
 use super::lines::Lines;
-use super::problem::{Outcome, Problem};
+use super::problem::{Outcome, Problem, TASK};
 use super::query::Query;
 use super::reply::{self, Reply};
 use super::routes::{Audience, Handler, ROUTES, Route};
 use super::server::Shared;
 use super::token::Access;
-use super::upload::{Takes, Upload};
+use super::upload::{Takes, Upload, check_plain};
 use crate::Replica;
 
 const ON_EVERY_REPLY: [(HeaderName, &str); 2] =
     [(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
 
-pub async fn answer(shared: Arc<Shared>, request: Request<Incoming>) -> Reply {
+pub async fn answer(shared: Arc<Shared>, seat: Arc<Seat>, request: Request<Incoming>) -> Reply {
     let (started, (head, body)) = (Instant::now(), request.into_parts());
     let upload = Upload::new(body, head.headers.contains_key(header::EXPECT));
     let method = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
@@ -41,7 +42,7 @@ pub async fn answer(shared: Arc<Shared>, request: Request<Incoming>) -> Reply {
             Problem::new(StatusCode::FORBIDDEN, "refused", "this token may only read").reply()
         }
         (Ok(_), Some(route)) => {
-            run(shared.clone(), route, head, upload).await.unwrap_or_else(|it| it.reply())
+            attend(shared.clone(), &seat, route, head, upload).await.unwrap_or_else(|it| it.reply())
         }
         (Ok(_), None) => no_route(&at_path().map(|route| route.method).join(", ")),
     };
@@ -91,15 +92,40 @@ fn no_route(methods: &str) -> Reply {
     reply
 }
 
-async fn run(shared: Arc<Shared>, route: &'static Route, head: Parts, mut upload: Upload) -> Outcome {
-    let query = Query::parse(head.uri.query().unwrap_or_default(), route.parameters())?;
+async fn attend(
+    shared: Arc<Shared>,
+    seat: &Arc<Seat>,
+    route: &'static Route,
+    head: Parts,
+    upload: Upload,
+) -> Outcome {
+    // Whoever has no token gains no hold on a connection.
+    let at_work = (route.audience != Audience::Anyone).then(|| seat.begin_work()).transpose()?;
     let conditions = Conditions::of(&head.headers)?;
-    if !route.is_conditional() && route.method != "GET" && !conditions.is_empty() {
+    if !route.is_conditional() && !conditions.is_empty() {
         return Err(Problem::invalid("this operation takes neither If-Match nor If-None-Match"));
+    } else if route.outdates_its_tag() && conditions.if_none_match.is_some() {
+        return Err(Problem::invalid("this answer can change under one ETag, so If-None-Match is refused"));
     }
+    check_plain(&head.headers)?;
+    let reply = run(shared, route, head, conditions.clone(), upload).await?;
+    let is_judged = route.method != "GET" || route.is_for_one_key();
+    Ok(reply::keeping(at_work, if is_judged { reply } else { conditions.judge(reply) }))
+}
+
+async fn run(
+    shared: Arc<Shared>,
+    route: &'static Route,
+    head: Parts,
+    conditions: Conditions,
+    mut upload: Upload,
+) -> Outcome {
+    let query = Query::parse(head.uri.query().unwrap_or_default(), route.parameters())?;
+    let is_stream = matches!(route.handler, Handler::Lines(_));
     upload.receive(route.takes, &shared.uploads).await?;
-    let pool = shared.pool.clone();
-    let mut call = Call { shared, query, headers: head.headers, conditions, upload };
+    let turn = if route.makes_rows() { shared.room.turn().await } else { None };
+    let (lines_turn, _whole_turn) = if is_stream { (turn, None) } else { (None, turn) };
+    let mut call = Call { shared: shared.clone(), query, headers: head.headers, conditions, upload };
     let (done, answered) = oneshot::channel();
     let work = move || {
         let problem = match route.handler {
@@ -111,7 +137,7 @@ async fn run(shared: Arc<Shared>, route: &'static Route, head: Parts, mut upload
                 }
             },
             Handler::Lines(handle) => {
-                let mut lines = Lines::new(done);
+                let mut lines = Lines::new(call.shared.clone(), done, head.version, lines_turn);
                 let outcome = handle(&call, &mut lines);
                 lines.finish(&outcome);
                 let Err(problem) = outcome else { return };
@@ -119,16 +145,17 @@ async fn run(shared: Arc<Shared>, route: &'static Route, head: Parts, mut upload
             }
         };
         if let Some(fault) = problem.fault {
-            call.shared.node.note_failure("answering HTTP", *fault);
+            call.shared.node.note_failure(TASK, *fault);
         }
     };
     // These need the connection to keep moving while they run.
-    if matches!(route.handler, Handler::Lines(_)) || route.takes == Takes::File {
-        pool.spawn_blocking(work);
+    if is_stream || route.takes == Takes::File {
+        shared.pool.spawn_blocking(work);
     } else {
         work();
     }
-    answered.await.map_err(|_| {
+    let reply = answered.await.map_err(|_| {
         Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "bug", "the request failed; see the log")
-    })
+    })?;
+    if route.method == "GET" { shared.room.hold(reply).await } else { Ok(reply) }
 }

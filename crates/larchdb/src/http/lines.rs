@@ -1,65 +1,88 @@
-//! Answers in JSON Lines, written by a blocking thread at the pace that the client reads them.
+//! Long answers, written by a blocking thread at the pace that the client reads them.
 
 use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::HeaderMap;
 use hyper::body::Frame;
-use tokio::runtime::Handle;
+use hyper::header::{CONTENT_LENGTH, HeaderName};
+use hyper::{HeaderMap, StatusCode, Version};
 use tokio::sync::{mpsc, oneshot};
 
-use super::problem::Outcome;
+use super::problem::{Outcome, Problem};
 use super::reply::{self, JSON_LINES, Reply};
-use super::server::PATIENCE;
+use super::room::{PIECE_BYTES, Permit, in_pieces};
+use super::server::{PATIENCE, Shared};
 use crate::Snapshot;
 use crate::rows::Row;
 
-const PIECE_BYTES: usize = 128 << 10;
-const PIECES_AHEAD: usize = 4;
+const PIECES_AHEAD: usize = 2;
+/// Under the minute that proxies wait for an answer to start.
+const MEASURE_WITHIN: Duration = Duration::from_secs(45);
 
 /// Nothing is sent until a piece is full, so a short answer has a length and an early error a status.
 pub struct Lines {
     pub headers: HeaderMap,
+    shared: Arc<Shared>,
     buffer: Vec<u8>,
     unsent_head: Option<(oneshot::Sender<Reply>, mpsc::Receiver<Option<Bytes>>)>,
     /// `None` is the end. A stream that lacks it is cut, so that no client can take it for whole.
     pieces: mpsc::Sender<Option<Bytes>>,
-    runtime: Handle,
+    turn: Permit,
+    /// HTTP/1.0 has no chunks, so only a length can tell its end from a cut.
+    needs_length: bool,
+    /// While pieces are only counted: since when, and their bytes.
+    measuring: Option<(Instant, usize)>,
 }
 
 impl Lines {
-    pub fn new(head: oneshot::Sender<Reply>) -> Lines {
+    pub fn new(shared: Arc<Shared>, head: oneshot::Sender<Reply>, version: Version, turn: Permit) -> Lines {
         let (pieces, queued) = mpsc::channel(PIECES_AHEAD);
         let (headers, unsent_head) = (HeaderMap::new(), Some((head, queued)));
-        Lines { headers, buffer: Vec::new(), unsent_head, pieces, runtime: Handle::current() }
+        let needs_length = version < Version::HTTP_11;
+        Lines {
+            headers,
+            shared,
+            buffer: Vec::new(),
+            unsent_head,
+            pieces,
+            turn,
+            needs_length,
+            measuring: None,
+        }
     }
 
     pub fn come_from(&mut self, version: &Snapshot) {
         reply::name_version(&mut self.headers, version);
     }
 
-    pub fn row(&mut self, row: Row) -> io::Result<()> {
-        row.write_line(&mut self.buffer);
-        if self.buffer.len() < PIECE_BYTES { Ok(()) } else { self.flush() }
-    }
-
-    pub fn rows(&mut self, rows: impl IntoIterator<Item = crate::Result<Row>>) -> Outcome<()> {
-        rows.into_iter().try_for_each(|row| Ok(self.row(row?)?))
-    }
-
-    /// Sends whole lines that were written elsewhere.
-    pub fn send(&mut self, lines: Vec<u8>) -> io::Result<()> {
-        self.flush()?;
-        self.send_piece(Some(lines.into()))
-    }
-
-    pub fn flush(&mut self) -> io::Result<()> {
-        match std::mem::take(&mut self.buffer) {
-            piece if piece.is_empty() => Ok(()),
-            piece => self.send_piece(Some(piece.into())),
+    /// Sends an answer that has an end. `write` may be called twice, and must write the same each time.
+    pub fn whole(&mut self, write: impl Fn(&mut Writer) -> Outcome<()>) -> Outcome<()> {
+        if self.needs_length {
+            self.measuring = Some((Instant::now(), 0));
+            write(&mut Writer(self))?;
+            let Some((_, counted @ 1..)) = self.measuring.take() else { return Ok(()) };
+            reply::set(&mut self.headers, CONTENT_LENGTH, counted + std::mem::take(&mut self.buffer).len());
         }
+        write(&mut Writer(self))
+    }
+
+    /// [`whole`](Lines::whole), for an answer that is only rows.
+    pub fn rows<I: IntoIterator<Item = crate::Result<Row>>>(&mut self, rows: impl Fn() -> I) -> Outcome<()> {
+        self.whole(|out| out.rows(rows()))
+    }
+
+    /// Sends the next part of an answer without end, at once.
+    pub fn part(&mut self, write: impl FnOnce(&mut Writer) -> Outcome<()>) -> Outcome<()> {
+        self.needs_length = false;
+        // nginx would otherwise hold lines back until its buffer is full.
+        reply::set(&mut self.headers, HeaderName::from_static("x-accel-buffering"), "no");
+        self.take_turn();
+        write(&mut Writer(self))?;
+        self.flush()
     }
 
     pub async fn abandoned(&self) {
@@ -74,7 +97,9 @@ impl Lines {
                 _ = head.send(reply);
             }
             (Some((head, _)), Err(problem)) => _ = head.send(problem.reply()),
-            (None, Ok(())) => _ = self.flush().and_then(|()| self.send_piece(None)),
+            (None, Ok(())) => _ = self.flush().and_then(|()| self.send(None)),
+            // The line that says why could make up the promised length.
+            (None, Err(_)) if self.needs_length => {}
             (None, Err(problem)) => {
                 problem.row().write_line(&mut self.buffer);
                 _ = self.pieces.try_send(Some(self.buffer.into()));
@@ -82,15 +107,76 @@ impl Lines {
         }
     }
 
-    fn send_piece(&mut self, piece: Option<Bytes>) -> io::Result<()> {
+    fn take_turn(&mut self) {
+        if self.turn.is_none() {
+            self.turn = self.shared.pool.block_on(self.shared.room.turn());
+        }
+    }
+
+    /// Gives up the turn, and waits until the client has taken nearly all that is written.
+    fn flush(&mut self) -> Outcome<()> {
+        let text = Bytes::from(std::mem::take(&mut self.buffer));
+        if let Some((since, counted)) = &mut self.measuring {
+            (*counted, self.turn) = (*counted + text.len(), None);
+            let is_wanted = self.unsent_head.as_ref().is_some_and(|(head, _)| !head.is_closed());
+            return if is_wanted && since.elapsed() < MEASURE_WITHIN { Ok(()) } else { Err(too_long()) };
+        }
+        let room = self.shared.room.reserve(text.len())?;
+        self.turn = None;
+        match room {
+            None if text.is_empty() => Ok(()),
+            None => self.send(Some(text)),
+            Some(_kept) => in_pieces(text).try_for_each(|piece| self.send(Some(piece))),
+        }
+    }
+
+    fn send(&mut self, piece: Option<Bytes>) -> Outcome<()> {
         if let Some((head, queued)) = self.unsent_head.take() {
             let mut reply = reply::of(JSON_LINES, body(queued));
             reply.headers_mut().extend(std::mem::take(&mut self.headers));
             _ = head.send(reply);
         }
-        let sent = self.runtime.block_on(self.pieces.send_timeout(piece, PATIENCE));
-        sent.map_err(|_| io::Error::other("the client stopped reading"))
+        let sent = self.shared.pool.block_on(self.pieces.send_timeout(piece, PATIENCE));
+        sent.map_err(|_| Problem::invalid("the client stopped reading"))
     }
+}
+
+/// Where a handler writes its answer.
+pub struct Writer<'a>(&'a mut Lines);
+
+impl Writer<'_> {
+    pub fn row(&mut self, row: Row) -> Outcome<()> {
+        row.write_line(&mut self.0.buffer);
+        self.send_if_full()
+    }
+
+    pub fn rows(&mut self, rows: impl IntoIterator<Item = crate::Result<Row>>) -> Outcome<()> {
+        rows.into_iter().try_for_each(|row| self.row(row?))
+    }
+
+    /// Text that was written elsewhere.
+    pub fn text(&mut self, text: Vec<u8>) -> Outcome<()> {
+        if self.0.buffer.is_empty() {
+            self.0.buffer = text
+        } else {
+            self.0.buffer.extend(text)
+        }
+        self.send_if_full()
+    }
+
+    fn send_if_full(&mut self) -> Outcome<()> {
+        if self.0.buffer.len() >= PIECE_BYTES {
+            self.0.flush()?;
+            self.0.take_turn();
+        }
+        Ok(())
+    }
+}
+
+fn too_long() -> Problem {
+    let message = "this answer is too long for HTTP/1.0; ask for it in pages, or over HTTP/1.1 \
+                   (in nginx, proxy_http_version 1.1)";
+    Problem::new(StatusCode::HTTP_VERSION_NOT_SUPPORTED, "invalid", message)
 }
 
 fn body(queued: mpsc::Receiver<Option<Bytes>>) -> reply::Body {

@@ -19,6 +19,7 @@
 mod api;
 mod call;
 mod conditions;
+mod connections;
 mod dispatch;
 mod lines;
 mod metrics;
@@ -27,8 +28,10 @@ mod page;
 mod problem;
 mod query;
 mod reply;
+mod room;
 mod routes;
 mod server;
+mod stored;
 mod tls;
 mod token;
 mod upload;

@@ -37,7 +37,9 @@ fn component(kind: &str, name: &str) -> Value {
 fn operation(route: &Route) -> Value {
     let mut parameters: Vec<_> = route.parameters().flat_map(spellings).collect();
     parameters.extend(route.is_conditional().then(|| component("parameters", "If-Match")));
-    parameters.extend(route.is_for_one_key().then(|| component("parameters", "If-None-Match")));
+    parameters.extend(
+        (route.is_for_one_key() || may_be_known(route)).then(|| component("parameters", "If-None-Match")),
+    );
     let mut operation = json!({
         "operationId": route.name,
         "summary": route.about,
@@ -61,6 +63,10 @@ fn operation(route: &Route) -> Value {
     operation
 }
 
+fn may_be_known(route: &Route) -> bool {
+    route.method == "GET" && !route.outdates_its_tag()
+}
+
 fn spellings(parameter: &Parameter) -> Vec<Value> {
     let Parameter { name, kind, about } = *parameter;
     let spelling = |name: &str, about: &str, schema| json!({ "name": name, "in": "query", "description": about, "required": kind == Kind::RequiredText, "schema": schema });
@@ -81,32 +87,34 @@ fn spellings(parameter: &Parameter) -> Vec<Value> {
 fn responses(route: &Route) -> Value {
     let content = match route.handler {
         _ if route.gives.contains('/') => json!({ route.gives: {} }),
-        Handler::Whole(_) => json!({ JSON: { "schema": component("schemas", route.gives) } }),
-        Handler::Lines(_) => {
+        Handler::Lines(_) if route.name != "history" => {
             json!({ JSON_LINES: { "schema": { "type": "array", "items": component("schemas", route.gives) } } })
         }
+        _ => json!({ JSON: { "schema": component("schemas", route.gives) } }),
     };
     let mut responses = json!({ "200": { "description": "Done", "content": content } });
     let mut failures = vec!["400"];
     if route.audience == Audience::Anyone {
         responses["503"] = json!({ "description": "Something is wrong", "content": content });
     } else {
-        failures.extend(["401", "403", "404", "500", "507"]);
+        failures.extend(["401", "403", "404", "500", "503", "507"]);
     }
     if route.parameters().any(|it| matches!(it.name, "branch" | "at")) {
-        let names = ["ETag", "Larch-Root", "Larch-Origin"].into_iter();
+        let names = ["ETag", "Larch-Root", "Larch-Stamp", "Larch-Origin"].into_iter();
         let names =
             names.chain((route.is_for_one_key() && route.method == "GET").then_some("Larch-Conflict"));
         responses["200"]["headers"] = names.map(|name| (name, component("headers", name))).collect();
     }
-    if route.is_for_one_key() && route.method == "GET" {
-        responses["304"] = json!({ "description": "The key is as If-None-Match says" });
+    if may_be_known(route) {
+        responses["304"] = json!({ "description": "The answer is as If-None-Match says" });
     }
     let may_clash = route.parameters().any(|it| it.name == "resolve")
         || (route.method == "POST" && route.gives == "Named");
     failures.extend(may_clash.then_some("409"));
+    failures.extend((route.name == "watch").then_some("410"));
     failures.extend(route.is_conditional().then_some("412"));
     failures.extend((route.takes == Takes::Value).then_some("413"));
+    failures.extend((route.takes != Takes::Nothing).then_some("415"));
     for status in failures {
         responses[status] = component("responses", status);
     }

@@ -1,10 +1,13 @@
 //! Failed requests, and the status code for each cause.
 
-use hyper::StatusCode;
+use hyper::{StatusCode, header};
 
 use super::reply::{self, Reply};
 use crate::rows::Row;
 use crate::{Error, ErrorKind};
+
+/// What the health check calls a fault that a request met.
+pub const TASK: &str = "answering HTTP";
 
 pub type Outcome<T = Reply> = Result<T, Problem>;
 
@@ -29,12 +32,24 @@ impl Problem {
         Problem::new(StatusCode::NOT_FOUND, "not_found", message)
     }
 
+    pub fn busy(what: &str) -> Problem {
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", format!("too many {what}; try again shortly"))
+    }
+
     pub fn row(&self) -> Row {
         Row::new().with("error", self.name).with("message", &self.message)
     }
 
     pub fn reply(&self) -> Reply {
-        reply::with_status(self.status, reply::json(self.row()))
+        let mut reply = reply::with_status(self.status, reply::json(self.row()));
+        match self.status {
+            StatusCode::SERVICE_UNAVAILABLE => reply::set(reply.headers_mut(), header::RETRY_AFTER, 1),
+            StatusCode::UNSUPPORTED_MEDIA_TYPE => {
+                reply::set(reply.headers_mut(), header::ACCEPT_ENCODING, "identity")
+            }
+            _ => {}
+        }
+        reply
     }
 }
 
@@ -56,6 +71,7 @@ impl From<Error> for Problem {
                 let advice = "/v1/entry shows its sides. Keep one with /v1/resolve, or add resolve=true to replace them all";
                 Problem::new(StatusCode::CONFLICT, "conflict", format!("{message}; {advice}"))
             }
+            ErrorKind::Expired => Problem::new(StatusCode::GONE, "expired", message),
             ErrorKind::Refused => Problem::new(StatusCode::FORBIDDEN, "refused", message),
             ErrorKind::Peer => Problem::new(StatusCode::BAD_GATEWAY, "peer", message),
             ErrorKind::Damaged => own(StatusCode::INTERNAL_SERVER_ERROR, "damaged", error),

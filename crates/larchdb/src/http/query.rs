@@ -59,7 +59,12 @@ impl Query {
             parameter.check(&value)?;
             query.0.push((parameter.name, value.into()));
         }
-        Ok(query)
+        match ["at", "new"].into_iter().find(|name| query.bytes(name).is_some()) {
+            Some(name) if query.bytes("branch").is_some() => {
+                Err(Problem::invalid(format!("branch and {name} both name the version; give one of them")))
+            }
+            _ => Ok(query),
+        }
     }
 
     pub fn bytes(&self, name: &str) -> Option<&Bytes> {
@@ -92,10 +97,14 @@ impl Query {
         Ok(edit.key)
     }
 
+    /// `after` goes by the order of the answer, so that it gives the next page in either direction.
     pub fn range(&self) -> KeyRange {
-        let after = self.bytes("after").map(|key| Bytes::from([key, &[0][..]].concat()));
-        let from = after.max(self.bytes("from").cloned());
-        KeyRange::within(self.bytes("prefix").cloned(), from, self.bytes("to").cloned())
+        let [prefix, from, after, to] =
+            ["prefix", "from", "after", "to"].map(|name| self.bytes(name).cloned());
+        if self.flag("reverse") {
+            return KeyRange::within(prefix, from, to.into_iter().chain(after).min());
+        }
+        KeyRange::within(prefix, after.map(|key| Bytes::from([&key, &[0][..]].concat())).max(from), to)
     }
 }
 

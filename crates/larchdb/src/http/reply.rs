@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full};
-use hyper::header::{CONTENT_TYPE, ETAG, HeaderName, HeaderValue};
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 
 use super::conditions::version_tag;
@@ -12,6 +13,8 @@ use crate::{Hash, Snapshot};
 
 pub type Body = UnsyncBoxBody<Bytes, std::io::Error>;
 pub type Reply = hyper::Response<Body>;
+
+pub const STAMP: HeaderName = HeaderName::from_static("larch-stamp");
 
 pub const JSON: &str = "application/json";
 pub const JSON_LINES: &str = "application/x-ndjson";
@@ -25,6 +28,26 @@ pub fn of(media_type: &'static str, body: Body) -> Reply {
 
 pub fn whole(media_type: &'static str, bytes: impl Into<Bytes>) -> Reply {
     of(media_type, Full::new(bytes.into()).map_err(|never| match never {}).boxed_unsync())
+}
+
+/// Gives `reply` a body of `length` bytes, whose pieces are made as the client reads them.
+pub fn sized(
+    mut reply: Reply,
+    length: usize,
+    pieces: impl Iterator<Item = std::io::Result<Bytes>> + Send + 'static,
+) -> Reply {
+    set(reply.headers_mut(), CONTENT_LENGTH, length);
+    let frames = futures::stream::iter(pieces.map(|piece| piece.map(Frame::data)));
+    reply.map(|_| StreamBody::new(frames).boxed_unsync())
+}
+
+/// Keeps `guard` for as long as the reply's body lasts.
+pub fn keeping(guard: impl Send + 'static, reply: Reply) -> Reply {
+    let keep = move |error| {
+        let _kept = &guard;
+        error
+    };
+    reply.map(|body| body.map_err(keep).boxed_unsync())
 }
 
 pub fn json(row: Row) -> Reply {
@@ -47,6 +70,7 @@ pub fn with_status(status: StatusCode, mut reply: Reply) -> Reply {
 
 pub fn name_version(headers: &mut HeaderMap, version: &Snapshot) {
     set(headers, HeaderName::from_static("larch-root"), version.root());
+    set(headers, STAMP, version.stamp());
     set(headers, HeaderName::from_static("larch-origin"), version.origin());
     set_tag(headers, version_tag(version));
 }

@@ -50,13 +50,13 @@ const KEY: Parameter =
     parameter("key", Bytes, "The key, of up to 1,024 bytes. Either this or key_base64 is required");
 const SETTLES: Parameter =
     parameter("resolve", Flag, "Settle the conflict of a key that this writes, replacing all of its sides");
-const LIMIT: Parameter = parameter("limit", Number, "Stop after this many lines");
+const LIMIT: Parameter = parameter("limit", Number, "Stop after this many");
 const NAME: Parameter = parameter("name", RequiredText, "The name");
 const COMMIT: Parameter = parameter("commit", RequiredText, "A commit, such as 17-9f3a");
 const RANGE: &[Parameter] = &[
     parameter("prefix", Bytes, "Only keys that start with this"),
     parameter("from", Bytes, "Only this key and later ones"),
-    parameter("after", Bytes, "Only keys after this one, as for the next page"),
+    parameter("after", Bytes, "Only keys that come after this one in the answer, as for the next page"),
     parameter("to", Bytes, "Only keys before this one"),
 ];
 const SCAN: &[Parameter] = &[
@@ -85,8 +85,10 @@ const DIFF: &[Parameter] = &[
     BRANCH,
     LIMIT,
 ];
-const WATCH: &[Parameter] =
-    &[BRANCH, parameter("since", Text, "First report what differs from this version")];
+const WATCH: &[Parameter] = &[
+    BRANCH,
+    parameter("since", Text, "First report what has changed since this cursor, stamp, tag or commit"),
+];
 const RESOLVE: &[Parameter] = &[
     BRANCH,
     parameter("key", Bytes, "The one key to settle"),
@@ -100,6 +102,7 @@ const VANS: &[Parameter] = &[
     parameter("standing", Text, "Only vans that stand so"),
     parameter("skip", Number, "Leave out this many"),
 ];
+const AFTER_COMMIT: Parameter = parameter("after", Text, "The last commit of the page before, in full");
 const AUTHOR: Parameter = parameter("author", Text, "Only the commits of this replica");
 const MESSAGE: Parameter = parameter("message", Text, "What the work was");
 const SOURCE: Parameter = parameter("revision", RequiredText, "The branch, tag, commit or mainline to merge");
@@ -117,7 +120,7 @@ pub const ROUTES: &[Route] = &[
     route("GET", "/v1/entry", Whole(value::entry), &[&[KEY], VERSION])
         .is("entry", "State", "Read a key as JSON, with its sides if it is in conflict"),
     route("GET", "/v1/proof", Whole(value::prove), &[&[KEY], VERSION])
-        .is("prove", "Proof", "Prove a key's value or absence under the root"),
+        .is("prove", "Proof", "Prove a key's value or absence, and whether it is in conflict"),
     route("GET", "/v1/scan", Stream(read::scan), &[VERSION, RANGE, SCAN])
         .is("scan", "Entry", "List keys and values, in order"),
     route("GET", "/v1/count", Whole(read::count), &[VERSION, RANGE])
@@ -148,11 +151,11 @@ pub const ROUTES: &[Route] = &[
         .is("cherry_pick", "Saved", "Save a commit's change on the branch"),
     route("POST", "/v1/integrate", Whole(history::integrate), &[])
         .is("integrate", "Integrated", "On a depot: merge the crews' commits into main now"),
-    route("GET", "/v1/log", Stream(history::log), &[VERSION, &[AUTHOR, LIMIT]])
+    route("GET", "/v1/log", Stream(history::log), &[VERSION, &[AUTHOR, AFTER_COMMIT, LIMIT]])
         .is("log", "Commit", "List commits, newest first"),
-    route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT], RANGE])
+    route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, LIMIT], RANGE])
         .is("show", "ShowLine", "Give a commit, and then what it changed"),
-    route("GET", "/v1/history", Whole(history::of_key), &[&[KEY], VERSION])
+    route("GET", "/v1/history", Stream(history::of_key), &[&[KEY], VERSION, &[AFTER_COMMIT, LIMIT]])
         .is("history", "History", "List the commits that wrote a key, newest first"),
     route("GET", "/v1/branches", Stream(names::branches), &[])
         .is("branches", "Named", "List the branches"),
@@ -215,9 +218,21 @@ impl Route {
         matches!(self.path, "/v1/value" | "/v1/entry")
     }
 
-    /// Whether it heeds `If-Match`: it is for one key, or it moves a branch.
+    /// Whether its answer holds stored values as JSON or HTML, and so may be large.
+    pub fn makes_rows(&self) -> bool {
+        matches!(self.handler, Stream(_)) || matches!(self.name, "entry" | "prove" | "conflicts_page")
+    }
+
+    /// Whether its answer depends on more than the version that its ETag names.
+    pub fn outdates_its_tag(&self) -> bool {
+        matches!(self.name, "diff" | "watch" | "log" | "history")
+    }
+
+    /// Whether it heeds `If-Match`: it reads, is for one key, or moves a branch.
     pub fn is_conditional(&self) -> bool {
         let has = |name| self.parameters().any(|it| it.name == name);
-        self.is_for_one_key() || (self.method == "POST" && has("branch") && !has("name"))
+        self.method == "GET"
+            || self.is_for_one_key()
+            || (self.method == "POST" && has("branch") && !has("name"))
     }
 }

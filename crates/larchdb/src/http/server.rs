@@ -8,6 +8,7 @@ use std::time::Duration;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
@@ -16,13 +17,15 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::connections::{Connections, MOST_CONNECTIONS, Seat};
+use super::room::Room;
 use super::{TlsFiles, Token, api, dispatch, metrics, upload};
 use crate::sync::{Event, Node};
-use crate::{Error, Result};
+use crate::{Error, Result, descriptors};
 
-/// Further connections wait to be accepted.
-const MOST_CONNECTIONS: usize = 1024;
-/// How long a connection may be silent, between requests or within one, or leave a stream unread.
+/// Bounds a request's head, and what a connection buffers each way.
+const BUFFER_BYTES: usize = 128 << 10;
+/// How long a connection may be silent, between requests or within one, or leave a reply unread.
 pub(super) const PATIENCE: Duration = Duration::from_secs(75);
 const GRACE_AT_STOP: Duration = Duration::from_secs(3);
 /// Each holds tens of megabytes. Further scans use one core each.
@@ -54,6 +57,7 @@ pub(super) struct Shared {
     pub sequence: watch::Sender<u64>,
     pub watch_began: Notify,
     pub parallel_scans: Semaphore,
+    pub room: Room,
     pub uploads: upload::Limits,
     pub requests: metrics::Requests,
 }
@@ -89,6 +93,7 @@ impl HttpServer {
             watch_began: Notify::new(),
             parallel_scans: Semaphore::new(MOST_PARALLEL_SCANS),
             requests: metrics::Requests::default(),
+            room: Room::default(),
             uploads: upload::Limits::default(),
         });
         runtime.spawn(api::watch::follow_store(shared.clone()));
@@ -136,16 +141,22 @@ fn listen(runtime: &Runtime, address: SocketAddr) -> std::io::Result<TcpListener
 }
 
 async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, shared: Arc<Shared>) {
-    let mut connections = JoinSet::new();
+    let (mut connections, all) =
+        (JoinSet::new(), Arc::new(Connections::within(descriptors::for_one_listener())));
     loop {
         tokio::select! { biased;
             () = shared.stopped() => break,
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+            accepted = listener.accept() => match accepted {
                 Ok((stream, _)) => {
-                    let (tls, shared) = (tls.clone(), shared.clone());
+                    while connections.len() >= all.most && !*shared.stopping.borrow() {
+                        all.dismiss_one();
+                        _ = timeout(all.grace() / 8, connections.join_next()).await;
+                    }
+                    let (tls, shared, seat, has_reactor) = (tls.clone(), shared.clone(), all.seat(), all.have_reactors);
                     connections.spawn_blocking(move || {
-                        attend(stream, tls, shared).inspect_err(|error| tracing::debug!(%error, "an HTTP connection failed"))
+                        attend(stream, tls, shared, seat.into(), has_reactor)
+                            .inspect_err(|error| tracing::debug!(%error, "an HTTP connection failed"))
                     });
                 }
                 Err(error) => {
@@ -161,26 +172,46 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, shared: Arc<Sha
 
 /// Runs one connection on this thread. A handler can then block here and hold up no one else, and a
 /// small request is spared two switches of thread, which would take longer than its work.
-fn attend(stream: TcpStream, tls: Option<TlsAcceptor>, shared: Arc<Shared>) -> std::io::Result<()> {
+fn attend(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    shared: Arc<Shared>,
+    seat: Arc<Seat>,
+    has_reactor: bool,
+) -> std::io::Result<()> {
     stream.set_nodelay(true)?;
-    let stream = stream.into_std()?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    // This also ends a connection whose client keeps its window shut.
+    SockRef::from(&stream).set_tcp_user_timeout(Some(PATIENCE))?;
+    let (stream, pool) = (stream.into_std()?, shared.pool.clone());
+    let serve = async {
         let stream = TcpStream::from_std(stream)?;
         match tls {
-            None => converse(stream, shared).await,
-            Some(tls) => converse(timeout(PATIENCE, tls.accept(stream)).await??, shared).await,
+            None => converse(stream, shared, &seat).await,
+            Some(tls) => converse(timeout(PATIENCE, tls.accept(stream)).await??, shared, &seat).await,
         }
         Ok(())
-    })
+    };
+    let until_dismissed = async {
+        tokio::select! { biased; served = serve => served, () = seat.dismissed() => Ok(()) }
+    };
+    if has_reactor {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(until_dismissed)
+    } else {
+        pool.block_on(until_dismissed)
+    }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, shared: Arc<Shared>) {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, shared: Arc<Shared>, seat: &Arc<Seat>) {
     let service = service_fn(|request| {
-        let shared = shared.clone();
-        async { Ok::<_, Infallible>(dispatch::answer(shared, request).await) }
+        let (shared, seat) = (shared.clone(), seat.clone());
+        async { Ok::<_, Infallible>(dispatch::answer(shared, seat, request).await) }
     });
     let mut builder = http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(PATIENCE).title_case_headers(true);
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(PATIENCE)
+        .max_buf_size(BUFFER_BYTES)
+        .title_case_headers(true);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
     tokio::select! { biased;
         _ = &mut connection => return,

@@ -2,12 +2,13 @@
 
 use std::io::{self, Read};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
-use hyper::StatusCode;
 use hyper::body::{Body, Incoming};
+use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE, HeaderName, TRANSFER_ENCODING};
+use hyper::{HeaderMap, StatusCode};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -22,6 +23,8 @@ const MOST_HELD_BYTES: usize = 4 * MAX_VALUE;
 /// A larger file may fill a sorter's 320 MiB, so two of those are read at once.
 const LARGEST_HELD_FILE: usize = 16 << 20;
 const MOST_STREAMED_FILES: usize = 2;
+/// A thirtieth of a van's link. A slower body would hold its turn against others for days.
+const LEAST_BYTES_A_SECOND: u32 = 8 << 10;
 const DRAIN_FOR: Duration = Duration::from_secs(5);
 
 /// What an operation's body is.
@@ -52,23 +55,26 @@ pub struct Upload {
     rest: Option<Incoming>,
     /// Whether the client will send nothing until the server starts to read.
     waits_for_continue: bool,
+    /// How much longer the client may keep the server waiting. Bytes that arrive earn it back.
+    patience: Duration,
     _turn: Option<OwnedSemaphorePermit>,
 }
 
 impl Upload {
     pub fn new(body: Incoming, waits_for_continue: bool) -> Upload {
         let rest = (!body.is_end_stream()).then_some(body);
-        Upload { bytes: Bytes::new(), rest, waits_for_continue, _turn: None }
+        Upload { bytes: Bytes::new(), rest, waits_for_continue, patience: PATIENCE, _turn: None }
     }
 
     pub async fn receive(&mut self, takes: Takes, limits: &Limits) -> Outcome<()> {
         let Some(body) = &self.rest else { return Ok(()) };
         let length = body.size_hint().exact().map(|length| length as usize);
         match takes {
-            Takes::Nothing if length.is_some() => {
+            // Only reading tells whether a chunked body is empty.
+            Takes::Nothing if length.is_none() && self.next().await?.is_none() => return Ok(()),
+            Takes::Nothing => {
                 return Err(Problem::invalid("this operation takes no body; its parameters go in the URL"));
             }
-            Takes::Nothing => return Ok(()),
             Takes::Value if length > Some(MAX_VALUE) => return Err(too_long()),
             Takes::File if length.is_none_or(|length| length > LARGEST_HELD_FILE) => {
                 self._turn = limits.streamed_files.clone().acquire_owned().await.ok();
@@ -98,9 +104,12 @@ impl Upload {
         let Some(body) = &mut self.rest else { return Ok(None) };
         self.waits_for_continue = false;
         let failed = |why: &str| io::Error::other(format!("the request's body {why}, so nothing was saved"));
-        match timeout(PATIENCE, body.frame()).await.map_err(|_| failed("stopped coming"))? {
+        let started = Instant::now();
+        match timeout(self.patience, body.frame()).await.map_err(|_| failed("came too slowly"))? {
             Some(frame) => {
-                Ok(Some(frame.map_err(|_| failed("was cut short"))?.into_data().unwrap_or_default()))
+                let piece = frame.map_err(|_| failed("was cut short"))?.into_data().unwrap_or_default();
+                self.patience = renewed(self.patience, started.elapsed(), piece.len());
+                Ok(Some(piece))
             }
             None => {
                 self.rest = None;
@@ -129,10 +138,50 @@ impl Drop for Upload {
     }
 }
 
+fn renewed(patience: Duration, waited: Duration, received: usize) -> Duration {
+    (patience.saturating_sub(waited) + Duration::from_secs(received as u64) / LEAST_BYTES_A_SECOND)
+        .min(PATIENCE)
+}
+
+/// Refuses a body whose bytes are not the data itself, as RFC 9110 sections 14.5 and 8.4 and RFC 9112 section 6.1 ask.
+pub fn check_plain(headers: &HeaderMap) -> Outcome<()> {
+    let is_coded = |name: HeaderName, plain: &str| {
+        let mut codings =
+            headers.get_all(name).iter().flat_map(|line| line.as_bytes().split(|&byte| byte == b','));
+        codings.any(|coding| {
+            !coding.trim_ascii().is_empty() && !coding.trim_ascii().eq_ignore_ascii_case(plain.as_bytes())
+        })
+    };
+    let undecoded =
+        |status| Problem::new(status, "invalid", "the server decodes no body; send it uncompressed");
+    if headers.contains_key(CONTENT_RANGE) {
+        Err(Problem::invalid("a body is saved whole, so Content-Range is refused"))
+    } else if is_coded(CONTENT_ENCODING, "identity") {
+        Err(undecoded(StatusCode::UNSUPPORTED_MEDIA_TYPE))
+    } else if is_coded(TRANSFER_ENCODING, "chunked") {
+        Err(undecoded(StatusCode::NOT_IMPLEMENTED))
+    } else {
+        Ok(())
+    }
+}
+
 fn too_long() -> Problem {
     Problem::new(
         StatusCode::PAYLOAD_TOO_LARGE,
         "invalid",
         format!("a value may have at most {MAX_VALUE} bytes"),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trickle_runs_out_of_patience_and_a_thin_link_does_not() {
+        let after_two_minutes =
+            |rate| (0..120).fold(PATIENCE, |left, _| renewed(left, Duration::from_secs(1), rate));
+        assert!(after_two_minutes(100) < Duration::from_secs(1));
+        assert_eq!(after_two_minutes(16 << 10), PATIENCE);
+    }
 }

@@ -6,11 +6,11 @@ use std::ops::Bound;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::{Hash, KeyRange, Proof, Tree};
+use larch_tree::{Hash, KeyRange, Tree};
 
 use super::Cursor;
 use crate::Result;
-use crate::history::{BranchHead, CommitId, MainlineId, Side, State, Update};
+use crate::history::{BranchHead, CommitId, MainlineId, Side, State, Update, Version};
 
 /// A version that never changes, whatever is saved or collected meanwhile. It keeps its data on
 /// disk until it is dropped.
@@ -52,6 +52,14 @@ impl Snapshot {
         Snapshot { session, head }
     }
 
+    pub(crate) fn nodes(&self) -> &Session {
+        &self.session
+    }
+
+    pub(crate) fn version(&self) -> Version {
+        self.head.working
+    }
+
     #[inline]
     fn contents(&self) -> Tree {
         self.head.working.contents
@@ -65,7 +73,7 @@ impl Snapshot {
     /// A hash of the contents and the sides of every open conflict, for [`Branch::expecting`](crate::Branch::expecting).
     /// It is never a root, so a guard can tell whether its caller has seen the conflicts.
     pub fn stamp(&self) -> Hash {
-        crate::encoding::digest("larch stamp", &self.head.working.roots())
+        crate::proof::stamp_of(&self.head.working.roots())
     }
 
     /// Where in history this version stands.
@@ -226,24 +234,6 @@ impl Snapshot {
     ) -> impl Iterator<Item = Result<Update>> + Send {
         let newer = if new.session.sequence() >= self.session.sequence() { new } else { self };
         self.head.working.diff(&newer.session, new.head.working, range)
-    }
-
-    /// Evidence of the key's value or absence, which anyone can check against [`root`](Snapshot::root).
-    ///
-    /// ```
-    /// # let dir = tempfile::tempdir()?;
-    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
-    /// # let main = replica.branch("main")?;
-    /// let version = main.put("parcel/1", "orchard")?;
-    /// let (root, bytes) = (version.root(), version.prove("parcel/1")?.to_bytes());
-    ///
-    /// // Elsewhere, with no replica:
-    /// let value = larchdb::Proof::from_bytes(&bytes)?.check(root, b"parcel/1")?;
-    /// assert_eq!(value.unwrap(), "orchard");
-    /// # Ok::<(), Box<dyn std::error::Error>>(())
-    /// ```
-    pub fn prove(&self, key: impl AsRef<[u8]>) -> Result<Proof> {
-        Ok(self.contents().prove(&self.session, key.as_ref())?)
     }
 }
 

@@ -18,6 +18,21 @@ pub fn version_row(row: Row, version: &Snapshot) -> Row {
     row.with("conflicts", version.conflict_count()).text("origin", version.origin())
 }
 
+/// Adds which version a read came from.
+pub fn source_row(row: Row, version: &Snapshot) -> Row {
+    row.text("root", version.root()).text("stamp", version.stamp()).text("origin", version.origin())
+}
+
+/// A version that a watch has reached, and can resume from.
+pub fn position_row(version: &Snapshot) -> Row {
+    version_row(Row::new(), version).with("cursor", version.watch_cursor())
+}
+
+/// Adds the mark of a provisional value, where it applies.
+pub fn marked(row: Row, in_conflict: bool) -> Row {
+    if in_conflict { row.with("conflict", true) } else { row }
+}
+
 /// A commit, as a log lists it.
 pub fn commit_row(entry: &LogEntry) -> Row {
     let summary = &entry.summary;
@@ -142,7 +157,7 @@ pub fn status_row(status: &Status, replica: &Replica) -> Row {
 pub fn entry_row(key: &[u8], value: Option<&[u8]>, in_conflict: bool) -> Row {
     let row = Row::new().bytes("key", key);
     let row = if let Some(value) = value { row.bytes("value", value) } else { row };
-    if in_conflict { row.with("conflict", true) } else { row }
+    marked(row, in_conflict)
 }
 
 /// An open conflict.

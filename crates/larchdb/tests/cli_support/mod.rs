@@ -79,9 +79,7 @@ impl Scratch {
             self.command(line).env("RAYON_NUM_THREADS", "4").stdout(Stdio::null()).spawn().unwrap();
         let mut peak = 0;
         while child.try_wait().unwrap().is_none() {
-            let status = std::fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
-            let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-            peak = kib.map_or(peak, |kib| kib.trim().parse::<u64>().unwrap() >> 10);
+            peak = peak_mib_of(&child).unwrap_or(peak);
             std::thread::sleep(std::time::Duration::from_millis(2));
         }
         assert!(child.wait().unwrap().success() && peak > 0, "larch {line}");
@@ -90,6 +88,14 @@ impl Scratch {
 
     pub fn start(&self, line: &str) -> Running {
         Running::of(self.command(line))
+    }
+
+    /// [`start`](Scratch::start), with a hard limit on open files.
+    pub fn start_with_files(&self, files: u32, line: &str) -> Running {
+        let (mut shell, script) =
+            (Command::new("sh"), format!("ulimit -n {files} && exec \"$0\" -C depot {line}"));
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_larch")]).current_dir(self.0.path());
+        Running::of(shell)
     }
 
     /// Serves `dir` on a free port, and gives the address.
@@ -112,7 +118,18 @@ pub struct Running {
     lines: Lines<BufReader<ChildStdout>>,
 }
 
+fn peak_mib_of(child: &Child) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<u64>().unwrap() >> 10)
+}
+
 impl Running {
+    /// The most resident memory so far, in MiB.
+    pub fn peak_mib(&self) -> u64 {
+        peak_mib_of(&self.child).unwrap()
+    }
+
     pub fn of(mut command: Command) -> Running {
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }

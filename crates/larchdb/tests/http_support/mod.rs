@@ -110,10 +110,17 @@ impl Client {
 
     /// Sends a head with the credential, for what no well-behaved client will do.
     pub fn raw(&self, line: &str, headers: &str) -> TcpStream {
+        self.raw_in("1.1", line, headers)
+    }
+
+    pub fn raw_in(&self, version: &str, line: &str, headers: &str) -> TcpStream {
         let mut socket = TcpStream::connect(self.url.strip_prefix("http://").unwrap()).unwrap();
         let authorization = &self.authorization;
-        write!(socket, "{line} HTTP/1.1\r\nHost: x\r\nAuthorization: {authorization}\r\n{headers}\r\n\r\n")
-            .unwrap();
+        write!(
+            socket,
+            "{line} HTTP/{version}\r\nHost: x\r\nAuthorization: {authorization}\r\n{headers}\r\n\r\n"
+        )
+        .unwrap();
         socket
     }
 }

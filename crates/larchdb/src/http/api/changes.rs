@@ -20,24 +20,41 @@ pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let new = replica.snapshot(query.text("new").unwrap_or(call.branch_name()))?;
     lines.come_from(&new);
     reply::set(&mut lines.headers, HeaderName::from_static("larch-old-root"), old.root());
-    lines.rows(old.diff(&new, query.range()).take(query.limit()).map_ok(|it| update_row(Row::new(), &it)))
+    lines.rows(|| old.diff(&new, query.range()).take(query.limit()).map_ok(|it| update_row(Row::new(), &it)))
 }
 
 pub fn show(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let commit = call.replica().show(call.query.required("commit")?)?;
-    lines.row(commit_row(&commit.entry))?;
-    lines.rows(commit.updates(call.query.range())?.map_ok(|it| update_row(Row::new(), &it)))
+    lines.whole(|out| {
+        out.row(commit_row(&commit.entry))?;
+        out.rows(
+            commit
+                .updates(call.query.range())?
+                .take(call.query.limit())
+                .map_ok(|it| update_row(Row::new(), &it)),
+        )
+    })
 }
 
 pub fn conflicts(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let version = call.snapshot()?;
     lines.come_from(&version);
-    lines.rows(version.conflicts(call.query.range()).take(call.query.limit()).map_ok(|it| conflict_row(&it)))
+    lines.rows(|| {
+        version.conflicts(call.query.range()).take(call.query.limit()).map_ok(|it| conflict_row(&it))
+    })
 }
 
 pub fn resolve(call: &mut Call) -> Outcome {
-    let (query, branch) = (&call.query, call.branch()?);
-    let has_range = ["prefix", "from", "after", "to"].iter().any(|name| query.bytes(name).is_some());
+    let query = &call.query;
+    let branch = query.bytes("key").map_or_else(|| call.branch(), |key| call.branch_for(key))?;
+    let bounds = ["prefix", "from", "after", "to"].iter().filter_map(|name| query.bytes(name)).collect_vec();
+    // An empty bound is far more often an unset variable than a wish to settle everything.
+    if bounds.iter().any(|bound| bound.is_empty()) && !query.flag("all") {
+        return Err(Problem::invalid(
+            "a bound of the range is empty; to settle every conflict, say all=true",
+        ));
+    }
+    let has_range = !bounds.is_empty();
     let range = match (query.bytes("key"), has_range || query.flag("all")) {
         (Some(key), false) => KeyRange::from(key..=key),
         (None, true) => query.range(),

@@ -1,14 +1,15 @@
 //! Making commits, moving work between branches, and reading what was done.
 
+use hyper::header::CONTENT_TYPE;
 use itertools::Itertools;
 
-use super::{read_from, saved};
+use super::saved;
 use crate::http::call::Call;
 use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
 use crate::http::reply;
-use crate::rows::{Row, commit_row, update_row, version_row};
-use crate::{Branch, Snapshot};
+use crate::rows::{Row, commit_row, source_row, update_row, version_row};
+use crate::{Branch, CommitId, KeyWrite, Snapshot};
 
 pub fn commit(call: &mut Call) -> Outcome {
     let id = call.branch()?.commit(call.query.text("message").unwrap_or_default())?;
@@ -45,16 +46,34 @@ pub fn integrate(call: &mut Call) -> Outcome {
 pub fn log(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (version, author) = (call.snapshot()?, call.query.text("author"));
     lines.come_from(&version);
-    let entries = version.log()?.filter_ok(|entry| author.is_none_or(|name| name == entry.summary.author));
-    lines.rows(entries.take(call.query.limit()).map_ok(|entry| commit_row(&entry)))
+    lines.whole(|out| {
+        let entries = version
+            .log_after(after(call)?)?
+            .filter_ok(|entry| author.is_none_or(|name| name == entry.summary.author));
+        out.rows(entries.take(call.query.limit()).map_ok(|entry| commit_row(&entry)))
+    })
 }
 
-pub fn of_key(call: &mut Call) -> Outcome {
-    let (key, version) = (call.query.key()?, call.snapshot()?);
-    let history = version.history(key)?;
-    let writes = history.writes.iter().map(|write| update_row(commit_row(&write.entry), &write.update));
-    Ok(read_from(
-        &version,
-        Row::new().rows("writes", writes).with("commits_not_here", history.commits_not_here),
-    ))
+/// One object, sent a write at a time.
+pub fn of_key(call: &Call, lines: &mut Lines) -> Outcome<()> {
+    let (key, version, after) = (call.query.key()?, call.snapshot()?, after(call)?);
+    lines.come_from(&version);
+    reply::set(&mut lines.headers, CONTENT_TYPE, reply::JSON);
+    lines.whole(|out| {
+        let (mut writes, mut text) = (version.writes(&key, after)?, br#"{"writes":["#.to_vec());
+        for write in writes.by_ref().take(call.query.limit()) {
+            let KeyWrite { entry, update } = write?;
+            out.text(std::mem::replace(&mut text, b",".into()))?;
+            out.text(update_row(commit_row(&entry), &update).finish())?;
+        }
+        text.pop_if(|last| *last == b',');
+        let rest =
+            source_row(Row::new().with("commits_not_here", writes.commits_not_here()), &version).finish();
+        out.text([&text[..], b"],", &rest[1..], b"\n"].concat())
+    })
+}
+
+/// The last commit of the page before.
+fn after(call: &Call) -> Outcome<Option<CommitId>> {
+    Ok(call.query.text("after").map(str::parse).transpose()?)
 }

@@ -9,7 +9,7 @@ pub mod watch;
 pub mod write;
 
 use super::reply::{self, Reply};
-use crate::rows::{Row, version_row};
+use crate::rows::{Row, source_row, version_row};
 use crate::{Branch, Snapshot};
 
 /// Says how a save left the branch.
@@ -19,5 +19,5 @@ fn saved(row: Row, branch: &Branch, version: &Snapshot) -> Reply {
 
 /// Adds the version that a read came from.
 fn read_from(version: &Snapshot, row: Row) -> Reply {
-    reply::json_from(version, row.text("root", version.root()).text("origin", version.origin()))
+    reply::json_from(version, source_row(row, version))
 }

@@ -16,11 +16,14 @@ pub fn tags(call: &Call, lines: &mut Lines) -> Outcome<()> {
 }
 
 fn list(call: &Call, lines: &mut Lines, kind: &str, names: Vec<String>) -> Outcome<()> {
-    lines.rows(names.iter().filter_map(|name| match call.replica().snapshot(name) {
+    let versions = names.iter().filter_map(|name| match call.replica().snapshot(name) {
         // It was deleted since it was listed.
         Err(Error::NotFound { .. }) => None,
-        version => Some(version.map(|version| version_row(Row::new().with(kind, name), &version))),
-    }))
+        version => Some(version.map(|version| (name, version))),
+    });
+    let versions = versions.collect::<Result<Vec<_>, _>>()?;
+    lines
+        .rows(|| versions.iter().map(|(name, version)| Ok(version_row(Row::new().with(kind, name), version))))
 }
 
 pub fn create_branch(call: &mut Call) -> Outcome {

@@ -6,7 +6,7 @@ use larch_formats::{Entry, Source, fold_parts};
 
 use super::read_from;
 use crate::http::call::Call;
-use crate::http::lines::Lines;
+use crate::http::lines::{Lines, Writer};
 use crate::http::problem::Outcome;
 use crate::http::reply;
 use crate::rows::{Row, entry_row, status_row, version_row};
@@ -16,9 +16,14 @@ use crate::{KeyRange, Snapshot};
 const LEAST_PARALLEL_KEYS: u64 = 20_000;
 
 pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
-    let (version, range, limit) = (call.snapshot()?, call.query.range(), call.query.limit());
-    let (reverse, has_values) = (call.query.flag("reverse"), !call.query.flag("keys"));
+    let version = call.snapshot()?;
     lines.come_from(&version);
+    lines.whole(|out| write_scan(call, &version, out))
+}
+
+fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> {
+    let (range, limit) = (call.query.range(), call.query.limit());
+    let (reverse, has_values) = (call.query.flag("reverse"), !call.query.flag("keys"));
     if !reverse
         && limit == usize::MAX
         && version.count(range.clone())? >= LEAST_PARALLEL_KEYS
@@ -29,13 +34,18 @@ pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
             entry_row(key, has_values.then_some(value), false).write_line(text);
             Ok(())
         };
-        fold_parts(&Selection(&version, range), line, |text| Ok(lines.send(text)?))?;
-        return Ok(());
+        let mut sent = Ok(());
+        let send = |text| {
+            sent = out.text(text);
+            if sent.is_ok() { Ok(()) } else { Err(std::io::Error::other("the answer was given up").into()) }
+        };
+        let folded = fold_parts(&Selection(version, range), line, send);
+        return sent.and(folded.map(drop).map_err(Into::into));
     }
     let mut cursor = version.cursor(range, reverse);
     for _ in 0..limit {
         let Some(entry) = cursor.advance()? else { break };
-        lines.row(entry_row(entry.key, has_values.then_some(entry.value), entry.in_conflict))?;
+        out.row(entry_row(entry.key, has_values.then_some(entry.value), entry.in_conflict))?;
     }
     Ok(())
 }
@@ -75,15 +85,19 @@ pub fn health(call: &mut Call) -> Outcome {
 }
 
 pub fn members(call: &Call, lines: &mut Lines) -> Outcome<()> {
-    lines.rows(call.shared.node.overview()?.members.into_iter().map(|it| {
-        let row = Row::new().with("name", it.name).text("role", it.role).with("standing", it.standing.name());
-        let row = row.with("connected", it.is_connected).with("seen", it.seen);
-        let row = row.with("commits_behind", it.commits_behind).with("bytes_behind", it.bytes_behind);
-        let row = row
-            .with("commits_ahead", it.commits_ahead)
-            .with("commits_to_fetch", it.commits_to_fetch)
-            .with("last_work", it.last_work);
-        let row = row.with("recent_edits", it.recent_edits).with("recent_sent", it.recent_traffic.sent);
-        Ok(row.with("recent_received", it.recent_traffic.received))
-    }))
+    let members = call.shared.node.overview()?.members;
+    lines.rows(|| {
+        members.iter().map(|it| {
+            let row =
+                Row::new().with("name", &it.name).text("role", it.role).with("standing", it.standing.name());
+            let row = row.with("connected", it.is_connected).with("seen", it.seen);
+            let row = row.with("commits_behind", it.commits_behind).with("bytes_behind", it.bytes_behind);
+            let row = row
+                .with("commits_ahead", it.commits_ahead)
+                .with("commits_to_fetch", it.commits_to_fetch)
+                .with("last_work", it.last_work);
+            let row = row.with("recent_edits", it.recent_edits).with("recent_sent", it.recent_traffic.sent);
+            Ok(row.with("recent_received", it.recent_traffic.received))
+        })
+    })
 }

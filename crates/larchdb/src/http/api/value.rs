@@ -8,35 +8,52 @@ use hyper::header::{ETAG, HeaderName};
 use super::{read_from, saved};
 use crate::http::call::Call;
 use crate::http::conditions::tag_of;
-use crate::http::problem::{Outcome, Problem};
+use crate::http::problem::{Outcome, Problem, TASK};
 use crate::http::reply::{self, OCTETS, Reply};
-use crate::rows::{Row, state_row};
-use crate::{Edit, Error, Hash, Snapshot, State};
+use crate::http::room::PIECE_BYTES;
+use crate::http::stored::StoredKey;
+use crate::rows::{Row, marked, state_row};
+use crate::{Edit, Error, Hash, Snapshot};
 
 pub fn get(call: &mut Call) -> Outcome {
-    read(call, |_, _, state| reply::whole(OCTETS, state.value().cloned().unwrap_or_default()))
+    read(call, |version, _, stored| {
+        let length = stored.value_bytes();
+        let mut pieces = version.pieces(stored, PIECE_BYTES);
+        let first = pieces.next().transpose()?.unwrap_or_default();
+        if first.len() == length {
+            return Ok(reply::whole(OCTETS, first));
+        }
+        let node = call.shared.node.clone();
+        let cut = move |error| {
+            node.note_failure(TASK, error);
+            std::io::ErrorKind::Interrupted.into()
+        };
+        let pieces = [Ok(first)].into_iter().chain(pieces).map(move |piece| piece.map_err(&cut));
+        Ok(reply::sized(reply::whole(OCTETS, ""), length, pieces))
+    })
 }
 
 pub fn entry(call: &mut Call) -> Outcome {
-    read(call, |version, key, state| read_from(version, state_row(Row::new().bytes("key", key), state)))
+    read(call, |version, key, _| {
+        Ok(read_from(version, state_row(Row::new().bytes("key", key), &version.state(key)?)))
+    })
 }
 
 /// Absence is an answer too, so it names its version.
-fn read(call: &Call, show: fn(&Snapshot, &[u8], &State) -> Reply) -> Outcome {
+fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -> Outcome) -> Outcome {
     let (key, version) = (call.query.key()?, call.snapshot()?);
-    let state = version.state(&key)?;
-    let tag = tag_of(&state);
-    let mut reply = if tag.is_none() {
-        Problem::not_found(format!("{} has no such key", call.revision())).reply()
-    } else if !call.conditions.is_matched(tag, &version) {
-        Problem::from(Error::Unmet).reply()
-    } else if call.conditions.is_known(tag) {
-        reply::with_status(StatusCode::NOT_MODIFIED, Reply::default())
-    } else {
-        show(&version, &key, &state)
+    let stored = version.stored(&key)?;
+    let (tag, in_conflict) = stored.as_ref().map_or((None, false), |it| (Some(it.tag()), it.in_conflict()));
+    let mut reply = match stored {
+        None => Problem::not_found(format!("{} has no such key", call.revision())).reply(),
+        Some(_) if !call.conditions.is_matched(tag, &version) => Problem::from(Error::Unmet).reply(),
+        Some(_) if call.conditions.is_known(tag) => {
+            reply::with_status(StatusCode::NOT_MODIFIED, Reply::default())
+        }
+        Some(stored) => show(&version, &key, stored)?,
     };
     reply::name_version(reply.headers_mut(), &version);
-    if state.is_conflict() {
+    if in_conflict {
         reply::set(reply.headers_mut(), HeaderName::from_static("larch-conflict"), true);
     }
     Ok(tagged(reply, tag))
@@ -51,16 +68,10 @@ pub fn delete(call: &mut Call) -> Outcome {
 }
 
 fn write(call: &Call, value: Option<Bytes>) -> Outcome {
-    let (key, mut branch) = (call.query.key()?, call.unguarded_branch()?);
-    if !call.conditions.is_empty() {
-        let (key, conditions) = (key.clone(), call.conditions.clone());
-        branch = branch.provided(move |version| {
-            let tag = tag_of(&version.state(&key)?);
-            Ok(conditions.is_matched(tag, version) && !conditions.is_known(tag))
-        });
-    }
-    let version = branch.save([Edit { key, value: value.clone() }])?;
-    Ok(tagged(saved(Row::new(), &branch, &version), tag_of(&State::Settled(value))))
+    let key = call.query.key()?;
+    let branch = call.branch_for(&key)?;
+    let version = branch.save([Edit { key: key.clone(), value }])?;
+    Ok(tagged(saved(Row::new(), &branch, &version), tag_of(&version, &key)?))
 }
 
 fn tagged(mut reply: Reply, tag: Option<Hash>) -> Reply {
@@ -75,5 +86,5 @@ pub fn prove(call: &mut Call) -> Outcome {
     let (key, version) = (call.query.key()?, call.snapshot()?);
     let row =
         Row::new().bytes("key", &key).with("proof", BASE64_STANDARD.encode(version.prove(&key)?.to_bytes()));
-    Ok(read_from(&version, if version.state(&key)?.is_conflict() { row.with("conflict", true) } else { row }))
+    Ok(read_from(&version, marked(row, version.stored(&key)?.is_some_and(|it| it.in_conflict()))))
 }

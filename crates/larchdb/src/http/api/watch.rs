@@ -13,7 +13,7 @@ use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
 use crate::http::routes::Audience;
 use crate::http::server::Shared;
-use crate::rows::{Row, update_row, version_row};
+use crate::rows::{Row, position_row, update_row};
 use crate::{Changed, Snapshot};
 
 const POLL_EVERY: Duration = Duration::from_millis(2);
@@ -37,10 +37,13 @@ pub fn watch(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (shared, replica) = (&call.shared, call.replica());
     let mut sequence = shared.sequence.subscribe();
     shared.watch_began.notify_one();
-    let mut watch = replica.watch(call.branch_name())?;
+    let mut watch = match call.query.text("since") {
+        Some(since) => replica.watch_since(call.branch_name(), since)?,
+        None => replica.watch(call.branch_name())?,
+    };
+    let missed = call.query.text("since").map(|_| watch.poll()).transpose()?.flatten();
     lines.come_from(watch.position());
-    let since = call.query.text("since").map(|since| replica.snapshot(since)).transpose()?;
-    let mut quiet_until = report(call, lines, since, watch.position())?;
+    let mut quiet_until = report(call, lines, missed.map(|it| it.old), watch.position())?;
     loop {
         let is_over = Handle::current().block_on(async {
             tokio::select! { biased;
@@ -64,13 +67,15 @@ pub fn watch(call: &Call, lines: &mut Lines) -> Outcome<()> {
 
 /// Sends the keys that changed, and then the version that they make. Returns when to repeat that.
 fn report(call: &Call, lines: &mut Lines, old: Option<Snapshot>, new: &Snapshot) -> Outcome<Instant> {
-    if let Some(old) = old {
-        let root = new.root().to_string();
-        lines.rows(
-            old.diff(new, call.query.range()).map_ok(|it| update_row(Row::new().with("root", &root), &it)),
-        )?;
-    }
-    lines.row(version_row(Row::new(), new))?;
-    lines.flush()?;
+    lines.part(|out| {
+        if let Some(old) = old {
+            let root = new.root().to_string();
+            out.rows(
+                old.diff(new, call.query.range())
+                    .map_ok(|it| update_row(Row::new().with("root", &root), &it)),
+            )?;
+        }
+        out.row(position_row(new))
+    })?;
     Ok(Instant::now() + REPEAT_VERSION_EVERY)
 }

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::exit::failure;
 use crate::options::{Range, Revision};
 use crate::output::show::{self, Change};
-use crate::output::{Output, Row};
+use crate::output::{Output, Row, to_stderr};
 
 #[derive(Args)]
 pub struct Listing {
@@ -25,25 +25,31 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// Prints the updates. In JSON, each line starts as `start` makes it.
+    /// Prints the updates, and says whether that made any line. In JSON, each line starts as `start`
+    /// makes it, which is told whether the line is the last.
     fn print(
         &self,
         out: &mut Output,
-        start: impl Fn() -> Row,
+        start: impl Fn(bool) -> Row,
         updates: impl Iterator<Item = larchdb::Result<Update>>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         if self.summary {
             let tally = Tally::of(updates)?;
-            return out.emit(
-                || tally.0.iter().fold(start(), |row, (name, count)| row.with(name, count)),
+            out.emit(
+                || tally.0.iter().fold(start(true), |row, (name, count)| row.with(name, count)),
                 || &tally,
-            );
+            )?;
+            return Ok(true);
         }
-        for update in updates {
-            let update = update?;
-            out.emit(|| show::update_row(start(), &update), || show::update(&update))?;
+        let mut updates = updates.peekable();
+        let has_lines = updates.peek().is_some();
+        while let Some(update) = updates.next().transpose()? {
+            out.emit(
+                || show::update_row(start(updates.peek().is_none()), &update),
+                || show::update(&update),
+            )?;
         }
-        Ok(())
+        Ok(has_lines)
     }
 }
 
@@ -94,7 +100,7 @@ pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<(
         None => replica.status()?.mainline,
     };
     let new = context.snapshot(&Revision { revision: new })?;
-    listing.print(&mut context.out, Row::new, old.diff(&new, listing.range.keys()?))
+    listing.print(&mut context.out, |_| Row::new(), old.diff(&new, listing.range.keys()?)).map(drop)
 }
 
 #[derive(Args)]
@@ -118,29 +124,48 @@ pub fn show(context: &mut Context, Show { commit, listing }: Show) -> Result<()>
         found => found?,
     };
     context.out.emit(|| show::commit_row(&view.entry), || show::commit(&view.entry))?;
-    listing.print(&mut context.out, Row::new, view.updates(listing.range.keys()?)?)
+    listing.print(&mut context.out, |_| Row::new(), view.updates(listing.range.keys()?)?).map(drop)
 }
 
 #[derive(Args)]
 pub struct Watch {
     #[command(flatten)]
     revision: Revision,
+    /// First print what has changed since this cursor, stamp, tag or commit. Exits with 12 if it has expired
+    #[arg(long, value_name = "CURSOR")]
+    since: Option<String>,
     #[command(flatten)]
     listing: Listing,
 }
 
-pub fn watch(context: &mut Context, Watch { revision, listing }: Watch) -> Result<()> {
-    let (name, range) = (context.revision_name(&revision)?, listing.range.keys()?);
-    let mut watch = context.replica()?.watch(&name)?;
-    context.out.note(format_args!("watching {name} from root {}", watch.position().root()));
+pub fn watch(context: &mut Context, Watch { revision, since, listing }: Watch) -> Result<()> {
+    let (name, range, replica) =
+        (context.revision_name(&revision)?, listing.range.keys()?, context.replica()?);
+    let mut watch = match &since {
+        Some(since) => replica.watch_since(&name, since)?,
+        None => replica.watch(&name)?,
+    };
+    let (out, mut cursor) = (&mut context.out, since.unwrap_or_else(|| watch.position().watch_cursor()));
+    out.note(format_args!("watching {name} from root {}", watch.position().root()));
+    tell_cursor(out, &cursor);
     loop {
-        if let Some(Changed { old, new }) = watch.wait(Duration::MAX)? {
-            listing.print(
-                &mut context.out,
-                || Row::new().text("root", new.root()),
-                old.diff(&new, range.clone()),
-            )?;
-            context.out.flush()?;
+        let Some(Changed { old, new }) = watch.wait(Duration::MAX)? else { continue };
+        let before = std::mem::replace(&mut cursor, new.watch_cursor());
+        let root = new.root().to_string();
+        // Only a move's last line has its cursor, so a reader that stops midway gets the whole move again.
+        let start =
+            |is_last| Row::new().with("root", &root).with("cursor", if is_last { &cursor } else { &before });
+        let has_lines = listing.print(out, start, old.diff(&new, range.clone()))?;
+        out.flush()?;
+        if !(out.json && has_lines) {
+            tell_cursor(out, &cursor);
         }
+    }
+}
+
+fn tell_cursor(out: &mut Output, cursor: &str) {
+    match out.json {
+        true => to_stderr(&Row::new().with("cursor", cursor).finish()),
+        false => out.note(format_args!("to resume from here: --since {cursor}")),
     }
 }

@@ -33,7 +33,7 @@ pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
     let out = &mut context.out;
     if out.json {
         let row = show::state_row(Row::new().bytes("key", &key), &state);
-        return out.emit(|| row.text("root", snapshot.root()).text("origin", snapshot.origin()), || "");
+        return out.emit(|| show::source_row(row, &snapshot), || "");
     }
     out.raw().write_all(value)?;
     if out.is_terminal && !value.ends_with(b"\n") {
@@ -117,8 +117,7 @@ pub struct Count {
 pub fn count(context: &mut Context, Count { revision, range }: Count) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
     let count = snapshot.count(range.keys()?)?;
-    let row =
-        || Row::new().with("count", count).text("root", snapshot.root()).text("origin", snapshot.origin());
+    let row = || show::source_row(Row::new().with("count", count), &snapshot);
     context.out.emit(row, || count)
 }
 

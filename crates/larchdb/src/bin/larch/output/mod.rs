@@ -48,7 +48,7 @@ impl Output {
     /// Tells a program which version was read, without putting a row of another shape among the results.
     pub fn name_source(&self, snapshot: &larchdb::Snapshot) {
         if self.json {
-            to_stderr(&Row::new().text("root", snapshot.root()).text("origin", snapshot.origin()).finish());
+            to_stderr(&show::source_row(Row::new(), snapshot).finish());
         }
     }
 

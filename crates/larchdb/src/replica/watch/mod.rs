@@ -1,5 +1,7 @@
 //! Following a branch as it moves.
 
+mod resume;
+
 use std::time::{Duration, Instant};
 
 use super::{Replica, Snapshot};
@@ -39,6 +41,26 @@ impl Replica {
     /// ```
     pub fn watch(&self, branch: &str) -> Result<Watch> {
         Ok(Watch { replica: self.clone(), branch: branch.into(), last: self.snapshot(branch)? })
+    }
+
+    /// Watches `branch` from an earlier version, so that the first change is all that has happened since.
+    /// `since` is a [cursor](Snapshot::watch_cursor), a stamp, or any revision but a root. If the version is
+    /// no longer kept, this fails with [`Error::Expired`](crate::Error::Expired): read the branch afresh.
+    ///
+    /// The first change's `old` has that version's contents and conflicts, but perhaps not its origin or log.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// # let main = replica.branch("main")?;
+    /// let cursor = main.put("parcel/1", "orchard")?.watch_cursor();
+    /// main.put("parcel/2", "meadow")?;
+    /// let changed = replica.watch_since("main", &cursor)?.poll()?.unwrap();
+    /// assert_eq!(changed.old.diff(&changed.new, larchdb::KeyRange::ALL).count(), 1);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn watch_since(&self, branch: &str, since: &str) -> Result<Watch> {
+        Ok(Watch { replica: self.clone(), branch: branch.into(), last: self.resume_point(branch, since)? })
     }
 }
 

@@ -1,5 +1,7 @@
 //! Nodes on real sockets.
 
+mod turns;
+
 use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::path::{Path, absolute};
@@ -14,13 +16,14 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use self::turns::Turns;
 use super::PeerWrites;
 use super::{CloneOptions, Event, Node, Observer, Synced, clone_over};
-use crate::{Environment, Error, KeyHistory, Replica, Result, Verified};
+use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
 const SERVER_STARTS_WITHIN: Duration = Duration::from_secs(2);
-/// Links that have not shown a certificate yet. Anybody can open one, and the store needs file descriptors too.
+/// Links that have not shown a certificate yet. Anybody can open one.
 const MOST_STRANGERS: usize = 2048;
 
 /// Where a serving node listens and whom it dials.
@@ -41,7 +44,7 @@ impl Node {
         let key = self.replica.identity(&self.replica.session()?)?.key;
         let mut tasks = JoinSet::new();
         if let Some(address) = &options.listen {
-            let listener = Listener::bind(address, &key).await?;
+            let listener = Listener::bind_within(address, &key, descriptors::for_one_listener()).await?;
             self.report(Event::Listening { address: listener.local_addr() });
             tasks.spawn(self.clone().keep_accepting(listener));
         }
@@ -57,10 +60,16 @@ impl Node {
 
     async fn keep_accepting(self, listener: Listener) -> Infallible {
         let (mut conversations, strangers) = (JoinSet::new(), Arc::new(Semaphore::new(MOST_STRANGERS)));
+        let mut turns = Turns::new();
         loop {
-            let room = strangers.clone().acquire_owned().await;
-            match listener.accept().await {
+            let next = async { (strangers.clone().acquire_owned().await, listener.accept().await) };
+            let (room, accepted) = tokio::select! { biased;
+                () = turns.review(&listener) => continue,
+                next = next => next,
+            };
+            match accepted {
                 Ok(mut link) => {
+                    turns.add(link.caller.clone());
                     let node = self.clone();
                     conversations.spawn(async move {
                         let peer = node.greet(&mut link).await.ok()?;

@@ -1,0 +1,110 @@
+//! Which connections are at work, so that silent ones can make way for new ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::problem::{Outcome, Problem};
+
+pub const MOST_CONNECTIONS: usize = 1024;
+/// A socket, and the four descriptors of a runtime.
+const DESCRIPTORS_WITH_REACTOR: usize = 5;
+/// A socket, and a file that its request reads.
+const DESCRIPTORS_WITHOUT: usize = 2;
+/// The longest that a new connection waits behind a full backlog of silent ones.
+const BACKLOG_TURNS_WITHIN: Duration = Duration::from_secs(1);
+
+pub struct Connections {
+    pub most: usize,
+    /// Whether each can afford to wait on its own socket, which saves a switch of thread for each request.
+    pub have_reactors: bool,
+    open: Mutex<Open>,
+}
+
+#[derive(Default)]
+struct Open {
+    seats: BTreeMap<u64, Occupant>,
+    made: u64,
+    at_work: usize,
+}
+
+struct Occupant {
+    /// `None` during a request that showed the token.
+    idle_since: Option<Instant>,
+    dismissal: Arc<Notify>,
+}
+
+/// One connection's place.
+pub struct Seat {
+    all: Arc<Connections>,
+    number: u64,
+    dismissal: Arc<Notify>,
+}
+
+/// Keeps a connection from being dismissed, until its reply has gone.
+pub struct AtWork(Arc<Seat>);
+
+impl Connections {
+    pub fn within(descriptors: usize) -> Connections {
+        let have_reactors = descriptors / DESCRIPTORS_WITH_REACTOR >= MOST_CONNECTIONS / 2;
+        let each = if have_reactors { DESCRIPTORS_WITH_REACTOR } else { DESCRIPTORS_WITHOUT };
+        Connections { most: MOST_CONNECTIONS.min(descriptors / each), have_reactors, open: Mutex::default() }
+    }
+
+    pub fn seat(self: &Arc<Self>) -> Seat {
+        let (mut open, dismissal) = (self.open.lock(), Arc::new(Notify::new()));
+        open.made += 1;
+        let number = open.made;
+        open.seats
+            .insert(number, Occupant { idle_since: Some(Instant::now()), dismissal: dismissal.clone() });
+        Seat { all: self.clone(), number, dismissal }
+    }
+
+    /// How long a connection has to send its request, when others are waiting for its place.
+    pub fn grace(&self) -> Duration {
+        BACKLOG_TURNS_WITHIN * self.most as u32 / MOST_CONNECTIONS as u32
+    }
+
+    /// Closes the connection that has been idle longest, if its grace is over.
+    pub fn dismiss_one(&self) {
+        let mut open = self.open.lock();
+        let idle = open.seats.iter().filter_map(|(&number, occupant)| Some((occupant.idle_since?, number)));
+        let oldest = idle.min().filter(|(since, _)| since.elapsed() >= self.grace());
+        if let Some(occupant) = oldest.and_then(|(_, number)| open.seats.remove(&number)) {
+            occupant.dismissal.notify_one();
+        }
+    }
+}
+
+impl Seat {
+    pub async fn dismissed(&self) {
+        self.dismissal.notified().await;
+    }
+
+    /// An eighth of the places never go to such work, so that `/health` can always get in.
+    pub fn begin_work(self: &Arc<Self>) -> Outcome<AtWork> {
+        let Open { seats, at_work, .. } = &mut *self.all.open.lock();
+        let has_room = *at_work < self.all.most - self.all.most.div_ceil(8);
+        let occupant = seats.get_mut(&self.number).filter(|_| has_room);
+        occupant.ok_or_else(|| Problem::busy("requests are in progress"))?.idle_since = None;
+        *at_work += 1;
+        Ok(AtWork(self.clone()))
+    }
+}
+
+impl Drop for AtWork {
+    fn drop(&mut self) {
+        let mut open = self.0.all.open.lock();
+        open.at_work -= 1;
+        open.seats.entry(self.0.number).and_modify(|occupant| occupant.idle_since = Some(Instant::now()));
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.all.open.lock().seats.remove(&self.number);
+    }
+}

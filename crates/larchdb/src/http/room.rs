@@ -1,0 +1,70 @@
+//! Bounds the memory of replies, however many clients leave theirs unread.
+//!
+//! The size of a row is known only once it is made. So a few replies make rows at a time, and one that
+//! turns out large must find room before it may wait for its client.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::problem::{Outcome, Problem};
+use super::reply::{self, Reply};
+
+/// Replies go to the socket in pieces of this size.
+pub const PIECE_BYTES: usize = 128 << 10;
+/// Every connection may hold this much without asking.
+const FREE_BYTES: usize = 4 * PIECE_BYTES;
+/// Enough for two rows with the largest value.
+const MOST_HELD_BYTES: usize = 384 << 20;
+const MOST_MAKERS: usize = 8;
+
+pub type Permit = Option<OwnedSemaphorePermit>;
+
+pub struct Room {
+    makers: Arc<Semaphore>,
+    held_bytes: Arc<Semaphore>,
+}
+
+impl Default for Room {
+    fn default() -> Room {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let [makers, held_bytes] =
+            [cores.clamp(2, MOST_MAKERS), MOST_HELD_BYTES].map(|it| Arc::new(Semaphore::new(it)));
+        Room { makers, held_bytes }
+    }
+}
+
+impl Room {
+    /// A turn at making rows. It is never held while waiting for a client.
+    pub async fn turn(&self) -> Permit {
+        self.makers.clone().acquire_owned().await.ok()
+    }
+
+    /// Room for `bytes` of text, and as much again for the values that it was made from.
+    pub fn reserve(&self, bytes: usize) -> Outcome<Permit> {
+        let needed = (bytes > FREE_BYTES).then(|| (2 * bytes).min(MOST_HELD_BYTES) as u32);
+        let reserved = needed.map(|needed| self.held_bytes.clone().try_acquire_many_owned(needed));
+        reserved.transpose().map_err(|_| Problem::busy("large replies are waiting for their clients"))
+    }
+
+    /// Finds room for a reply that was made whole, and keeps it until the last piece has gone.
+    pub async fn hold(&self, reply: Reply) -> Outcome {
+        let length = reply.body().size_hint().lower() as usize;
+        let Some(permit) = self.reserve(length)? else { return Ok(reply) };
+        let (head, body) = reply.into_parts();
+        let pieces = in_pieces(body.collect().await?.to_bytes()).map(Ok);
+        Ok(reply::keeping(
+            permit,
+            reply::sized(Reply::from_parts(head, reply::Body::default()), length, pieces),
+        ))
+    }
+}
+
+/// Copies, since a slice that waits in a queue would keep all of `whole`.
+pub fn in_pieces(whole: Bytes) -> impl Iterator<Item = Bytes> {
+    let starts = (0..whole.len()).step_by(PIECE_BYTES);
+    starts.map(move |start| Bytes::copy_from_slice(&whole[start..whole.len().min(start + PIECE_BYTES)]))
+}

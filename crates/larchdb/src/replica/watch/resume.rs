@@ -1,0 +1,98 @@
+//! Watch cursors, and finding again the version that one names.
+//!
+//! A cursor is a version's stamp, then its mainline and newest commits. Those only say where to look:
+//! whatever is found must have the stamp. So a watch stores nothing, and resumes exactly or not at all.
+
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::Hash;
+
+use crate::history::{BranchHead, CommitId, Mainline, MainlineId, Version, tables};
+use crate::proof::stamp_of;
+use crate::replica::revision::{find_commit, retained};
+use crate::replica::{Replica, Snapshot, undo};
+use crate::{Error, ErrorKind, Result};
+
+/// Needs no escaping in a URL or a shell.
+const SEPARATOR: &str = ".";
+
+impl Snapshot {
+    /// Text for [`Replica::watch_since`], to resume a watch from this version.
+    pub fn watch_cursor(&self) -> String {
+        let start = [self.stamp(), self.head.mainline.id().0].map(|hash| hash.to_string());
+        start.into_iter().chain(self.head.tips.iter().map(CommitId::to_string)).join(SEPARATOR)
+    }
+}
+
+impl Replica {
+    /// The version that `since` names, for a watch of `branch`.
+    pub(super) fn resume_point(&self, branch: &str, since: &str) -> Result<Snapshot> {
+        let now = self.snapshot(branch)?;
+        let (session, mut parts) = (&now.session, since.split(SEPARATOR));
+        if let Some(Ok(stamp)) = parts.next().map(str::parse) {
+            let is_it = |version: &Version| stamp_of(&version.roots()) == stamp;
+            let head = match self.kept(&now, branch, is_it)? {
+                None => self.rebuilt(session, parts, is_it)?,
+                found => found,
+            };
+            if let Some(head) = head {
+                return Ok(Snapshot::new(now.session, head));
+            }
+        }
+        let name = since.to_owned();
+        let is_name = tables::BRANCHES.has(session, &name)? || tables::TAGS.has(session, &name)?;
+        let starts_with_hash = since.get(..64).is_some_and(|start| start.parse::<Hash>().is_ok());
+        match self.snapshot(since) {
+            Ok(version) if !is_name && version.root().to_string().starts_with(since) => Err(Error::Invalid(
+                "a root does not cover conflicts, so a watch could miss one; resume from its cursor, or from a stamp".into(),
+            )),
+            Err(error) if starts_with_hash && error.kind() == ErrorKind::NotFound => Err(Error::Expired),
+            found => found,
+        }
+    }
+
+    /// Looks among the versions that are stored whole.
+    fn kept(
+        &self,
+        now: &Snapshot,
+        branch: &str,
+        is_it: impl Fn(&Version) -> bool,
+    ) -> Result<Option<BranchHead>> {
+        let session = &now.session;
+        let named = tables::BRANCHES.all(session).chain(tables::TAGS.all(session)).map_ok(|(_, head)| head);
+        let mainlines = tables::RETAINED.all(session).map_ok(|(_, it)| BranchHead::at(it.mainline));
+        for head in named.chain(mainlines).chain([Ok(BranchHead::at(Mainline::default()))]) {
+            let head = head?;
+            if let Some(working) = [head.working, head.sealed].into_iter().find(&is_it) {
+                return Ok(Some(BranchHead { working, ..head }));
+            }
+        }
+        let saved = undo::whole_versions(session, branch)?.into_iter().find(is_it);
+        Ok(saved.map(|working| BranchHead { working, ..now.head.clone() }))
+    }
+
+    /// Tries the cursor's commits on its mainline, and then the commit that has since sealed its saves.
+    fn rebuilt<'a>(
+        &self,
+        session: &Session,
+        mut hints: impl Iterator<Item = &'a str>,
+        is_it: impl Fn(&Version) -> bool,
+    ) -> Result<Option<BranchHead>> {
+        let Some(Ok(id)) = hints.next().map(str::parse) else { return Ok(None) };
+        let Some(mainline) = retained(session, MainlineId(id))? else { return Ok(None) };
+        let tips = hints.map(|commit| find_commit(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
+        let Some(tips) = tips else { return Ok(None) };
+        let height = mainline.ledger.next_height(session, &tips)?.to_be_bytes();
+        let sealing = tables::COMMITS.starting_with(session, &height).filter_map_ok(|(id, held)| {
+            (held.author() == self.name() && held.commit.parents == tips).then(|| vec![id])
+        });
+        for tips in [Ok(tips.clone())].into_iter().chain(sealing) {
+            match BranchHead::at(mainline).joined(session, &[], mainline, &tips?) {
+                Ok(head) if is_it(&head.working) => return Ok(Some(head)),
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+}

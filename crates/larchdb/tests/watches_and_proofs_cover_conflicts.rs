@@ -1,0 +1,154 @@
+//! A resumed watch and a proof never pass over a conflict, though the root does.
+#![cfg(feature = "cli")]
+#![allow(clippy::unwrap_used)]
+
+mod cli_support;
+mod http_support;
+mod support;
+
+use cli_support::Scratch;
+use http_support::Served;
+use larchdb::{Choice, Error, ErrorKind, KeyRange, Proof, Replica, Settings, Snapshot, Update};
+use rand::{Rng, SeedableRng};
+use support::{Fleet, home};
+
+fn updates(old: &Snapshot, new: &Snapshot) -> Vec<Update> {
+    old.diff(new, KeyRange::ALL).map(Result::unwrap).collect()
+}
+
+fn resumed(replica: &Replica, cursor: &str) -> larchdb::Result<Vec<Update>> {
+    let changed = replica.watch_since(replica.default_branch(), cursor)?.poll()?;
+    Ok(changed.map_or(Vec::new(), |it| updates(&it.old, &it.new)))
+}
+
+#[test]
+fn every_cursor_of_a_busy_van_resumes_exactly_or_expires() {
+    let (fleet, mut random) = (Fleet::with_keys(3), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    let (van, rival) = (fleet.van("van-1"), fleet.van("van-2"));
+    let mut seen = Vec::new();
+    for _ in 0..40 {
+        let writer = if random.random() { &van } else { &rival };
+        match random.random_range(0..6) {
+            0 => drop(home(writer).commit("").unwrap()),
+            1 | 2 => drop(fleet.sync(writer)),
+            _ => {
+                let [key, value] = [(); 2].map(|()| random.random_range(0..3).to_string());
+                home(writer).resolving().put(key, value).unwrap();
+            }
+        }
+        seen.push(home(&van).snapshot().unwrap());
+    }
+    fleet.sync(&van);
+    let now = home(&van).snapshot().unwrap();
+    for old in &seen {
+        assert_eq!(resumed(&van, &old.watch_cursor()).unwrap(), updates(old, &now));
+    }
+    van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    van.gc().unwrap();
+    let mut expired = 0;
+    for old in &seen {
+        match resumed(&van, &old.watch_cursor()) {
+            Err(Error::Expired) => expired += 1,
+            found => assert_eq!(found.unwrap(), updates(old, &now)),
+        }
+    }
+    assert!(expired > 0);
+}
+
+#[test]
+fn a_cursor_at_the_days_last_save_outlasts_the_night_and_a_collection() {
+    let fleet = Fleet::with_keys(3);
+    let (van, rival) = (fleet.van("van-1"), fleet.van("van-2"));
+    let cursor = home(&van).put("a", "1").unwrap().watch_cursor();
+    home(&rival).put("b", "2").unwrap();
+    fleet.sync(&rival);
+    fleet.sync(&van);
+    van.gc().unwrap();
+    assert_eq!(resumed(&van, &cursor).unwrap().iter().map(|it| &it.key).collect::<Vec<_>>(), ["b"]);
+}
+
+#[test]
+fn http_resumes_from_a_cursor_and_never_from_a_root_or_an_origin() {
+    let Served { replica, client, .. } = &Served::new();
+    let main = replica.branch("main").unwrap();
+    replica.create_branch("rival", "main").unwrap().put("k", "a").unwrap();
+    main.put("k", "b").unwrap();
+    let start = client.stream("GET /v1/watch").next().unwrap().unwrap();
+    let watch = |member: &str| format!("GET /v1/watch?since={}", start[member].as_str().unwrap());
+    assert_eq!(start["root"], main.merge("rival").unwrap().root().to_string());
+    let mut lines = client.stream(&watch("cursor")).map(Result::unwrap);
+    assert_eq!(lines.next().unwrap()["conflict"], true);
+    let in_conflict = lines.next().unwrap();
+    client.call(&watch("root")).is(400);
+    assert_eq!(client.call(&watch("origin")).is(410).json()["error"], "expired");
+
+    main.resolve(KeyRange::ALL, &Choice::Provisional).unwrap();
+    let line = format!("GET /v1/watch?since={}", in_conflict["stamp"].as_str().unwrap());
+    assert_eq!(client.stream(&line).next().unwrap().unwrap()["resolved"], true);
+}
+
+#[test]
+fn a_command_that_stopped_in_the_middle_of_a_move_gets_all_of_it_again() {
+    let larch = Scratch::with_depot();
+    let stamp = larch.json("put a 1")[0]["stamp"].as_str().unwrap().to_owned();
+    larch.ok("put b 2");
+    larch.ok("put c 3");
+    let since = |cursor: &str| larch.start(&format!("watch --json --since {cursor}"));
+    let mut watch = since(&stamp);
+    let [b, c] = [(); 2].map(|()| watch.until(|_| true));
+    larch.ok("put d 4");
+    for (line, next) in [(b, "b"), (c, "d")] {
+        assert_eq!(since(line["cursor"].as_str().unwrap()).until(|_| true)["key"], next);
+    }
+    larch.fails(12, &format!("watch --since {}", "0".repeat(64)), "expired");
+}
+
+#[test]
+fn a_proof_cannot_hide_a_conflict_from_a_stamp() {
+    let served = Served::new();
+    let main = served.replica.branch("main").unwrap();
+    served.collide("k", ["one", "two"]);
+    let open = main.put("other", "1").unwrap();
+    let (_, settled) = main.resolve(KeyRange::ALL, &Choice::Provisional).unwrap();
+    let proof = |version: &Snapshot, key| Proof::from_bytes(&version.prove(key).unwrap().to_bytes()).unwrap();
+    assert_eq!(open.root(), settled.root());
+    for trusted in [open.stamp(), open.root()] {
+        assert_eq!(proof(&open, "k").check(trusted, b"k").unwrap_err().kind(), ErrorKind::Conflict);
+        assert_eq!(proof(&open, "other").check(trusted, b"other").unwrap().unwrap(), "1");
+    }
+    assert!(proof(&settled, "k").verdict(open.stamp(), b"k").is_err());
+    assert!(!proof(&settled, "k").verdict(open.root(), b"k").unwrap().covers_conflicts);
+
+    let bytes = open.prove("k").unwrap().to_bytes();
+    for place in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[place] ^= 1;
+        for forged in [&altered[..], &bytes[..place], &bytes[place..]] {
+            let verdict = Proof::from_bytes(forged).and_then(|it| it.verdict(open.stamp(), b"k"));
+            assert!(verdict.ok().is_none_or(|it| it.in_conflict && it.value.unwrap() == "two"));
+        }
+    }
+}
+
+#[test]
+fn a_proof_of_the_contents_alone_still_checks_against_its_root() {
+    let nodes = larch_tree::MemoryNodes::default();
+    let tree = larch_tree::Tree::EMPTY.apply(&nodes, [Ok(larchdb::Edit::put("k", "v"))]).unwrap();
+    let proof = Proof::from_bytes(&tree.prove(&nodes, b"k").unwrap().to_bytes()).unwrap();
+    assert_eq!(proof.check(tree.hash(), b"k").unwrap().unwrap(), "v");
+}
+
+#[test]
+fn check_proof_marks_a_provisional_value() {
+    let larch = Scratch::with_depot();
+    for line in ["branch b", "-b b put k A", "put k B", "merge b"] {
+        larch.ok(line);
+    }
+    larch.write("proof", larch.ok("prove k"));
+    for member in ["stamp", "root"] {
+        let line =
+            format!("check-proof k proof --{member} {}", larch.json("root")[0][member].as_str().unwrap());
+        assert_eq!(larch.ok(&line), "In conflict: k has the provisional value B");
+        assert_eq!(larch.json(&line)[0]["conflict"], true);
+    }
+}

@@ -1,0 +1,18 @@
+import pytest
+from larchdb import Branch, Conflicted, ExpiredError, Replica
+
+
+def test_from_its_cursor_with_a_conflict_that_left_the_root_alone(depot: Replica, main: Branch) -> None:
+    depot.create_branch("side")["k"] = "a"
+    main["k"] = "b"
+    cursor, root = main.watch().cursor, main.root
+    assert main.merge("side").root == root
+    moved = main.watch(since=cursor).wait(timeout=0)
+    assert moved is not None
+    assert [(it.key, isinstance(it.new, Conflicted)) for it in moved.changes()] == [(b"k", True)]
+    assert main.watch(since=moved.cursor).wait(timeout=0) is None
+
+
+def test_or_says_that_it_has_expired(main: Branch) -> None:
+    with pytest.raises(ExpiredError):
+        main.watch(since="0" * 64)
