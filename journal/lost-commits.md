@@ -18,8 +18,31 @@ The simulator's operator may now only write off a commit that no survivor holds.
 | Made on a van | 110 | 22 |
 
 Nine in ten were saved on a depot, which was then lost before a second depot had them. Vans get such a commit only as part of a step, so they have its
-values but neither its change nor its signature, and cannot tell which keys it wrote. A write-off takes those values from them too, unless
-the operator [saves them again](../docs/operations.md#writing-off-a-lost-commit).
+values but neither its change nor its signature, and cannot tell which keys it wrote. A write-off took those values from them too.
 
-**Not built.** A lone depot could give its own small commits to two vans to keep. That would send those edits twice, and help only when a serving van
-is in reach in time. A second depot does the job properly.
+## Vans keep a depot's commits
+
+**Our second wrong guess** was that a second depot does the job. Many fleets start with one, and with two the second is sometimes away. A single
+`put` in the office then stopped every van that had seen it, until an operator came, while `sync` exited 0.
+
+| Option | Cost |
+|---|---|
+| Send the commit as any other | Its values twice: a wire ratio of 2 for all that the office writes |
+| Send it to two vans only | The same for those two, and they may be away when it is needed |
+| Rebuild it from the step, and send only its signature | Nothing, but only when the step holds that commit alone |
+| Have the depot work out the lost values from a van's mainline | Nothing until the loss. But it needs the depot's state at any old ledger, and invents a commit that nobody made |
+| **Send it as references into the mainlines before and after** | Chosen. Two ranks for each edit, or next to nothing when the commit is much of its step |
+
+A van that learns 10,000 scattered edits among 70,000 keys receives 74,352 bytes if it keeps the commit, and 73,960 if another van made them
+(`keeping_them_does_not_send_their_values_twice`, one sync on loopback). Only the chosen option was built.
+
+The van asks only the commit's author, which declines if a linked depot has it. A bulk commit is left out, since keeping it would pin two whole versions.
+When nobody holds a commit, a van tags its mainline before it follows the write-off. Saving the lost values again unasked was rejected: a van cannot tell them from other
+crews' later changes, and 800 vans would each send them.
+
+## Keeping by room, not by age
+
+A van kept its merged commits for 45 days by its own clock. One that saved in 1970, or collected once in 2099, dropped them at once, and
+a restored depot never got that day back. Dates from depots only move the fault to their clocks. A count of days that rises by at most one for
+each collection still loses a day to each wrong reading. Commits were already bounded by room, one edit for 64 keys, so now that is the only bound, with a
+limit on their number. A van ends up keeping more: at most a thirtieth of its data, as before, but it gets there after years where it used to stop at 45 days.
