@@ -1,4 +1,4 @@
-//! In any order of integration, mainline holds each key's latest writes.
+//! In any order of integration, mainline holds each key's latest writes: those that no other has replaced.
 #![allow(clippy::unwrap_used)]
 
 mod support;
@@ -6,7 +6,7 @@ mod support;
 use std::collections::{BTreeMap, BTreeSet};
 
 use larch_store::MemoryDisk;
-use larchdb::{Bytes, Edit, Replica};
+use larchdb::{Bytes, CommitId, Edit, Replica, Snapshot};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use support::*;
@@ -16,19 +16,28 @@ const CREWS: usize = 4;
 /// Commits are numbered as they are made. Each branch, and each commit, has seen a set of them.
 #[derive(Default)]
 struct Model {
-    commits: Vec<(BTreeSet<usize>, Vec<Edit>)>,
+    commits: Vec<(BTreeSet<usize>, Vec<Write>)>,
+    ids: BTreeMap<CommitId, usize>,
     crews: [BTreeSet<usize>; CREWS],
     main: BTreeSet<usize>,
 }
 
+struct Write {
+    edit: Edit,
+    /// The values that its branch showed.
+    shown: Vec<Option<Bytes>>,
+}
+
 impl Model {
     fn states(&self) -> BTreeMap<Bytes, Vec<Option<Bytes>>> {
-        let writes = || self.main.iter().flat_map(|&n| self.commits[n].1.iter().map(move |edit| (n, edit)));
+        let writes = || self.main.iter().flat_map(|&n| self.commits[n].1.iter().map(move |write| (n, write)));
         let mut states: BTreeMap<Bytes, BTreeSet<_>> = BTreeMap::new();
-        for (number, edit) in writes() {
-            if !writes()
-                .any(|(other, later)| later.key == edit.key && self.commits[other].0.contains(&number))
-            {
+        for (number, Write { edit, .. }) in writes() {
+            if !writes().any(|(other, later)| {
+                later.edit.key == edit.key
+                    && self.commits[other].0.contains(&number)
+                    && later.shown.contains(&edit.value)
+            }) {
                 states.entry(edit.key.clone()).or_default().insert(edit.value.clone());
             }
         }
@@ -38,6 +47,14 @@ impl Model {
             .filter(|(_, sides)| sides != &[None])
             .collect()
     }
+
+    /// Whether the edit returns its key to what it was before a pending write. That may be a put-back.
+    fn goes_back(&self, branch: &Snapshot, edit: &Edit) -> bool {
+        let pending = branch.log().unwrap().map(Result::unwrap).filter(|entry| !entry.in_mainline);
+        let mut writes =
+            pending.filter_map(|entry| self.ids.get(&entry.id)).flat_map(|&n| &self.commits[n].1);
+        writes.any(|write| write.edit.key == edit.key && write.shown == [edit.value.clone()])
+    }
 }
 
 fn crew(number: usize) -> String {
@@ -45,7 +62,13 @@ fn crew(number: usize) -> String {
 }
 
 /// Random edits and merges. Values come from a small set, so keys return to earlier values.
-fn play(replica: &Replica, rng: &mut ChaCha8Rng, values: &[Option<Bytes>], check: impl Fn(&Model)) {
+fn play(
+    replica: &Replica,
+    rng: &mut ChaCha8Rng,
+    values: &[Option<Bytes>],
+    puts_back: bool,
+    check: impl Fn(&Model),
+) {
     let mut model = Model::default();
     let crews: Vec<_> = (0..CREWS).map(|n| replica.create_branch(&crew(n), "main").unwrap()).collect();
     for _ in 0..40 {
@@ -57,12 +80,17 @@ fn play(replica: &Replica, rng: &mut ChaCha8Rng, values: &[Option<Bytes>], check
                 let mut edits: Vec<_> = edits
                     .map(|n| Edit { key: key(n).into(), value: values.choose(rng).unwrap().clone() })
                     .collect();
+                let all = states(&before);
+                let shown = |edit: &Edit| all.get(&edit.key).cloned().unwrap_or(vec![None]);
                 edits.retain(|edit| {
-                    before.state(&edit.key).unwrap() != larchdb::State::Settled(edit.value.clone())
+                    shown(edit) != [edit.value.clone()] && (puts_back || !model.goes_back(&before, edit))
                 });
                 crews[own].resolving().save(edits.clone()).unwrap();
-                assert_eq!(crews[own].commit("").unwrap().is_some(), !edits.is_empty());
-                model.commits.push((model.crews[own].clone(), edits));
+                let commit = crews[own].commit("").unwrap();
+                assert_eq!(commit.is_some(), !edits.is_empty());
+                model.ids.extend(commit.map(|id| (id, model.commits.len())));
+                let writes = edits.into_iter().map(|edit| Write { shown: shown(&edit), edit });
+                model.commits.push((model.crews[own].clone(), writes.collect()));
                 model.crews[own].insert(model.commits.len() - 1);
             }
             5 | 6 => {
@@ -101,7 +129,7 @@ fn mainline_holds_the_latest_writes_whatever_the_order() {
     for seed in 0..150 {
         let (disk, mut rng) = (MemoryDisk::new(), ChaCha8Rng::seed_from_u64(seed));
         let replica = in_memory(&disk);
-        play(&replica, &mut rng, &values, |model| {
+        play(&replica, &mut rng, &values, false, |model| {
             assert_eq!(states(&main_of(&replica)), model.states(), "seed {seed}")
         });
         assert_order_is_immaterial(&disk, &mut rng, seed);
@@ -118,7 +146,7 @@ fn merging_by_field_does_not_depend_on_the_order() {
         let replica = in_memory(&disk);
         replica.set_merges_fields(true).unwrap();
         home(&replica).save((0..3).map(|n| Edit { key: key(n).into(), value: values[0].clone() })).unwrap();
-        play(&replica, &mut rng, &values, |_| {});
+        play(&replica, &mut rng, &values, true, |_| {});
         assert_order_is_immaterial(&disk, &mut rng, seed);
     }
 }

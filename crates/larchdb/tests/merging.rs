@@ -93,11 +93,14 @@ fn undo_revert_and_cherry_pick_leave_later_work_alone() {
     let first = main.commit("first").unwrap().unwrap();
     main.save([Edit::put("a", "2"), Edit::put("b", "2")]).unwrap();
     let second = main.commit("second").unwrap().unwrap().short();
-    let before = main.put("b", "3").unwrap();
+    main.put("b", "3").unwrap();
 
-    main.revert(&second).unwrap();
+    let before = main.revert(&second).unwrap();
     assert_eq!(sides(&replica, "main", "a"), [Some("1".into())]);
-    assert_eq!(sides(&replica, "main", "b"), [Some("1".into()), Some("3".into())]);
+    assert_eq!(sides(&replica, "main", "b"), [Some("3".into())]);
+    main.cherry_pick(&second).unwrap();
+    assert_eq!(sides(&replica, "main", "a"), [Some("2".into())]);
+    assert_eq!(sides(&replica, "main", "b"), [Some("2".into()), Some("3".into())]);
     replica.gc().unwrap();
     assert_eq!(main.undo().unwrap().diff(&before, KeyRange::ALL).count(), 0);
 
@@ -106,7 +109,7 @@ fn undo_revert_and_cherry_pick_leave_later_work_alone() {
     let history = replica.snapshot("main").unwrap().history("a").unwrap();
     assert_eq!(
         Vec::from_iter(history.writes.iter().map(|write| &write.entry.summary.message[..])),
-        ["second", "first"]
+        [&format!("Revert {second}"), "second", "first"]
     );
 }
 

@@ -8,11 +8,8 @@ use larch_trust::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::change::Measured;
-use super::index::Writers;
-use super::latest_writes::Contest;
-use super::merge_pass::merge_writes;
 use super::sight::Sight;
-use super::{Change, Commit, CommitId, HeldCommit, Mainline, Rules, Side, State, Stored, Summary, Version};
+use super::{Change, Commit, CommitId, HeldCommit, Mainline, Rules, Stored, Summary, Version, view};
 use crate::Result;
 
 /// The mainline covers the ledger of every pending commit. So a commit made here has seen the
@@ -56,7 +53,11 @@ impl BranchHead {
 
     /// Every commit on the branch that its mainline lacks.
     pub fn pending(&self, session: &Session, fresh: &[HeldCommit]) -> Result<BTreeSet<CommitId>> {
-        beyond(&Sight::new(session, fresh), self.mainline, &self.tips)
+        self.pending_in(&Sight::new(session, fresh))
+    }
+
+    pub(super) fn pending_in(&self, sight: &Sight) -> Result<BTreeSet<CommitId>> {
+        beyond(sight, self.mainline, &self.tips)
     }
 
     /// Folds the saves into a commit, which the caller must store along with the head.
@@ -67,6 +68,7 @@ impl BranchHead {
         summary: Summary,
         writes_off: Vec<CommitId>,
         merges_fields: bool,
+        marks: Tree,
     ) -> Result<HeldCommit> {
         let Measured { change, counts, bulk } = Change::between(session, self.sealed, self.working)?;
         let ledger = self.mainline.ledger;
@@ -80,14 +82,14 @@ impl BranchHead {
             merges_fields,
             writes_off,
             certificate: identity.certificate.clone(),
-            summary: Summary { edits: counts.edits, tally: Some(counts.tally), ..summary },
+            summary: Summary { edits: counts.edits.max(marks.len()), tally: Some(counts.tally), ..summary },
             rules: Rules::default(),
-            marks: None,
+            marks: Commit::root_of_marks(marks),
         };
         let (id, signature, arrived) = (commit.id(), commit.sign(identity), commit.summary.sealed());
         self.tips = vec![id];
         self.sealed = self.working;
-        Ok(HeldCommit { id, commit, signature, arrived, change, ledger, marks: Tree::EMPTY })
+        Ok(HeldCommit { id, commit, signature, arrived, change, ledger, marks })
     }
 
     /// This branch, which has no saves, moved onto `mainline` and joined with the commits up to
@@ -110,18 +112,7 @@ impl BranchHead {
         let new = pending.difference(&applied).map(|&id| Ok(HeldCommit::clone(&*sight.commit(id)?)));
         let new = new.collect::<Result<Vec<_>>>()?;
         new.iter().try_for_each(|held| held.commit.require_known_rules())?;
-        let mainline_moved = new.iter().any(|held| held.ledger != mainline.ledger);
-
-        let earlier_writers = Writers::direct(&sight, applied)?;
-        let sight = &sight;
-        let version = merge_writes(sight, version, &new, &earlier_writers, None, |keys, contests| {
-            let mut on_mainline =
-                mainline.version.states(session, if mainline_moved { keys } else { &[] })?;
-            Ok(contests.into_iter().map(move |contest| {
-                let unseen = on_mainline.next().map(|state| unseen_sides(sight, &contest, mainline, &state?));
-                contest.settle(sight, unseen.transpose()?.unwrap_or_default(), None)
-            }))
-        })?;
+        let version = view::with_commits(&sight, mainline, version, applied, &new)?;
         Ok(BranchHead {
             mainline,
             tips: sight.latest(pending)?,
@@ -142,36 +133,4 @@ fn beyond(sight: &Sight, mainline: Mainline, tips: &[CommitId]) -> Result<BTreeS
         }
     }
     Ok(found)
-}
-
-/// The sides of a key's state on mainline that no pending write replaced. Only a depot knows who
-/// wrote them, so this goes by values, and a branch's view is provisional until a depot merges it.
-fn unseen_sides(
-    sight: &Sight,
-    contest: &Contest,
-    mainline: Mainline,
-    on_mainline: &State,
-) -> Result<Vec<Side>> {
-    if let ([only], []) = (&contest.writes[..], &contest.earlier[..])
-        && only.update.as_ref().is_some_and(|update| update.old == *on_mainline)
-    {
-        return Ok(Vec::new());
-    }
-    let mut sides = on_mainline.sides(None);
-    for writer in contest.writers() {
-        if sight.commit(writer)?.ledger == mainline.ledger {
-            return Ok(Vec::new());
-        }
-        let mut replaced = contest.update_by(sight, writer)?.old.sides(None);
-        replaced.retain(|side| on_mainline.holds(&side.value));
-        // A value that came from another pending write says nothing about mainline.
-        for other in contest.writers() {
-            if !replaced.is_empty() && sight.saw(writer, other)? {
-                let written = contest.update_by(sight, other)?;
-                replaced.retain(|side| !written.new.holds(&side.value));
-            }
-        }
-        sides.retain(|side| replaced.iter().all(|gone| gone.value != side.value));
-    }
-    Ok(sides)
 }

@@ -151,7 +151,7 @@ impl Commit {
     pub fn check_change(&self, change: Change, counts: Counts, marks: Tree) -> Result<(Change, Tree)> {
         let is_ours = Change::digest(&change.roots()) == self.change
             && Commit::root_of_marks(marks) == self.marks
-            && self.summary.matches(counts);
+            && self.summary.matches(Counts { edits: counts.edits.max(marks.len()), ..counts });
         if is_ours { Ok((change, marks)) } else { Err(self.mismatch("change")) }
     }
 

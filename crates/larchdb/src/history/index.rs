@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sight::Sight;
 use super::writes::Write;
-use super::{Change, CommitId, Stored, tables};
+use super::{Change, CommitId, HeldCommit, Stored, tables};
 use crate::{Error, Result};
 
 /// So many fit in an entry of a leaf.
@@ -129,10 +129,32 @@ impl<'a> Sought<'a> {
     }
 }
 
+/// As much of a commit as tells which keys it writes.
+struct Searchable {
+    id: CommitId,
+    change: Change,
+    marks: Tree,
+}
+
+impl Searchable {
+    fn of(held: &HeldCommit) -> Searchable {
+        Searchable { id: held.id, change: held.change, marks: held.marks }
+    }
+
+    fn touches(&self, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<Vec<bool>> {
+        let mut touched = self.change.touches(nodes, sorted_keys)?;
+        if !self.marks.is_empty() {
+            let marks = self.marks.get_many_unloaded(nodes, sorted_keys)?;
+            touched.iter_mut().zip(marks).for_each(|(is_touched, mark)| *is_touched |= mark.is_some());
+        }
+        Ok(touched)
+    }
+}
+
 /// Finds the writers of keys among a set of commits, through runs where there are any.
 pub struct Writers {
     runs: Vec<Run>,
-    unindexed: Vec<(CommitId, Change)>,
+    unindexed: Vec<Searchable>,
 }
 
 impl Writers {
@@ -158,7 +180,7 @@ impl Writers {
         let (mut writers, mut missing) = (Writers { runs, unindexed: Vec::new() }, Vec::new());
         for id in commits.into_iter().chain(unindexed) {
             match tables::COMMITS.get(sight.session, &id)? {
-                Some(held) => writers.unindexed.push((id, held.change)),
+                Some(held) => writers.unindexed.push(Searchable::of(&held)),
                 None => missing.push(id),
             }
         }
@@ -167,7 +189,7 @@ impl Writers {
 
     /// Reads the commits' own changes, so the result reports no others.
     pub fn direct(sight: &Sight, commits: BTreeSet<CommitId>) -> Result<Writers> {
-        let unindexed = commits.into_iter().map(|id| Ok((id, sight.commit(id)?.change)));
+        let unindexed = commits.into_iter().map(|id| Ok(Searchable::of(&*sight.commit(id)?)));
         Ok(Writers { runs: Vec::new(), unindexed: unindexed.collect::<Result<_>>()? })
     }
 
@@ -181,14 +203,14 @@ impl Writers {
         // Two keys can share a fingerprint, so the commit's change has the last word.
         for (writers, key) in found.iter_mut().zip(sorted_keys.chunks(1)) {
             for id in std::mem::take(writers) {
-                if sight.commit(id)?.change.touches(sight.session, key)? == [true] {
+                if Searchable::of(&*sight.commit(id)?).touches(sight.session, key)? == [true] {
                     writers.push(id);
                 }
             }
         }
-        for (id, change) in &self.unindexed {
-            for (writers, is_writer) in found.iter_mut().zip(change.touches(sight.session, sorted_keys)?) {
-                writers.extend(is_writer.then_some(*id));
+        for commit in &self.unindexed {
+            for (writers, is_writer) in found.iter_mut().zip(commit.touches(sight.session, sorted_keys)?) {
+                writers.extend(is_writer.then_some(commit.id));
             }
         }
         Ok(found)

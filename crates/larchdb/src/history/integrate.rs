@@ -3,12 +3,14 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use larch_store::Session;
 use larch_tree::Hash;
 
 use super::index::{Run, Writers};
 use super::ledger::LedgerDifference;
 use super::merge_pass::merge_writes;
+use super::replay::Replay;
 use super::sight::Sight;
 use super::{CommitId, HeldCommit, Ledger, Mainline, held, tables};
 use crate::Result;
@@ -81,6 +83,7 @@ pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) 
         && (only.commit.bulk || mainline.version.is_empty())
         && only.ledger == mainline.ledger
         && only.change.before == mainline.version
+        && (only.commit.is_format_1() || is_ordinary(only))
     {
         return Ok((Mainline { version: only.change.after, ledger }, Run::new(vec![only.id])));
     }
@@ -90,11 +93,10 @@ pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) 
     let mut revisited = BTreeSet::new();
     for held in commits {
         gaps.of(session, held)?;
-        // A commit that was written off has turned up. Any commit may outrank it, and it shows that
-        // its descendants had seen its ancestors, so their keys are settled afresh.
         if mainline.ledger.lists(session, held.id)? {
-            unseen.extend(Ledger::default().difference(session, mainline.ledger)?.gained);
-            revisited.extend(sight.ancestors(held)?.intersection(&unseen).copied());
+            let merged = Ledger::default().difference(session, mainline.ledger)?.gained;
+            revisited.extend(relatives(&sight, held, &merged)?);
+            unseen.extend(merged);
         }
     }
     unseen.extend(gaps.known.values().flat_map(|gap| &gap.gained));
@@ -102,13 +104,33 @@ pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) 
     for id in revisited {
         commits.push(HeldCommit::clone(&*sight.commit(id)?));
     }
-    let earlier_writers = Writers::indexed(&sight, unseen)?;
+    let earlier_writers = Writers::indexed(&sight, unseen.clone())?;
+    let replay = Replay::new(&sight, mainline.ledger, &commits, unseen)?;
 
     let mut run = Run::new(commits.iter().map(|held| held.id).collect());
     let is_indexed = !matches!(&commits[..], [only] if only.commit.bulk);
     let (sight, index) = (&sight, is_indexed.then_some(&mut run));
-    let version = merge_writes(sight, mainline.version, &commits, &earlier_writers, index, |_, contests| {
-        Ok(contests.into_iter().map(move |contest| contest.settle(sight, Vec::new(), Some(mainline.ledger))))
-    })?;
+    let settle = |_: &[Bytes], contests| replay.settle_all(contests);
+    let version = merge_writes(sight, mainline.version, &commits, &earlier_writers, index, settle)?;
     Ok((Mainline { version, ledger }, run))
+}
+
+/// Whether each of its keys simply takes its new state, where nothing else has written them.
+fn is_ordinary(held: &HeldCommit) -> bool {
+    held.marks.is_empty() && held.commit.parents.is_empty() && held.change.is_plain()
+}
+
+/// The `merged` commits whose keys are settled afresh when `late`, which was written off, turns up. It shows
+/// that its descendants had seen its ancestors, and what had been pending under them.
+fn relatives(sight: &Sight, late: &HeldCommit, merged: &[CommitId]) -> Result<Vec<CommitId>> {
+    let mut found = Vec::new();
+    for &id in merged {
+        let is_related = if id.height > late.id.height {
+            sight.descends_from(&*sight.commit(id)?, late.id)?
+        } else {
+            sight.descends_from(late, id)?
+        };
+        found.extend(is_related.then_some(id));
+    }
+    Ok(found)
 }

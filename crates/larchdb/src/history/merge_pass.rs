@@ -7,7 +7,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::Edit;
 
-use super::latest_writes::Contest;
+use super::contest::Contest;
 use super::writes::{Part, batches_of_writes};
 use super::{HeldCommit, Run, Sight, State, Version, Writers};
 use crate::Result;

@@ -7,6 +7,7 @@ use larch_store::Session;
 use larch_tree::Hash;
 use parking_lot::RwLock;
 
+use super::lineage::Lineages;
 use super::{CommitId, HeldCommit, Ledger, tables};
 use crate::{Error, Result};
 
@@ -15,20 +16,28 @@ use crate::{Error, Result};
 pub struct Sight<'a> {
     pub session: &'a Session,
     commits: Answers<CommitId, Option<Arc<HeldCommit>>>,
-    ancestors: Answers<CommitId, Arc<BTreeSet<CommitId>>>,
-    listed: Answers<(Hash, CommitId), bool>,
+    lineages: Lineages,
+    listed: Answers<(Hash, CommitId), Listing>,
     within: Option<Ledger>,
 }
 
+/// What a ledger says of a commit.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Listing {
+    Absent,
+    WrittenOff,
+    Merged,
+}
+
 /// Answers that threads share. No lock is held while one is worked out.
-struct Answers<K, V>(RwLock<BTreeMap<K, V>>);
+pub struct Answers<K, V>(RwLock<BTreeMap<K, V>>);
 
 impl<K: Ord, V: Clone> Answers<K, V> {
-    fn new(known: impl IntoIterator<Item = (K, V)>) -> Self {
+    pub fn new(known: impl IntoIterator<Item = (K, V)>) -> Self {
         Answers(RwLock::new(known.into_iter().collect()))
     }
 
-    fn get_or(&self, question: K, work_out: impl FnOnce() -> Result<V>) -> Result<V> {
+    pub fn get_or(&self, question: K, work_out: impl FnOnce() -> Result<V>) -> Result<V> {
         if let Some(known) = self.0.read().get(&question) {
             return Ok(known.clone());
         }
@@ -41,7 +50,7 @@ impl<'a> Sight<'a> {
     /// `fresh` are commits that `session` may not hold yet.
     pub fn new(session: &'a Session, fresh: &[HeldCommit]) -> Sight<'a> {
         let commits = Answers::new(fresh.iter().map(|held| (held.id, Some(Arc::new(held.clone())))));
-        Sight { session, commits, ancestors: Answers::new([]), listed: Answers::new([]), within: None }
+        Sight { session, commits, lineages: Lineages::default(), listed: Answers::new([]), within: None }
     }
 
     /// Does not look through commits that `ledger` has written off. Some replicas hold those and some
@@ -58,32 +67,41 @@ impl<'a> Sight<'a> {
         self.find(id)?.ok_or(Error::MissingChange(id))
     }
 
-    fn in_ledger_of(&self, writer: &HeldCommit, id: CommitId) -> Result<bool> {
-        self.listed.get_or((writer.commit.ledger, id), || writer.ledger.lists(self.session, id))
-    }
-
-    /// The commits that `writer` saw beyond its mainline. The walk stops at any that are not held.
-    pub fn ancestors(&self, writer: &HeldCommit) -> Result<Arc<BTreeSet<CommitId>>> {
-        self.ancestors.get_or(writer.id, || {
-            let (mut found, mut frontier) = (BTreeSet::new(), writer.commit.parents.clone());
-            while let Some(id) = frontier.pop() {
-                if !found.contains(&id) && !self.in_ledger_of(writer, id)? {
-                    found.insert(id);
-                    if !self.within.map_or(Ok(false), |ledger| ledger.has_written_off(self.session, id))? {
-                        frontier.extend(self.find(id)?.iter().flat_map(|held| &held.commit.parents));
-                    }
-                }
-            }
-            Ok(Arc::new(found))
+    pub fn listing(&self, ledger: Ledger, id: CommitId) -> Result<Listing> {
+        self.listed.get_or((ledger.hash(), id), || {
+            Ok(match ledger.0.get(self.session, &id.to_bytes())? {
+                None => Listing::Absent,
+                Some(entry) if entry.is_empty() => Listing::WrittenOff,
+                Some(_) => Listing::Merged,
+            })
         })
     }
 
+    pub(super) fn is_written_off(&self, id: CommitId) -> Result<bool> {
+        self.within.map_or(Ok(false), |ledger| ledger.has_written_off(self.session, id))
+    }
+
+    /// Whether `other` was pending on the branch that `writer` was made on.
+    pub fn descends_from(&self, writer: &HeldCommit, other: CommitId) -> Result<bool> {
+        if writer.commit.parents.is_empty() { Ok(false) } else { self.lineages.includes(self, writer, other) }
+    }
+
+    /// Whether a commit that was pending under `writer` is written off, so that nobody can say what it wrote.
+    pub fn has_lost_ancestor(&self, writer: &HeldCommit) -> Result<bool> {
+        if writer.commit.parents.is_empty() { Ok(false) } else { self.lineages.is_broken(self, writer) }
+    }
+
+    /// A branch shows nothing of a commit that its mainline has written off, though 0.1 counted that as seen.
     pub fn saw(&self, writer: CommitId, other: CommitId) -> Result<bool> {
         if writer.height <= other.height {
             return Ok(false);
         }
         let writer = self.commit(writer)?;
-        Ok(self.in_ledger_of(&writer, other)? || self.ancestors(&writer)?.contains(&other))
+        match self.listing(writer.ledger, other)? {
+            Listing::Merged => Ok(true),
+            Listing::WrittenOff => Ok(writer.commit.is_format_1()),
+            Listing::Absent => self.descends_from(&writer, other),
+        }
     }
 
     /// Those of `commits` that none of the others saw.

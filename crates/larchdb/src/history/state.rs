@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use itertools::Either;
 use serde::{Deserialize, Serialize};
 
 /// One of the values that a conflicted key could take.
@@ -12,6 +13,12 @@ pub struct Side {
     pub value: Option<Bytes>,
     /// The replicas that wrote it, where known, in order of name.
     pub authors: Vec<String>,
+}
+
+impl Side {
+    pub(crate) fn by(value: Option<Bytes>, author: &str, _commit: super::CommitId) -> Side {
+        Side { value, authors: vec![author.into()] }
+    }
 }
 
 /// What a version holds for a key.
@@ -47,11 +54,29 @@ impl State {
         }
     }
 
-    pub(crate) fn holds(&self, value: &Option<Bytes>) -> bool {
+    /// The distinct values, ascending.
+    pub(crate) fn values(&self) -> impl Iterator<Item = &Option<Bytes>> {
         match self {
-            State::Settled(own) => own == value,
-            State::Conflict(sides) => sides.iter().any(|side| &side.value == value),
+            State::Settled(value) => Either::Left(std::iter::once(value)),
+            State::Conflict(sides) => Either::Right(sides.iter().map(|side| &side.value)),
         }
+    }
+
+    pub(crate) fn holds(&self, value: &Option<Bytes>) -> bool {
+        self.values().any(|own| own == value)
+    }
+
+    /// Whether the two have the same values, whoever wrote them.
+    pub(crate) fn reads_like(&self, other: &State) -> bool {
+        self.values().eq(other.values())
+    }
+
+    /// This state with `value` as one more side, unless it has that value already.
+    pub(crate) fn joined(self, value: &Option<Bytes>, author: &str) -> State {
+        if self.holds(value) {
+            return self;
+        }
+        State::from_sides([self.sides(None), State::Settled(value.clone()).sides(Some(author))].concat())
     }
 
     /// The one canonical state with these sides, whatever their order.

@@ -22,10 +22,10 @@ pub fn merge_three_way(nodes: &dyn Nodes, ours: Version, theirs: Change) -> Resu
 }
 
 fn merge_key(base: &State, ours: State, theirs: State) -> State {
-    if ours == *base {
+    if ours.reads_like(base) {
         return theirs;
     }
-    if theirs == *base {
+    if theirs.reads_like(base) {
         return ours;
     }
     // A side of the base's conflict goes if the other version saw it and dropped it. A resolution is

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use itertools::{Either, Itertools};
+use itertools::{Either, EitherOrBoth, Itertools};
 use larch_tree::{KeyRange, Nodes};
 use rayon::prelude::*;
 
 use super::{CommitId, HeldCommit, Update};
 use crate::Result;
-use crate::streams::{BATCH_WEIGHT, map_if_shared};
+use crate::streams::{BATCH_WEIGHT, join, map_if_shared};
 
 /// A part is one thread's task. Less work than one part stays on the caller's thread.
 const WRITES_PER_PART: usize = 256;
@@ -25,7 +25,7 @@ pub struct Write {
     pub position: u32,
     pub commit: CommitId,
     pub key: Bytes,
-    /// `None` if it is too heavy to hold beside the other commits' writes. It is then read again if it is needed.
+    /// `None` if it is marked, or too heavy to hold beside the other commits' writes. It is then read again.
     pub update: Option<Update>,
 }
 
@@ -98,17 +98,21 @@ impl Cursor<'_> {
     fn read_ahead(&mut self, nodes: &dyn Nodes) -> Result<()> {
         let Some(start) = self.unread.take() else { return Ok(()) };
         let (change, range) = (self.held.change, KeyRange { start, end: Bound::Unbounded });
+        let marks = self.held.marks.range(nodes, range.clone()).map(|mark| Ok(mark?.0));
         let updates = if self.held.commit.bulk {
             Either::Left(change.before.diff(nodes, change.after, range))
         } else {
             Either::Right(change.before.compare_all(nodes, change.after, range))
         };
-        for update in updates {
-            let update = update?;
-            let (key, weight) = (update.key.clone(), update.weight());
+        for found in join(updates, marks, |update, marked| update.key.cmp(marked)) {
+            let (key, update) = match found? {
+                EitherOrBoth::Left(update) => (update.key.clone(), Some(update)),
+                EitherOrBoth::Both(_, marked) | EitherOrBoth::Right(marked) => (marked, None),
+            };
+            let weight = update.as_ref().map_or(key.len() + size_of::<Write>(), Update::weight);
             self.weight += weight;
             self.unread = (self.weight >= self.quota).then(|| Bound::Excluded(key.clone()));
-            let update = (weight <= self.quota.max(HEAVY_WRITE)).then_some(update);
+            let update = update.filter(|_| weight <= self.quota.max(HEAVY_WRITE));
             self.ahead
                 .push_back((Write { position: self.position, commit: self.held.id, key, update }, weight));
             if self.unread.is_some() {

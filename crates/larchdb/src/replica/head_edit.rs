@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use larch_store::{Batch, Guard, Session};
+use larch_tree::Tree;
 
 use super::save_times::{SAVE_TIMES, SaveTimes};
 use super::{Policy, Replica, Snapshot, undo};
 use crate::history::{
-    BranchHead, Change, CommitId, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version, tables,
+    BranchHead, Change, CommitId, Draft, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version,
+    tables,
 };
 use crate::{Error, Result};
 
@@ -103,6 +105,20 @@ impl<'a> HeadEdit<'a> {
 
     /// Makes a commit even if it changes nothing.
     pub fn commit(&mut self, message: &str, writes_off: Vec<CommitId>) -> Result<CommitId> {
+        let put_backs = self.draft()?.put_backs()?;
+        self.commit_marked(message, writes_off, put_backs)
+    }
+
+    pub(super) fn draft(&self) -> Result<Draft<'_>> {
+        Draft::new(&self.session, &self.fresh, &self.head, self.replica.name())
+    }
+
+    pub(super) fn commit_marked(
+        &mut self,
+        message: &str,
+        writes_off: Vec<CommitId>,
+        marks: Tree,
+    ) -> Result<CommitId> {
         if message.len() > MAX_MESSAGE {
             return Err(Error::Invalid(format!("a commit message may have at most {MAX_MESSAGE} bytes")));
         }
@@ -115,17 +131,23 @@ impl<'a> HeadEdit<'a> {
             ..times.dates(&self.session, &self.head.tips, &self.fresh, now)?
         };
         let merges_fields = Policy::read(&self.session)?.merges_fields;
+        let before = BranchHead { working: self.head.sealed, ..self.head.clone() };
         let held = self.head.seal(
             &self.session,
             &self.replica.identity(&self.session)?,
             summary,
             writes_off,
             merges_fields,
+            marks,
         )?;
         let (held, is_shared) = (HeldCommit { arrived: now, ..held }, self.is_home());
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
         undo::note_held(self, held.id)?;
         self.fresh.push(held.clone());
+        // A marked key need not take the state that was saved for it.
+        if !marks.is_empty() {
+            self.head = before.joined(&self.session, &self.fresh, before.mainline, &[held.id])?;
+        }
         Ok(held.id)
     }
 

@@ -2,12 +2,13 @@
 
 use itertools::Itertools;
 use larch_store::{Batch, MemoryDisk};
+use larch_tree::Tree;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::support::{home, in_memory};
-use crate::history::{Change, HeldCommit, Inbox, Ledger};
+use crate::history::{Change, Commit, HeldCommit, Inbox, Ledger, Mark};
 use crate::replica::{HeadEdit, current, held};
 use crate::{Replica, Side, State, Update};
 
@@ -19,12 +20,23 @@ fn any_state(random: &mut ChaCha8Rng) -> State {
     }))
 }
 
-/// Fills the inbox with commits whose ledgers, parents and old values are drawn at random.
+fn any_mark(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Option<Mark> {
+    let targets = commits.choose_multiple(random, 2).map(|held| held.id).collect();
+    match random.random_range(0..12) {
+        0 => Some(Mark::Join),
+        1 => Some(Mark::Withdraw(targets)),
+        2 => Some(Mark::PutBack(targets)),
+        _ => None,
+    }
+}
+
+/// Fills the inbox with commits of both formats, whose ledgers, parents, old values and marks are drawn at random.
 fn invent_history(depot: &Replica, random: &mut ChaCha8Rng) {
     home(depot).put("first", "").unwrap();
     let first = home(depot).commit("").unwrap().unwrap();
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
     let mut commits = vec![held(&session, first).unwrap()];
+    let [old_in_eight, by_field_in_eight] = [0; 2].map(|_| *[0, 3, 7, 8].choose(random).unwrap());
     for number in 0..10 {
         let seen = commits.iter().filter(|_| random.random()).cloned().collect_vec();
         let ledger = Ledger::default().with(&session, &seen).unwrap();
@@ -35,8 +47,15 @@ fn invent_history(depot: &Replica, random: &mut ChaCha8Rng) {
         commit.parents = commits.iter().map(|it| it.id).filter(|_| random.random_ratio(1, 5)).collect();
         commit.height = ledger.next_height(&session, &commit.parents).unwrap();
         (commit.ledger, commit.change) = (ledger.hash(), Change::digest(&change.roots()));
-        (commit.summary.author, commit.merges_fields) = (format!("van-{number}"), random.random_ratio(7, 8));
-        let held = HeldCommit { id: commit.id(), commit, change, ledger, ..commits[0].clone() };
+        (commit.summary.author, commit.merges_fields) =
+            (format!("van-{number}"), random.random_ratio(by_field_in_eight, 8));
+        let is_old = random.random_ratio(old_in_eight, 8);
+        commit.summary.tally = commit.summary.tally.filter(|_| !is_old);
+        let marks =
+            ["a", "b", "c"].map(|key| Some((key.into(), any_mark(random, &commits).filter(|_| !is_old)?)));
+        let marks = Mark::add(&session, Tree::EMPTY, marks.into_iter().flatten()).unwrap();
+        commit.marks = Commit::root_of_marks(marks);
+        let held = HeldCommit { id: commit.id(), commit, change, ledger, marks, ..commits[0].clone() };
         HeadEdit::store_commit(&mut batch, &held, true);
         commits.push(held);
     }
@@ -45,7 +64,7 @@ fn invent_history(depot: &Replica, random: &mut ChaCha8Rng) {
 
 #[test]
 fn whatever_the_order_and_the_size_of_the_steps() {
-    for seed in 0..300 {
+    for seed in 0..1000 {
         let (disk, mut random) = (MemoryDisk::new(), ChaCha8Rng::seed_from_u64(seed));
         invent_history(&in_memory(&disk), &mut random);
         let mainlines = [1, 1, 3, 20].map(|most| {

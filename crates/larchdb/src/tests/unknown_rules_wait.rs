@@ -23,6 +23,7 @@ fn commit_of_a_later_release(van: &Replica, is_bulk: bool) -> CommitId {
         held.commit.rules = Rules::default().with(&Later("its data".into()));
         held.marks =
             Tree::EMPTY.apply(session, (0..3000).map(|n| Ok(Edit::put(key(n), format!("unit {n}")))))?;
+        held.commit.summary.edits = held.commit.summary.edits.max(held.marks.len());
         if is_bulk {
             let before = current(session)?.mainline.version;
             let after = before.write(session, [Ok(Edit::put(key(1), "later"))].into_iter())?;

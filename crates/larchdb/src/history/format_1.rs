@@ -1,11 +1,13 @@
-//! Merging JSON objects field by field: the rule of latest writes, applied to each field.
+//! How commits of Larch 0.1 merge: a key holds the values of the writes that no other write to it has seen.
+//! The ids of stored mainlines rest on every detail here, so none of it may change.
 
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::json::Object;
 
+use super::settle::Act;
 use super::sight::Sight;
-use super::{CommitId, State, Update};
+use super::{CommitId, State};
 use crate::Result;
 
 /// Deeper objects merge whole, which bounds the work on any value.
@@ -19,12 +21,30 @@ struct FieldWrite<'a> {
     new: Option<&'a [u8]>,
 }
 
-/// `None` if two writes changed one field differently. `writes` ascend, and are all those to the key
-/// that some latest write had not seen.
-pub fn merge_fields(sight: &Sight, writes: &[(CommitId, Update)]) -> Result<Option<Bytes>> {
-    let settled = writes.iter().map(|(commit, update)| match (&update.old, &update.new) {
+/// The state that the `latest` writes give. `writes` gives, ascending, at least those that one of them had not seen.
+pub fn settle(sight: &Sight, latest: &[Act], writes: impl FnOnce() -> Result<Vec<Act>>) -> Result<State> {
+    let state = State::from_sides(latest.iter().flat_map(|act| act.new.sides(Some(&act.author))));
+    let mut merges_fields = state.is_conflict();
+    for act in latest {
+        merges_fields &= sight.commit(act.id)?.commit.merges_fields;
+    }
+    if !merges_fields {
+        return Ok(state);
+    }
+    let mut diverging = Vec::new();
+    for write in writes()? {
+        let seen = latest.iter().map(|act| sight.saw(act.id, write.id));
+        diverging.extend(seen.process_results(|mut seen| seen.contains(&false))?.then_some(write));
+    }
+    let merged = merge_fields(sight, &diverging)?;
+    Ok(merged.map_or(state, |value| State::Settled(Some(value))))
+}
+
+/// `None` if two writes changed one field differently.
+fn merge_fields(sight: &Sight, writes: &[Act]) -> Result<Option<Bytes>> {
+    let settled = writes.iter().map(|act| match (&act.old, &act.new) {
         (State::Settled(old), State::Settled(new)) => {
-            Some(FieldWrite { commit: *commit, old: old.as_deref(), new: new.as_deref() })
+            Some(FieldWrite { commit: act.id, old: old.as_deref(), new: new.as_deref() })
         }
         _ => None,
     });

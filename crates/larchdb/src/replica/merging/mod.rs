@@ -1,10 +1,13 @@
-//! Bringing other work into a branch.
+//! Bringing other work into a branch, and taking it out again.
+
+mod joining;
+mod taking_back;
 
 use itertools::Itertools;
 
 use super::revision::{Revision, base_for};
 use super::{Branch, HeadEdit, Snapshot, current};
-use crate::history::{Change, Mainline, merge_three_way};
+use crate::history::Mainline;
 use crate::{Error, Result, names};
 
 impl Branch {
@@ -57,26 +60,5 @@ impl Branch {
         }
         self.replica.integrate()?;
         self.snapshot()
-    }
-
-    /// Saves the change that `commit` made, as a three-way merge.
-    pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
-        let commit = self.replica.show(commit)?;
-        self.merge_change(commit.change()?)
-    }
-
-    /// Saves the opposite of the change that `commit` made, as a three-way merge. Keys that have
-    /// changed again since become conflicts.
-    pub fn revert(&self, commit: &str) -> Result<Snapshot> {
-        let commit = self.replica.show(commit)?;
-        self.merge_change(commit.change()?.reversed())
-    }
-
-    fn merge_change(&self, change: Change) -> Result<Snapshot> {
-        self.update(|edit| {
-            let merged = merge_three_way(&edit.session, edit.head.working, change)?;
-            edit.save(merged);
-            Ok(())
-        })
     }
 }

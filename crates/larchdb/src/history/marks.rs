@@ -1,0 +1,49 @@
+//! What a commit says of a key besides its old state and its new one.
+
+use bytes::Bytes;
+use larch_tree::{Edit, Nodes, Tree};
+use serde::{Deserialize, Serialize};
+
+use super::CommitId;
+use crate::Result;
+use crate::encoding::{decode, encode};
+
+/// An ordinary write has no mark, and so costs nothing for them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mark {
+    /// The new value is one more side, and replaces nothing.
+    Join,
+    /// Those commits' writes to the key no longer count. The new state is only what the author expected.
+    Withdraw(Vec<CommitId>),
+    /// Withdraws the author's own writes. The new state is the one from before them.
+    PutBack(Vec<CommitId>),
+}
+
+impl Mark {
+    /// Every depot reads a mark that makes no sense as a join, which can lose nothing.
+    pub fn read(bytes: &[u8]) -> Mark {
+        decode(bytes).unwrap_or(Mark::Join)
+    }
+
+    pub fn of(nodes: &dyn Nodes, marks: Tree, key: &[u8]) -> Result<Option<Mark>> {
+        Ok(marks.get(nodes, key)?.map(|mark| Mark::read(&mark)))
+    }
+
+    /// `marks` with more, whose keys ascend.
+    pub fn add(
+        nodes: &dyn Nodes,
+        marks: Tree,
+        more: impl IntoIterator<Item = (Bytes, Mark)>,
+    ) -> Result<Tree> {
+        let edit = |(key, mark)| Ok(Edit { key, value: Some(encode(&mark)) });
+        Ok(marks.apply(nodes, more.into_iter().map(edit))?)
+    }
+
+    /// The commits whose writes it withdraws.
+    pub fn targets(&self) -> &[CommitId] {
+        match self {
+            Mark::Join => &[],
+            Mark::Withdraw(targets) | Mark::PutBack(targets) => targets,
+        }
+    }
+}

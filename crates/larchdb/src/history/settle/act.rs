@@ -1,0 +1,94 @@
+//! What one commit does to one key.
+
+use bytes::Bytes;
+use larch_tree::Hash;
+
+use super::fields::is_object;
+use crate::history::{CommitId, HeldCommit, Mark, Side, State, Update};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Replaces what its branch showed.
+    Put,
+    /// Adds a side.
+    Join,
+    Withdraw,
+    PutBack,
+}
+
+#[derive(Clone, Debug)]
+pub struct Act {
+    pub id: CommitId,
+    pub author: String,
+    pub kind: Kind,
+    pub old: State,
+    pub new: State,
+    /// The commits whose writes it withdraws.
+    pub targets: Vec<CommitId>,
+    /// Whether it writes only the fields that it changes.
+    pub is_by_field: bool,
+    /// Such a write replaces all that it had seen.
+    pub is_format_1: bool,
+}
+
+impl Act {
+    /// Stands for the commit that a branch is about to make, which has seen everything there.
+    pub const DRAFT: CommitId = CommitId { height: u32::MAX, hash: Hash([u8::MAX; 32]) };
+
+    /// `update` is `None` for a key that the commit only marks.
+    pub fn new(held: &HeldCommit, update: Option<Update>, mark: Option<Mark>) -> Act {
+        let mut act = Act::draft(held.author(), update, mark);
+        act.id = held.id;
+        act.is_format_1 = held.commit.is_format_1();
+        act.is_by_field = held.commit.merges_fields
+            && act.kind == Kind::Put
+            && !act.new.is_conflict()
+            && [&act.old, &act.new].iter().flat_map(|it| it.values()).all(is_object);
+        act
+    }
+
+    pub fn draft(author: &str, update: Option<Update>, mark: Option<Mark>) -> Act {
+        let kind = match (&mark, &update) {
+            (Some(Mark::Withdraw(_)), _) | (_, None) => Kind::Withdraw,
+            (Some(Mark::PutBack(_)), _) => Kind::PutBack,
+            (Some(Mark::Join), _) => Kind::Join,
+            (None, _) => Kind::Put,
+        };
+        let (old, new) = update.map_or((State::Settled(None), State::Settled(None)), |it| (it.old, it.new));
+        let targets = mark.map(|mark| mark.targets().to_vec()).unwrap_or_default();
+        let (id, author) = (Act::DRAFT, author.into());
+        Act { id, author, kind, old, new, targets, is_by_field: false, is_format_1: false }
+    }
+
+    /// Whether the key is just its new state, as long as nothing else is concurrent with it.
+    pub fn is_plain(&self) -> bool {
+        self.kind == Kind::Put && !self.adds_sides()
+    }
+
+    /// Whether it adds sides to a conflict. A save that leaves the key in conflict does, with no mark: it
+    /// neither writes nor replaces the sides that it kept.
+    pub fn adds_sides(&self) -> bool {
+        self.kind == Kind::Join || self.kind == Kind::Put && self.new.is_conflict() && !self.is_format_1
+    }
+
+    /// The values that it gives the key.
+    pub(super) fn written(&self) -> Vec<Side> {
+        let mut sides = if self.kind == Kind::Withdraw { Vec::new() } else { self.new.sides(None) };
+        if self.adds_sides() && self.new.is_conflict() {
+            sides.retain(|side| !self.old.holds(&side.value));
+        }
+        let credit = |side: Side| Side::by(side.value, &self.author, self.id);
+        // A conflict that 0.1 saved already names its authors.
+        if self.is_format_1 && self.new.is_conflict() {
+            sides
+        } else {
+            sides.into_iter().map(credit).collect()
+        }
+    }
+
+    /// The values that its branch showed, and that it does away with.
+    pub(super) fn shown(&self) -> Vec<Option<Bytes>> {
+        let is_kept = |value: &Option<Bytes>| self.adds_sides() && self.new.holds(value);
+        self.old.values().filter(|value| !is_kept(value)).cloned().collect()
+    }
+}

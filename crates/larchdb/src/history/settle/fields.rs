@@ -1,0 +1,175 @@
+//! Cutting values into the fields that are merged one by one, and putting them together again.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_formats::json::Object;
+
+/// Deeper objects merge whole, which bounds the work on any value.
+const MOST_DEPTH: usize = 8;
+
+/// What one value has at one field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Part {
+    /// The value has no object in which the field could be. So making or removing an object changes all of its
+    /// fields.
+    Outside,
+    Missing,
+    /// An object, whose members are fields of their own.
+    Object,
+    /// Anything else, by the number of its text.
+    Text(usize),
+}
+
+impl Part {
+    pub fn is_object(self) -> bool {
+        self == Part::Object
+    }
+}
+
+/// A value's part at each field.
+pub type Parts = Vec<Part>;
+
+struct Field {
+    name: String,
+    /// The fields inside it come straight after it, up to here.
+    end: usize,
+    /// Whether some value has an object here.
+    is_split: bool,
+}
+
+/// Every field that some values have. Field 0 is the whole value.
+pub struct Fields {
+    list: Vec<Field>,
+    texts: HashMap<Bytes, usize>,
+}
+
+/// Fields by name, each with its place in the order of first appearance.
+#[derive(Default)]
+struct Shape(Option<HashMap<String, (usize, Shape)>>);
+
+pub fn is_object(value: &Option<Bytes>) -> bool {
+    value.as_ref().is_some_and(|text| Object::parse(text).is_ok())
+}
+
+/// The members of `text`, if it is an object.
+fn members(text: &Bytes) -> Option<Vec<(String, Bytes)>> {
+    let Object(members) = text.trim_ascii_start().starts_with(b"{").then(|| Object::parse(text).ok())??;
+    let in_order = members.into_iter().sorted_by_key(|(_, value)| value.get().as_ptr());
+    Some(in_order.map(|(name, value)| (name.into_owned(), text.slice_ref(value.get().as_bytes()))).collect())
+}
+
+impl Shape {
+    fn add(&mut self, text: &Bytes, depth: usize) {
+        let Some(members) = (depth < MOST_DEPTH).then(|| members(text)).flatten() else { return };
+        let known = self.0.get_or_insert_default();
+        for (name, text) in members {
+            let place = known.len();
+            known.entry(name).or_insert((place, Shape::default())).1.add(&text, depth + 1);
+        }
+    }
+
+    fn list(self, name: String, list: &mut Vec<Field>) {
+        let own = list.len();
+        list.push(Field { name, end: 0, is_split: self.0.is_some() });
+        for (name, (_, inner)) in self.0.into_iter().flatten().sorted_by_key(|(_, (place, _))| *place) {
+            inner.list(name, list);
+        }
+        list[own].end = list.len();
+    }
+}
+
+impl Fields {
+    /// Values are not cut at all.
+    pub fn whole() -> Fields {
+        Fields::of([].iter())
+    }
+
+    pub fn of<'a>(values: impl Iterator<Item = &'a Option<Bytes>>) -> Fields {
+        let (mut shape, mut list) = (Shape::default(), Vec::new());
+        values.flatten().unique().for_each(|text| shape.add(text, 0));
+        shape.list(String::new(), &mut list);
+        Fields { list, texts: HashMap::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.list.len()
+    }
+
+    /// `field` and all those inside it.
+    pub fn within(&self, field: usize) -> Range<usize> {
+        field..self.list[field].end
+    }
+
+    /// The fields that hold `field`, from the outermost to itself.
+    pub fn around(&self, field: usize) -> impl Iterator<Item = usize> {
+        (0..=field).filter(move |&outer| self.list[outer].end > field)
+    }
+
+    /// The fields directly inside `field`.
+    pub fn inside(&self, field: usize) -> impl Iterator<Item = usize> {
+        let is_inside = move |next: &usize| *next < self.list[field].end;
+        let first = Some(field + 1).filter(is_inside);
+        std::iter::successors(first, move |&inner| Some(self.list[inner].end).filter(is_inside))
+    }
+
+    /// `value` must be one of those that the fields were taken from.
+    pub fn split(&mut self, value: &Option<Bytes>) -> Parts {
+        let mut parts = vec![Part::Outside; self.len()];
+        for (field, text, is_object) in self.texts_of(value) {
+            let next = self.texts.len();
+            parts[field] = match text {
+                None => Part::Missing,
+                Some(_) if is_object => Part::Object,
+                Some(text) => Part::Text(*self.texts.entry(text).or_insert(next)),
+            };
+        }
+        parts
+    }
+
+    /// Each field that is not outside `value`, with its text, and whether that is an object.
+    fn texts_of(&self, value: &Option<Bytes>) -> Vec<(usize, Option<Bytes>, bool)> {
+        let (mut found, mut next) = (Vec::new(), vec![(0, value.clone())]);
+        while let Some((field, text)) = next.pop() {
+            let members = text.as_ref().filter(|_| self.list[field].is_split).and_then(members);
+            found.push((field, text, members.is_some()));
+            if let Some(mut members) = members.map(HashMap::<_, _>::from_iter) {
+                next.extend(self.inside(field).map(|inner| (inner, members.remove(&self.list[inner].name))));
+            }
+        }
+        found
+    }
+
+    /// The value with these `parts`, which all come from `sources`. Wherever an object is just as some source
+    /// has it, it keeps the text of the first such source.
+    pub fn join(&self, parts: &Parts, sources: &[(&Option<Bytes>, &Parts)]) -> Option<Bytes> {
+        self.join_at(0, parts, sources, &mut HashMap::new())
+    }
+
+    fn join_at(
+        &self,
+        field: usize,
+        parts: &Parts,
+        sources: &[(&Option<Bytes>, &Parts)],
+        texts: &mut HashMap<usize, HashMap<usize, Option<Bytes>>>,
+    ) -> Option<Bytes> {
+        let span = if parts[field].is_object() { self.within(field) } else { field..field + 1 };
+        if let Some(source) = sources.iter().position(|(_, own)| own[span.clone()] == parts[span.clone()]) {
+            if field == 0 {
+                return sources[source].0.clone();
+            }
+            let cut =
+                || self.texts_of(sources[source].0).into_iter().map(|(at, text, _)| (at, text)).collect();
+            return texts.entry(source).or_insert_with(cut).get(&field)?.clone();
+        }
+        let members = self.inside(field).filter_map(|inner| {
+            let value = self.join_at(inner, parts, sources, texts)?;
+            let name = serde_json::Value::from(self.list[inner].name.as_str()).to_string();
+            Some([name.as_bytes(), b":", &value].concat())
+        });
+        let members = members.collect_vec().join(&b',');
+        parts[field].is_object().then(|| [b"{", &members[..], b"}"].concat().into())
+    }
+}

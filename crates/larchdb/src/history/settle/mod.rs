@@ -1,0 +1,141 @@
+//! The rules that give a key its state, from the writes to it. Depots and branches both come here, and differ
+//! only in which writes they bring and what they start from.
+
+mod act;
+mod fields;
+mod replacing;
+mod sides;
+
+use std::collections::BTreeSet;
+
+pub use act::{Act, Kind};
+use fields::{Fields, Parts};
+use itertools::Itertools;
+use replacing::Judge;
+
+use super::{CommitId, Side, Sight, State};
+use crate::Result;
+
+/// One value that a write, or the starting state, gives the key.
+struct Claim {
+    /// The position of its act. `None` is the starting state, which every act has seen.
+    act: Option<usize>,
+    side: Side,
+    parts: Parts,
+    /// The fields that it speaks for.
+    covers: Vec<bool>,
+}
+
+/// Some writes to one key, over a state that came before them all.
+pub struct Case<'a> {
+    sight: &'a Sight<'a>,
+    acts: &'a [Act],
+    fields: Fields,
+    /// Those of the starting state come first.
+    claims: Vec<Claim>,
+    /// For each act, the values that it says it replaces.
+    shown: Vec<Vec<Parts>>,
+}
+
+/// What the rules make of a [`Case`].
+pub struct Verdict {
+    pub state: State,
+    /// The commits behind the sides, if it is a conflict.
+    pub writers: BTreeSet<CommitId>,
+    /// Whether it is a conflict with a side from the starting state, whose writer is not known.
+    pub has_nameless_side: bool,
+}
+
+impl<'a> Case<'a> {
+    /// `acts` ascend. With no `start`, something among them has replaced all that came before.
+    pub fn new(sight: &'a Sight<'a>, start: Option<&State>, acts: &'a [Act]) -> Case<'a> {
+        let start = start.map(|state| state.sides(None)).unwrap_or_default();
+        let written = acts.iter().map(Act::written).collect_vec();
+        let shown = acts.iter().map(Act::shown).collect_vec();
+        let mut fields = if acts.iter().any(|act| act.is_by_field) {
+            let sides = written.iter().flatten().chain(&start).map(|side| &side.value);
+            Fields::of(sides.chain(shown.iter().flatten()))
+        } else {
+            Fields::whole()
+        };
+        let shown = shown.iter().map(|all| all.iter().map(|it| fields.split(it)).collect_vec()).collect_vec();
+        let count = fields.len();
+        let mut claim = |act: Option<usize>, side: Side| {
+            let parts = fields.split(&side.value);
+            let covers = match act.filter(|&act| acts[act].is_by_field) {
+                Some(act) => (0..count).map(|it| shown[act].iter().any(|old| old[it] != parts[it])).collect(),
+                None => vec![true; count],
+            };
+            Claim { act, side, parts, covers }
+        };
+        let mut claims = start.into_iter().map(|side| claim(None, side)).collect_vec();
+        for (act, sides) in written.into_iter().enumerate() {
+            claims.extend(sides.into_iter().map(|side| claim(Some(act), side)));
+        }
+        Case { sight, acts, fields, claims, shown }
+    }
+
+    /// Takes a withdrawn act out of the starting state, which already includes it. A branch must do this by
+    /// values, since it does not know who else has written the key.
+    pub fn rewind(&mut self, act: usize) {
+        let own = self.claims[self.claims_of(Some(act))].iter().map(|it| it.parts.clone()).collect_vec();
+        let start = self.claims_of(None);
+        let side = start.clone().find(|&claim| own.contains(&self.claims[claim].parts));
+        if let Some(side) = side.filter(|_| start.len() > 1 && !self.acts[act].is_by_field) {
+            self.claims.remove(side);
+            return;
+        }
+        let creation_stays = side.is_none() && self.creates(act, 0);
+        let (mut restored, mut is_rewound) = (vec![false; self.fields.len()], false);
+        for field in (0..restored.len()).filter(|&it| !creation_stays && self.covers(act, it)).collect_vec() {
+            let start = self.claims[start.clone()].iter_mut().filter(|claim| claim.covers[field]);
+            let (gone, rest): (Vec<_>, Vec<_>) =
+                start.partition(|claim| own.iter().any(|parts| parts[field] == claim.parts[field]));
+            is_rewound |= !gone.is_empty();
+            restored[field] = rest.is_empty();
+            gone.into_iter().for_each(|claim| claim.covers[field] = false);
+        }
+        // If somebody has replaced it, it has nothing more to say here.
+        self.claims.retain(|claim| is_rewound || claim.act != Some(act));
+        for side in self.acts[act].old.sides(None) {
+            let parts = self.fields.split(&side.value);
+            self.claims.insert(0, Claim { act: None, side, parts, covers: restored.clone() });
+        }
+        self.claims.retain(|claim| claim.act.is_some() || claim.covers.contains(&true));
+    }
+
+    /// The key's state. `is_buried` tells the acts that are known to be replaced, whatever their values.
+    pub fn settle(&self, is_buried: impl Fn(CommitId) -> bool) -> Result<Verdict> {
+        let judge = Judge::new(self);
+        let is_left = |claim: &usize| self.claims[*claim].act.is_none_or(|act| !is_buried(self.acts[act].id));
+        let cells = (0..self.fields.len())
+            .map(|field| Ok(judge.latest(field)?.into_iter().filter(is_left).collect_vec()));
+        // A write that changes only spacing or order has no field to its name, and yet its text should be kept.
+        let respellings = (0..self.claims.len()).filter(|claim| {
+            let Claim { act, covers, .. } = &self.claims[*claim];
+            !covers.contains(&true) && is_left(claim) && act.is_some_and(|act| judge.stands(act))
+        });
+        Ok(sides::verdict(self, cells.collect::<Result<_>>()?, respellings.collect()))
+    }
+
+    /// The positions of an act's claims.
+    fn claims_of(&self, act: Option<usize>) -> std::ops::Range<usize> {
+        self.claims.partition_point(|it| it.act < act)..self.claims.partition_point(|it| it.act <= act)
+    }
+
+    fn covers(&self, act: usize, field: usize) -> bool {
+        self.claims[self.claims_of(Some(act))].iter().any(|claim| claim.covers[field])
+    }
+
+    /// Whether the act put an object at `field` where there was none.
+    fn creates(&self, act: usize, field: usize) -> bool {
+        self.acts[act].kind == Kind::Put
+            && self.shown[act].iter().any(|old| !old[field].is_object())
+            && self.claims[self.claims_of(Some(act))].iter().all(|new| new.parts[field].is_object())
+    }
+
+    fn saw(&self, act: usize, other: usize) -> Result<bool> {
+        let (act, other) = (self.acts[act].id, self.acts[other].id);
+        if act == Act::DRAFT { Ok(other != act) } else { self.sight.saw(act, other) }
+    }
+}

@@ -1,0 +1,148 @@
+//! Which writes count, and which of them have been replaced, in one field at a time.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+
+use super::fields::Part;
+use super::{Case, Kind};
+use crate::Result;
+
+/// Whose knowledge a question is answered with: one act's, or with `None` all that the case has.
+type Viewer = Option<usize>;
+
+pub struct Judge<'a> {
+    case: &'a Case<'a>,
+    /// For each act, the acts that withdraw it.
+    withdrawers: Vec<Vec<usize>>,
+    /// The answers of [`creation_stays`](Judge::creation_stays).
+    staying: RefCell<HashMap<(usize, usize, Viewer), bool>>,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(case: &'a Case<'a>) -> Judge<'a> {
+        let mut withdrawers = vec![Vec::new(); case.acts.len()];
+        for (position, act) in case.acts.iter().enumerate() {
+            for target in act.targets.iter().filter(|target| target.height < act.id.height) {
+                if let Ok(target) = case.acts.binary_search_by_key(target, |act| act.id) {
+                    withdrawers[target].push(position);
+                }
+            }
+        }
+        Judge { case, withdrawers, staying: RefCell::default() }
+    }
+
+    /// The claims that count at `field`, and that nothing which counts has replaced.
+    pub fn latest(&self, field: usize) -> Result<Vec<usize>> {
+        let is_replaced = self.replaced_by(field, |act| Ok(!self.is_void(act, field, None)?))?;
+        let mut latest = Vec::new();
+        for (position, claim) in self.case.claims.iter().enumerate() {
+            if claim.covers[field]
+                && !is_replaced[position]
+                && claim.act.map_or(Ok(true), |act| self.counts(act, field))?
+            {
+                latest.push(position);
+            }
+        }
+        Ok(latest)
+    }
+
+    /// A put-back says nothing of its own, unless somebody built on the edit without knowing that it was put back.
+    fn counts(&self, act: usize, field: usize) -> Result<bool> {
+        if self.is_void(act, field, None)? {
+            return Ok(false);
+        }
+        if self.case.acts[act].kind != Kind::PutBack {
+            return Ok(true);
+        }
+        let is_unaware = |other| Ok(self.stands(other) && !self.case.saw(other, act)?);
+        let is_built_on = self.replaced_by(field, is_unaware)?;
+        let is_target = |claim: usize| {
+            self.case.claims[claim].act.is_some_and(|target| self.withdrawers[target].contains(&act))
+        };
+        Ok((0..is_built_on.len()).any(|claim| is_built_on[claim] && is_target(claim)))
+    }
+
+    /// For each claim, whether one of the chosen writes replaces it at `field`. A write replaces the claims that
+    /// it had seen and that its branch showed, and whatever those had replaced.
+    fn replaced_by(&self, field: usize, is_chosen: impl Fn(usize) -> Result<bool>) -> Result<Vec<bool>> {
+        let case = self.case;
+        let mut is_replaced = vec![false; case.claims.len()];
+        // The writes that replace things, by the part that they were shown. Those of 0.1 are under `None`.
+        let mut active: HashMap<Option<Part>, Vec<usize>> = HashMap::new();
+        for act in (0..case.acts.len()).rev().filter(|&act| case.covers(act, field)) {
+            let mut is_inherited = false;
+            for claim in case.claims_of(Some(act)) {
+                let rivals = [Some(case.claims[claim].parts[field]), None].map(|part| active.get(&part));
+                for &later in rivals.into_iter().flatten().flat_map(|all| all.iter().rev()) {
+                    if case.saw(later, act)? {
+                        is_replaced[claim] = true;
+                        // Nothing is replaced by way of a write that was known to be withdrawn.
+                        if !self.is_void(act, field, Some(later))? {
+                            is_inherited = true;
+                            break;
+                        }
+                    }
+                }
+            }
+            if case.acts[act].kind == Kind::Put && (is_inherited || is_chosen(act)?) {
+                let shown = case.shown[act].iter().map(|parts| Some(parts[field]));
+                for part in shown.chain(case.acts[act].is_format_1.then_some(None)) {
+                    let rivals = active.entry(part).or_default();
+                    rivals.extend((rivals.last() != Some(&act)).then_some(act));
+                }
+            }
+        }
+        for claim in case.claims_of(None) {
+            is_replaced[claim] = active.contains_key(&Some(case.claims[claim].parts[field]));
+        }
+        Ok(is_replaced)
+    }
+
+    pub fn stands(&self, act: usize) -> bool {
+        self.withdrawers[act].is_empty()
+    }
+
+    fn knows(&self, viewer: Viewer, act: usize) -> Result<bool> {
+        viewer.map_or(Ok(true), |viewer| self.case.saw(viewer, act))
+    }
+
+    fn is_withdrawn(&self, act: usize, viewer: Viewer) -> Result<bool> {
+        for &withdrawer in &self.withdrawers[act] {
+            if self.knows(viewer, withdrawer)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the act holds nothing and replaces nothing at `field`.
+    fn is_void(&self, act: usize, field: usize, viewer: Viewer) -> Result<bool> {
+        if !self.is_withdrawn(act, viewer)? {
+            return Ok(false);
+        }
+        match self.case.fields.around(field).find(|&outer| self.case.creates(act, outer)) {
+            Some(object) => Ok(!self.creation_stays(act, object, viewer)?),
+            None => Ok(true),
+        }
+    }
+
+    /// An edit to one field needs the rest of its object, so a withdrawn creation stays while such an edit stands.
+    fn creation_stays(&self, act: usize, object: usize, viewer: Viewer) -> Result<bool> {
+        if let Some(&known) = self.staying.borrow().get(&(act, object, viewer)) {
+            return Ok(known);
+        }
+        let is_builder = |other: usize| {
+            Ok(self.knows(viewer, other)?
+                && self.case.saw(other, act)?
+                && !self.is_withdrawn(other, viewer)?
+                && !self.is_void(act, object, Some(other))?)
+        };
+        let mut stays = false;
+        for field in self.case.fields.within(object) {
+            stays =
+                stays || self.replaced_by(field, is_builder)?[self.case.claims_of(Some(act))].contains(&true);
+        }
+        self.staying.borrow_mut().insert((act, object, viewer), stays);
+        Ok(stays)
+    }
+}

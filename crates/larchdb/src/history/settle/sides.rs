@@ -1,0 +1,82 @@
+//! From the latest claims at each field to the key's value, or to the sides of its conflict.
+
+use std::collections::{BTreeSet, HashMap};
+
+use itertools::Itertools;
+use larch_tree::MAX_VALUE;
+
+use super::fields::{Part, Parts};
+use super::{Case, Verdict};
+use crate::history::{Side, State};
+
+/// `cells` has the latest claims at each field, ascending.
+pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>) -> Verdict {
+    // A joined record is a side as it stands, since its author did not say which fields it meant.
+    let is_joined = |claim: &usize| {
+        case.claims[*claim].act.is_some_and(|act| case.acts[act].adds_sides())
+            && cells.iter().all(|cell| cell.binary_search(claim).is_ok())
+    };
+    let joined: BTreeSet<usize> = cells[0].iter().copied().filter(is_joined).collect();
+    cells.iter_mut().for_each(|cell| cell.retain(|claim| !joined.contains(claim)));
+
+    let found = cells.iter().enumerate().map(|(field, cell)| {
+        cell.iter().map(|&claim| case.claims[claim].parts[field]).sorted().dedup().collect_vec()
+    });
+    let agreement = Agreement { case, found: found.collect() };
+    let disputed = (0..cells.len()).filter(|&field| agreement.found[field].len() > 1).collect_vec();
+    let deciding: BTreeSet<usize> = if disputed.is_empty() {
+        cells.concat().into_iter().collect()
+    } else {
+        disputed.iter().flat_map(|&field| cells[field].iter().copied()).collect()
+    };
+
+    // The newest spelling of a value is kept.
+    let spellings = cells.iter().flatten().chain(&respellings).sorted().rev().dedup();
+    let sources = spellings.map(|&it| (&case.claims[it].side.value, &case.claims[it].parts)).collect_vec();
+    let mut values = HashMap::new();
+    let mut with_agreed_fields = |claim: &usize| {
+        let own = &case.claims[*claim];
+        if case.fields.len() == 1 && !own.parts[0].is_object() {
+            return own.side.clone();
+        }
+        let value = values.entry(agreement.applied_to(&own.parts));
+        let value = value.or_insert_with_key(|parts| case.fields.join(parts, &sources));
+        let fits = value.as_ref().is_none_or(|value| value.len() <= MAX_VALUE);
+        Side { value: if fits { value.clone() } else { own.side.value.clone() }, ..own.side.clone() }
+    };
+    let sides = deciding.iter().map(&mut with_agreed_fields);
+    let state = State::from_sides(sides.chain(joined.iter().map(|&claim| case.claims[claim].side.clone())));
+    let acts = deciding.union(&joined).filter(|_| state.is_conflict()).map(|&claim| case.claims[claim].act);
+    Verdict {
+        writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),
+        has_nameless_side: acts.clone().any(|act| act.is_none()),
+        state,
+    }
+}
+
+struct Agreement<'a> {
+    case: &'a Case<'a>,
+    /// The distinct parts at each field.
+    found: Vec<Vec<Part>>,
+}
+
+impl Agreement<'_> {
+    /// One side's parts, with every field that nobody disputes as its latest writes have it.
+    fn applied_to(&self, own: &Parts) -> Parts {
+        let (mut parts, mut next) = (vec![Part::Outside; own.len()], vec![0]);
+        while let Some(field) = next.pop() {
+            let agreed = self.found[field].iter().filter(|part| **part != Part::Outside).exactly_one().ok();
+            // Whether an object is there at all stays in question while any field inside it does.
+            let is_open = self.case.fields.within(field).skip(1).any(|inner| self.found[inner].len() > 1);
+            parts[field] = match agreed {
+                Some(&agreed) if !is_open || own[field] == Part::Outside => agreed,
+                _ if own[field] == Part::Outside => Part::Missing,
+                _ => own[field],
+            };
+            if parts[field].is_object() {
+                next.extend(self.case.fields.inside(field));
+            }
+        }
+        parts
+    }
+}

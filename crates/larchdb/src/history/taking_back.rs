@@ -1,0 +1,159 @@
+//! The marks with which a branch takes writes back, and what it shows once it has.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use larch_store::Session;
+use larch_tree::{KeyRange, Tree};
+
+use super::contest::read_act;
+use super::settle::{Act, Kind};
+use super::{BranchHead, Change, CommitId, HeldCommit, Mark, Sight, State, Update, Version, Writers, view};
+use crate::streams::{batches, join};
+use crate::{Error, Result};
+
+/// A branch's pending commits, on which `author` is about to make one more.
+pub struct Draft<'a> {
+    sight: Sight<'a>,
+    head: &'a BranchHead,
+    author: &'a str,
+    pending: BTreeSet<CommitId>,
+    writers: Writers,
+}
+
+impl<'a> Draft<'a> {
+    /// `fresh` are commits that `session` does not hold yet.
+    pub fn new(
+        session: &'a Session,
+        fresh: &[HeldCommit],
+        head: &'a BranchHead,
+        author: &'a str,
+    ) -> Result<Self> {
+        let sight = Sight::new(session, fresh).within(head.mainline.ledger);
+        let pending = head.pending_in(&sight)?;
+        let writers = Writers::direct(&sight, pending.clone())?;
+        Ok(Draft { sight, head, author, pending, writers })
+    }
+
+    /// Marks each save that returns a key to its state from before the crew's last pending writes, if withdrawing
+    /// those writes makes the branch show that state.
+    pub fn put_backs(&self) -> Result<Tree> {
+        let (nodes, mut marks) = (self.sight.session, Tree::EMPTY);
+        if self.pending.is_empty() {
+            return Ok(marks);
+        }
+        let saves = Change { before: self.head.sealed, after: self.head.working };
+        for batch in batches(saves.updates(nodes), Update::weight) {
+            let batch = batch?;
+            let writers = self.writers_of(batch.iter().map(|update| &update.key))?;
+            let found =
+                batch.into_iter().zip(writers).map(|(update, writers)| self.put_back(update, &writers));
+            marks = Mark::add(nodes, marks, found.flatten_ok().collect::<Result<Vec<_>>>()?)?;
+        }
+        Ok(marks)
+    }
+
+    fn put_back(&self, update: Update, writers: &[CommitId]) -> Result<Option<(Bytes, Mark)>> {
+        let acts = self.acts(&update.key, writers)?;
+        for first in self.own(&acts).rev().filter(|act| act.is_plain() && act.old.reads_like(&update.new)) {
+            let mark =
+                Mark::PutBack(self.own(&acts).map(|act| act.id).filter(|id| *id >= first.id).collect());
+            if self.shows(update.clone(), &mark, acts.clone())?.reads_like(&update.new) {
+                return Ok(Some((update.key, mark)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The version and the marks of a commit that undoes a save, which the pending `commit` holds. The keys that
+    /// `commit` first changed with that save are put back. The rest of `undone` is returned.
+    pub fn undoing(&self, commit: CommitId, undone: Change) -> Result<(Version, Tree, Change)> {
+        let (nodes, mut rest) = (self.sight.session, Change::default());
+        let (mut version, mut marks) = (self.head.sealed, Tree::EMPTY);
+        for batch in batches(undone.updates(nodes), Update::weight) {
+            let (batch, mut states, mut marked, mut others) = (batch?, Vec::new(), Vec::new(), Vec::new());
+            let writers = self.writers_of(batch.iter().map(|update| &update.key))?;
+            for (update, writers) in batch.into_iter().zip(writers) {
+                let acts = self.acts(&update.key, &writers)?;
+                if !self.own(&acts).any(|act| act.id == commit && act.old.reads_like(&update.old)) {
+                    others.push(update);
+                    continue;
+                }
+                let mut targets = Vec::new();
+                for act in self.own(&acts) {
+                    targets.extend((act.id == commit || self.sight.saw(act.id, commit)?).then_some(act.id));
+                }
+                // Taking back a put-back is a write like any other, since withdrawal is final.
+                if acts.iter().any(|act| act.id == commit && act.kind == Kind::PutBack) {
+                    others.push(update);
+                    continue;
+                }
+                marked.push((update.key.clone(), Mark::PutBack(targets)));
+                states.push(Ok((update.key, update.old)));
+            }
+            version = version.apply(nodes, states.into_iter())?;
+            marks = Mark::add(nodes, marks, marked)?;
+            rest = rest.with(nodes, &others)?;
+        }
+        Ok((version, marks, rest))
+    }
+
+    /// The version and the marks of a commit that withdraws the writes of `target`.
+    pub fn withdrawing(&self, target: &HeldCommit) -> Result<(Version, Tree)> {
+        let (nodes, name) = (self.sight.session, target.id.short());
+        let marked = target.marks.range(nodes, KeyRange::ALL).map(|entry| Ok(entry?));
+        let keys = join(target.change.updates(nodes), marked, |update, (key, _)| update.key.cmp(key));
+        let keys = keys.filter_map_ok(|found| match found {
+            EitherOrBoth::Left(update) => Some(update.key),
+            EitherOrBoth::Both(_, (key, mark)) => Mark::read(&mark).targets().is_empty().then_some(key),
+            EitherOrBoth::Right(_) => None,
+        });
+        let (mut version, mut marks, mark) = (self.head.sealed, Tree::EMPTY, Mark::Withdraw(vec![target.id]));
+        for batch in batches(keys, |key| key.len() + size_of::<Update>()) {
+            let batch = batch?;
+            let states = batch.iter().zip(self.writers_of(batch.iter())?).map(|(key, writers)| {
+                let unknown =
+                    Update { key: key.clone(), old: State::Settled(None), new: State::Settled(None) };
+                Ok((key.clone(), self.shows(unknown, &mark, self.acts(key, &writers)?)?))
+            });
+            version = version.apply(nodes, states)?;
+            marks = Mark::add(nodes, marks, batch.into_iter().map(|key| (key, mark.clone())))?;
+        }
+        if marks.is_empty() && !target.marks.is_empty() {
+            return Err(Error::Invalid(format!(
+                "commit {name} only takes other work back, and that is final; to restore the work, cherry-pick it"
+            )));
+        }
+        Ok((version, marks))
+    }
+
+    /// The marks that make every save a join.
+    pub fn joins(&self) -> Result<Tree> {
+        let nodes = self.sight.session;
+        let saves = Change { before: self.head.sealed, after: self.head.working }.updates(nodes);
+        batches(saves, Update::weight).try_fold(Tree::EMPTY, |marks, batch| {
+            Mark::add(nodes, marks, batch?.into_iter().map(|update| (update.key, Mark::Join)))
+        })
+    }
+
+    /// What the branch would show after `acts` and the marked update.
+    fn shows(&self, update: Update, mark: &Mark, mut acts: Vec<Act>) -> Result<State> {
+        let (key, mainline) = (update.key.clone(), self.head.mainline);
+        acts.push(Act::draft(self.author, Some(update), Some(mark.clone())));
+        view::state(&self.sight, mainline, &key, &mainline.version.state(self.sight.session, &key)?, acts)
+    }
+
+    fn writers_of<'k>(&self, sorted_keys: impl Iterator<Item = &'k Bytes>) -> Result<Vec<Vec<CommitId>>> {
+        self.writers.of(&self.sight, &sorted_keys.cloned().collect_vec())
+    }
+
+    fn acts(&self, key: &Bytes, writers: &[CommitId]) -> Result<Vec<Act>> {
+        writers.iter().map(|&writer| read_act(&self.sight, writer, key)).collect()
+    }
+
+    /// The crew's own acts that gave the key a value.
+    fn own<'b>(&self, acts: &'b [Act]) -> impl DoubleEndedIterator<Item = &'b Act> {
+        acts.iter().filter(|act| act.author == self.author && act.kind != Kind::Withdraw)
+    }
+}

@@ -1,0 +1,94 @@
+//! What a branch shows: the depots' rules, applied to its pending commits over mainline's values. Only a depot knows
+//! who wrote those values, so the result is provisional until one has merged the commits.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use itertools::Itertools;
+
+use super::contest::{Contest, read_act};
+use super::merge_pass::merge_writes;
+use super::settle::{Act, Case, Kind};
+use super::sight::Listing;
+use super::{CommitId, HeldCommit, Mainline, Sight, State, Version, Writers, format_1};
+use crate::Result;
+
+/// `version`, which is `mainline` with the `applied` commits, once it has the `new` ones too.
+pub fn with_commits(
+    sight: &Sight,
+    mainline: Mainline,
+    version: Version,
+    applied: BTreeSet<CommitId>,
+    new: &[HeldCommit],
+) -> Result<Version> {
+    let is_current = |held: &&HeldCommit| held.ledger == mainline.ledger;
+    let current: &BTreeSet<_> = &new.iter().filter(is_current).map(|held| held.id).collect();
+    let is_uncontested =
+        |contest: &Contest| contest.lone_write().is_some_and(|(id, _)| current.contains(&id));
+    merge_writes(sight, version, new, &Writers::direct(sight, applied)?, None, |_, contests| {
+        let contested = contests.iter().filter(|it| !is_uncontested(it)).map(|it| it.key().clone());
+        let mut on_mainline = mainline.version.states(sight.session, &contested.collect_vec())?;
+        Ok(contests.into_iter().map(move |contest| {
+            let start = if is_uncontested(&contest) { None } else { on_mainline.next().transpose()? };
+            let is_moved =
+                |start: &State| contest.lone_write().is_none_or(|(_, update)| update.old != *start);
+            let Some(start) = start.filter(is_moved) else {
+                return Ok(contest.into_uncontested().expect("it has a lone write"));
+            };
+            let acts = contest.writers().into_iter().map(|id| contest.act_by(sight, id)).try_collect()?;
+            Ok((contest.key().clone(), state(sight, mainline, contest.key(), &start, acts)?))
+        }))
+    })
+}
+
+/// The state that the ascending `pending` acts make of `start`, which is the key's on `mainline`.
+pub fn state(
+    sight: &Sight,
+    mainline: Mainline,
+    key: &Bytes,
+    start: &State,
+    pending: Vec<Act>,
+) -> Result<State> {
+    if pending.iter().all(|act| act.is_format_1) {
+        return state_in_format_1(sight, start, pending);
+    }
+    let (mut acts, mut merged_targets) = (Vec::new(), BTreeSet::new());
+    for mut act in pending {
+        let mut lacks_a_change = false;
+        for &target in &act.targets {
+            if sight.listing(mainline.ledger, target)? == Listing::Merged {
+                match sight.find(target)? {
+                    Some(_) => drop(merged_targets.insert(target)),
+                    None => lacks_a_change = true,
+                }
+            }
+        }
+        // Without the withdrawn change, the best guess is what the author expected.
+        if lacks_a_change && act.old != act.new {
+            act.kind = Kind::Put;
+        }
+        acts.push(act);
+    }
+    for &target in &merged_targets {
+        acts.push(read_act(sight, target, key)?);
+    }
+    acts.sort_by_key(|act| act.id);
+    let mut case = Case::new(sight, Some(start), &acts);
+    for (position, act) in acts.iter().enumerate().rev() {
+        if merged_targets.contains(&act.id) {
+            case.rewind(position);
+        }
+    }
+    Ok(case.settle(|_| false)?.state)
+}
+
+/// A branch of 0.1 merged fields only among its pending commits, and it reads the same after an upgrade.
+fn state_in_format_1(sight: &Sight, start: &State, mut acts: Vec<Act>) -> Result<State> {
+    acts.iter_mut().for_each(|act| act.is_by_field = false);
+    let whole = Case::new(sight, Some(start), &acts).settle(|_| false)?;
+    if whole.has_nameless_side || !whole.state.is_conflict() {
+        return Ok(whole.state);
+    }
+    let latest = acts.iter().filter(|act| whole.writers.contains(&act.id)).cloned().collect_vec();
+    format_1::settle(sight, &latest, || Ok(acts))
+}

@@ -1,0 +1,75 @@
+//! Writes that join a conflict: they add a side, and replace nothing.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_tree::Edit;
+
+use crate::Result;
+use crate::history::{Change, CommitId, State, Update};
+use crate::replica::{Branch, HeadEdit, Snapshot};
+use crate::streams::batches;
+
+impl Branch {
+    /// Saves the change that `commit` made. Where a key is no longer as that commit found it, the commit's value
+    /// joins the key's as one more side of a [conflict](Snapshot::conflicts).
+    pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
+        let change = self.replica.show(commit)?.change()?;
+        self.update(|edit| edit.pick(change))
+    }
+}
+
+impl HeadEdit<'_> {
+    pub(super) fn pick(&mut self, change: Change) -> Result<()> {
+        let (ours, nodes) = (self.head.working, &self.session);
+        let pick = |(Update { key, old, new }, state): (Update, Result<State>)| {
+            let state = state?;
+            if state == old && !old.is_conflict() && !new.is_conflict() {
+                return Ok((key, new));
+            }
+            let written = new.values().filter(|value| !new.is_conflict() || !old.holds(value));
+            Ok((key, written.fold(state, |state, value| state.joined(value, self.replica.name()))))
+        };
+        let mut picked = ours;
+        for batch in batches(change.updates(nodes), Update::weight) {
+            let batch = batch?;
+            let states = ours.states(nodes, &batch.iter().map(|update| update.key.clone()).collect_vec())?;
+            picked = picked.apply(nodes, batch.into_iter().zip(states).map(pick))?;
+        }
+        self.check_sides(ours, picked, true)?;
+        self.save(picked);
+        Ok(())
+    }
+
+    /// Saves edits whose keys ascend strictly, as one move. One that comes with `true` joins its key's values,
+    /// unless it is among them. The others are plain writes.
+    #[allow(dead_code)]
+    pub fn write_or_join(&mut self, sorted: impl Iterator<Item = Result<(Edit, bool)>>) -> Result<()> {
+        let (before, nodes) = (self.head.working, &self.session);
+        let is_open = |key: &Bytes| before.conflicts.get_unloaded(nodes, key).map(|entry| entry.is_some());
+        let states = sorted.map(|edit| {
+            let (Edit { key, value }, joins) = edit?;
+            if joins {
+                let state = before.state(nodes, &key)?.joined(&value, self.replica.name());
+                return Ok((key, state));
+            }
+            if !self.resolves && !before.conflicts.is_empty() && is_open(&key)? {
+                return Err(crate::Error::InConflict { key });
+            }
+            Ok((key, State::Settled(value)))
+        });
+        let after = before.apply(nodes, states)?;
+        self.check_sides(before, after, true)?;
+        self.save(after);
+        Ok(())
+    }
+
+    /// Folds the saves into a commit in which each one is a join. It is for saves that may be out of date.
+    #[allow(dead_code)]
+    pub fn seal_as_joins(&mut self, message: &str) -> Result<Option<CommitId>> {
+        if !self.head.has_saves() {
+            return Ok(None);
+        }
+        let marks = self.draft()?.joins()?;
+        self.commit_marked(message, Vec::new(), marks).map(Some)
+    }
+}

@@ -1,0 +1,90 @@
+//! With merging by field, the rules apply to each field that a write changes.
+#![allow(clippy::unwrap_used)]
+
+mod story;
+mod support;
+
+use story::Story;
+
+#[test]
+fn each_side_of_a_conflict_carries_the_undisputed_fields() {
+    Story::by_field("v1 put Bx; v2 put Cx; v3 put Ay").ends_as("By|Cy");
+}
+
+#[test]
+fn a_revert_takes_back_only_its_own_fields() {
+    Story::by_field("d put Bx as wrong; d put By; d revert wrong").ends_as("Ay");
+    Story::by_field("v1 put Bx as wrong; v2 put Ay; v1 sync; v2 sync; v1 sync; v1 shows By")
+        .then("v1 revert wrong; v1 shows Ay")
+        .ends_as("Ay");
+}
+
+#[test]
+fn a_van_merges_fields_under_its_pending_commits() {
+    let (start, owner) = (r#"{"owner":"A","use":"x","area":1}"#, r#"{"owner":"B","use":"x","area":1}"#);
+    let (used, both) = (start.replace('x', "y"), owner.replace('x', "y"));
+    let all = both.replace('1', "2");
+    let steps = format!("v2 put {used}; v2 sync; v1 put {owner}; v1 get; v1 shows {both}; v1 put {all}");
+    Story::tell(true, start, &steps).ends_as(&all);
+}
+
+#[test]
+fn a_withdrawn_creation_stays_while_an_edit_to_it_stands() {
+    let mut story = Story::tell(true, "-", "d put Ax as made; d put Bx as edit; d revert made");
+    story.ends_as("Bx");
+    story.then("d revert edit").ends_as("-");
+}
+
+#[test]
+fn a_deletion_disputes_every_field() {
+    Story::by_field("v1 put -; v2 put Bx; v3 put Ay").ends_as("-|By");
+    Story::tell(true, "-", "v1 put Ax; v2 put Ay").ends_as("Ax|Ay");
+}
+
+#[test]
+fn a_joined_side_stays_whole() {
+    Story::by_field("v1 put Dx as old; v1 put Bx; v1 sync; v1 pick old; d put By").ends_as("By|Dx");
+}
+
+#[test]
+fn a_write_after_the_setting_is_switched_off_replaces_a_merged_value() {
+    let mut story = Story::by_field("v2 put Ay; v2 sync; v1 put Bx; v1 get; v1 shows By");
+    story.fleet.depot.set_merges_fields(false).unwrap();
+    story.then("v1 get");
+    assert!(!story.replica("v1").merges_fields().unwrap());
+    story.then("v1 put Cy").ends_as("Cy");
+
+    let mut story = Story::by_field("v1 put Bx; v2 put Ay; v1 sync; v2 sync; d shows By");
+    story.fleet.depot.set_merges_fields(false).unwrap();
+    story.then("d put Cy as whole").ends_as("Cy");
+    story.then("d revert whole").ends_as("By");
+}
+
+#[test]
+fn a_value_that_is_no_object_replaces_every_field() {
+    Story::by_field("v2 put Ay; v2 sync; v1 put Bx; v1 get; v1 put text").ends_as("text");
+    Story::by_field("v1 put text; v2 put Bx; v3 put Ay").ends_as("text|By");
+}
+
+#[test]
+fn nested_objects_follow_the_same_rules() {
+    let lot = |owner: &str, land: &str| format!(r#"{{"owner":"{owner}"{land}}}"#);
+    let land = |area: u8, used: &str| format!(r#","land":{{"area":{area},"use":"{used}"}}"#);
+    let (start, bare) = (lot("A", &land(1, "x")), lot("A", ""));
+    let (area, used, owner) = (lot("A", &land(2, "x")), lot("A", &land(1, "y")), lot("B", &land(1, "x")));
+
+    Story::tell(true, &start, &format!("v1 put {area}; v2 put {used}; v3 put {owner}"))
+        .ends_as(&lot("B", &land(2, "y")));
+    Story::tell(true, &start, &format!("v1 put {bare}; v2 put {used}; v3 put {owner}")).ends_as(&format!(
+        "{}|{}",
+        lot("B", &land(1, "y")),
+        lot("B", "")
+    ));
+    Story::tell(true, &bare, &format!("d put {start} as added; d put {used}; d revert added")).ends_as(&used);
+}
+
+#[test]
+fn a_change_of_order_alone_is_kept() {
+    let turned = r#"{"use":"x","owner":"B"}"#;
+    Story::by_field(&format!("v1 put Bx; v1 put {turned}")).ends_as(turned);
+}
