@@ -40,6 +40,7 @@ from .server import Server
 from .snapshot import Snapshot, Version, check_proof
 from .transaction import Transaction
 from .watch import Moved, Watch
+from .writes import Writes
 
 __all__ = [
     "MAX_KEY",
@@ -76,6 +77,7 @@ __all__ = [
     "Version",
     "Watch",
     "Write",
+    "Writes",
     "__version__",
     "check_proof",
     "clone",

@@ -14,6 +14,7 @@ from .server import Server
 from .snapshot import Snapshot
 from .transaction import refuse_in_transaction
 from .watch import Watch
+from .writes import Writes
 
 StrPath: TypeAlias = str | os.PathLike[str]
 
@@ -132,6 +133,10 @@ class Replica:
     def history_from(self, address: str, key: Data) -> History:
         """Who wrote `key` on the mainline of the replica serving at `address`. A depot knows it all."""
         return self._writer().history_from(address, key)
+
+    def writes_from(self, address: str, key: Data) -> Writes:
+        """The same as `history_from`, but fetched as it is read, so that it may have any length."""
+        return Writes(*self._writer().writes_from(address, key))
 
     def integrate(self) -> int:
         """On a depot, merges every commit that it can into mainline, and says how many."""

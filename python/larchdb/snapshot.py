@@ -8,6 +8,7 @@ from . import _native
 from ._mapping import Ordered
 from .errors import InvalidError
 from .records import Change, Commit, Conflict, Data, History
+from .writes import Writes
 
 _ALL = (None, None, None)
 
@@ -110,9 +111,13 @@ class Version(Ordered):
             raise InvalidError("both versions must come from one replica; sync, then compare them there")
         return chain.from_iterable(self._now().diff(new._now(), (prefix, start, stop)))
 
-    def log(self) -> Iterator[Commit]:
-        """The commits in this version. Each comes before every commit that it had seen."""
-        return chain.from_iterable(self._now().log())
+    def log(self, *, after: str | None = None) -> Iterator[Commit]:
+        """The commits in this version, newest first by when mainline took them, or those `after` one."""
+        return chain.from_iterable(self._now().log(after))
+
+    def writes(self, key: Data, *, after: str | None = None) -> Writes:
+        """The same as `history`, but read as it is needed, so that it may have any length."""
+        return Writes(*self._now().writes(key, after))
 
     def history(self, key: Data) -> History:
         """The commits in this version that wrote `key`. A van keeps few changes; a depot keeps them all."""

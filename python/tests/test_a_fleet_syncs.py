@@ -15,6 +15,7 @@ def test_a_serving_van_follows_mainline(depot: Replica, tmp_path: Path) -> None:
             moved = watch.wait(60)
         assert moved is not None and list(moved.changes()) == [(b"a", None, b"1")]
         assert van.history_from(server.address, "a").writes[0].commit.author == "van-1"
+        assert tuple(van.writes_from(server.address, "a")) == van.history_from(server.address, "a").writes
     assert depot.status().mainline_root == van.snapshot("main").root
     assert van.gc().live_nodes > 0
     assert van.verify().damaged == 0

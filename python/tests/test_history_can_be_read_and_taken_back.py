@@ -67,3 +67,15 @@ def test_a_proof_holds_only_under_its_own_root(main: Branch) -> None:
     for proof, root in [(old.prove("a"), main.root), (old.prove("a")[:-1], old.root), (b"", "no root")]:
         with pytest.raises(InvalidError):
             check_proof(proof, root, "a")
+
+
+def test_a_log_and_a_history_go_on_after_a_commit(main: Branch) -> None:
+    for number in range(30):
+        main["a"] = str(number)
+        main.commit()
+    log, writes = list(main.log()), main.writes("a")
+    assert (log[-1].added, log[-1].deleted) == (1, 0)
+    assert [it.commit for it in writes] == log
+    assert writes.commits_not_here == 0
+    assert list(main.log(after=log[9].id)) == log[10:]
+    assert [it.new for it in main.writes("a", after=log[27].id)] == [b"1", b"0"]

@@ -24,7 +24,7 @@ mod _native {
         scan::Scan,
         server::Server,
         snapshot::{Snapshot, check_proof},
-        stream::Stream,
+        stream::{Stream, Unsearched},
         transaction::Transaction,
     };
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use larchdb::Role;
-use larchdb::sync::{CloneOptions, ServeOptions};
+use larchdb::sync::{CloneOptions, PeerWrites, ServeOptions};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -15,7 +15,7 @@ use crate::fork::{Unforked, watch_for_forks};
 use crate::records::Record;
 use crate::server::Server;
 use crate::snapshot::Snapshot;
-use crate::stream::Stream;
+use crate::stream::{Stream, Unsearched};
 use crate::waiting::{CHECK_SIGNALS_EVERY, interruptibly};
 
 #[pyclass(frozen, module = "larchdb._native")]
@@ -161,6 +161,13 @@ impl Replica {
 
     fn history_from<'py>(&self, py: Python<'py>, address: String, key: Data) -> Result<Bound<'py, PyAny>> {
         self.report(py, move |replica| replica.history_from(&address, key.0))
+    }
+
+    fn writes_from(&self, address: &str, key: Data) -> Result<(Stream, Unsearched)> {
+        let (writes, unsearched) = (self.0.get()?.writes_from(address, key.0)?, Unsearched::default());
+        let stream =
+            Stream::new((), |()| Ok(unsearched.clone().following(writes, PeerWrites::commits_not_here)))?;
+        Ok((stream, unsearched))
     }
 
     fn serve(&self, py: Python, listen: Option<String>, peers: Vec<String>) -> Result<Server> {

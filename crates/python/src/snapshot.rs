@@ -8,7 +8,7 @@ use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
 use crate::records::Record;
 use crate::scan::{Parts, Scan};
-use crate::stream::Stream;
+use crate::stream::{Stream, Unsearched};
 use crate::waiting::interruptibly;
 
 #[pyclass(frozen, module = "larchdb._native")]
@@ -88,8 +88,19 @@ impl Snapshot {
         Stream::new(versions, |(old, new)| Ok(Box::new(old.diff(new, keys.0))))
     }
 
-    fn log(&self) -> Result<Stream> {
-        Stream::new(self.0.get()?.clone(), |snapshot| Ok(Box::new(snapshot.log()?)))
+    fn log(&self, after: Option<&str>) -> Result<Stream> {
+        let after = after.map(str::parse).transpose()?;
+        Stream::new(self.0.get()?.clone(), |snapshot| Ok(Box::new(snapshot.log_after(after)?)))
+    }
+
+    fn writes(&self, key: Data, after: Option<&str>) -> Result<(Stream, Unsearched)> {
+        let (after, unsearched) = (after.map(str::parse).transpose()?, Unsearched::default());
+        let stream = Stream::new(self.0.get()?.clone(), |snapshot| {
+            Ok(unsearched
+                .clone()
+                .following(snapshot.writes(key.0, after)?, larchdb::Writes::commits_not_here))
+        })?;
+        Ok((stream, unsearched))
     }
 
     fn history<'py>(&self, py: Python<'py>, key: Data) -> Result<Bound<'py, PyAny>> {

@@ -1,8 +1,10 @@
 //! A Rust iterator as a Python iterator of chunks, each read with the GIL released.
 
 use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use larchdb::{Bytes, Conflict, LogEntry, State, Update};
+use larchdb::{Bytes, Conflict, KeyWrite, LogEntry, State, Update};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -73,6 +75,38 @@ impl Item for Conflict {
 impl Item for LogEntry {
     fn bytes(&self) -> usize {
         self.summary.message.len()
+    }
+}
+
+impl Item for KeyWrite {
+    fn bytes(&self) -> usize {
+        self.weight()
+    }
+}
+
+/// How many commits a history that is being read could not search.
+#[pyclass(frozen, module = "larchdb._native")]
+#[derive(Clone, Default)]
+pub struct Unsearched(Arc<AtomicU64>);
+
+impl Unsearched {
+    /// `writes`, which keep this at what `count` says of them.
+    pub fn following<'a, W>(self, mut writes: W, count: fn(&W) -> u64) -> Items<'a, KeyWrite>
+    where
+        W: Iterator<Item = larchdb::Result<KeyWrite>> + Send + 'a,
+    {
+        Box::new(std::iter::from_fn(move || {
+            let write = writes.next();
+            self.0.store(count(&writes), Relaxed);
+            write
+        }))
+    }
+}
+
+#[pymethods]
+impl Unsearched {
+    fn count(&self) -> u64 {
+        self.0.load(Relaxed)
     }
 }
 
