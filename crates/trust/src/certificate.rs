@@ -146,6 +146,11 @@ impl Certificate {
         self.grant.expires
     }
 
+    /// When it was issued, in Unix seconds by the issuer's clock.
+    pub fn issued(&self) -> u64 {
+        self.expires().saturating_sub(LIFETIME)
+    }
+
     /// Whether a depot should issue a fresh one.
     pub fn due_for_renewal(&self, now: u64) -> bool {
         self.expires().saturating_sub(now) < LIFETIME - RENEW_AFTER
@@ -205,9 +210,15 @@ impl Certificate {
         self.chain().take_while(|(signer, _)| *signer != self.key()).map(|(_, grant)| grant)
     }
 
-    /// Lower is more senior: nearer the founder, then admitted earlier. A depot cannot improve its own.
-    pub(crate) fn seniority(&self) -> (usize, u64, PublicKey) {
-        let admitted = self.shortest_chain().last().map_or(0, |grant| grant.expires);
-        (self.shortest_chain().count(), admitted, self.key())
+    pub(crate) fn mark(&self) -> Mark {
+        self.grant.mark()
+    }
+
+    /// What the chain calls the depot with this key.
+    pub(crate) fn issuer_name(&self, key: PublicKey) -> String {
+        self.issuers
+            .iter()
+            .find(|it| it.key == key)
+            .map_or("that founded the fleet".into(), |it| it.name.clone())
     }
 }

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::restriction::Terms;
 use crate::{
-    Certificate, Fact, Invitation, PublicKey, Refusal, Restriction, Revocation, Role, Roster, SecretKey,
-    Signature, check_name,
+    Adoption, Certificate, Endorsement, Fact, Invitation, PublicKey, Refusal, Restriction, Revocation, Role,
+    Roster, SecretKey, Signature, check_name,
 };
 
 /// Who this replica is.
@@ -61,7 +61,27 @@ impl Identity {
     pub fn revoke(&self, who: &Certificate, roster: &Roster) -> Result<Fact, Refusal> {
         self.certificate.require_depot()?;
         who.check(self.certificate.fleet())?;
-        Ok(Fact::Revoked(Revocation::sign(self, who, roster.kept_from(who.key()))))
+        let mut kept = roster.kept_from(who.key());
+        // Without this, revoking a member that a ruling let back in would repeat the very fact that it quashed.
+        kept.extend(roster.ruling().map(|ruling| crate::keys::shorten(ruling.id())));
+        Ok(Fact::Revoked(Revocation::sign(self, who, kept)))
+    }
+
+    /// Revokes this very key, which any member may do.
+    pub fn retire(&self, roster: &Roster) -> Fact {
+        let kept = self.certificate.require_depot().map(|()| roster.kept_from(self.certificate.key()));
+        Fact::Revoked(Revocation::sign(self, &self.certificate, kept.unwrap_or_default()))
+    }
+
+    /// Takes over the commits with these hashes, which this member signed with earlier keys.
+    pub fn adopt(&self, commits: impl IntoIterator<Item = [u8; 32]>) -> Fact {
+        Fact::Adopted(Adoption::sign(self, commits.into_iter().collect()))
+    }
+
+    /// Names the fleet's recovery key. Only a depot may.
+    pub fn endorse(&self, key: PublicKey) -> Result<Fact, Refusal> {
+        self.certificate.require_depot()?;
+        Ok(Fact::Endorsed(Endorsement::sign(self, key)))
     }
 
     /// Makes an invitation. The caller remembers `secret`, and honours it once.

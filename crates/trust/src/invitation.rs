@@ -3,14 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{digest, shorten};
-use crate::{FleetId, PublicKey, Refusal, Role, check_name};
+use crate::{FleetId, PublicKey, Refusal, Role, check_name, text};
 
-const PREFIX: &str = "larch-invite-1:";
+pub(crate) const PREFIX: &str = "larch-invite-1:";
+const CHECKSUM: &str = "larch 1 invitation";
 
 /// Lets one replica join, once. `Display` prints the secret; `Debug` does not.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,15 +27,9 @@ pub struct Invitation {
     pub secret: [u8; 32],
 }
 
-fn checksum(body: &[u8]) -> [u8; 4] {
-    shorten(digest("larch 1 invitation", &[body]))
-}
-
 impl fmt::Display for Invitation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
-        bytes.extend(checksum(&bytes));
-        write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+        text::write(f, PREFIX, CHECKSUM, self)
     }
 }
 
@@ -50,18 +42,10 @@ impl fmt::Debug for Invitation {
 impl FromStr for Invitation {
     type Err = Refusal;
 
-    /// Ignores what editors and mail add: a byte order mark, spaces and line breaks.
-    fn from_str(text: &str) -> Result<Invitation, Refusal> {
-        let line: String = text.chars().filter(|&c| !c.is_whitespace() && c != '\u{feff}').collect();
-        let invitation = decode(&line).ok_or(Refusal::InvitationDamaged)?;
+    fn from_str(line: &str) -> Result<Invitation, Refusal> {
+        let invitation: Invitation = text::read(line, PREFIX, CHECKSUM).ok_or(Refusal::InvitationDamaged)?;
         check_name(&invitation.name)?;
         check_name(&invitation.issuer_name)?;
         Ok(invitation)
     }
-}
-
-fn decode(line: &str) -> Option<Invitation> {
-    let bytes = URL_SAFE_NO_PAD.decode(line.strip_prefix(PREFIX)?).ok()?;
-    let (body, sum) = bytes.split_last_chunk()?;
-    postcard::from_bytes(body).ok().filter(|_| checksum(body) == *sum)
 }

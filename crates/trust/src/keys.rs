@@ -43,6 +43,16 @@ impl fmt::Debug for SecretKey {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PublicKey(pub [u8; 32]);
 
+impl std::str::FromStr for PublicKey {
+    type Err = Refusal;
+
+    fn from_str(text: &str) -> Result<PublicKey, Refusal> {
+        let key =
+            hex::FromHex::from_hex(text.trim()).ok().filter(|key| VerifyingKey::from_bytes(key).is_ok());
+        key.map(PublicKey).ok_or(Refusal::NotAPublicKey)
+    }
+}
+
 impl PublicKey {
     pub(crate) fn verify(&self, digest: &Digest, signature: &Signature) -> Result<(), Refusal> {
         let signature = ed25519_dalek::Signature::from_components(signature.0, signature.1);
@@ -95,4 +105,8 @@ pub(crate) fn digest(purpose: &str, fields: &[&[u8]]) -> Digest {
 
 pub(crate) fn shorten<const N: usize>(digest: Digest) -> [u8; N] {
     std::array::from_fn(|i| digest[i])
+}
+
+pub(crate) fn joined<const N: usize>(items: &std::collections::BTreeSet<[u8; N]>) -> Vec<u8> {
+    items.iter().flatten().copied().collect()
 }

@@ -4,20 +4,33 @@
 //! the chain of depots that leads back to the founder. Admissions and revocations are signed [`Fact`]s,
 //! which each replica gathers in a [`Roster`]. Nothing here reads a clock, a disk or a random source.
 
+mod adoption;
 mod certificate;
+mod difference;
+mod fact;
 mod identity;
 mod invitation;
 mod keys;
+mod recovery;
 mod refusal;
 mod restriction;
 mod revocation;
 mod roster;
+mod ruling;
+mod text;
+mod verdicts;
 
+pub use adoption::Adoption;
 pub use certificate::{Certificate, LIFETIME, Role, check_name};
+pub use difference::{Comparison, Outline};
+pub use fact::{Fact, FactId};
 pub use identity::Identity;
 pub use invitation::Invitation;
 pub use keys::{FleetId, PublicKey, SecretKey, Signature};
+pub use recovery::{Endorsement, RecoveryKey};
 pub use refusal::Refusal;
 pub use restriction::{KeySpan, Restriction};
 pub use revocation::Revocation;
-pub use roster::{Fact, Member, Roster};
+pub use roster::{Member, Roster};
+pub use ruling::{Rank, Ruling};
+pub use text::without_secrets;

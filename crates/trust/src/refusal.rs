@@ -8,9 +8,15 @@ use serde::{Deserialize, Serialize};
 pub enum Refusal {
     #[error("the replica belongs to another fleet")]
     OtherFleet,
-    #[error("{name} has been revoked; to join again it needs a new invitation")]
+    #[error(
+        "{name} has been revoked; to join again and keep its work, get a new invitation from a depot \
+         (`larch invite {name}`) and run `larch rekey ADDRESS --invite FILE` on {name}"
+    )]
     Revoked { name: String },
-    #[error("the certificate of {name} has expired; check the depot's clock, or invite it again")]
+    #[error(
+        "the certificate of {name} has expired, by the depot's clock; if that is right, run \
+         `larch invite {name} --rekey` at the depot, and `larch rekey ADDRESS --invite FILE` on {name}"
+    )]
     Expired { name: String },
     #[error("a signature does not match what was signed")]
     BadSignature,
@@ -31,12 +37,16 @@ pub enum Refusal {
     InvitationDamaged,
     #[error("the peer showed the certificate of {name} without holding its key")]
     WrongKey { name: String },
-    #[error("{name} was admitted by the revoked depot {issuer}, and the revocation does not keep it")]
+    #[error(
+        "{name} was admitted by the revoked depot {issuer}, and the revocation does not keep it; get a new \
+         invitation from a depot (`larch invite {name}`) and run `larch rekey ADDRESS --invite FILE` on {name}"
+    )]
     IssuerRevoked { name: String, issuer: String },
     #[error("too many depots stand between the founder and this certificate; invite from an older depot")]
     ChainTooLong,
     #[error(
-        "the name {name} belongs to another replica; choose another, or revoke that one first if it is lost"
+        "the name {name} belongs to another replica; choose another, revoke that one first if it is lost, \
+         or invite it with --rekey if it needs a new key"
     )]
     NameTaken { name: String },
     #[error(
@@ -48,4 +58,12 @@ pub enum Refusal {
         "the certificate of {name} has a restriction that this version of Larch cannot enforce; upgrade it"
     )]
     Unenforced { name: String },
+    #[error(
+        "this is not a whole recovery key; give the file that `larch init` or `larch recovery create` wrote"
+    )]
+    NotARecoveryKey,
+    #[error("this is not a public key; give the 64 hexadecimal digits that `larch recovery` prints")]
+    NotAPublicKey,
+    #[error("this replica does not trust that recovery key; `larch recovery` shows the one that it does")]
+    OtherRecoveryKey,
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Mark;
-use crate::keys::{Digest, digest, shorten};
+use crate::keys::{Digest, digest, joined};
 use crate::{Certificate, FleetId, Identity, Refusal, Signature};
 
 /// Revokes one key.
@@ -39,7 +39,10 @@ impl Revocation {
 
     pub(crate) fn check(&self, fleet: FleetId) -> Result<(), Refusal> {
         self.by.check(fleet)?;
-        self.by.require_depot()?;
+        // Any member may retire its own key.
+        if self.who != self.by || !self.kept.is_empty() {
+            self.by.require_depot()?;
+        }
         self.who.check(fleet)?;
         self.by.key().verify(&self.id(), &self.signature)
     }
@@ -48,8 +51,13 @@ impl Revocation {
         signed(&self.who, &self.by, &self.kept)
     }
 
-    pub(crate) fn mark(&self) -> Mark {
-        shorten(self.id())
+    /// Whether it revokes the certificate's key, or a depot in its chain without keeping that depot's grant.
+    pub fn shuts_out(&self, certificate: &Certificate) -> bool {
+        self.who.key() == certificate.key() || self.breaks_chain_of(certificate)
+    }
+
+    pub(crate) fn breaks_chain_of(&self, certificate: &Certificate) -> bool {
+        certificate.chain().any(|(signer, grant)| signer == self.who.key() && !self.keeps(&grant.mark()))
     }
 
     pub(crate) fn keeps(&self, mark: &Mark) -> bool {
@@ -58,6 +66,5 @@ impl Revocation {
 }
 
 fn signed(who: &Certificate, by: &Certificate, kept: &BTreeSet<Mark>) -> Digest {
-    let kept: Vec<u8> = kept.iter().flatten().copied().collect();
-    digest("larch 1 revocation", &[&who.id(), &by.id(), &kept])
+    digest("larch 1 revocation", &[&who.id(), &by.id(), &joined(kept)])
 }

@@ -17,3 +17,14 @@ fn copying_is_tolerated_and_damage_is_caught() {
         assert_eq!(line[..at].parse::<Invitation>(), Err(Refusal::InvitationDamaged));
     }
 }
+
+#[test]
+fn secrets_are_cut_out_of_messages() {
+    let depot = common::found("depot-1");
+    let invitation = depot.invite("van-1", Role::Van, [7; 32]).unwrap();
+    let key = larch_trust::RecoveryKey::new(depot.certificate.fleet(), [8; 32]);
+    assert_eq!(
+        larch_trust::without_secrets(&format!("cannot open {invitation}: no '{key}'")),
+        "cannot open larch-invite-1:…: no 'larch-recovery-secret-1:…'"
+    );
+}

@@ -4,7 +4,7 @@ mod common;
 
 use common::*;
 use itertools::Itertools;
-use larch_trust::{Fact, Refusal, Role, Roster};
+use larch_trust::{Fact, Refusal, Role};
 
 #[test]
 fn a_retired_founder_leaves_its_members_and_its_revocations_in_place() {
@@ -23,11 +23,13 @@ fn a_retired_founder_leaves_its_members_and_its_revocations_in_place() {
 }
 
 #[test]
-fn a_stolen_depot_mints_promotes_and_revokes_nobody() {
+fn a_stolen_depot_mints_and_promotes_nobody_and_can_revoke_only_its_revoker() {
     let founder = found("depot-1");
     let stolen = join(&founder, "depot-2", Role::Depot);
     let van = join(&stolen, "van-1", Role::Van);
-    let mut roster = roster_of(&[&founder, &stolen, &van]);
+    let other = join(&founder, "depot-3", Role::Depot);
+    let mut roster = roster_of(&[&founder, &stolen, &van, &other]);
+    let thiefs = roster.clone();
     revoke(&mut roster, &founder, &stolen);
 
     let puppet = join(&stolen, "depot-9", Role::Depot);
@@ -35,38 +37,9 @@ fn a_stolen_depot_mints_promotes_and_revokes_nobody() {
         assert!(matches!(admit(&roster, minted), Err(Refusal::IssuerRevoked { .. })));
         roster.learn(Fact::Admitted(minted.certificate.clone())).unwrap();
     }
-    for (thief, victim) in [&stolen, &puppet].into_iter().cartesian_product([&founder, &van, &stolen]) {
-        revoke(&mut roster, thief, victim);
+    for (thief, victim) in [&stolen, &puppet].into_iter().cartesian_product([&other, &van, &stolen]) {
+        roster.learn(thief.revoke(&victim.certificate, &thiefs).unwrap()).unwrap();
     }
-    assert_eq!((admit(&roster, &founder), admit(&roster, &van)), (Ok(()), Ok(())));
-    assert_eq!(roster.depots().collect_vec(), [&founder.certificate]);
-}
-
-#[test]
-fn a_senior_thief_that_strikes_back_stays_out() {
-    let stolen = found("depot-1");
-    let honest = join(&stolen, "depot-2", Role::Depot);
-    let mut roster = roster_of(&[&stolen, &honest]);
-    revoke(&mut roster, &honest, &stolen);
-    revoke(&mut roster, &stolen, &honest);
-    assert!(roster.is_revoked(&stolen.key.public()));
-}
-
-#[test]
-fn every_order_of_facts_gives_one_roster() {
-    let founder = found("depot-1");
-    let (second, third) = (join(&founder, "depot-2", Role::Depot), join(&founder, "depot-3", Role::Depot));
-    let van = join(&second, "van-1", Role::Van);
-    let mut expected = roster_of(&[&van]);
-    revoke(&mut expected, &founder, &second);
-    revoke(&mut expected, &second, &third);
-    revoke(&mut expected, &third, &van);
-    revoke(&mut expected, &third, &founder);
-    for order in expected.facts().permutations(5) {
-        let mut roster = Roster::new(expected.fleet());
-        for fact in order {
-            assert_eq!((roster.learn(fact.clone()), roster.learn(fact.clone())), (Ok(true), Ok(false)));
-        }
-        assert_eq!(roster, expected);
-    }
+    assert_eq!([&founder, &other, &van].map(|it| admit(&roster, it)), [Ok(()), Ok(()), Ok(())]);
+    assert_eq!(roster.depots().count(), 2);
 }

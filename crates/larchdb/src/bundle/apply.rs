@@ -1,12 +1,11 @@
 //! Taking in a bundle, with the checks that sync makes.
 
-use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
 
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
-use larch_trust::{Certificate, Fact, Role, Roster};
+use larch_trust::{Certificate, Fact, Role, Roster, Signature};
 
 use super::header::{Bundle, Header, Leg};
 use super::stream::Reader;
@@ -43,15 +42,16 @@ impl Replica {
         let roster = header.check(
             &maker,
             Roster::clone(&*self.roster(&session)?),
-            self.is_depot().then(|| self.now()),
+            self.time_for_expiry(&self.identity(&session)?.certificate, None),
         )?;
         let before = current(&session)?.mainline;
         let (mut ledger, bulk_base, legs_to_skip) = self.find_bases(&session, &header, before)?;
 
-        let mut commits = Vec::new();
+        let (mut commits, mut merged_by_maker) = (Vec::new(), Vec::new());
         for _ in 0..header.commits {
-            let held = self.read_commit(&mut reader, &session, ledger, bulk_base.version)?;
+            let (held, is_merged) = self.read_commit(&mut reader, &session, ledger, bulk_base.version)?;
             ledger = held.ledger;
+            merged_by_maker.extend(is_merged.then_some(held.id));
             commits.push(held);
         }
         let node = Node::brief(self, Arc::new(drop))?;
@@ -78,9 +78,10 @@ impl Replica {
         unkept.map(keep).transpose()?;
         self.take_word(&header, &maker, &roster)?;
         let carried = commits.len();
-        if maker.role() != Role::Depot {
-            drop_revoked(&mut commits, &roster);
+        if maker.role() == Role::Depot {
+            self.accept_on_word_of(maker.key(), &merged_by_maker)?;
         }
+        let commits = self.admitted(commits)?;
         let commits_taken = self.keep_commits(&commits)?;
         if self.is_depot() {
             self.integrate()?;
@@ -143,14 +144,18 @@ impl Replica {
         }
     }
 
+    /// The next commit, and whether the maker had merged it.
     fn read_commit(
         &self,
         reader: &mut Reader<impl Read>,
         session: &Session,
         ledger_base: Ledger,
         bulk_base: Version,
-    ) -> Result<HeldCommit> {
-        let (commit, signature): (Commit, _) = decode(&reader.item()?)?;
+    ) -> Result<(HeldCommit, bool)> {
+        let item = reader.item()?;
+        let (commit, signature): (Commit, _) = decode(&item)?;
+        // Format 1 ends before this.
+        let is_merged = decode::<(Commit, Signature, bool)>(&item).is_ok_and(|(.., is_merged)| is_merged);
         commit.check(self.fleet(), &signature)?;
         let ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, ledger_base.0)?);
         commit.check_ledger(session, ledger, ledger_base)?;
@@ -168,7 +173,18 @@ impl Replica {
         } else {
             unpack(sections, session, Default::default(), &commit)?
         };
-        Ok(HeldCommit { id: commit.id(), commit, signature, arrived: self.now(), change, ledger, marks })
+        Ok((
+            HeldCommit { id: commit.id(), commit, signature, arrived: self.now(), change, ledger, marks },
+            is_merged,
+        ))
+    }
+
+    fn admitted(&self, commits: Vec<HeldCommit>) -> Result<Vec<HeldCommit>> {
+        let admit = |held: HeldCommit| match self.admit_commit(held.id, &held.commit) {
+            Err(Error::Refused(_)) => None,
+            admitted => Some(admitted.map(|()| held)),
+        };
+        commits.into_iter().filter_map(admit).collect()
     }
 
     /// Stores, all at once, the commits that are of use here. Returns how many were new.
@@ -189,17 +205,6 @@ impl Replica {
         }
         commit_if_any(&session, batch).map(|()| taken)
     }
-}
-
-/// A van may pass on a revoked crew's commit only for the sake of another crew's work that was built on it.
-fn drop_revoked(commits: &mut Vec<HeldCommit>, roster: &Roster) {
-    let mut needed = BTreeSet::new();
-    commits.sort_by_key(|held| std::cmp::Reverse(held.id));
-    commits.retain(|held| {
-        let is_kept = needed.contains(&held.id) || roster.standing(&held.commit.certificate).is_ok();
-        needed.extend(held.commit.parents.iter().copied().filter(|_| is_kept));
-        is_kept
-    });
 }
 
 fn wrong_base(kind: &str, base: impl std::fmt::Display, ours: Mainline) -> Error {

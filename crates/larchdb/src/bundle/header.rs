@@ -47,6 +47,10 @@ impl Header {
 
     /// Checks the maker and every leg against `roster`, and returns that with the bundle's facts in it.
     pub fn check(&self, maker: &Certificate, mut roster: Roster, now: Option<u64>) -> Result<Roster> {
+        // A ruling may be what lets the maker back in.
+        for ruling in self.facts.iter().filter(|fact| matches!(fact, Fact::Ruled(_))) {
+            roster.learn(ruling.clone())?;
+        }
         roster.admit(maker, maker.key(), now)?;
         for fact in &self.facts {
             roster.learn(fact.clone())?;

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::Path;
 
 use larch_store::Session;
-use larch_trust::{FleetId, Roster};
+use larch_trust::{Fact, FleetId, Roster};
 
 use super::header::{Header, Leg};
 use super::stream::Reader;
@@ -21,7 +21,14 @@ pub struct Seed {
 impl Seed {
     pub fn open(path: &Path, fleet: FleetId) -> Result<Seed> {
         let (mut header, reader) = Header::open(File::open(path)?)?;
-        header.check(&reader.maker, Roster::new(fleet), None)?;
+        // The depot that the clone joins through vouches for the mainline, so the bundle's own rulings will do.
+        let mut roster = Roster::new(fleet);
+        for fact in &header.facts {
+            if let Fact::Ruled(ruling) = fact {
+                roster.trust(ruling.key());
+            }
+        }
+        header.check(&reader.maker, roster, None)?;
         let leg = header.legs.pop();
         if header.commits > 0 || leg.as_ref().is_some_and(|leg| leg.from != Mainline::default().id()) {
             let advice = "make one with `larch bundle create FILE --whole`";

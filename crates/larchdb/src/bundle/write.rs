@@ -170,7 +170,8 @@ fn write_commit(
     ledger: Ledger,
     bulk_base: Version,
 ) -> Result<()> {
-    writer.item(&encode(&(&held.commit, &held.signature)))?;
+    let is_merged = current(session)?.mainline.ledger.has_merged(session, held.id)?;
+    writer.item(&encode(&(&held.commit, &held.signature, is_merged)))?;
     writer.blocks(blocks_between(session, 0, [ledger.0], [held.ledger.0]))?;
     if !held.commit.bulk {
         // Whole values, because by the time that a file arrives its base may have been collected.

@@ -93,7 +93,8 @@ impl Replica {
                 let reason = "is too high for any crew to have made; revoke the van whose commit names it";
                 return Err(Error::Invalid(format!("commit {} {reason}", id.short())));
             }
-            if tables::COMMITS.has(&edit.session, id)? || !waiting.iter().any(|(_, needs)| needs.contains(id))
+            if tables::COMMITS.has(&edit.session, id)? && !self.is_barred(&edit.session, *id)?
+                || !waiting.iter().any(|(_, needs)| needs.contains(id))
             {
                 return Err(Error::Invalid(format!(
                     "commit {} is not one that this depot lacks and waits for",
@@ -135,9 +136,10 @@ impl Replica {
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
         let _turn = self.lock_mainline()?;
+        self.sift_inbox()?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let old = current(&session)?;
-        let commits = choose(&session, old.mainline)?;
+        let commits = self.without_barred(&session, choose(&session, old.mainline)?)?;
         if commits.is_empty() {
             return Ok(0);
         }

@@ -40,7 +40,8 @@ pub use local_work::LocalWork;
 pub use log::{CommitView, LogEntry};
 pub use mainline::Integrated;
 pub(crate) use mainline::{LARGEST_STEP, NEXT, current, first_step, next_step};
-pub use members::Member;
+pub use members::{Barred, Member, Membership, Recovered};
+pub(crate) use members::{Recovery, inherit_recovery};
 pub(crate) use migration::migrated;
 pub(crate) use retention::{BYTES_PER_EDIT, KEYS_PER_KEPT_EDIT, MIRRORED, days};
 pub(crate) use revision::{base_for, retained};
@@ -70,7 +71,7 @@ struct Shared {
     dir: PathBuf,
     environment: Environment,
     store: Store,
-    /// As it was at opening. Only the certificate's dates can change.
+    /// As it was at opening. Its name, role and fleet cannot change.
     identity: Identity,
     home_branch: String,
     roster: members::RosterCache,
@@ -78,12 +79,13 @@ struct Shared {
 }
 
 impl Replica {
-    /// Founds a fleet, with a new replica in `dir` as its first depot.
+    /// Founds a fleet, with a new replica in `dir` as its first depot. The fleet's recovery key is written to a
+    /// new file beside `dir`, which [`membership`](Replica::membership) names. Move that off the machine.
     pub fn init(dir: impl AsRef<Path>, name: &str) -> Result<Replica> {
-        Replica::init_in(Environment::default(), &absolute(dir)?, name)
+        Replica::init_with_key_beside(&absolute(dir)?, name)
     }
 
-    /// [`init`](Replica::init), on another disk and clock.
+    /// [`init`](Replica::init), on another disk and clock, and with no recovery key.
     pub fn init_in(environment: Environment, dir: &Path, name: &str) -> Result<Replica> {
         let key = SecretKey::from_seed((environment.random)());
         let identity = Identity::found(name, key, (environment.clock)())?;
@@ -119,6 +121,7 @@ impl Replica {
         let store = migrated(Store::open_with(environment.disk.clone(), dir, options)?)?;
         let identity =
             IDENTITY.get(&store.session()?, &())?.ok_or_else(|| Error::UnfinishedClone(dir.into()))?;
+        identity.certificate.require_enforced()?;
         Ok(Replica::assemble(environment, dir, store, identity))
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use larch_trust::{Fact, Roster};
+use larch_trust::Roster;
 use tokio::time::{Instant, timeout};
 
 use super::Node;
@@ -63,7 +63,7 @@ impl Node {
     pub(super) fn announce(&self, peer: &Peer, view: &View) -> u64 {
         let mut told = peer.told.lock();
         let mut news = News {
-            facts: self.untold_facts(peer, &mut told, view),
+            facts: told.facts.take_untold(&view.roster, peer.is_depot()),
             twin: told.twin.take(),
             taken: std::mem::take(&mut peer.state().taken),
             ..News::default()
@@ -142,15 +142,6 @@ impl Node {
         let found = &search.found & &peer.state().sought;
         news.offers.extend(found.difference(&told.found));
         told.found = found;
-    }
-
-    fn untold_facts(&self, peer: &Peer, told: &mut Told, view: &View) -> Vec<Fact> {
-        let old = told.roster.replace(view.roster.clone());
-        if old.as_ref().is_some_and(|old| Arc::ptr_eq(old, &view.roster)) {
-            return Vec::new();
-        }
-        let is_relevant = |fact: &&Fact| peer.is_depot() || fact.for_vans();
-        view.roster.facts_beyond(old.as_deref()).filter(is_relevant).cloned().collect()
     }
 
     fn distance(&self) -> u8 {

@@ -14,7 +14,7 @@ use super::{Node, Observer};
 use crate::bundle::Seed;
 use crate::encoding::digest;
 use crate::history::{CommitId, Mainline, Table, Version, plain_record, tables};
-use crate::replica::{IDENTITY, current, migrated};
+use crate::replica::{IDENTITY, current, inherit_recovery, migrated};
 use crate::{Environment, Error, Hash, Replica, Result, names};
 
 const JOINING: Table<(), Joining> = Table::new("joining");
@@ -88,7 +88,10 @@ pub async fn clone_over(
             let welcome = join(&link, invitation).await?;
             facts = welcome.facts;
             joining.certificate = Some(welcome.certificate.clone());
-            save(&session, &joining)?;
+            let mut batch = Batch::default();
+            JOINING.set(&mut batch, &(), &joining);
+            inherit_recovery(&mut batch, &welcome.recovery);
+            session.commit(batch)?;
             welcome.certificate
         }
     };
@@ -180,7 +183,7 @@ fn open_or_create(
     })
 }
 
-async fn join(link: &Link, invitation: &Invitation) -> Result<Welcome> {
+pub(super) async fn join(link: &Link, invitation: &Invitation) -> Result<Welcome> {
     // The secret goes only to the depot that made it.
     if link.peer != invitation.issuer {
         return Err(Refusal::InvitationUnknown.into());
@@ -189,6 +192,7 @@ async fn join(link: &Link, invitation: &Invitation) -> Result<Welcome> {
         ask(&link.caller, &Request::Join { secret: invitation.secret }).await?;
     let welcome = welcome?;
     welcome.certificate.check(invitation.fleet)?;
+    welcome.certificate.require_enforced()?;
     Ok(welcome)
 }
 

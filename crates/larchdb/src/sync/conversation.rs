@@ -31,6 +31,7 @@ impl Node {
             ended = self.listen(peer, &mut link) => ended,
             ended = self.keep_announcing(peer) => ended,
             never = self.keep_pulling(peer) => match never {},
+            never = self.retrying("fetching a commit", || self.pull_once_accepted(peer)) => match never {},
             never = self.retrying("comparing mainlines", || self.compare_mainlines(peer)) => match never {},
         };
         self.explain_refusal(&peer.caller, &error);
@@ -85,8 +86,10 @@ impl Node {
             Notice::Renewed(certificate) => {
                 self.write(|node| node.replica.adopt_certificate(certificate)).await
             }
-            Notice::Refused(refusal) => Err(refusal.into()),
-            Notice::Hello(..) => Err(Error::Malformed("message: a second greeting".into())),
+            Notice::Refused(refusal) => Err(self.hear_refusal(peer.name(), refusal).await),
+            Notice::Hello(..) | Notice::Ruling(_) | Notice::Outline(_) => {
+                Err(Error::Malformed("message: a second greeting".into()))
+            }
         }
     }
 
@@ -107,10 +110,14 @@ impl Node {
             coming,
         } = news;
         if !facts.is_empty() {
+            peer.told.lock().facts.hear(&facts);
             self.write(|node| node.replica.learn(facts)).await?;
         }
         let roster = self.view().roster.clone();
         roster.standing(&peer.certificate)?;
+        if peer.is_depot() && peer.state().news_heard == 0 {
+            self.work(|node| node.replica.note_admission()).await?;
+        }
         if let Some(policy) = policy.filter(|&policy| peer.is_depot() && policy > self.view().policy) {
             self.write(move |node| node.replica.update_policy(|old| old.max(policy))).await?;
         }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_net::{Caller, Incoming, Link};
-use larch_trust::{Fact, PublicKey, Refusal, Roster};
+use larch_trust::{Comparison, Fact, PublicKey, Refusal};
 use tokio::time::timeout;
 
 use super::conversation::closed;
 use super::message::{Hello, Notice, PROTOCOL, Request, Welcome, tell};
 use super::peer::{Peer, Told};
 use super::{Event, Node};
-use crate::encoding::{decode, digest, encode};
+use crate::encoding::{decode, encode};
 use crate::history::tables;
 use crate::{Error, Result};
 
@@ -38,13 +38,27 @@ impl Node {
         self.refresh().await?;
         let view = self.view();
         let identity = self.work(|node| node.replica.identity(&node.replica.session()?)).await?;
-        let facts = facts_digests(&view.roster);
+        let comparisons = [false, true].map(|all| Comparison::new(&view.roster, all));
+        let facts = comparisons.each_ref().map(Comparison::outline);
+        let (ruling, clock) = (view.roster.ruling().map(|it| it.rank()), self.replica.now());
         let open_slot = view.branch.and_then(|branch| branch.open_slot);
-        let hello = Hello { certificate: identity.certificate, facts, open_slot, is_brief: self.is_brief };
+        let hello = Hello {
+            certificate: identity.certificate.clone(),
+            facts,
+            ruling,
+            clock,
+            open_slot,
+            is_brief: self.is_brief,
+        };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
 
-        let Hello { certificate, facts: their_facts, open_slot, is_brief } = self.hear_hello(link).await?;
-        let now = self.replica.is_depot().then(|| self.replica.now());
+        let Hello { certificate, facts: mut their_facts, ruling, clock, open_slot, is_brief } =
+            self.hear_hello(link).await?;
+        if ruling != view.roster.ruling().map(|it| it.rank()) {
+            view.roster.authenticate(&certificate, link.peer)?;
+            self.swap_rulings(link, &view.roster, ruling).await?;
+        }
+        let now = self.replica.time_for_expiry(&identity.certificate, Some(clock));
         self.view().roster.admit(&certificate, link.peer, now)?;
         if link.peer == identity.key.public() {
             return Err(Error::Invalid("the peer is this replica itself, or a copy of it".into()));
@@ -52,7 +66,10 @@ impl Node {
         link.caller.ration(None);
 
         let both_depots = self.replica.is_depot() && certificate.require_depot().is_ok();
-        let has_our_facts = facts[usize::from(both_depots)] == their_facts[usize::from(both_depots)];
+        let [for_vans, of_all] = comparisons;
+        let ours = (&*view.roster, if both_depots { of_all } else { for_vans });
+        let outline = std::mem::take(&mut their_facts[usize::from(both_depots)]);
+        let facts = self.compare_rosters(link, certificate.name(), ours, outline).await?;
         let theirs = certificate.clone();
         let (renewed, twin) = self
             .write(move |node| {
@@ -67,7 +84,7 @@ impl Node {
         if let Some(renewed) = renewed {
             tell(&link.caller, &Notice::Renewed(renewed));
         }
-        let told = Told { roster: has_our_facts.then(|| view.roster.clone()), twin, ..Told::default() };
+        let told = Told { facts, twin, ..Told::default() };
         Ok(Arc::new(Peer::new(certificate, link.caller.clone(), is_brief, told)))
     }
 
@@ -99,7 +116,7 @@ impl Node {
                 Err(Error::Peer(reason))
             }
             Notice::Refused(refusal) => Err(refusal.into()),
-            Notice::News(_) | Notice::Renewed(_) => Err(no_hello()),
+            _ => Err(no_hello()),
         }
     }
 
@@ -107,7 +124,8 @@ impl Node {
         match self.write(move |node| node.replica.redeem(&secret, key)).await {
             Ok(certificate) => {
                 let facts = self.view().roster.facts().filter(|fact| fact.for_vans()).cloned().collect();
-                Ok(Ok(Welcome { certificate, facts }))
+                let recovery = self.work(|node| node.replica.recovery()).await?;
+                Ok(Ok(Welcome { certificate, facts, recovery }))
             }
             Err(Error::Refused(refusal)) => Ok(Err(refusal)),
             Err(error) => Err(error),
@@ -117,11 +135,4 @@ impl Node {
 
 fn no_hello() -> Error {
     Error::Malformed("message: it came before a greeting".into())
-}
-
-fn facts_digests(roster: &Roster) -> [[u8; 16]; 2] {
-    [false, true].map(|all| {
-        let ids: Vec<_> = roster.facts().filter(|fact| all || fact.for_vans()).map(Fact::id).collect();
-        digest("larch facts", &ids).0.first_chunk().copied().unwrap_or_default()
-    })
 }

@@ -44,6 +44,10 @@ pub struct Health {
     pub is_disk_full: bool,
     /// Whether commits cannot merge, because they were built on others that no depot in reach has.
     pub has_stuck_work: bool,
+    /// Whether the fleet refuses this replica, because it is revoked or its certificate has expired.
+    pub is_shut_out: bool,
+    /// Whether this is a depot whose clock seems to be years out.
+    pub doubts_clock: bool,
 }
 
 impl TaskFailures {
@@ -54,7 +58,7 @@ impl TaskFailures {
 }
 
 impl Health {
-    /// Those of `failing`, `damaged`, `disk_full` and `waiting` that apply. None means healthy.
+    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out` and `clock` that apply. None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
         let all = [
@@ -62,6 +66,8 @@ impl Health {
             ("damaged", self.damaged_nodes > 0),
             ("disk_full", self.is_disk_full),
             ("waiting", self.has_stuck_work),
+            ("shut_out", self.is_shut_out),
+            ("clock", self.doubts_clock),
         ];
         all.into_iter().filter_map(|(name, applies)| applies.then_some(name)).collect()
     }
@@ -96,12 +102,15 @@ impl Node {
         let is_disk_full = self.lacks_room_for(0)?;
         self.replica.store().check_in_place()?;
         let has_stuck_work = self.has_stuck_work()?;
+        let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
         let troubles = self.troubles.lock();
         Ok(Health {
             failures: troubles.by_task.values().cloned().collect(),
             damaged_nodes: troubles.damaged_nodes,
             is_disk_full,
             has_stuck_work,
+            is_shut_out: shut_out.is_some(),
+            doubts_clock,
         })
     }
 }

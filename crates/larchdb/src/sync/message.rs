@@ -6,7 +6,7 @@ use bytes::Bytes;
 use larch_net::Caller;
 use larch_transfer::Parcel;
 use larch_tree::Hash;
-use larch_trust::{Certificate, Fact, Refusal, Signature};
+use larch_trust::{Certificate, Fact, Outline, Rank, Refusal, Ruling, Signature};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,7 @@ use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
 use crate::history::{Commit, CommitId, MainlineId};
-use crate::replica::Policy;
+use crate::replica::{Policy, Recovery};
 use crate::{Error, Result};
 
 pub const PROTOCOL: u32 = 2;
@@ -31,13 +31,20 @@ pub enum Notice {
     Refused(Refusal),
     News(Box<News>),
     Renewed(Certificate),
+    /// Straight after `Hello`, to a peer whose own showed an earlier ruling or none.
+    Ruling(Ruling),
+    /// After that, for as long as the two ends are comparing their rosters.
+    Outline(Outline),
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub certificate: Certificate,
-    /// Digests of the facts that vans need and of all facts. Facts are sent only if these differ.
-    pub facts: [[u8; 16]; 2],
+    /// The first outlines of the facts that vans need, and of all facts.
+    pub facts: [Outline; 2],
+    pub ruling: Option<Rank>,
+    /// Unix seconds. Only a depot that doubts its own clock uses it.
+    pub clock: u64,
     /// The slot that a van's unsealed saves would take, so that a depot can say if it is taken.
     pub open_slot: Option<Hash>,
     /// Whether the sender will hang up after one exchange.
@@ -111,6 +118,7 @@ pub enum Request {
 pub struct Welcome {
     pub certificate: Certificate,
     pub facts: Vec<Fact>,
+    pub recovery: Recovery,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -38,8 +38,10 @@ impl Node {
         self.work(move |node| {
             let session = node.replica.session_for_sending(|it| *it == id)?;
             let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
-            // The merge that shared it may have been undone since it was offered.
+            // The merge that shared it may have been undone since it was offered. If it has only been barred
+            // since, the peer is left to judge it.
             let is_shared = tables::INBOX.has(&session, &id)?
+                || node.replica.is_barred(&session, id)?
                 || current(&session)?.mainline.ledger.lists(&session, id)?;
             if !is_shared && !is_sought {
                 return Ok(None);

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_net::{Caller, Traffic};
-use larch_trust::{Certificate, Refusal, Role, Roster};
+use larch_trust::{Certificate, Refusal, Role};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::message::{Intent, PlanStep};
+use super::roster_news::ToldFacts;
 use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId};
 use crate::{Error, Result};
@@ -53,7 +54,7 @@ pub struct PeerState {
     pub pulling: BTreeSet<CommitId>,
     /// Commits that this van offered and that are now here, which it has yet to be told.
     pub taken: Vec<CommitId>,
-    /// Commits of revoked authors, which are taken only if other work needs them.
+    /// Commits that it offered and that were barred.
     pub withheld: BTreeSet<CommitId>,
     /// Commits that it seeks for the depots.
     pub sought: BTreeSet<CommitId>,
@@ -83,7 +84,7 @@ pub struct Told {
     pub news_sent: u64,
     /// Whether an exchange has done its work, and is about to hang up.
     pub is_parting: bool,
-    pub roster: Option<Arc<Roster>>,
+    pub facts: ToldFacts,
     pub head: Option<Step>,
     pub offers: BTreeSet<CommitId>,
     pub intended: u64,

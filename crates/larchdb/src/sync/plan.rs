@@ -57,6 +57,9 @@ impl Node {
         } else {
             self.plan_by_ledger(depot).await?
         };
+        let merged = Vec::from_iter(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart).copied());
+        let key = depot.certificate.key();
+        self.write(move |node| node.replica.accept_on_word_of(key, &merged)).await?;
         self.update_peer(depot, |state| {
             state.wanted.extend(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart));
             (state.plan, state.merged_apart, state.planned) = (plan, merged_apart, Some((ours, theirs)));

@@ -23,6 +23,7 @@ use crate::{Error, Result};
 
 /// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
 const AT_ONCE: usize = 192;
+const LOOK_FOR_ACCEPTED_EVERY: std::time::Duration = std::time::Duration::from_secs(3);
 
 /// How to ask for a commit's change.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,13 +72,7 @@ impl Node {
         if is_here && !peer.is_depot() {
             peer.state().taken.push(id);
         }
-        let withheld = peer.state().withheld.clone();
-        let needed = if withheld.is_empty() { Vec::new() } else { self.needed().await.unwrap_or_default() };
         self.update_peer(peer, |state| {
-            for needed in needed.into_iter().filter(|needed| *needed != id && withheld.contains(needed)) {
-                state.withheld.remove(&needed);
-                state.wanted.insert(needed);
-            }
             state.pulling.remove(&id);
             state.twin.take_if(|twin| *twin == id);
         });
@@ -220,17 +215,29 @@ impl Node {
         .await
     }
 
-    /// A revoked van's commit is taken only from a depot, which accepted it in time, or for the sake of
-    /// another crew's work that was built on it.
+    /// A van carries a barred commit that a depot seeks, since the depot's operator may have accepted it.
     async fn check_author(&self, peer: &Peer, commit: &Commit) -> Result<()> {
-        let Err(refusal) = self.view().roster.standing(&commit.certificate) else { return Ok(()) };
-        let id = commit.id();
-        peer.state().withheld.insert(id);
-        if peer.is_depot() || self.is_sought(id) || self.needed().await?.contains(&id) {
-            peer.state().withheld.remove(&id);
+        let (id, commit) = (commit.id(), commit.clone());
+        if !self.replica.is_depot() && self.is_sought(id) && commit.summary.author != self.replica.name() {
             return Ok(());
         }
-        Err(refusal.into())
+        let admitted = self.work(move |node| node.replica.admit_commit(id, &commit)).await;
+        if matches!(admitted, Err(Error::Refused(_))) {
+            self.update_peer(peer, |state| state.withheld.insert(id));
+        }
+        admitted
+    }
+
+    /// A peer offers a commit only once, so a barred one is asked for again when it has been accepted.
+    pub(super) async fn pull_once_accepted(&self, peer: &Peer) -> Result<()> {
+        let withheld = peer.until(|| Some(peer.state().withheld.clone()).filter(|it| !it.is_empty())).await;
+        sleep(LOOK_FOR_ACCEPTED_EVERY).await;
+        for id in withheld {
+            if self.work(move |node| node.replica.is_accepted(&node.replica.session()?, id)).await? {
+                self.update_peer(peer, |state| state.withheld.remove(&id) && state.wanted.insert(id));
+            }
+        }
+        Ok(())
     }
 
     /// Fetches a tree, and adds the session that keeps it to `sessions`.

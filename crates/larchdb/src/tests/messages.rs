@@ -32,7 +32,14 @@ pub fn pending_blocks(van: &Replica) -> Vec<Bytes> {
 
 pub fn hello(replica: &Replica) -> Hello {
     let certificate = replica.identity(&replica.session().unwrap()).unwrap().certificate;
-    Hello { certificate, facts: [[1; 16], [2; 16]], open_slot: Some(Hash([3; 32])), is_brief: true }
+    Hello {
+        certificate,
+        facts: [vec![(1, [1; 16])], vec![(2, [2; 16])]],
+        ruling: None,
+        clock: 4,
+        open_slot: Some(Hash([3; 32])),
+        is_brief: true,
+    }
 }
 
 /// Names start with `notice`, `request`, or `answer` and the request's own name. The commit carries `blocks`.
@@ -72,7 +79,10 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("request settle", encode(&Request::Settle)),
         ("request history", encode(&Request::History { key: key(1).into(), after: None })),
         ("request write", encode(&Request::Write { id, key: key(1).into(), part: 0 })),
-        ("answer join", encode(&Ok::<_, Refusal>(Welcome { certificate, facts }))),
+        (
+            "answer join",
+            encode(&Ok::<_, Refusal>(Welcome { certificate, facts, recovery: depot.recovery().unwrap() })),
+        ),
         ("answer commit in blocks", package(Cargo::Blocks { is_patched: true, blocks })),
         ("answer commit in a parcel", package(Cargo::Parcel { is_patched: false, parcel })),
         ("answer commit in trees", package(Cargo::Trees(change.roots()))),

@@ -47,7 +47,9 @@ impl Rogue {
         let link = runtime.block_on(dial(address, &identity.key)).unwrap();
         let hello = Hello {
             certificate: identity.certificate,
-            facts: [[0; 16]; 2],
+            facts: Default::default(),
+            ruling: None,
+            clock: 0,
             open_slot: None,
             is_brief: false,
         };

@@ -1,0 +1,65 @@
+//! Expiry and renewal of certificates, by a depot whose clock may be wrong.
+//!
+//! A depot renews its own certificate every year. So one that finds it years old, or not issued yet, doubts its
+//! clock: it renews nobody, and calls a certificate expired by that clock only if the peer's agrees.
+
+use larch_store::Batch;
+use larch_trust::{Certificate, Fact, Identity};
+
+use crate::replica::IDENTITY;
+use crate::{Replica, Result};
+
+const YEAR: u64 = 365 * 24 * 60 * 60;
+/// Members in use have four years left, so a clock that is ahead by less than this shuts none of them out.
+const DOUBT_AFTER: u64 = 3 * YEAR;
+
+impl Replica {
+    pub(super) fn doubts_clock(&self, own: &Certificate) -> bool {
+        let now = self.now();
+        self.is_depot()
+            && (now.saturating_sub(own.issued()) > DOUBT_AFTER || own.issued().saturating_sub(now) > YEAR)
+    }
+
+    /// The time to judge a peer's certificate by. A van judges none.
+    pub(crate) fn time_for_expiry(&self, own: &Certificate, peers_clock: Option<u64>) -> Option<u64> {
+        let now = self.now();
+        let is_sure =
+            !self.doubts_clock(own) || peers_clock.is_some_and(|theirs| theirs.abs_diff(now) < YEAR);
+        self.is_depot().then(|| if is_sure { now } else { now.min(own.issued()) })
+    }
+
+    /// A fresh certificate for a member whose own is getting old, if this is a depot.
+    pub(crate) fn renew(&self, old: &Certificate) -> Result<Option<Certificate>> {
+        if !self.is_depot() {
+            return Ok(None);
+        }
+        let (identity, now) = (self.identity(&self.session()?)?, self.now());
+        let (own, roster) = (&identity.certificate, self.roster(&self.session()?)?);
+        if self.doubts_clock(own) || roster.standing(own).is_err() {
+            return Ok(None);
+        }
+        let renew = |old: &Certificate| -> Result<_> {
+            let new = old.due_for_renewal(now).then(|| identity.renew(old, now)).transpose()?;
+            self.learn(Vec::from_iter(new.clone().map(Fact::Admitted))).map(|()| new)
+        };
+        // A depot that only takes bundles runs no `serve` to do this, and would come to doubt its clock.
+        renew(own)?.map_or(Ok(()), |new| self.adopt_certificate(new))?;
+        renew(old)
+    }
+
+    /// Takes `certificate` as this replica's own, if it is a later one for the same key and on the same terms.
+    pub(crate) fn adopt_certificate(&self, certificate: Certificate) -> Result<()> {
+        let _turn = self.store().lock("members")?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let Some(Identity { key, certificate: old }) = IDENTITY.get(&session, &())? else { return Ok(()) };
+        self.roster(&session)?.admit(&certificate, key.public(), None)?;
+        if (certificate.name(), certificate.role(), certificate.restrictions())
+            == (old.name(), old.role(), old.restrictions())
+            && certificate.expires() > old.expires()
+        {
+            IDENTITY.set(&mut batch, &(), &Identity { key, certificate });
+            session.commit(batch)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+//! Invitations: making, redeeming and voiding them.
+
+use larch_store::{Batch, Session};
+use larch_tree::Hash;
+use larch_trust::{Certificate, Fact, Invitation, PublicKey, Refusal, Role, Roster};
+use serde::{Deserialize, Serialize};
+
+use super::keys_called;
+use crate::encoding::digest;
+use crate::history::{Table, plain_record};
+use crate::replica::days;
+use crate::{Replica, Result};
+
+/// By the hash of their secret.
+const INVITATIONS: Table<Hash, Invited> = Table::new("invitation/");
+plain_record!(Invited);
+/// An invitation that was mislaid must not let a stranger in for ever.
+const INVITATION_DAYS: u32 = 30;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Invited {
+    name: String,
+    role: Role,
+    made: u64,
+    /// The keys that had the name already.
+    replaces: Vec<PublicKey>,
+    redeemed: Option<Certificate>,
+}
+
+impl Invited {
+    /// A depot that is restored from a copy forgets which invitations were used, but hears who has joined.
+    fn has_lapsed(&self, roster: &Roster, joiner: PublicKey, now: u64) -> bool {
+        now.abs_diff(self.made) > days(INVITATION_DAYS)
+            || keys_called(roster, &self.name).any(|key| key != joiner && !self.replaces.contains(&key))
+    }
+}
+
+impl Replica {
+    /// An invitation to clone from this depot, once, within 30 days. To replace a lost replica,
+    /// [revoke](Replica::revoke) it first.
+    pub fn invite(&self, name: &str, role: Role) -> Result<Invitation> {
+        self.require_depot()?;
+        if self.members()?.iter().any(|member| member.name == name && !member.revoked) {
+            return Err(Refusal::NameTaken { name: name.into() }.into());
+        }
+        self.invite_keeping_old_key(name, role)
+    }
+
+    /// The same for a member that is to [replace its key](Replica::rekey_from), or whose disk was wiped or destroyed.
+    /// This leaves its old key good, so that those of its commits which other vans still carry can reach mainline.
+    pub fn invite_keeping_old_key(&self, name: &str, role: Role) -> Result<Invitation> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let invitation = self.identity(&session)?.invite(name, role, (self.environment().random)())?;
+        if self.members()?.iter().any(|member| member.name == name && member.role != role && !member.revoked)
+        {
+            return Err(Refusal::NameTaken { name: name.into() }.into());
+        }
+        let replaces = keys_called(&*self.roster(&session)?, name).collect();
+        let invited = Invited { name: name.into(), role, made: self.now(), replaces, redeemed: None };
+        INVITATIONS.set(&mut batch, &invitation_name(&invitation.secret), &invited);
+        session.commit(batch)?;
+        Ok(invitation)
+    }
+
+    /// Admits the holder of `key`. Asking again with the same key gives the same answer, so that a
+    /// clone that was cut can resume.
+    pub(crate) fn redeem(&self, secret: &[u8; 32], key: PublicKey) -> Result<Certificate> {
+        let (id, mut issued) = (invitation_name(secret), None);
+        self.add_facts(|session, roster, batch| {
+            let mut invited = INVITATIONS.get(session, &id)?.ok_or(Refusal::InvitationUnknown)?;
+            let certificate = match invited.redeemed {
+                Some(certificate) if certificate.key() == key => certificate,
+                Some(_) => return Err(Refusal::InvitationUsed.into()),
+                None if invited.has_lapsed(roster, key, self.now()) => {
+                    return Err(Refusal::InvitationLapsed.into());
+                }
+                None => {
+                    // By a clock that has fallen back to 1970, the certificate would have expired already.
+                    let depot = self.identity(session)?;
+                    depot.issue(
+                        &invited.name,
+                        invited.role,
+                        key,
+                        self.now().max(depot.certificate.issued()),
+                    )?
+                }
+            };
+            invited.redeemed = Some(certificate.clone());
+            INVITATIONS.set(batch, &id, &invited);
+            issued = Some(certificate.clone());
+            Ok(vec![Fact::Admitted(certificate)])
+        })?;
+        Ok(issued.ok_or(Refusal::InvitationUnknown)?)
+    }
+}
+
+/// Voids the unused invitations whose names are `chosen`.
+pub fn void_unused(session: &Session, batch: &mut Batch, chosen: impl Fn(&str) -> bool) -> Result<()> {
+    for item in INVITATIONS.all(session) {
+        let (id, invited) = item?;
+        if invited.redeemed.is_none() && chosen(&invited.name) {
+            INVITATIONS.remove(batch, &id);
+        }
+    }
+    Ok(())
+}
+
+fn invitation_name(secret: &[u8; 32]) -> Hash {
+    digest("larch invitation", secret)
+}

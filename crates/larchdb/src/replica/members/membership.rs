@@ -1,0 +1,142 @@
+//! How a replica stands in its fleet, and what its operator should do about it.
+
+use std::path::PathBuf;
+
+use larch_store::{Batch, Session};
+use larch_trust::{PublicKey, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::Barred;
+use super::recovery::KEY_FILE;
+use crate::history::{Table, plain_record};
+use crate::replica::{commit_if_any, days};
+use crate::{Replica, Result};
+
+/// A revoked replica is refused before it is told any facts, so it has only a peer's word for it.
+pub const TURNED_AWAY: Table<(), TurnedAway> = Table::new("turned-away");
+/// When a depot found that it had been restored.
+const RESTORED: Table<(), u64> = Table::new("roster-restored");
+plain_record!(TurnedAway);
+/// By then a lone depot has heard from the vans what they know.
+const DOUBT_ROSTER_FOR_DAYS: u32 = 7;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct TurnedAway {
+    by: String,
+    refusal: Refusal,
+}
+
+/// How a replica stands in its fleet.
+#[derive(Clone, Debug)]
+pub struct Membership {
+    /// Why the fleet refuses this replica, if it is known to, and what to do.
+    pub shut_out: Option<String>,
+    /// Whether this is a depot whose clock is years from the date of its own certificate.
+    pub doubts_clock: bool,
+    /// The public half of the recovery key that it trusts.
+    pub recovery_key: Option<PublicKey>,
+    /// The file with that key's secret, if it is still where this replica wrote it.
+    pub recovery_key_file: Option<PathBuf>,
+    /// Revoked members' commits that other work waits for.
+    pub barred: Vec<Barred>,
+    /// All that needs an operator, the above included, in sentences.
+    pub warnings: Vec<String>,
+}
+
+impl Replica {
+    /// How this replica stands in its fleet.
+    pub fn membership(&self) -> Result<Membership> {
+        let session = self.session()?;
+        let (roster, barred) = (self.roster(&session)?, self.barred(&session)?);
+        let (shut_out, doubts_clock) = self.own_standing(&session)?;
+        let recovery_key_file = KEY_FILE.get(&session, &())?.filter(|path| path.exists());
+
+        let mut warnings = Vec::from_iter(shut_out.clone());
+        if doubts_clock {
+            warnings.push(
+                "This depot's clock is years from the date of its certificate, so it renews nobody. Set the clock; \
+                 if it is right, `larch rekey` makes a fresh certificate"
+                    .into(),
+            );
+        }
+        if RESTORED
+            .get(&session, &())?
+            .is_some_and(|at| self.now().abs_diff(at) < days(DOUBT_ROSTER_FOR_DAYS))
+        {
+            warnings.push(
+                "This depot was restored from a copy. Its unused invitations are void, and it may have missed \
+                 revocations and new members. Sync it with another depot, or check `larch members` and revoke again"
+                    .into(),
+            );
+        }
+        warnings.extend(barred.iter().map(|Barred { id, author }| {
+            format!(
+                "Work waits for a commit by {author}, who is revoked. `larch integrate --write-off {id}` merges \
+                 that work without it, and `larch accept {id}` with it"
+            )
+        }));
+        if self.is_depot() {
+            warnings.extend(roster.unheeded().map(|it| {
+                let (by, who) = (it.by().name(), it.who().name());
+                format!(
+                    "{by} revoked {who}, but was itself out when that word came, so it counts only where it came \
+                     sooner. `larch revoke {who}` makes it count everywhere, and `larch recover` nowhere"
+                )
+            }));
+            if roster.recovery_key().is_none() {
+                warnings.push(
+                    "This depot trusts no recovery key; `larch recovery --help` says how to get one".into(),
+                );
+            }
+        }
+        warnings.extend(recovery_key_file.iter().map(|path| {
+            format!("The fleet's recovery key is in {}; move it to a place that is no server", path.display())
+        }));
+        let recovery_key = roster.recovery_key();
+        Ok(Membership { shut_out, doubts_clock, recovery_key, recovery_key_file, barred, warnings })
+    }
+
+    /// Why this replica is shut out, and whether it doubts its clock.
+    pub(crate) fn own_standing(&self, session: &Session) -> Result<(Option<String>, bool)> {
+        let own = self.identity(session)?.certificate;
+        let way_back = if self.is_depot() { ". If a thief did it, `larch recover` undoes it" } else { "" };
+        let shut_out = match (self.roster(session)?.standing(&own), TURNED_AWAY.get(session, &())?) {
+            (Err(refusal), _) => Some(format!("{refusal}{way_back}")),
+            (_, Some(TurnedAway { by, refusal })) => Some(format!("Refused by {by}: {refusal}{way_back}")),
+            _ => None,
+        };
+        Ok((shut_out, self.doubts_clock(&own)))
+    }
+
+    /// Remembers that the member `by` refused this replica for what its certificate is.
+    pub(crate) fn note_refusal(&self, by: &str, refusal: &Refusal) -> Result<()> {
+        use Refusal::{Expired, IssuerRevoked, Revoked};
+        let is_ours = matches!(refusal, Revoked { name } | Expired { name } | IssuerRevoked { name, .. } if name == self.name());
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let new = TurnedAway { by: by.into(), refusal: refusal.clone() };
+        if is_ours && TURNED_AWAY.get(&session, &())?.is_none_or(|old| old.refusal != new.refusal) {
+            TURNED_AWAY.set(&mut batch, &(), &new);
+        }
+        commit_if_any(&session, batch)
+    }
+
+    /// A depot has admitted this replica, and told it all that it knows of the members.
+    pub(crate) fn note_admission(&self) -> Result<()> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        if TURNED_AWAY.has(&session, &())? || RESTORED.has(&session, &())? {
+            TURNED_AWAY.remove(&mut batch, &());
+            RESTORED.remove(&mut batch, &());
+        }
+        commit_if_any(&session, batch)
+    }
+
+    /// A restored depot cannot know which invitations were used or cancelled since, so it voids them all.
+    #[expect(dead_code)]
+    pub(crate) fn distrust_restored_state(&self, session: &Session, batch: &mut Batch) -> Result<()> {
+        if self.is_depot() {
+            super::invitations::void_unused(session, batch, |_| true)?;
+            RESTORED.set(batch, &(), &self.now());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,191 @@
+//! Stolen depots and vans, with every replica on its own disk and hearing of the theft at its own time.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use larch_trust::RecoveryKey;
+use larchdb::bundle::{Bundle, Scope};
+use larchdb::{Environment, Error, Refusal, Replica, Role};
+use support::*;
+
+fn is_revoked(result: larchdb::Result<impl Sized>) -> bool {
+    matches!(result, Err(Error::Refused(Refusal::Revoked { .. })))
+}
+
+fn out(replica: &Replica) -> Vec<String> {
+    replica.members().unwrap().into_iter().filter(|it| it.revoked).map(|it| it.name).collect()
+}
+
+fn recovery_key(depot: &Replica) -> RecoveryKey {
+    let file = depot.membership().unwrap().recovery_key_file.unwrap();
+    std::fs::read_to_string(file).unwrap().parse().unwrap()
+}
+
+fn bundle(from: &Replica, scope: Scope) -> Vec<u8> {
+    let mut file = Vec::new();
+    from.write_bundle(&scope, &mut file).map(|_| file).unwrap()
+}
+
+fn answer(from: &Replica, to: &Replica) -> Vec<u8> {
+    bundle(from, Scope::Reply(Box::new(Bundle::read(&bundle(to, Scope::Commits)[..]).unwrap())))
+}
+
+fn on_main(replica: &Replica) -> [String; 2] {
+    [1, 2].map(|n| text(&main_of(replica), &key(n)).unwrap())
+}
+
+#[test]
+fn a_stolen_founder_that_strikes_back_stays_out_and_the_recovery_key_settles_it() {
+    let fleet = Fleet::with_keys(10);
+    let (d1, d2) = (&fleet.depot, fleet.join("d2", Role::Depot));
+    let (v1, v2) = (fleet.van("v1"), fleet.van("v2"));
+    fleet.sync(&d2);
+    let (at_d2, at_v2) = (serve(&d2, &[]), serve(&v2, &[]));
+    d2.revoke("depot-1").unwrap();
+    v2.sync(&at_d2.address).unwrap();
+
+    d1.revoke("d2").unwrap();
+    home(d1).put(key(1), "thief").unwrap();
+    fleet.sync(&v1);
+    v1.sync(&at_v2.address).unwrap();
+    assert_eq!([out(&v1), out(&v2)], [["d2", "depot-1"], ["d2", "depot-1"]]);
+    assert!(is_revoked(v2.sync(&fleet.served.address)) && is_revoked(v2.sync(&at_d2.address)));
+    assert_eq!(on_main(&v2), ["value 1", "value 2"]);
+
+    // The depot has not even heard the thief's answer. One van hears the ruling by link, and one by bundle.
+    d2.recover(&recovery_key(d1), &[]).unwrap();
+    v2.sync(&at_d2.address).unwrap();
+    home(&v1).put(key(2), "honest").unwrap();
+    let carried = bundle(&v1, Scope::Commits);
+    d2.apply_bundle(&carried[..]).unwrap();
+    v1.apply_bundle(&answer(&d2, &v1)[..]).unwrap();
+    assert_eq!([out(&v1), out(&v2), out(&d2)], [["depot-1"]; 3]);
+
+    // That van worked on the thief's mainline, so its work waits until the thief's commit is written off.
+    d2.write_off(&d2.status().unwrap().waiting[0].needs).unwrap();
+    v1.sync(&at_d2.address).unwrap();
+    assert_eq!(on_main(&v1), ["value 1", "honest"]);
+    assert_eq!(home(&v1).snapshot().unwrap().root(), main_of(&d2).root());
+    assert!(is_revoked(v1.sync(&fleet.served.address)));
+}
+
+#[test]
+fn a_depot_that_was_struck_first_must_revoke_the_thief_before_it_rules() {
+    let fleet = Fleet::with_keys(1);
+    let (thief, van) = (fleet.join("d2", Role::Depot), fleet.van("v1"));
+    fleet.sync(&thief);
+    thief.revoke("depot-1").unwrap();
+    let word = bundle(&thief, Scope::Commits);
+    van.apply_bundle(&word[..]).unwrap();
+    fleet.depot.apply_bundle(&word[..]).unwrap();
+    assert!(fleet.depot.membership().unwrap().shut_out.unwrap().contains("larch recover"));
+
+    let key = recovery_key(&fleet.depot);
+    assert!(fleet.depot.recover(&key, &[]).unwrap_err().to_string().contains("larch revoke d2"));
+    fleet.depot.revoke("d2").unwrap();
+    assert_eq!(fleet.depot.recover(&key, &[]).unwrap().reinstated, ["depot-1"]);
+    fleet.sync(&van);
+    assert_eq!([out(&van), out(&fleet.van("new"))], [["d2"]; 2]);
+    assert_eq!(fleet.depot.membership().unwrap().shut_out, None);
+}
+
+#[test]
+fn a_fleet_with_no_recovery_key_gets_one_from_all_its_depots_and_not_from_a_thief() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = Replica::init_in(Environment::default(), &dir.path().join("depot-1"), "depot-1").unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    let (d2, van, fooled) = (fleet.join("d2", Role::Depot), fleet.van("v1"), fleet.van("v2"));
+    let trusted = |replica: &Replica| replica.membership().unwrap().recovery_key;
+
+    fleet.sync(&d2);
+    let thief = d2.back_up(fleet.dir.path().join("stolen")).unwrap();
+    thief.revoke("depot-1").unwrap();
+    thief.create_recovery_key(fleet.dir.path().join("thiefs"), false).unwrap();
+    fooled.sync(&serve(&thief, &[]).address).unwrap();
+    assert_eq!(trusted(&fooled), None);
+
+    let key = fleet.depot.create_recovery_key(fleet.dir.path().join("key"), false).unwrap();
+    fleet.sync(&van);
+    assert_eq!(trusted(&van), None);
+    d2.trust_recovery_key(key, false).unwrap();
+    fleet.sync(&d2);
+    fleet.sync(&van);
+    assert_eq!([trusted(&van), trusted(&fleet.van("v3"))], [Some(key); 2]);
+    assert!(van.trust_recovery_key(trusted(&thief).unwrap(), false).is_err());
+}
+
+/// A van that has merged the work of `stolen`, and saved after it.
+fn built_on_stolen_work(fleet: &Fleet) -> Replica {
+    let (stolen, van) = (fleet.van("stolen"), fleet.van("van"));
+    home(&stolen).put(key(1), "thief").unwrap();
+    van.apply_bundle(&bundle(&stolen, Scope::Commits)[..]).unwrap();
+    home(&van).merge("crew/stolen").unwrap();
+    home(&van).put(key(2), "honest").unwrap();
+    van
+}
+
+#[test]
+fn a_revoked_commit_waits_with_its_descendants_until_an_operator_decides() {
+    for (by_bundle, accepts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let fleet = Fleet::with_keys(10);
+        let van = built_on_stolen_work(&fleet);
+        let exchange = || match by_bundle {
+            false => drop(fleet.sync(&van)),
+            true => {
+                fleet.depot.apply_bundle(&bundle(&van, Scope::Commits)[..]).unwrap();
+                van.apply_bundle(&answer(&fleet.depot, &van)[..]).unwrap();
+            }
+        };
+        fleet.depot.revoke("stolen").unwrap();
+        exchange();
+        exchange();
+        assert_eq!(on_main(&fleet.depot), ["value 1", "value 2"]);
+        let [barred] = &fleet.depot.membership().unwrap().barred[..] else { panic!("one is barred") };
+        assert_eq!(barred.author, "stolen");
+
+        if accepts { fleet.depot.accept(&[barred.id]) } else { fleet.depot.write_off(&[barred.id]) }.unwrap();
+        exchange();
+        exchange();
+        assert_eq!(on_main(&van), [if accepts { "thief" } else { "value 1" }, "honest"]);
+        assert_eq!(home(&van).snapshot().unwrap().root(), main_of(&fleet.depot).root());
+        assert!(fleet.depot.membership().unwrap().barred.is_empty());
+    }
+}
+
+#[test]
+fn depots_agree_when_one_merged_the_commit_before_it_heard() {
+    for by_bundle in [false, true] {
+        let fleet = Fleet::with_keys(10);
+        let (unaware, van) = (fleet.join("d2", Role::Depot), built_on_stolen_work(&fleet));
+        fleet.depot.revoke("stolen").unwrap();
+        van.sync(&serve(&unaware, &[]).address).unwrap();
+        fleet.sync(&van);
+        assert_eq!(on_main(&fleet.depot), ["value 1", "value 2"]);
+
+        if by_bundle {
+            fleet.depot.apply_bundle(&answer(&unaware, &fleet.depot)[..]).unwrap();
+        } else {
+            fleet.sync(&unaware);
+        }
+        eventually("the depots agree", || main_of(&fleet.depot).root() == main_of(&unaware).root());
+        assert_eq!(on_main(&fleet.depot), ["thief", "honest"]);
+    }
+}
+
+#[test]
+fn a_commit_that_was_waiting_already_is_barred_by_the_revocation() {
+    let fleet = Fleet::with_keys(10);
+    let (stolen, first, d2) = (fleet.van("stolen"), fleet.van("first"), fleet.join("d2", Role::Depot));
+    home(&first).put(key(2), "honest").unwrap();
+    first.sync(&serve(&d2, &[]).address).unwrap();
+    stolen.apply_bundle(&answer(&d2, &stolen)[..]).unwrap();
+    home(&stolen).put(key(1), "thief").unwrap();
+    fleet.depot.apply_bundle(&bundle(&stolen, Scope::Commits)[..]).unwrap();
+    assert_eq!(fleet.depot.status().unwrap().waiting.len(), 1);
+
+    fleet.depot.revoke("stolen").unwrap();
+    fleet.sync(&d2);
+    fleet.depot.integrate().unwrap();
+    assert_eq!(on_main(&fleet.depot), ["value 1", "honest"]);
+    assert!(fleet.depot.status().unwrap().inbox.is_empty());
+}

@@ -1,0 +1,36 @@
+//! A new key's word that some commits of its member's earlier keys are the member's own work.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{Digest, digest};
+use crate::{Certificate, FleetId, Identity, Refusal, Signature};
+
+/// Lets the listed commits merge although the key that signed them is revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    pub(crate) by: Box<Certificate>,
+    pub(crate) commits: BTreeSet<Digest>,
+    signature: Signature,
+}
+
+impl Adoption {
+    pub(crate) fn sign(member: &Identity, commits: BTreeSet<Digest>) -> Adoption {
+        let signature = member.key.sign(&signed(&member.certificate, &commits));
+        Adoption { by: Box::new(member.certificate.clone()), commits, signature }
+    }
+
+    pub(crate) fn check(&self, fleet: FleetId) -> Result<(), Refusal> {
+        self.by.check(fleet)?;
+        self.by.key().verify(&self.id(), &self.signature)
+    }
+
+    pub(crate) fn id(&self) -> Digest {
+        signed(&self.by, &self.commits)
+    }
+}
+
+fn signed(by: &Certificate, commits: &BTreeSet<Digest>) -> Digest {
+    digest("larch 2 adoption", &[&by.id(), &crate::keys::joined(commits)])
+}

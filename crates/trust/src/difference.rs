@@ -1,0 +1,67 @@
+//! Finding which facts a peer lacks, in bytes that follow the difference and not the roster.
+//!
+//! Both ends start from the range of all ids, and swap an outline of the ranges that are still open. A range that
+//! differs is split, until it is small enough to send whole. Both see both outlines, so they stay in step.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::keys::{digest, shorten};
+use crate::{Fact, FactId, Roster};
+
+/// For each open range, how many facts are in it and a digest of them.
+pub type Outline = Vec<(u32, [u8; 16])>;
+
+const PARTS: u64 = 16;
+/// Sending this many costs less than another round trip.
+const FEW: u32 = 4;
+
+/// One end of a comparison of two rosters.
+pub struct Comparison {
+    ascending: Vec<FactId>,
+    /// Of the first four bytes of ids.
+    open: Vec<Range<u64>>,
+    lacking: BTreeSet<FactId>,
+}
+
+impl Comparison {
+    /// Compares all the facts `between_depots`, and otherwise those that vans need.
+    pub fn new(roster: &Roster, between_depots: bool) -> Comparison {
+        let facts = roster.facts_by_id().filter(|(_, fact)| between_depots || fact.for_vans());
+        let (ascending, all) = (facts.map(|(id, _)| *id).collect(), 0..1 << 32);
+        Comparison { ascending, open: vec![all], lacking: BTreeSet::new() }
+    }
+
+    /// What to tell the peer next. It is empty at both ends once the comparison is over.
+    pub fn outline(&self) -> Outline {
+        let describe =
+            |ids: &[FactId]| (ids.len() as u32, shorten(digest("larch 2 facts", &[ids.as_flattened()])));
+        self.open.iter().map(|range| describe(self.within(range))).collect()
+    }
+
+    /// Takes the peer's outline of the same ranges.
+    pub fn hear(&mut self, theirs: &Outline) {
+        let ours = self.outline();
+        for ((range, ours), theirs) in std::mem::take(&mut self.open).into_iter().zip(ours).zip(theirs) {
+            let width = (range.end - range.start) / PARTS;
+            if ours == *theirs {
+                continue;
+            } else if ours.0.min(theirs.0) == 0 || ours.0.max(theirs.0) <= FEW || width == 0 {
+                self.lacking.extend(self.within(&range).to_vec());
+            } else {
+                self.open.extend(range.step_by(width as usize).map(|start| start..start + width));
+            }
+        }
+    }
+
+    /// The facts that the peer may lack, in the order that `roster` learned them.
+    pub fn untold(&self, roster: &Roster) -> Vec<Fact> {
+        roster.in_order(self.lacking.iter()).cloned().collect()
+    }
+
+    fn within(&self, range: &Range<u64>) -> &[FactId] {
+        let first_from =
+            |start| self.ascending.partition_point(|id| u64::from(u32::from_be_bytes(shorten(*id))) < start);
+        &self.ascending[first_from(range.start)..first_from(range.end)]
+    }
+}

@@ -1,0 +1,60 @@
+//! The signed statements about membership that replicas pass on.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Adoption, Certificate, Endorsement, FleetId, Refusal, Revocation, Role, Ruling};
+
+/// The same on every replica.
+pub type FactId = [u8; 32];
+
+/// A signed statement about membership, which any replica may pass on. It is stored, so add variants only at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// A member was admitted or renewed.
+    Admitted(Certificate),
+    /// A member was revoked, or retired its own key.
+    Revoked(Revocation),
+    /// A depot's operator named the fleet's recovery key.
+    Endorsed(Endorsement),
+    /// The recovery key settled who is in and who is out.
+    Ruled(Ruling),
+    /// A member's new key took over the unsent commits of its old one.
+    Adopted(Adoption),
+}
+
+impl Fact {
+    /// Covers all that is signed.
+    pub fn id(&self) -> FactId {
+        match self {
+            Fact::Admitted(certificate) => certificate.id(),
+            Fact::Revoked(revocation) => revocation.id(),
+            Fact::Endorsed(endorsement) => endorsement.id(),
+            Fact::Ruled(ruling) => ruling.id(),
+            Fact::Adopted(adoption) => adoption.id(),
+        }
+    }
+
+    /// Whether vans need it. They need not know each other: a van shows its certificate when it connects.
+    pub fn for_vans(&self) -> bool {
+        !matches!(self, Fact::Admitted(certificate) if certificate.role() == Role::Van)
+    }
+
+    /// The member that was admitted or revoked.
+    pub(crate) fn subject(&self) -> Option<&Certificate> {
+        match self {
+            Fact::Admitted(certificate) => Some(certificate),
+            Fact::Revoked(revocation) => Some(revocation.who()),
+            Fact::Endorsed(_) | Fact::Ruled(_) | Fact::Adopted(_) => None,
+        }
+    }
+
+    pub(crate) fn check(&self, fleet: FleetId) -> Result<(), Refusal> {
+        match self {
+            Fact::Admitted(certificate) => certificate.check(fleet),
+            Fact::Revoked(revocation) => revocation.check(fleet),
+            Fact::Endorsed(endorsement) => endorsement.check(fleet),
+            Fact::Ruled(ruling) => ruling.check(fleet),
+            Fact::Adopted(adoption) => adoption.check(fleet),
+        }
+    }
+}

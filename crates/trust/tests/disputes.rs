@@ -1,0 +1,219 @@
+//! Depots revoke each other. Each signs from its own roster, and a third replica hears the facts in every order.
+
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::collections::BTreeSet;
+
+use common::*;
+use itertools::Itertools;
+use larch_trust::{Fact, Identity, RecoveryKey, Refusal, Role, Roster};
+
+/// `d1` founded it, and admitted `d2`, `d3` and `v1`. `d2` admitted `v2`.
+struct Fleet {
+    members: Vec<Identity>,
+    /// What everybody knew before the trouble.
+    known: Roster,
+    recovery: RecoveryKey,
+}
+
+impl Fleet {
+    fn new() -> Fleet {
+        let d1 = found("d1");
+        let (d2, d3) = (join(&d1, "d2", Role::Depot), join(&d1, "d3", Role::Depot));
+        let (v1, v2) = (join(&d1, "v1", Role::Van), join(&d2, "v2", Role::Van));
+        let members = vec![d1, d2, d3, v1, v2];
+        let mut known = roster_of(&members.iter().collect_vec());
+        let recovery = RecoveryKey::new(known.fleet(), [9; 32]);
+        known.trust(recovery.public());
+        Fleet { members, known, recovery }
+    }
+
+    fn get(&self, name: &str) -> &Identity {
+        self.members.iter().find(|it| it.certificate.name() == name).unwrap()
+    }
+
+    /// Signed by a depot that has heard nothing of the trouble.
+    fn revocation(&self, by: &str, who: &str) -> Fact {
+        self.get(by).revoke(&self.get(who).certificate, &self.known).unwrap()
+    }
+
+    fn out(&self, roster: &Roster) -> BTreeSet<&str> {
+        self.members.iter().filter(|it| admit(roster, it).is_err()).map(|it| it.certificate.name()).collect()
+    }
+
+    /// A roster that hears `facts`, checking that none but a ruling lets anybody back in.
+    fn hear<'a>(&self, facts: impl IntoIterator<Item = &'a Fact>) -> Roster {
+        let mut roster = self.known.clone();
+        for fact in facts {
+            let before = self.out(&roster);
+            assert_eq!((roster.learn(fact.clone()), roster.learn(fact.clone())), (Ok(true), Ok(false)));
+            assert!(matches!(fact, Fact::Ruled(_)) || self.out(&roster).is_superset(&before));
+        }
+        roster
+    }
+
+    fn in_every_order(&self, facts: &[Fact]) -> BTreeSet<String> {
+        facts
+            .iter()
+            .permutations(facts.len())
+            .map(|order| self.out(&self.hear(order)).iter().join(" "))
+            .collect()
+    }
+
+    fn ruling(&self, at: &str, roster: &Roster, reinstated: &[&str]) -> Fact {
+        let reinstated = reinstated.iter().map(|name| self.get(name).key.public()).collect();
+        roster.rule(&self.recovery, &self.get(at).certificate, &reinstated, NOW).unwrap()
+    }
+}
+
+fn always(out: &str) -> BTreeSet<String> {
+    [out.into()].into()
+}
+
+#[test]
+fn two_depots_that_revoke_each_other_are_both_out_whichever_is_senior() {
+    let fleet = Fleet::new();
+    for (one, other) in ["d1", "d2", "d3"].into_iter().tuple_combinations() {
+        let facts = [fleet.revocation(one, other), fleet.revocation(other, one)];
+        assert_eq!(fleet.in_every_order(&facts), always(&format!("{one} {other}")));
+        // The answer may also come from a depot that has heard of its own revocation.
+        let answer = fleet.get(other).revoke(&fleet.get(one).certificate, &fleet.hear(&facts[..1])).unwrap();
+        assert_eq!(fleet.in_every_order(&[facts[0].clone(), answer]), always(&format!("{one} {other}")));
+    }
+}
+
+#[test]
+fn no_revocations_in_any_order_let_anybody_back_in_or_lose_their_order_in_passing() {
+    let fleet = Fleet::new();
+    let pairs = ["d1", "d2", "d3"].into_iter().cartesian_product(["d1", "d2", "d3", "v2"]);
+    let mut facts =
+        pairs.filter(|(by, who)| by != who).map(|(by, who)| fleet.revocation(by, who)).collect_vec();
+    // One that keeps nothing, as a thief would write it.
+    facts.push(
+        fleet.get("d3").revoke(&fleet.get("d2").certificate, &Roster::new(fleet.known.fleet())).unwrap(),
+    );
+    for order in facts.iter().permutations(3) {
+        let roster = fleet.hear(order);
+        let mut newcomer = Roster::new(roster.fleet());
+        roster.facts().for_each(|fact| newcomer.recall(fact.clone()));
+        assert_eq!(fleet.out(&newcomer), fleet.out(&roster));
+    }
+}
+
+#[test]
+fn a_revocation_outlives_its_depot_though_the_revoker_had_not_heard_of_it() {
+    let fleet = Fleet::new();
+    let [of_van, of_depot] = [fleet.revocation("d1", "v1"), fleet.revocation("d2", "d1")];
+    assert_eq!(fleet.out(&fleet.hear([&of_van, &of_depot])), ["d1", "v1"].into());
+    let late = fleet.hear([&of_depot, &of_van]);
+    assert_eq!(fleet.out(&late), ["d1"].into());
+    assert_eq!(late.unheeded().map(|it| it.who().name()).collect_vec(), ["v1"]);
+}
+
+#[test]
+fn a_thief_that_strikes_first_through_a_puppet_is_out_too() {
+    let mut fleet = Fleet::new();
+    fleet.members.push(join(fleet.get("d3"), "puppet", Role::Depot));
+    let facts = [fleet.revocation("puppet", "d1"), fleet.revocation("d1", "d3")];
+    assert_eq!(fleet.in_every_order(&facts), always("d1 d3 puppet"));
+}
+
+#[test]
+fn a_puppet_is_not_brought_back_by_a_depot_that_renews_it_unawares() {
+    let fleet = Fleet::new();
+    let puppet = join(fleet.get("d3"), "puppet", Role::Depot);
+    let renewed = fleet.get("d2").renew(&puppet.certificate, NOW + 1).unwrap();
+    let facts = [fleet.revocation("d1", "d3"), Fact::Admitted(puppet.certificate.clone())];
+    for order in facts.iter().permutations(2) {
+        let mut roster = fleet.hear(order);
+        roster.learn(Fact::Admitted(renewed.clone())).unwrap();
+        assert!(roster.is_revoked(&puppet.key.public()) && roster.standing(&renewed).is_err());
+    }
+}
+
+#[test]
+fn a_ruling_gives_one_verdict_in_every_order_and_cannot_be_answered() {
+    let mut fleet = Fleet::new();
+    fleet.members.push(join(fleet.get("d1"), "puppet", Role::Depot));
+    let honest = fleet.revocation("d1", "v1");
+    let word = fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear([&honest])).unwrap();
+    let keeps_nothing = Roster::new(fleet.known.fleet());
+    let answer = fleet.get("d1").revoke(&fleet.get("d2").certificate, &keeps_nothing).unwrap();
+    let at_d2 = fleet.hear([&honest, &word, &answer]);
+    assert_eq!(fleet.out(&at_d2), ["d1", "d2", "puppet", "v1", "v2"].into());
+
+    let ruling = fleet.ruling("d2", &at_d2, &[]);
+    let facts = [honest, word, answer, ruling, fleet.revocation("puppet", "d2")];
+    assert_eq!(fleet.in_every_order(&facts), always("d1 puppet v1"));
+}
+
+#[test]
+fn a_third_depot_lets_back_in_only_those_that_it_names() {
+    let fleet = Fleet::new();
+    let facts = [fleet.revocation("d1", "d2"), fleet.revocation("d2", "d1")];
+    for order in facts.iter().permutations(2) {
+        let at_d3 = fleet.hear(order);
+        for (reinstated, out) in [(&[][..], "d1 d2"), (&["d2"], "d1")] {
+            let all = [&facts[..], &[fleet.ruling("d3", &at_d3, reinstated)]].concat();
+            assert_eq!(fleet.in_every_order(&all), always(out));
+        }
+    }
+}
+
+#[test]
+fn a_later_ruling_wins_and_a_member_that_was_let_back_in_can_be_revoked_again() {
+    let fleet = Fleet::new();
+    let mut facts = vec![fleet.revocation("d1", "v1")];
+    facts.push(fleet.ruling("d1", &fleet.hear(&facts), &[]));
+    facts.push(fleet.ruling("d1", &fleet.hear(&facts), &["v1"]));
+    assert_eq!(fleet.in_every_order(&facts), always(""));
+    facts.push(fleet.get("d1").revoke(&fleet.get("v1").certificate, &fleet.hear(&facts)).unwrap());
+    assert_eq!(fleet.in_every_order(&facts), always("v1"));
+}
+
+#[test]
+fn only_the_trusted_key_rules() {
+    let fleet = Fleet::new();
+    let word = fleet.revocation("d2", "d1");
+    let (own_key, mut at_thief) = (RecoveryKey::new(fleet.known.fleet(), [6; 32]), fleet.hear([&word]));
+    let rule = |roster: &Roster| roster.rule(&own_key, &fleet.get("d1").certificate, &BTreeSet::new(), NOW);
+    assert_eq!(rule(&at_thief), Err(Refusal::OtherRecoveryKey));
+    at_thief.trust(own_key.public());
+
+    let mut roster = fleet.hear([&word]);
+    assert_eq!(roster.learn(rule(&at_thief).unwrap()), Ok(false));
+    assert_eq!(fleet.out(&roster), ["d1"].into());
+}
+
+#[test]
+fn an_old_fleet_agrees_on_a_recovery_key_only_with_every_depot() {
+    let fleet = Fleet::new();
+    let (key, nobody) = (fleet.recovery.public(), BTreeSet::new());
+    let votes = ["d1", "d2", "d3"].map(|name| fleet.get(name).endorse(key).unwrap());
+    assert_eq!(fleet.hear(&votes).agreed_recovery_key(&nobody), Some(key));
+    assert_eq!(fleet.hear(&votes[..2]).agreed_recovery_key(&nobody), None);
+
+    let coup = [votes[0].clone(), fleet.revocation("d1", "d2"), fleet.revocation("d1", "d3")];
+    for order in coup.iter().permutations(3) {
+        assert_eq!(fleet.hear(order).agreed_recovery_key(&nobody), None);
+    }
+    let retired_long_ago = fleet.hear([&fleet.revocation("d2", "d1"), &votes[1], &votes[2]]);
+    assert_eq!(retired_long_ago.agreed_recovery_key(&retired_long_ago.revoked_depots()), Some(key));
+}
+
+#[test]
+fn a_new_key_adopts_only_its_own_members_listed_commits() {
+    let fleet = Fleet::new();
+    let (old, new_key) = (fleet.get("v1"), key("v1 again"));
+    let certificate = fleet.get("d1").issue("v1", Role::Van, new_key.public(), NOW).unwrap();
+    let new = Identity { key: new_key, certificate };
+    let facts = [old.retire(&fleet.known), new.adopt([[1; 32]]), fleet.get("v2").adopt([[2; 32]])];
+    for order in facts.iter().permutations(3) {
+        let mut roster = fleet.hear(order);
+        assert_eq!([1, 2].map(|n| roster.check_author(&old.certificate, &[n; 32]).is_ok()), [true, false]);
+        revoke(&mut roster, fleet.get("d1"), &new);
+        assert!(roster.check_author(&old.certificate, &[1; 32]).is_err());
+    }
+}

@@ -1,0 +1,49 @@
+//! Two rosters find what each lacks, for far fewer bytes than either holds.
+
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use common::*;
+use larch_trust::{Comparison, Fact, Role, Roster};
+
+/// Brings both up to date, and returns the bytes that it took, both ways, with the rounds.
+fn reconcile(left: &mut Roster, right: &mut Roster) -> (usize, usize) {
+    let (mut ours, mut theirs) = (Comparison::new(left, true), Comparison::new(right, true));
+    let (mut bytes, mut rounds) = (0, 0);
+    while !ours.outline().is_empty() {
+        let outlines = (ours.outline(), theirs.outline());
+        (bytes, rounds) = (bytes + postcard::to_stdvec(&outlines).unwrap().len(), rounds + 1);
+        ours.hear(&outlines.1);
+        theirs.hear(&outlines.0);
+    }
+    let facts = (ours.untold(left), theirs.untold(right));
+    bytes += postcard::to_stdvec(&facts).unwrap().len();
+    facts.0.into_iter().for_each(|fact| _ = right.learn(fact).unwrap());
+    facts.1.into_iter().for_each(|fact| _ = left.learn(fact).unwrap());
+    assert_eq!(Comparison::new(left, true).outline(), Comparison::new(right, true).outline());
+    (bytes, rounds)
+}
+
+#[test]
+fn one_more_revocation_costs_little_however_many_there_are() {
+    let depot = found("depot-1");
+    let empty = roster_of(&[&depot]);
+    let revocation =
+        |n| depot.revoke(&join(&depot, &format!("van-{n}"), Role::Van).certificate, &empty).unwrap();
+    let facts: Vec<Fact> = (0..2040).map(revocation).collect();
+    let holding = |range: std::ops::Range<usize>| {
+        let mut roster = empty.clone();
+        facts[range].iter().for_each(|fact| roster.recall(fact.clone()));
+        roster
+    };
+    let whole = postcard::to_stdvec(&facts[..2000]).unwrap().len();
+    let (bytes, rounds) = reconcile(&mut holding(0..2001), &mut holding(0..2000));
+    println!("{bytes} bytes in {rounds} rounds, of {whole}");
+    assert!(bytes < 6_000 && rounds <= 4 && whole > 500_000);
+
+    assert_eq!(reconcile(&mut holding(0..2000), &mut holding(0..2000)).1, 1);
+    for (left, right) in [(0..0, 0..40), (0..3, 2..5), (0..2020, 20..2040)] {
+        reconcile(&mut holding(left), &mut holding(right));
+    }
+}
