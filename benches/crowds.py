@@ -1,6 +1,6 @@
 """Measures what rude or numerous clients cost a depot.
 
-    python benches/crowds.py target/release/larch [unread] [silent] [vans]
+python benches/crowds.py target/release/larch [unread] [silent] [vans]
 """
 
 import json
@@ -30,16 +30,21 @@ class Depot(NamedTuple):
 
 
 def larch(directory: Path, *arguments: str) -> str:
-    return subprocess.run([LARCH, *arguments], cwd=directory, capture_output=True, text=True, check=True).stdout
+    return subprocess.run(
+        [LARCH, *arguments], cwd=directory, capture_output=True, text=True, check=True
+    ).stdout
 
 
 @contextmanager
 def serving(directory: Path, files: int) -> Iterator[Depot]:
     token, events = larch(directory, "-C", "d", "token").strip(), directory / "events"
     serve = f'ulimit -n {files}; exec "$0" -C d --json serve --listen 127.0.0.1:0 --http 127.0.0.1:0'
-    with events.open("w") as out, subprocess.Popen(
-        ["sh", "-c", serve, LARCH], cwd=directory, stdout=out, stderr=subprocess.DEVNULL
-    ) as server:
+    with (
+        events.open("w") as out,
+        subprocess.Popen(
+            ["sh", "-c", serve, LARCH], cwd=directory, stdout=out, stderr=subprocess.DEVNULL
+        ) as server,
+    ):
         try:
             while '"listening"' not in events.read_text() and server.poll() is None:
                 time.sleep(0.05)
@@ -85,7 +90,10 @@ def unread(directory: Path) -> None:
 
 def silent(directory: Path) -> None:
     for files in (FILES, 1024, 256):
-        with serving(directory, files) as depot, crowd(depot, 1100 if files == FILES else 1000, "GET / HTTP/1.1\r\n"):
+        with (
+            serving(directory, files) as depot,
+            crowd(depot, 1100 if files == FILES else 1000, "GET / HTTP/1.1\r\n"),
+        ):
             print(f"half-sent heads, {files} files: {timed(depot, '/health')}")
 
 

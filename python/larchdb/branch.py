@@ -137,7 +137,7 @@ class Branch(Version, Writable):
         return Snapshot(self._replica, self._writer().cherry_pick(commit))
 
     def revert(self, commit: str) -> Snapshot:
-        """Saves the opposite of a commit's change. Keys that have changed again become conflicts."""
+        """Withdraws a commit's writes for good. Later writes stay, and `cherry_pick` brings the work back."""
         return Snapshot(self._replica, self._writer().revert(commit))
 
     def undo(self) -> Snapshot:

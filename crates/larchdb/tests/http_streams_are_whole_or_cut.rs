@@ -37,7 +37,8 @@ fn history_is_made_and_read() {
     assert_eq!(client.ok(&format!("GET /v1/show?commit={commit}")).lines()[1]["old"], "1");
     assert_eq!(client.ok("GET /v1/history?key=a").json()["writes"][0]["commit"], commit);
     assert_eq!(client.ok("GET /v1/value?key=a&at=before").text(), "1");
-    for (line, value) in [(format!("revert?commit={commit}"), "1"), ("undo".into(), "2")] {
+    let [revert, pick] = ["revert", "cherry-pick"].map(|operation| format!("{operation}?commit={commit}"));
+    for (line, value) in [(&*revert, "1"), (&pick, "2"), ("undo", "1")] {
         client.ok(&format!("POST /v1/{line}"));
         assert_eq!(client.ok("GET /v1/value?key=a").text(), value);
     }

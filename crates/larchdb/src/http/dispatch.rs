@@ -148,8 +148,9 @@ async fn run(
             call.shared.node.note_failure(TASK, *fault);
         }
     };
-    // These need the connection to keep moving while they run.
-    if is_stream || route.takes == Takes::File {
+    // Streams and files need the connection to keep moving. And the allocator keeps what a large row
+    // took for the thread that made it, which must not be one that a connection keeps alive.
+    if route.makes_rows() || route.takes == Takes::File {
         shared.pool.spawn_blocking(work);
     } else {
         work();

@@ -146,25 +146,23 @@ pub struct Writer<'a>(&'a mut Lines);
 
 impl Writer<'_> {
     pub fn row(&mut self, row: Row) -> Outcome<()> {
-        row.write_line(&mut self.0.buffer);
-        self.send_if_full()
+        let mut line = row.finish();
+        line.push(b'\n');
+        self.text(line)
     }
 
     pub fn rows(&mut self, rows: impl IntoIterator<Item = crate::Result<Row>>) -> Outcome<()> {
         rows.into_iter().try_for_each(|row| self.row(row?))
     }
 
-    /// Text that was written elsewhere.
-    pub fn text(&mut self, text: Vec<u8>) -> Outcome<()> {
-        if self.0.buffer.is_empty() {
-            self.0.buffer = text
+    pub fn text(&mut self, mut text: Vec<u8>) -> Outcome<()> {
+        if text.len() < PIECE_BYTES {
+            self.0.buffer.extend(text);
         } else {
-            self.0.buffer.extend(text)
+            // A long text is not copied, which would double what it takes.
+            text.splice(..0, self.0.buffer.drain(..));
+            self.0.buffer = text;
         }
-        self.send_if_full()
-    }
-
-    fn send_if_full(&mut self) -> Outcome<()> {
         if self.0.buffer.len() >= PIECE_BYTES {
             self.0.flush()?;
             self.0.take_turn();

@@ -17,7 +17,6 @@ use super::reply::{self, Reply};
 pub const PIECE_BYTES: usize = 128 << 10;
 /// Every connection may hold this much without asking.
 const FREE_BYTES: usize = 4 * PIECE_BYTES;
-/// Enough for two rows with the largest value.
 const MOST_HELD_BYTES: usize = 384 << 20;
 const MOST_MAKERS: usize = 8;
 
@@ -43,9 +42,9 @@ impl Room {
         self.makers.clone().acquire_owned().await.ok()
     }
 
-    /// Room for `bytes` of text, and as much again for the values that it was made from.
+    /// Room for `bytes` of text, and for the values that it was made from. Any two replies fit together.
     pub fn reserve(&self, bytes: usize) -> Outcome<Permit> {
-        let needed = (bytes > FREE_BYTES).then(|| (2 * bytes).min(MOST_HELD_BYTES) as u32);
+        let needed = (bytes > FREE_BYTES).then(|| (3 * bytes).min(MOST_HELD_BYTES / 2) as u32);
         let reserved = needed.map(|needed| self.held_bytes.clone().try_acquire_many_owned(needed));
         reserved.transpose().map_err(|_| Problem::busy("large replies are waiting for their clients"))
     }

@@ -146,7 +146,7 @@ pub const ROUTES: &[Route] = &[
     route("POST", "/v1/undo", Whole(history::undo), &[&[BRANCH]])
         .is("undo", "Saved", "Take back the newest save or merge"),
     route("POST", "/v1/revert", Whole(history::revert), &[&[COMMIT, BRANCH]])
-        .is("revert", "Saved", "Save the opposite of a commit's change"),
+        .is("revert", "Saved", "Withdraw a commit's writes for good, in a commit of its own"),
     route("POST", "/v1/cherry-pick", Whole(history::cherry_pick), &[&[COMMIT, BRANCH]])
         .is("cherry_pick", "Saved", "Save a commit's change on the branch"),
     route("POST", "/v1/integrate", Whole(history::integrate), &[])

@@ -27,6 +27,8 @@ use crate::{Error, Result, descriptors};
 const BUFFER_BYTES: usize = 128 << 10;
 /// How long a connection may be silent, between requests or within one, or leave a reply unread.
 pub(super) const PATIENCE: Duration = Duration::from_secs(75);
+/// Only then does the allocator take back what their replies used.
+const IDLE_THREADS_END_AFTER: Duration = Duration::from_millis(20);
 const GRACE_AT_STOP: Duration = Duration::from_secs(3);
 /// Each holds tens of megabytes. Further scans use one core each.
 const MOST_PARALLEL_SCANS: usize = 2;
@@ -80,6 +82,7 @@ impl HttpServer {
             .worker_threads(1)
             // Each connection has a thread, and borrows a second for a stream or a file.
             .max_blocking_threads(2 * MOST_CONNECTIONS)
+            .thread_keep_alive(IDLE_THREADS_END_AFTER)
             .thread_name("http")
             .enable_all()
             .build()?;
