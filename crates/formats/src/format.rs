@@ -12,6 +12,8 @@ pub enum Format {
     Csv,
     /// A feature collection, or a sequence of features.
     GeoJson,
+    /// The same to read, but written with one feature on each line and no collection.
+    GeoJsonLines,
 }
 
 impl Format {
@@ -54,8 +56,9 @@ impl FromStr for Format {
         match name.to_ascii_lowercase().as_str() {
             "jsonl" | "ndjson" => Ok(Format::JsonLines),
             "csv" | "tsv" => Ok(Format::Csv),
-            "geojson" | "geojsonl" | "geojsons" | "geojsonseq" => Ok(Format::GeoJson),
-            _ => Err("the formats are jsonl, csv and geojson".into()),
+            "geojson" => Ok(Format::GeoJson),
+            "geojsonl" | "geojsons" | "geojsonseq" => Ok(Format::GeoJsonLines),
+            _ => Err("the formats are jsonl, csv, geojson and geojsonl".into()),
         }
     }
 }

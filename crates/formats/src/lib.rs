@@ -13,18 +13,25 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod crs;
 mod error;
-mod fit;
+pub mod fit;
 mod format;
 pub mod json;
+mod key;
+mod layout;
 mod pipeline;
 mod read;
 mod sort;
+mod spelling;
 mod write;
 
 pub use error::{BadIds, Error, Lines, Result};
-pub use fit::Table;
 pub use format::Format;
+pub use layout::Layout;
 pub use read::{Import, Keep, ReadOptions, Totals, read};
 pub use sort::{Sorted, Sorter};
-pub use write::{Entry, Source, fold_parts, write, write_json_bytes};
+pub use write::{Entry, LeftOut, Source, WriteOptions, fold_parts, write, write_json_bytes};
+
+/// The column or property in which an export says that a value is provisional. An import leaves it out.
+const PROVISIONAL: &str = "larch_conflict";

@@ -36,12 +36,13 @@ fn a_projection_survives_import_and_export() {
     let read = edits(collection(&format!("\"crs\":{STATE_PLANE},"), &[A, B], ""), &keyed("ML"));
     let file = export(Format::GeoJson, &read).unwrap();
     assert!(file.starts_with(&format!("{{\"type\":\"FeatureCollection\",\"crs\":{STATE_PLANE},")));
-    assert_eq!(edits(file, &keyed("ML")), read);
-    assert_refused(
-        collection("", &[A], &format!(",\"crs\":{STATE_PLANE}")),
-        &keyed("ML"),
-        &["move it before"],
-    );
+    assert_eq!(edits(&file, &keyed("ML")), read);
+    assert_eq!(file.matches("crs\":").count(), 1, "a program that reprojects would copy a feature's own");
+
+    let late = collection("", &[A, B], &format!(",\"totalFeatures\":2,\"crs\":{STATE_PLANE}"));
+    assert_eq!(edits(&late, &keyed("ML")), read);
+    assert_refused(format!("{}{late}", collection("", &[A], "")), &keyed("ML"), &["several collections"]);
+    assert_refused(format!("{late}{A}"), &keyed("ML"), &["several collections"]);
 }
 
 #[test]
@@ -60,9 +61,26 @@ fn bad_features_are_named() {
     assert_refused(&file, &keyed("ml"), &["no field \"ml\"", "\"ML\""]);
     assert_refused(&file, &ReadOptions::default(), &["--key", "\"ML\""]);
     assert_eq!(edits(collection("", &[no_id], ""), &keyed("id"))[0].0, b"5");
-    assert_refused(collection("", &[A, "{\"a\":NaN}"], ""), &keyed("ML"), &["line 3: feature 2", "NaN"]);
+    assert_refused(
+        collection("", &[A, "{\"a\":Infinity}"], ""),
+        &keyed("ML"),
+        &["line 3: feature 2", "no Infinity"],
+    );
     let deep = format!("{{\"ML\":1,\"a\":{}\"\"{}}}", "[".repeat(9999), "]".repeat(9999));
     assert_refused(collection("", &[&deep], ""), &keyed("ML"), &["nested"]);
+}
+
+#[test]
+fn a_missing_number_from_python_is_null() {
+    let read = edits(r#"{"ML":"NaN","a":NaN,"b":"\"NaN"}"#, &keyed("ML"));
+    assert_eq!(read, puts(&[("NaN", r#"{"ML":"NaN","a":null,"b":"\"NaN"}"#)]));
+}
+
+#[test]
+fn a_sequence_has_one_feature_on_each_line() {
+    let spread = B.replace(',', ",\n");
+    let file = export(Format::GeoJsonLines, &puts(&[("12", &spread), ("a", A)])).unwrap();
+    assert_eq!(file, format!("{}\n{A}\n", B.replace(',', ", ")));
 }
 
 #[test]

@@ -71,6 +71,8 @@ fn damage_is_named_by_its_line() {
         ("id,a\r\n\r\n1,\"x\r\ny\"\r\n2\r\n", ["line 5:", "2 columns"]),
         ("id,a\n1,x\n2,y,z\n", ["line 3:", "quotes"]),
         ("id,a\n1,\"x\n2,y\n", ["line 2:", "never closed"]),
+        ("id,a\n1,\"Old Mill\n2,barn\n3,pipe 6\" wide\n", ["line 2:", "stray"]),
+        ("id\ta\n1\tx\n2\t\"Old Mill\" cottage\n", ["line 3:", "quote"]),
         ("id,a,a\n1,2,3\n", ["line 1:", "both named"]),
         ("lot;a\n1;2\n", ["no field \"id\"", "[\"lot\", \"a\"]"]),
         ("ID;a\n1;2\n", ["no field \"id\"", "there is \"ID\""]),
@@ -96,10 +98,69 @@ fn repeated_and_missing_ids_need_a_choice() {
 #[test]
 fn an_export_reads_back() {
     let table = export(Format::Csv, &expected()).unwrap();
-    assert!(table.starts_with("id,area,owner\r\n007,1.50,"));
+    assert!(table.starts_with("id,area,owner\r\n'007,'1.50,"));
     assert_eq!(edits(table, &keyed("id")), expected());
     let plain = puts(&[(" a", "x,\r\ny"), ("b", "{}")]);
     assert_eq!(edits(export(Format::Csv, &plain).unwrap(), &ReadOptions::default()), plain);
+}
+
+#[test]
+fn text_that_a_spreadsheet_would_run_or_change_is_guarded_and_comes_back() {
+    let risky = [
+        "=1+1",
+        "+4416",
+        "-05",
+        "@gate",
+        " =A1",
+        "\t7",
+        "007",
+        "1.50",
+        "267E-17",
+        "1,000",
+        "1-2",
+        "123456789012",
+        "'007",
+        "''=1",
+    ];
+    let safe = ["7", "1.5", "106-54", "2007-06-06", "'tis", "a=b", "'", "6\" pipe"];
+    for (text, is_risky) in risky.map(|text| (text, true)).into_iter().chain(safe.map(|text| (text, false))) {
+        let entries = puts(&[("a", &serde_json::json!({"id": "a", "x": text}).to_string())]);
+        let table = export(Format::Csv, &entries).unwrap();
+        let cell = table.strip_prefix("id,x\r\na,").unwrap().trim_start_matches('"');
+        assert_eq!(cell.starts_with(&format!("'{text}")), is_risky, "{table}");
+        assert_eq!(edits(table, &keyed("id")), entries);
+        let plain = puts(&[(text, text)]);
+        assert_eq!(edits(export(Format::Csv, &plain).unwrap(), &ReadOptions::default()), plain);
+    }
+    assert_eq!(export(Format::Csv, &puts(&[("a", r#"{"=x":-5,"id":"a"}"#)])).unwrap(), "id,'=x\r\na,-5\r\n");
+}
+
+#[test]
+fn quotes_that_may_have_swallowed_rows_are_pointed_out() {
+    let file = "id,a\n1,\"Old Mill\n2,barn\n3,pipe 6\"\n";
+    let import = larch_formats::read(file.as_bytes(), &keyed("id"), ".".as_ref()).unwrap();
+    assert!(matches!(&import.notes[..], [note] if note.contains("line 2") && note.contains("stray")));
+}
+
+#[test]
+fn ids_that_look_alike_are_one_id() {
+    assert_eq!(edits("id\nMu\u{308}hle\n", &keyed("id"))[0].0, "Mühle".as_bytes());
+    assert_refused("id\nMu\u{308}hle\nMühle\n", &keyed("id"), &["repeated in lines 2, 3"]);
+    let read = edits("id,a\n7,x\n\"8\r\nb\",y\n", &keyed("id"));
+    assert_eq!(edits(export(Format::Csv, &read).unwrap(), &keyed("id")), read);
+}
+
+#[test]
+fn a_key_can_be_made_of_text_and_fields() {
+    let pattern = keyed("roads/{TOWN}/{ID}.a");
+    let expected = puts(&[("roads/Ash/7.a", r#"{"ID":"7","TOWN":"Ash"}"#)]);
+    assert_eq!(edits("ID;TOWN\n7;Ash\n", &pattern), expected);
+    assert_eq!(edits(r#"{"TOWN":"Ash","ID":"7"}"#, &pattern), expected);
+    assert_refused("ID,TOWN\n7,\n", &pattern, &["empty in line 2"]);
+    assert_refused("ID,Town\n7,Ash\n", &pattern, &["no field \"TOWN\"", "\"Town\""]);
+    for malformed in ["{a}{b}", "{a", "{}", "{a}}"] {
+        assert_refused("a,b\n1,2\n", &keyed(malformed), &["cannot make a key"]);
+    }
 }
 
 #[test]

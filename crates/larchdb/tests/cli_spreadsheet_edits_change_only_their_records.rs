@@ -104,7 +104,7 @@ fn an_edition_with_a_new_column_gives_the_root_of_a_fresh_import() {
 }
 
 #[test]
-fn a_conflict_stays_open_unless_its_row_was_edited() {
+fn a_conflict_stays_open_unless_its_row_was_edited_and_the_import_resolves() {
     for (format, key) in [("csv", " --key lot"), ("jsonl", "")] {
         for option in ["", " --replace"] {
             let larch = Scratch::with_depot();
@@ -116,7 +116,7 @@ fn a_conflict_stays_open_unless_its_row_was_edited() {
             larch.ok("merge rival");
             let file = larch.ok(&format!("export --format {format}")).replacen("Omar", "Wen", 1);
             larch.write("edited", file);
-            larch.ok(&format!("import edited --format {format}{key}{option}"));
+            larch.ok(&format!("import edited --format {format}{key}{option} --resolve"));
             let open = larch.json("conflicts");
             assert!(open.len() == 1 && open[0]["key"] == "2", "{format}{option}: {open:?}");
         }

@@ -1,112 +1,90 @@
-//! Fits the rows of a table to the records that are stored already.
+//! Lays the records of a file over those that are stored.
 //!
-//! A table has only text. Taken as it is, the export of JSON records would come back with every number a
-//! string and every feature flat. So a cell that still shows what is stored changes nothing, and a new
-//! cell takes the type of its field.
+//! A file that comes back from another program is spelt that program's way, and may lack columns. So a
+//! field that still shows what is stored changes nothing, and an edited one takes the type of its column.
 
-mod kind;
-mod row;
+mod ids;
+mod lay;
+mod merge;
+mod shape;
+mod value;
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use itertools::Itertools;
-use larch_tree::{Edit, Result};
-use rayon::prelude::*;
 
-use crate::Error;
+pub use ids::{is_respellable_id, lookalike_keys, respelt_from};
+pub use merge::{Merged, merge};
+pub use shape::Shape;
+
 use crate::error::excerpt;
-use row::{Row, Shape};
+use crate::json::Record;
+use crate::key::KeyPattern;
+use crate::{Error, PROVISIONAL, Result};
 
-const BATCH_ROWS: usize = 4096;
-const BATCH_BYTES: usize = 8 << 20;
-/// Below this, threads cost more than they save.
-const PARALLEL_ROWS: usize = 256;
-
-/// Says that an import's edits are rows of a table, and how to read them.
+/// The one rule by which a record from a file is laid over the stored one.
 #[derive(Clone, Debug)]
-pub struct Table {
-    pub(crate) key_field: String,
+pub struct Overlay {
+    pub(crate) key: KeyPattern,
+    /// The records are rows of a table, in which everything is text.
+    pub(crate) is_table: bool,
+    /// The fields that any record of the file has. A geometry counts if one is not null.
+    pub(crate) columns: BTreeSet<String>,
 }
 
-impl Table {
-    /// Gives `rows` the types and the shape of the values that `stored` finds for their keys.
-    ///
-    /// Rows that change nothing are left out, unless the result `replaces` all that is stored. Do not drain
-    /// it from inside rayon's pool.
-    pub fn fit(
-        self,
-        mut rows: impl Iterator<Item = Result<Edit>>,
-        stored: impl Fn(&[u8]) -> Result<Option<Bytes>> + Sync,
-        replaces: bool,
-    ) -> impl Iterator<Item = Result<Edit>> {
-        let mut fitter = Fitter { table: self, stored, replaces, shape: Shape::default() };
-        let batches = std::iter::from_fn(move || {
-            let mut bytes = 0;
-            let has_room = |row: &Result<Edit>| {
-                bytes += row.as_ref().map_or(BATCH_BYTES, |row| row.value.as_ref().map_or(0, Bytes::len));
-                bytes < BATCH_BYTES
-            };
-            let batch: Vec<_> = rows.by_ref().take(BATCH_ROWS).take_while_inclusive(has_room).collect();
-            (!batch.is_empty()).then(|| fitter.fit(&batch.into_iter().collect::<Result<Vec<_>>>()?))
-        });
-        batches.flatten_ok()
-    }
+/// How many fields of some records are as stored, and how many are edited. Ids and blanks are in neither count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Agreement {
+    /// The fields that are as stored, or only respelt.
+    pub same: u64,
+    /// The others.
+    pub edited: u64,
 }
 
-struct Fitter<F> {
-    table: Table,
-    stored: F,
-    replaces: bool,
-    /// What the records met so far have in common.
-    shape: Shape,
-}
-
-impl<F: Fn(&[u8]) -> Result<Option<Bytes>> + Sync> Fitter<F> {
-    /// Stored values are looked up twice, since a batch of them may not fit in memory.
-    fn fit(&mut self, batch: &[Edit]) -> Result<Vec<Edit>> {
-        for shape in in_parts(batch, |part| self.survey(part))? {
-            self.shape.join(shape);
-        }
-        let fit_part =
-            |part: &[Edit]| part.iter().filter_map(|edit| self.fit_row(edit).transpose()).collect();
-        Ok(in_parts::<Vec<_>>(batch, fit_part)?.into_iter().flatten().collect())
+impl Overlay {
+    /// Whether rows change shape even when nothing is stored, as those with a `WKT` column do.
+    pub fn makes_features(&self) -> bool {
+        self.is_table && self.columns.iter().any(|name| lay::is_wkt(name))
     }
 
-    fn survey(&self, edits: &[Edit]) -> Result<Shape> {
-        let (mut shape, mut has_met_equal) = (Shape::default(), false);
-        for edit in edits {
-            let Some(old) = (self.stored)(&edit.key)? else { continue };
-            // Every record that equals its row has the same fields, all of them text.
-            if edit.value.as_ref() != Some(&old) || !std::mem::replace(&mut has_met_equal, true) {
-                self.row(edit)?.survey(&old, &mut shape);
-            }
-        }
-        Ok(shape)
-    }
-
-    fn fit_row(&self, edit: &Edit) -> Result<Option<Edit>> {
-        let old = (self.stored)(&edit.key)?;
-        let value = if old == edit.value || !self.shape.is_known() {
-            edit.value.clone()
-        } else {
-            let fitted = self.row(edit)?.fit(old.as_ref(), &self.shape, self.replaces);
-            Some(fitted.map_err(|problem| refuse(edit, problem))?)
+    /// Compares the file's record for `key` with a stored one.
+    pub fn compare(&self, key: &[u8], row: &[u8], stored: &[u8]) -> Agreement {
+        let Some((row, stored)) = Record::parse(row).zip(Record::parse(stored)) else {
+            return Agreement { same: 0, edited: 1 };
         };
-        Ok((self.replaces || value != old).then(|| Edit { key: edit.key.clone(), value }))
+        let shape = Shape::default();
+        lay::Laying { overlay: self, shape: &shape, key, is_edition: false }.compare(row, &stored)
     }
 
-    fn row<'a>(&'a self, edit: &'a Edit) -> Result<Row<'a>> {
-        let value = edit.value.as_ref().ok_or_else(|| refuse(edit, "it is no row"))?;
-        Row::parse(value, &self.table.key_field).map_err(|problem| refuse(edit, problem))
+    /// The value to store for the file's record `row`. It is `stored` itself unless something was edited.
+    ///
+    /// A file that `is_edition` stands for the whole record, so a field that it has no column for is dropped.
+    pub fn lay(
+        &self,
+        key: &[u8],
+        row: &Bytes,
+        stored: Option<&Bytes>,
+        shape: &Shape,
+        is_edition: bool,
+    ) -> Result<Bytes> {
+        if stored == Some(row) || (shape.is_empty() && !self.makes_features()) {
+            return Ok(row.clone());
+        }
+        let Some(record) = Record::parse(row) else { return Ok(row.clone()) };
+        let old = stored.and_then(|value| Record::parse(value));
+        let laid = lay::Laying { overlay: self, shape, key, is_edition }.lay(record, old);
+        let laid =
+            laid.map_err(|problem| Error::File(format!("the record {:?}: {problem}", excerpt(key))))?;
+        Ok(laid.map_or_else(|| stored.unwrap_or(row).clone(), |laid| laid.into_json().into()))
     }
-}
 
-fn in_parts<T: Send>(batch: &[Edit], work: impl Fn(&[Edit]) -> Result<T> + Sync + Send) -> Result<Vec<T>> {
-    if batch.len() <= PARALLEL_ROWS {
-        return Ok(vec![work(batch)?]);
+    /// The stored fields that the file has no column for.
+    pub fn absent_columns<'a>(&self, shape: &'a Shape) -> Vec<&'a str> {
+        shape.field_names().filter(|name| !self.has_column(name)).collect()
     }
-    batch.par_chunks(PARALLEL_ROWS / 2).map(work).collect()
-}
 
-fn refuse(edit: &Edit, problem: impl std::fmt::Display) -> larch_tree::Error {
-    Error::File(format!("the record {:?}: {problem}", excerpt(&edit.key))).into()
+    /// A header's names have been trimmed.
+    fn has_column(&self, name: &str) -> bool {
+        name != PROVISIONAL && (self.columns.contains(name) || self.columns.contains(name.trim()))
+    }
 }

@@ -1,7 +1,7 @@
 //! JSON that keeps the text of its numbers, and the one spelling in which Larch stores it.
 
-mod cells;
 mod changes;
+mod record;
 
 use std::borrow::Cow;
 use std::fmt;
@@ -10,8 +10,8 @@ use serde::Deserialize;
 use serde::de::{Deserializer, Error as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-pub(crate) use cells::{Cell, Cells};
 pub use changes::{FieldChange, changed_fields};
+pub(crate) use record::{Fields, Record};
 
 const MAX_DEPTH: usize = 64;
 
@@ -106,6 +106,12 @@ pub(crate) fn write_string(out: &mut Vec<u8>, text: &str) {
     }
     out.extend_from_slice(rest);
     out.push(b'"');
+}
+
+pub(crate) fn quoted(text: &str) -> String {
+    let mut json = Vec::new();
+    write_string(&mut json, text);
+    String::from_utf8(json).expect("escapes are ASCII")
 }
 
 /// What a cell would show for a JSON value: a string's contents, nothing for null, and otherwise the JSON.

@@ -1,35 +1,40 @@
 //! CSV as spreadsheets save it. Each row becomes a JSON object of strings.
 
-use std::cmp::Reverse;
 use std::io::{BufReader, Read};
 
+use super::header::{Header, declared_delimiter, name};
 use super::table::{Rows, Table};
 use super::text::NOT_UTF8;
-use super::{Intake, Parsed, Totals, no_such_field};
+use super::{Intake, Parsed, Totals};
 use crate::error::excerpt;
 use crate::json::write_string;
+use crate::key::{KeyPattern, with_line_feeds};
 use crate::pipeline::{PIECE_BYTES, convert};
-use crate::{Error, Result};
+use crate::spelling::sheet::unguarded;
+use crate::{Error, PROVISIONAL, Result};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
-/// How far down the header may be, under titles and notes.
-const MAX_TITLE_ROWS: usize = 20;
+const MISQUOTED: &str = "a cell starts with a quote, but goes on after the quote that closes it. If the first \
+    quote is a stray one, remove it. If it is part of the text, put quotes around the cell and double those inside";
 
 pub(super) fn read(
     head: &[u8],
     input: impl Read,
-    key_field: Option<&str>,
+    key: Option<&KeyPattern>,
     totals: Option<Totals>,
     intake: &mut Intake,
 ) -> Result<()> {
     if head.trim_ascii().is_empty() {
         return Ok(());
     }
-    let header = Header::find(head, key_field)?;
+    let header = Header::find(head, key)?;
     if header.line > 1 + u64::from(declared_delimiter(head).is_some()) {
         intake.notes.push(format!("the header is on line {}; the lines above it were left out", header.line));
     }
-    let columns = Columns::of(header, key_field.is_none(), totals)?;
+    intake.columns.extend(header.names.iter().filter(|name| !name.is_empty()).cloned());
+    if key.is_some() {
+        intake.layout.columns = header.names.iter().filter(|name| is_stored(name)).cloned().collect();
+    }
+    let columns = Columns::of(header, key, totals)?;
     let mut table = Table::new(BufReader::with_capacity(PIECE_BYTES, input), columns.header.delimiter);
     let piece = || {
         let mut rows = Rows::default();
@@ -40,56 +45,6 @@ pub(super) fn read(
     convert(piece, |rows| columns.parse(&rows), |parsed| intake.add(parsed))
 }
 
-/// Excel's way of naming the delimiter, on the first line.
-fn declared_delimiter(head: &[u8]) -> Option<u8> {
-    let line = head.strip_prefix(b"\"").unwrap_or(head);
-    line.get(..4)?.eq_ignore_ascii_case(b"sep=").then(|| line.get(4).copied())?
-}
-
-struct Header {
-    delimiter: u8,
-    line: u64,
-    names: Vec<String>,
-    key: Option<usize>,
-    /// A space follows every delimiter, and is no part of the next cell.
-    is_spaced: bool,
-}
-
-impl Header {
-    /// The header is the first row that names the key field, and the delimiter is the one that shows it.
-    fn find(head: &[u8], key_field: Option<&str>) -> Result<Header> {
-        let declared = declared_delimiter(head);
-        let mut candidates = Vec::new();
-        for &delimiter in if declared.is_some() { declared.as_slice() } else { &DELIMITERS } {
-            let (mut table, mut rows) = (Table::new(head, delimiter), Rows::default());
-            (0..=MAX_TITLE_ROWS).take_while(|_| table.read_row(&mut rows).unwrap_or(false)).for_each(drop);
-            candidates.extend(rows.iter().skip(declared.iter().count()).map(|(line, cells)| {
-                let names: Vec<_> = cells.iter().map(|cell| name(cell)).collect();
-                let key = names.iter().position(|name| name == key_field.map_or("key", str::trim));
-                let is_usable = key_field.is_some() || names == ["key", "value"];
-                let is_spaced = cells.len() > 1 && cells[1..].iter().all(|cell| cell.starts_with(b" "));
-                Header { delimiter, line, key: key.filter(|_| is_usable), names, is_spaced }
-            }));
-        }
-        let width = |header: &Header| header.names.iter().filter(|name| !name.is_empty()).count();
-        candidates.sort_by_key(|header| match header.key {
-            Some(_) => (false, header.line, Reverse(width(header))),
-            None => (true, if width(header) > 1 { header.line } else { u64::MAX }, Reverse(width(header))),
-        });
-        match candidates.into_iter().next() {
-            Some(header) if header.names.iter().any(|name| name.contains('\u{fffd}')) => {
-                Err(Error::row(header.line, NOT_UTF8))
-            }
-            Some(header) if header.key.is_some() => Ok(header),
-            other => Err(no_such_field(key_field, &other.map(|header| header.names).unwrap_or_default())),
-        }
-    }
-}
-
-fn name(cell: &[u8]) -> String {
-    String::from_utf8_lossy(cell).trim_start_matches('\u{feff}').trim().replace("\r\n", "\n")
-}
-
 /// What spreadsheets, and the people who use them, call a row of sums.
 fn names_totals(id: &str) -> bool {
     const WORDS: [&str; 8] =
@@ -98,21 +53,25 @@ fn names_totals(id: &str) -> bool {
     WORDS.iter().any(|known| word.eq_ignore_ascii_case(known))
 }
 
-struct Columns {
+fn is_stored(name: &str) -> bool {
+    !name.is_empty() && name != PROVISIONAL
+}
+
+struct Columns<'a> {
     header: Header,
-    key: usize,
+    /// With none, the columns are just `key` and `value`, and are taken as they are.
+    pattern: Option<&'a KeyPattern>,
+    key: Vec<usize>,
     /// The named columns in order of name, each with the JSON text that precedes its value.
     members: Vec<(usize, Vec<u8>)>,
     /// How many bytes the names add to each row.
     overhead: usize,
-    /// The columns are just `key` and `value`, and are taken as they are.
-    is_plain: bool,
     totals: Option<Totals>,
 }
 
-impl Columns {
-    fn of(header: Header, is_plain: bool, totals: Option<Totals>) -> Result<Columns> {
-        let mut named: Vec<_> = header.names.iter().zip(0..).filter(|(name, _)| !name.is_empty()).collect();
+impl<'a> Columns<'a> {
+    fn of(header: Header, pattern: Option<&'a KeyPattern>, totals: Option<Totals>) -> Result<Columns<'a>> {
+        let mut named: Vec<_> = header.names.iter().zip(0..).filter(|(name, _)| is_stored(name)).collect();
         named.sort();
         if let Some([(name, a), (_, b)]) = named.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             let problem = format!("columns {} and {} are both named {name:?}; rename one", a + 1, b + 1);
@@ -126,7 +85,14 @@ impl Columns {
         };
         let members: Vec<_> = named.into_iter().enumerate().map(member).collect();
         let overhead = members.iter().map(|(_, text)| text.len()).sum();
-        Ok(Columns { key: header.key.unwrap_or_default(), header, members, overhead, is_plain, totals })
+        Ok(Columns {
+            key: header.key.clone().unwrap_or_default(),
+            header,
+            pattern,
+            members,
+            overhead,
+            totals,
+        })
     }
 
     fn stored_bytes(&self, rows: &Rows) -> usize {
@@ -137,6 +103,9 @@ impl Columns {
         let mut parsed = Parsed::with_capacity(self.stored_bytes(rows));
         let mut value = Vec::new();
         for (line, cells) in rows.iter().filter(|(line, _)| *line > self.header.line) {
+            if rows.misquoted.contains(&line) {
+                return Err(Error::row(line, MISQUOTED));
+            }
             self.add(&mut parsed, line, &cells, &mut value).map_err(|problem| Error::row(line, problem))?;
         }
         Ok(parsed)
@@ -164,20 +133,19 @@ impl Columns {
             *cell = cell.strip_prefix(' ').unwrap_or(cell);
         }
         self.check_shape(&cells)?;
-        if self.is_plain {
-            return parsed
-                .chunk
-                .push(line, cells[0].as_bytes(), Some(cells[1].as_bytes()))
-                .map_err(|e| e.to_string());
-        }
-        let id = cells[self.key].trim();
-        if id.is_empty() {
+        let Some(pattern) = self.pattern else {
+            let [key, value] = [cells[0], cells[1]].map(|cell| unguarded(cell).as_bytes());
+            return parsed.chunk.push(line, key, Some(value)).map_err(|error| error.to_string());
+        };
+        let Some(key) = pattern.fill(self.key.iter().map(|&column| unguarded(cells[column]).into())) else {
             parsed.missing.push(line);
             return Ok(());
-        }
+        };
+        let id = cells[self.key[0]].trim();
         // Files that were joined end to end repeat their header.
         let names = &self.header.names;
-        if id.ends_with(&names[self.key]) && cells.iter().zip(names).all(|(a, b)| name(a.as_bytes()) == *b) {
+        if id.ends_with(&names[self.key[0]]) && cells.iter().zip(names).all(|(a, b)| name(a.as_bytes()) == *b)
+        {
             return Ok(());
         }
         if self.totals != Some(Totals::Keep) && names_totals(id) {
@@ -193,20 +161,37 @@ impl Columns {
         value.clear();
         for (column, before) in &self.members {
             value.extend_from_slice(before);
-            match cells[*column] {
-                cell if cell.contains('\r') => {
-                    write_string(value, &cell.replace("\r\n", "\n").replace('\r', "\n"))
+            match unguarded(cells[*column]) {
+                cell if memchr::memchr2(b'\r', b'\n', cell.as_bytes()).is_some() => {
+                    let cell = with_line_feeds(cell);
+                    if parsed.note.is_none() && self.looks_like_rows(&cell, id) {
+                        parsed.note = Some(format!(
+                            "line {line} has a quoted cell that looks like several rows; is its quote a stray one?"
+                        ));
+                    }
+                    write_string(value, &cell);
                 }
                 cell => write_string(value, cell),
             }
         }
         value.push(b'}');
-        parsed.chunk.push(line, id.as_bytes(), Some(value)).map_err(|error| error.to_string())
+        parsed.add_record(line, &key, value)
+    }
+
+    /// Two stray quotes can also make a table that is well formed.
+    fn looks_like_rows(&self, cell: &str, id: &str) -> bool {
+        let is_digit = |text: &str| text.starts_with(|first: char| first.is_ascii_digit());
+        let (delimiter, mut lines) = (self.header.delimiter as char, cell.lines().skip(1).peekable());
+        lines.peek().is_some()
+            && lines.all(|line| {
+                line.contains(delimiter)
+                    && line.split(delimiter).nth(self.key[0]).is_some_and(|it| is_digit(it) == is_digit(id))
+            })
     }
 
     fn check_shape(&self, cells: &[&str]) -> Result<(), String> {
         let names = &self.header.names;
-        let width = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
+        let width = names.iter().rposition(|name| is_stored(name)).map_or(0, |last| last + 1);
         if cells.len() < width {
             let (found, start) = (cells.len(), excerpt(cells[0].as_bytes()));
             return Err(format!(

@@ -5,17 +5,31 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use larch_tree::MAX_VALUE;
-use serde_json::value::RawValue;
 
+use super::records::Declared;
 use super::scanner::Scanner;
 use super::{Intake, Parsed, records};
 use crate::json::{self, Object};
+use crate::key::KeyPattern;
 use crate::pipeline::{PIECE_BYTES, convert};
-use crate::{Error, Result};
+use crate::{Error, Layout, Result, crs};
 
-pub(super) fn read(input: impl Read, key_field: Option<&str>, intake: &mut Intake) -> Result<()> {
-    let mut features = Features { scanner: Scanner::new(input), place: Place::Top, count: 0, crs: None };
-    convert(|| features.piece(), |piece| parse(&piece, key_field), |parsed| intake.add(parsed))
+const LATE_CRS: &str =
+    "in a file of several collections, each must have one \"crs\", before its \"features\"";
+
+pub(super) fn read(input: impl Read, key: Option<&KeyPattern>, intake: &mut Intake) -> Result<()> {
+    let mut features = Features {
+        scanner: Scanner::new(input),
+        place: Place::Top,
+        count: 0,
+        before_collection: 0,
+        crs: None,
+        late_crs: None,
+        layout: Layout::default(),
+    };
+    convert(|| features.piece(), |piece| parse(&piece, key), |parsed| intake.add(parsed))?;
+    (intake.layout, intake.late_crs) = (features.layout, features.late_crs);
+    Ok(())
 }
 
 #[derive(Default)]
@@ -28,13 +42,13 @@ struct Feature {
     number: u64,
     line: u64,
     text: Range<usize>,
-    crs: Option<Arc<RawValue>>,
+    crs: Option<Arc<Declared>>,
 }
 
-fn parse(piece: &Piece, key_field: Option<&str>) -> Result<Parsed> {
+fn parse(piece: &Piece, key: Option<&KeyPattern>) -> Result<Parsed> {
     let mut parsed = Parsed::with_capacity(piece.text.len());
     for Feature { number, line, text, crs } in &piece.features {
-        records::add(&mut parsed, *number, &piece.text[text.clone()], key_field, crs.as_deref())
+        records::add(&mut parsed, *number, &piece.text[text.clone()], key, crs.as_deref())
             .map_err(|problem| Error::row(*line, format!("feature {number}: {problem}")))?;
     }
     Ok(parsed)
@@ -50,8 +64,13 @@ struct Features<R> {
     scanner: Scanner<R>,
     place: Place,
     count: u64,
-    /// The coordinate system of the collection being read, unless it is GeoJSON's own.
-    crs: Option<Arc<RawValue>>,
+    /// How many features came before the collection being read.
+    before_collection: u64,
+    /// What that collection said before its features.
+    crs: Option<Arc<Declared>>,
+    /// What it said after them, as a WFS server does.
+    late_crs: Option<String>,
+    layout: Layout,
 }
 
 impl<R: Read> Features<R> {
@@ -73,6 +92,7 @@ impl<R: Read> Features<R> {
         loop {
             match self.place {
                 Place::Top if self.scanner.peek()?.is_none() => return Ok(None),
+                Place::Top if self.late_crs.is_some() => return Err(Error::row(self.scanner.line, LATE_CRS)),
                 Place::Top if self.scanner.eat(b'[')? => {
                     self.place = Place::List { in_collection: false, at_start: true };
                 }
@@ -113,7 +133,8 @@ impl<R: Read> Features<R> {
             self.name(&mut text)?;
             if &text[start..] == b"\"features\":" && self.scanner.eat(b'[')? {
                 text.extend(b"[]}");
-                self.crs = foreign_crs(&text, line)?;
+                self.crs = self.take_members(&text, line)?.map(Arc::new);
+                self.before_collection = self.count;
                 self.place = Place::List { in_collection: true, at_start: true };
                 return Ok(None);
             }
@@ -138,8 +159,33 @@ impl<R: Read> Features<R> {
         }
         self.scanner.expect(b'}')?;
         text.push(b'}');
-        let problem = "\"crs\" comes after the features that it applies to: move it before \"features\"";
-        foreign_crs(&text, line)?.map_or(Ok(()), |_| Err(Error::row(line, problem)))
+        if let Some(Declared::Other(crs)) = self.take_members(&text, line)? {
+            if self.before_collection > 0 || self.crs.is_some() {
+                return Err(Error::row(line, LATE_CRS));
+            }
+            self.late_crs = Some(crs.get().into());
+        }
+        Ok(())
+    }
+
+    /// Keeps a collection's name and the like, and gives its `crs`.
+    fn take_members(&mut self, collection: &[u8], line: u64) -> Result<Option<Declared>> {
+        let invalid = |error| Error::row(line, json::problem(&error));
+        let collection = Object::parse(collection).map_err(invalid)?;
+        if collection.get("type") == Some("\"Topology\"") || collection.get("geometryType").is_some() {
+            return Err(Error::File("the file is Esri JSON or TopoJSON: export it as GeoJSON".into()));
+        }
+        self.layout.keep_members(&collection);
+        let Some(crs) = collection.get("crs").filter(|&crs| crs != "null") else { return Ok(None) };
+        if crs::system(Some(crs)).is_none() {
+            return Ok(Some(Declared::Degrees));
+        }
+        if crs.len() > 4096 {
+            return Err(Error::row(line, "\"crs\" is too long to be kept with every feature"));
+        }
+        let mut canonical = Vec::new();
+        json::write_value(&mut canonical, crs, 1).map_err(invalid)?;
+        Ok(Some(Declared::Other(serde_json::from_slice(&canonical).map_err(invalid)?)))
     }
 
     fn name(&mut self, text: &mut Vec<u8>) -> Result<()> {
@@ -160,22 +206,4 @@ impl<R: Read> Features<R> {
         }
         self.scanner.value(text)
     }
-}
-
-/// The `crs` of a collection, unless it only names longitude and latitude on WGS 84, which is the default.
-fn foreign_crs(collection: &[u8], line: u64) -> Result<Option<Arc<RawValue>>> {
-    let invalid = |error| Error::row(line, json::problem(&error));
-    let collection = Object::parse(collection).map_err(invalid)?;
-    if collection.get("type") == Some("\"Topology\"") || collection.get("geometryType").is_some() {
-        return Err(Error::File("the file is Esri JSON or TopoJSON: export it as GeoJSON".into()));
-    }
-    let Some(crs) = collection.get("crs").filter(|&crs| crs != "null") else { return Ok(None) };
-    let name = collection.object("crs").and_then(|crs| crs.object("properties")?.get("name"));
-    if name.is_some_and(|name| ["CRS84\"", ":4326\"", "/4326\""].iter().any(|end| name.ends_with(end))) {
-        return Ok(None);
-    }
-    if crs.len() > 4096 {
-        return Err(Error::row(line, "\"crs\" is too long to be kept with every feature"));
-    }
-    Ok(Some(RawValue::from_string(crs.into()).map_err(invalid)?.into()))
 }

@@ -13,8 +13,9 @@ use super::text::NOT_UTF8;
 use super::{Intake, Parsed, records};
 use crate::format::line_ending;
 use crate::json::{self, Text};
+use crate::key::KeyPattern;
 use crate::pipeline::{PIECE_BYTES, convert};
-use crate::{Error, Result};
+use crate::{Error, PROVISIONAL, Result};
 
 /// The longest row that can be valid: every byte of it spelled as `\u0000`.
 const MAX_LINE: usize = 6 * (MAX_KEY + MAX_VALUE) + 1024;
@@ -27,7 +28,7 @@ const SHAPE: &str = r#"A row is {"key": "...", "value": "..."} or {"key": "...",
 pub(super) fn read(
     head: &[u8],
     input: impl Read,
-    key_field: Option<&str>,
+    key_field: Option<&KeyPattern>,
     intake: &mut Intake,
 ) -> Result<()> {
     let mut pieces = Pieces { input, ending: line_ending(head), rest: Vec::new(), line: 1 };
@@ -84,7 +85,7 @@ impl<R: Read> Pieces<R> {
     }
 }
 
-fn parse(piece: &Piece, key_field: Option<&str>) -> Result<Parsed> {
+fn parse(piece: &Piece, key_field: Option<&KeyPattern>) -> Result<Parsed> {
     let mut parsed = Parsed::with_capacity(piece.text.len());
     let text = str::from_utf8(&piece.text).map_err(|error| {
         let line = piece.first_line + memchr_iter(b'\n', &piece.text[..error.valid_up_to()]).count() as u64;
@@ -121,6 +122,8 @@ struct Row<'a> {
     value: Option<Text<'a>>,
     value_base64: Option<Text<'a>>,
     delete: Option<bool>,
+    /// An export's mark on a provisional value.
+    conflict: Option<bool>,
 }
 
 fn add_row(parsed: &mut Parsed, line: u64, text: &str) -> Result<(), String> {
@@ -131,6 +134,9 @@ fn add_row(parsed: &mut Parsed, line: u64, text: &str) -> Result<(), String> {
         .map_err(|error| format!("{} at column {}. {SHAPE}", json::problem(&error), error.column()))?;
     let key = bytes("key", &row.key, &row.key_base64)?.ok_or_else(|| format!("there is no key. {SHAPE}"))?;
     let value = bytes("value", &row.value, &row.value_base64)?;
+    if row.conflict == Some(true) {
+        parsed.note_columns([PROVISIONAL].into_iter());
+    }
     match (&value, row.delete == Some(true)) {
         (Some(_), true) => Err(format!("there is both a value and \"delete\". {SHAPE}")),
         (None, false) => Err(format!("there is neither a value nor \"delete\". {SHAPE}")),

@@ -2,25 +2,33 @@
 
 mod csv;
 mod geojson;
+mod header;
 mod jsonl;
 mod records;
 mod scanner;
 mod table;
 mod text;
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::Path;
 
 use crate::error::{EXAMPLES, excerpt};
+use crate::fit::Overlay;
+use crate::key::KeyPattern;
 use crate::sort::{Chunk, Repeats};
-use crate::{BadIds, Error, Format, Lines, Result, Sorted, Sorter, Table};
+use crate::{BadIds, Error, Format, Layout, Lines, PROVISIONAL, Result, Sorted, Sorter};
+
+/// The names of no more fields are noted, so that records which share none cannot fill memory.
+const MAX_COLUMNS: usize = 1 << 16;
 
 /// How to read a file. The default suits Larch's own rows.
 #[derive(Clone, Debug, Default)]
 pub struct ReadOptions {
     /// If absent, the start of the file decides.
     pub format: Option<Format>,
-    /// The field whose value is each record's key. The whole record is then the value.
+    /// The field whose value is each record's key, or a pattern such as `roads/{TOWN}/{ID}`. The whole record is
+    /// then the value.
     pub key: Option<String>,
     /// Which of the records that share an id to keep. If absent, they are refused.
     pub keep: Option<Keep>,
@@ -30,7 +38,7 @@ pub struct ReadOptions {
     pub encoding: Option<String>,
     /// What to do with a row of a table whose id is a word such as "Total". If absent, it is refused.
     pub totals: Option<Totals>,
-    /// Store every cell of a table as text, whatever types the stored records have.
+    /// Store each record just as the file has it, whatever is stored. A table's cells are then all text.
     pub as_text: bool,
 }
 
@@ -68,8 +76,14 @@ pub enum Keep {
 pub struct Import {
     /// Its edits. A repeated id is found only here, as an error that holds [`Error::Ids`].
     pub edits: Sorted,
-    /// Present if the edits are rows of text that should be [fitted](Table::fit) to what is stored.
-    pub table: Option<Table>,
+    /// Present if the edits are records, to be laid over those that are stored.
+    pub overlay: Option<Overlay>,
+    /// What the file has besides its records.
+    pub layout: Layout,
+    /// Whether it marks some values as provisional, as an export does.
+    pub has_marks: bool,
+    /// Whether some id has accents or line ends, which can be coded in several ways.
+    pub has_lookalike_ids: bool,
     /// How many rows had a key, repeats included.
     pub rows: u64,
     /// The records left out for having no id.
@@ -81,7 +95,8 @@ pub struct Import {
 /// Reads all of `input`, using a temporary file in `spill_dir` if it is large.
 pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result<Import> {
     let (head, rest) = text::decode(input, options.encoding.as_deref())?;
-    let key = options.key.as_deref();
+    let pattern = options.key.as_deref().map(KeyPattern::parse).transpose()?;
+    let key = pattern.as_ref();
     let format = options.format.unwrap_or_else(|| Format::of_text(&head, key.is_some()));
     let input = head.chain(rest);
     let mut intake = Intake {
@@ -90,13 +105,17 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
         missing: Lines::default(),
         fields: Vec::new(),
         notes: Vec::new(),
+        columns: BTreeSet::new(),
+        has_lookalike_ids: false,
+        layout: Layout::default(),
+        late_crs: None,
     };
     match format {
         Format::JsonLines => jsonl::read(&head, input, key, &mut intake)?,
         Format::Csv => csv::read(&head, input, key, options.totals, &mut intake)?,
-        Format::GeoJson => geojson::read(input, key, &mut intake)?,
+        Format::GeoJson | Format::GeoJsonLines => geojson::read(input, key, &mut intake)?,
     }
-    intake.finish(format, options)
+    intake.finish(format, pattern, options)
 }
 
 /// What a parser made of one piece of the file.
@@ -108,11 +127,34 @@ struct Parsed {
     /// The fields of the first of them, in case the key field is misspelt.
     fields: Vec<String>,
     note: Option<String>,
+    /// The names of the records' fields, ascending.
+    columns: Vec<String>,
+    has_geometry: bool,
+    has_lookalike_ids: bool,
 }
 
 impl Parsed {
     fn with_capacity(bytes: usize) -> Parsed {
         Parsed { chunk: Chunk::with_capacity(bytes), ..Parsed::default() }
+    }
+
+    fn add_record(&mut self, row: u64, key: &str, value: &[u8]) -> Result<(), String> {
+        self.has_lookalike_ids |= key.bytes().any(|byte| byte == b'\n' || !byte.is_ascii());
+        self.chunk.push(row, key.as_bytes(), Some(value)).map_err(|error| error.to_string())
+    }
+
+    /// `names` ascend, and are nearly always known already.
+    fn note_columns<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        let mut at = 0;
+        for name in names {
+            if self.columns.get(at).is_none_or(|known| known != name) {
+                at += self.columns[at..].partition_point(|known| &known[..] < name);
+                if self.columns.get(at).is_none_or(|known| known != name) {
+                    self.columns.insert(at, name.into());
+                }
+            }
+            at += 1;
+        }
     }
 }
 
@@ -123,6 +165,10 @@ struct Intake {
     missing: Lines,
     fields: Vec<String>,
     notes: Vec<String>,
+    columns: BTreeSet<String>,
+    has_lookalike_ids: bool,
+    layout: Layout,
+    late_crs: Option<String>,
 }
 
 impl Intake {
@@ -133,16 +179,25 @@ impl Intake {
             self.fields = parsed.fields;
         }
         self.notes.extend(parsed.note.filter(|_| self.notes.len() < EXAMPLES));
+        let room = MAX_COLUMNS.saturating_sub(self.columns.len());
+        self.columns.extend(
+            parsed.columns.into_iter().take(room).chain(parsed.has_geometry.then(|| "geometry".into())),
+        );
+        self.has_lookalike_ids |= parsed.has_lookalike_ids;
         self.sorter.push_chunk(parsed.chunk)
     }
 
-    fn finish(self, format: Format, options: &ReadOptions) -> Result<Import> {
-        let Intake { sorter, rows, missing, fields, notes } = self;
+    fn finish(self, format: Format, key: Option<KeyPattern>, options: &ReadOptions) -> Result<Import> {
+        let Intake { sorter, rows, missing, fields, notes, columns, has_lookalike_ids, layout, late_crs } =
+            self;
         let field = options.key.as_deref().unwrap_or("key");
-        if rows == 0 && !fields.is_empty() && !fields.iter().any(|name| name == field) {
-            return Err(no_such_field(options.key.as_deref(), &fields));
+        if rows == 0
+            && !fields.is_empty()
+            && (key.is_none() || unknown_field(key.as_ref(), &fields).is_some())
+        {
+            return Err(no_such_field(key.as_ref(), &fields));
         }
-        let unit = if format == Format::GeoJson { "feature" } else { "line" };
+        let unit = if matches!(format, Format::JsonLines | Format::Csv) { "line" } else { "feature" };
         let mut report = Box::new(BadIds { field: field.into(), unit, ..BadIds::default() });
         let rows_apply_in_order = format == Format::JsonLines && options.key.is_none();
         let keep = options.keep.or(rows_apply_in_order.then_some(Keep::Last));
@@ -158,13 +213,19 @@ impl Intake {
             }
             return Err(Error::Ids(report));
         }
-        let is_table = format == Format::Csv && options.key.is_some() && !options.as_text;
-        let table = is_table.then(|| Table { key_field: field.trim().into() });
-        Ok(Import { edits, table, rows, skipped: missing, notes })
+        edits.late_crs = late_crs;
+        let (has_marks, is_table) = (columns.contains(PROVISIONAL), format == Format::Csv);
+        let overlay = key.filter(|_| !options.as_text).map(|key| Overlay { key, is_table, columns });
+        Ok(Import { edits, overlay, layout, has_marks, has_lookalike_ids, rows, skipped: missing, notes })
     }
 }
 
-fn no_such_field(key: Option<&str>, fields: &[String]) -> Error {
+fn unknown_field<'a>(key: Option<&'a KeyPattern>, fields: &[String]) -> Option<&'a str> {
+    key?.fields().find(|field| !fields.iter().any(|name| name == field))
+}
+
+fn no_such_field(key: Option<&KeyPattern>, fields: &[String]) -> Error {
+    let key = unknown_field(key, fields);
     if let Some((key, near)) =
         key.and_then(|key| Some((key, fields.iter().find(|name| name.eq_ignore_ascii_case(key))?)))
     {

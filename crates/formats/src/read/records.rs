@@ -1,34 +1,44 @@
 //! A JSON record, such as a GeoJSON feature, as an edit: one field is the key, and the whole is the value.
 
+use std::borrow::Cow;
+
 use serde_json::value::RawValue;
 
 use super::Parsed;
 use super::text::NOT_UTF8;
+use crate::PROVISIONAL;
 use crate::error::excerpt;
-use crate::json::{self, Object};
+use crate::json::{self, Object, Record};
+use crate::key::KeyPattern;
 
-/// Adds the record `text`, or notes that it has no id. `crs` goes to a record that has none of its own.
+/// What a collection says of its features' coordinate system. It overrules what they say themselves, since
+/// a program that reprojects them copies their own `crs` unread.
+#[derive(Clone)]
+pub(super) enum Declared {
+    Degrees,
+    Other(Box<RawValue>),
+}
+
+/// Adds the record `text`, or notes that it has no id.
 pub(super) fn add(
     parsed: &mut Parsed,
     row: u64,
     text: &[u8],
-    key_field: Option<&str>,
-    crs: Option<&RawValue>,
+    key: Option<&KeyPattern>,
+    crs: Option<&Declared>,
 ) -> Result<(), String> {
-    str::from_utf8(text).map_err(|_| NOT_UTF8)?;
     let invalid = |error| json::problem(&error);
-    let mut record = Object::parse(text).map_err(|error| locate(text, &error))?;
+    let mut record: Object = match serde_json::from_str(str::from_utf8(text).map_err(|_| NOT_UTF8)?) {
+        Ok(record) => record,
+        Err(error) => {
+            return add(parsed, row, &without_nan(text).ok_or_else(|| locate(text, &error))?, key, crs);
+        }
+    };
     let properties = if record.is_feature() { record.object("properties") } else { None };
     let fields = properties.as_ref().unwrap_or(&record);
-    let own_id = |field| if field == "id" { record.get("id") } else { None };
-    let id = key_field.and_then(|field| fields.get(field).or_else(|| own_id(field))).unwrap_or("null");
-    if id.starts_with(['{', '[']) {
-        return Err(format!("the field {:?} must hold text or a number", key_field.unwrap_or_default()));
-    }
-    let id = json::text_of(id).map_err(invalid)?;
-    if id.trim().is_empty() {
+    let Some(id) = key.map(|key| id(key, fields, &record)).transpose()?.flatten() else {
         let is_property = |field| record.object("properties").is_some_and(|all| all.get(field).is_some());
-        if !record.is_feature() && key_field.is_some_and(is_property) {
+        if !record.is_feature() && key.is_some_and(|key| key.fields().any(is_property)) {
             return Err(
                 r#"its id is among "properties", but it lacks "type": "Feature", spelt just so"#.into()
             );
@@ -36,17 +46,60 @@ pub(super) fn add(
         if parsed.fields.is_empty() {
             let names = fields.0.iter().map(|(name, _)| name.to_string());
             parsed.fields =
-                names.chain(own_id("id").filter(|_| properties.is_some()).map(|_| "id".into())).collect();
+                names.chain(record.get("id").filter(|_| properties.is_some()).map(|_| "id".into())).collect();
         }
         parsed.missing.push(row);
         return Ok(());
-    }
-    if let (Some(crs), Err(at)) = (crs, record.0.binary_search_by(|(name, _)| name[..].cmp("crs"))) {
-        record.0.insert(at, ("crs".into(), crs));
+    };
+    parsed.note_columns(fields.0.iter().map(|(name, _)| &name[..]));
+    parsed.has_geometry |= record.get("geometry").is_some_and(|geometry| geometry != "null");
+    let is_marked = fields.get(PROVISIONAL).is_some();
+    if let Some(crs) = crs {
+        record.0.retain(|(name, _)| name != "crs");
+        if let Declared::Other(crs) = crs {
+            record.0.insert(record.0.partition_point(|(name, _)| &name[..] < "crs"), ("crs".into(), crs));
+        }
     }
     let mut value = Vec::with_capacity(text.len());
     record.write_canonical(&mut value).map_err(invalid)?;
-    parsed.chunk.push(row, id.trim().as_bytes(), Some(&value)).map_err(|error| error.to_string())
+    if is_marked && let Some(mut unmarked) = Record::parse(&value) {
+        unmarked.fields.remove(PROVISIONAL);
+        value = unmarked.into_json().into();
+    }
+    parsed.add_record(row, &id, &value)
+}
+
+/// `None` if a field of the key is absent or blank. The field `id` may be a feature's own.
+fn id<'a>(
+    key: &KeyPattern,
+    fields: &Object<'a>,
+    record: &Object<'a>,
+) -> Result<Option<Cow<'a, str>>, String> {
+    let text = |field: &str| {
+        let json = fields.get(field).or_else(|| record.get("id").filter(|_| field == "id")).unwrap_or("null");
+        if json.starts_with(['{', '[']) {
+            return Err(format!("the field {field:?} must hold text or a number"));
+        }
+        json::text_of(json).map_err(|error| json::problem(&error))
+    };
+    itertools::process_results(key.fields().map(text), |texts| key.fill(texts))
+}
+
+/// Python writes a missing number as `NaN`, which JSON lacks. `None` if there is no such word.
+fn without_nan(text: &[u8]) -> Option<Vec<u8>> {
+    let (mut mended, mut rest, mut in_string) = (Vec::new(), text, false);
+    while let Some(&byte) = rest.first() {
+        if !in_string && let Some(after) = rest.strip_prefix(b"NaN") {
+            mended.extend_from_slice(b"null");
+            rest = after;
+            continue;
+        }
+        in_string ^= byte == b'"';
+        let (taken, after) = rest.split_at(if byte == b'\\' { rest.len().min(2) } else { 1 });
+        mended.extend_from_slice(taken);
+        rest = after;
+    }
+    (mended.len() > text.len()).then_some(mended)
 }
 
 /// Quotes the text at the fault, since a whole collection may be on one line.
@@ -56,5 +109,8 @@ fn locate(text: &[u8], error: &serde_json::Error) -> String {
     }
     let line = text.split(|&byte| byte == b'\n').nth(error.line().saturating_sub(1)).unwrap_or_default();
     let near = &line[error.column().saturating_sub(20).min(line.len())..];
+    if line[error.column().saturating_sub(1).min(line.len())..].starts_with(b"Infinity") {
+        return format!("JSON has no Infinity: write null or a number, near `{}`", excerpt(near));
+    }
     format!("{}, near `{}`", json::problem(error), excerpt(near))
 }

@@ -18,6 +18,8 @@ pub(super) struct Rows {
     ends: Vec<usize>,
     /// For each row: its line, and where it starts in `text` and in `ends`.
     starts: Vec<(u64, usize, usize)>,
+    /// The lines of the rows in which a quoted cell goes on after its closing quote.
+    pub misquoted: Vec<u64>,
 }
 
 impl Rows {
@@ -43,6 +45,9 @@ impl Rows {
 pub(super) struct Table<R> {
     input: R,
     parser: csv_core::Reader,
+    delimiter: u8,
+    /// The row as the file has it, if it spans several reads.
+    raw: Vec<u8>,
     line: u64,
     after_return: bool,
     text: Vec<u8>,
@@ -52,7 +57,16 @@ pub(super) struct Table<R> {
 impl<R: BufRead> Table<R> {
     pub fn new(input: R, delimiter: u8) -> Self {
         let parser = csv_core::ReaderBuilder::new().delimiter(delimiter).build();
-        Table { input, parser, line: 1, after_return: false, text: vec![0; 4096], ends: vec![0; MAX_COLUMNS] }
+        Table {
+            input,
+            parser,
+            delimiter,
+            raw: Vec::new(),
+            line: 1,
+            after_return: false,
+            text: vec![0; 4096],
+            ends: vec![0; MAX_COLUMNS],
+        }
     }
 
     /// Appends the next row to `rows`, or returns false at the end.
@@ -61,6 +75,7 @@ impl<R: BufRead> Table<R> {
             return Ok(false);
         }
         let (line, mut length, mut cells) = (self.line, 0, 0);
+        self.raw.clear();
         loop {
             let buffer = self.input.fill_buf()?;
             let at_end = buffer.is_empty();
@@ -69,6 +84,16 @@ impl<R: BufRead> Table<R> {
             let (outcome, read, written, ended) =
                 self.parser.read_record(input, &mut self.text[length..], &mut self.ends[cells..]);
             self.after_return = input[..read].ends_with(b"\r");
+            let is_whole = matches!(outcome, ReadRecordResult::Record | ReadRecordResult::End);
+            if !is_whole || !self.raw.is_empty() {
+                self.raw.extend_from_slice(&input[..read]);
+            }
+            let raw = if self.raw.is_empty() { &input[..read] } else { &self.raw };
+            // With no quotes, each cell is as long as in the file, where one byte ends it.
+            if is_whole && raw.len() != length + written + cells + ended && is_misquoted(raw, self.delimiter)
+            {
+                rows.misquoted.push(line);
+            }
             self.input.consume(if at_end { 0 } else { read });
             (length, cells) = (length + written, cells + ended);
             let problem = match outcome {
@@ -106,4 +131,25 @@ impl<R: BufRead> Table<R> {
         }
         Ok(false)
     }
+}
+
+/// The parser takes `"a" b` for `a b`, so two stray quotes would silently swallow the rows between them.
+fn is_misquoted(row: &[u8], delimiter: u8) -> bool {
+    let mut quotes = memchr::memchr_iter(b'"', row);
+    while let Some(opening) = quotes.next() {
+        if opening > 0 && row[opening - 1] != delimiter {
+            continue;
+        }
+        while let Some(closing) = quotes.next() {
+            if row.get(closing + 1) == Some(&b'"') {
+                quotes.next();
+                continue;
+            }
+            match row[closing + 1..].iter().find(|&&byte| byte != b' ' || byte == delimiter) {
+                Some(&next) if next != delimiter && next != b'\r' && next != b'\n' => return true,
+                _ => break,
+            }
+        }
+    }
+    false
 }

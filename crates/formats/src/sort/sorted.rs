@@ -28,11 +28,13 @@ pub struct Sorted {
     chunk: Bytes,
     spill: Option<Arc<Spill>>,
     repeats: Repeats,
+    /// The `crs` of a collection that named it only after its features.
+    pub(crate) late_crs: Option<String>,
 }
 
 impl Sorted {
     pub(super) fn new(rounds: Rounds, spill: Option<Arc<Spill>>, repeats: Repeats) -> Sorted {
-        Sorted { rounds, chunks: Vec::new().into_iter(), chunk: Bytes::new(), spill, repeats }
+        Sorted { rounds, chunks: Vec::new().into_iter(), chunk: Bytes::new(), spill, repeats, late_crs: None }
     }
 
     /// Reads to the end, and adds every repeated key to `report`.
@@ -106,6 +108,10 @@ impl Sorted {
                 Some(spill.take_value(at, length as usize).map_err(Error::Spill)?)
             }
             (_, None) => unreachable!("a value is kept apart only in the spill file"),
+        };
+        let value = match (&self.late_crs, value) {
+            (Some(crs), Some(feature)) => Some(crate::crs::assign(&feature, crs).unwrap_or(feature)),
+            (_, value) => value,
         };
         Ok(Edit { key, value })
     }

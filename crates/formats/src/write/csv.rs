@@ -4,53 +4,66 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::io::Write;
 
-use super::{Source, fold_parts, unfit};
-use crate::Result;
-use crate::json::{Cells, text_of};
+use super::{Part, Source, Writer, fold_parts};
+use crate::json::{Record, text_of};
+use crate::key::id_of;
+use crate::spelling::sheet;
+use crate::{PROVISIONAL, Result};
 
 /// As many as a spreadsheet can hold.
 const MAX_COLUMNS: usize = 16_384;
 
-pub(super) fn write(source: &impl Source, out: &mut (impl Write + Send)) -> Result<u64> {
+pub(super) fn write(mut writer: Writer<impl Source, impl Write + Send>) -> Result<u64> {
     let mut survey = Survey::default();
-    fold_parts(source, Survey::add_entry, |part| {
+    fold_parts(writer.source, Survey::add_entry, |part| {
         survey.add(part);
         Ok(())
     })?;
-    let columns = survey.columns();
+    let table = survey.columns(&writer.layout.columns);
+    let plain = ["key".into(), "value".into()];
+    let mark = writer.source.has_conflicts().then_some(PROVISIONAL);
+    let names = table.as_ref().map_or(&plain[..], |table| &table.names).iter().map(|name| &name[..]);
     let mut header = Vec::new();
-    write_row(
-        &mut header,
-        columns.as_deref().unwrap_or(&["key".into(), "value".into()]).iter().map(|name| &name[..]),
-    );
-    out.write_all(&header)?;
-    let row = |text: &mut Vec<u8>, key: &[u8], value: &[u8]| {
-        let as_text = |bytes| str::from_utf8(bytes).map_err(|_| unfit(key, "is not text"));
-        match columns.as_ref().zip(fields(value)) {
-            Some((columns, fields)) => {
-                let cell = |name: &String| {
-                    fields.binary_search_by(|field| field.0[..].cmp(name)).ok().map(|at| &fields[at].1[..])
-                };
-                let first = cell(&columns[0]).map_or_else(|| as_text(key), Ok)?;
-                write_row(
-                    text,
-                    [first].into_iter().chain(columns[1..].iter().map(|name| cell(name).unwrap_or(""))),
-                );
-            }
-            None => write_row(text, [as_text(key)?, as_text(value)?].into_iter()),
-        }
+    write_row(&mut header, names.chain(mark).map(guarded));
+    writer.out.write_all(&header)?;
+    let row = |part: &mut Part, key: &[u8], value: &[u8], is_provisional: bool| {
+        let as_text = |bytes| str::from_utf8(bytes).map(guarded).map_err(|_| "is not text");
+        let mark = mark.map(|_| if is_provisional { "provisional" } else { "" }.into());
+        let Some(table) = &table else {
+            write_row(&mut part.text, [as_text(key)?, as_text(value)?].into_iter().chain(mark));
+            return Ok(());
+        };
+        let (key, cells) = (as_text(key)?, Record::parse(value).ok_or("is not a JSON object")?.into_cells());
+        // A long number may lose digits in any column but the key's.
+        let is_long_key =
+            |name: &String, json: &str| *name == table.key && !json.starts_with('"') && json.len() > 11;
+        let cell = |name: &String| match cells.get(&name[..]) {
+            Some(json) if !is_long_key(name, json) => cell(json),
+            _ if *name == table.key => key.clone(),
+            _ => "".into(),
+        };
+        write_row(&mut part.text, table.names.iter().map(cell).chain(mark));
         Ok(())
     };
-    fold_parts(source, row, |text| Ok(out.write_all(&text)?))
+    writer.write_entries(row, 0)
+}
+
+fn cell(json: &str) -> Cow<'_, str> {
+    let text = text_of(json).unwrap_or(json.into());
+    if json.starts_with('"') && sheet::needs_guard(&text) { format!("'{text}").into() } else { text }
+}
+
+fn guarded(text: &str) -> Cow<'_, str> {
+    if sheet::needs_guard(text) { format!("'{text}").into() } else { text.into() }
 }
 
 /// RFC 4180.
-fn write_row<'a>(out: &mut Vec<u8>, cells: impl Iterator<Item = &'a str>) {
+fn write_row<'a>(out: &mut Vec<u8>, cells: impl Iterator<Item = Cow<'a, str>>) {
     for (column, cell) in cells.enumerate() {
         if column > 0 {
             out.push(b',');
         }
-        if cell.bytes().any(|byte| matches!(byte, b',' | b'"' | b'\r' | b'\n')) {
+        if cell.bytes().any(|byte| matches!(byte, b',' | b';' | b'\t' | b'"' | b'\r' | b'\n')) {
             for between_quotes in cell.as_bytes().split(|&byte| byte == b'"') {
                 out.push(b'"');
                 out.extend_from_slice(between_quotes);
@@ -63,47 +76,49 @@ fn write_row<'a>(out: &mut Vec<u8>, cells: impl Iterator<Item = &'a str>) {
     out.extend_from_slice(b"\r\n");
 }
 
-/// The names and the texts of a JSON object's cells, in order of name.
-fn fields(value: &[u8]) -> Option<Vec<(Cow<'_, str>, Cow<'_, str>)>> {
-    Cells::of(value)?
-        .cells
-        .into_iter()
-        .map(|cell| Some((cell.name, text_of(cell.json.get()).ok()?)))
-        .collect()
+struct Table {
+    names: Vec<String>,
+    /// The column that shows the key: a field that holds it, or else one of its own.
+    key: String,
 }
 
 /// What a first pass learns of the values.
 #[derive(Default)]
 struct Survey {
     names: BTreeSet<String>,
-    /// The fields that have held the key in every entry so far. Absent before the first.
+    /// The fields that have held the key in every record so far. Absent before the first.
     key_fields: Option<Vec<String>>,
-    is_no_table: bool,
+    /// How many more values are JSON objects than are not.
+    lead_of_records: i64,
 }
 
 impl Survey {
     fn add_entry(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        let Some(fields) = fields(value) else {
-            self.is_no_table = true;
+        let Some(cells) = Record::parse(value).map(Record::into_cells) else {
+            self.lead_of_records -= 1;
             return Ok(());
         };
-        for (name, _) in &fields {
+        self.lead_of_records += 1;
+        for name in cells.keys() {
             if !self.names.contains(&name[..]) {
                 self.names.insert(name.to_string());
             }
         }
-        let holding_key =
-            fields.iter().filter(|(_, cell)| cell.trim().as_bytes() == key).map(|(name, _)| name);
-        match &mut self.key_fields {
-            Some(names) => names.retain(|name| holding_key.clone().any(|field| field == name)),
-            None => self.key_fields = Some(holding_key.map(|name| name.to_string()).collect()),
-        }
+        let key = String::from_utf8_lossy(key);
+        let is_key = |json: &str| {
+            text_of(json)
+                .is_ok_and(|text| text.trim() == key || (key.trim() == key && id_of(&text) == id_of(&key)))
+        };
+        let holds_key = |name: &str| cells.get(name).is_some_and(|json| is_key(json));
+        let names =
+            self.key_fields.get_or_insert_with(|| cells.keys().map(|name| name.to_string()).collect());
+        names.retain(|name| holds_key(name));
         Ok(())
     }
 
     fn add(&mut self, later: Survey) {
-        self.is_no_table |= later.is_no_table || self.names.len() >= MAX_COLUMNS;
-        if !self.is_no_table {
+        self.lead_of_records += later.lead_of_records;
+        if self.names.len() < MAX_COLUMNS {
             self.names.extend(later.names);
         }
         match (&mut self.key_fields, later.key_fields) {
@@ -113,9 +128,9 @@ impl Survey {
         }
     }
 
-    /// The key's column first: a field that holds it, or else a column of its own.
-    fn columns(mut self) -> Option<Vec<String>> {
-        if self.is_no_table || self.names.len() >= MAX_COLUMNS {
+    /// Columns come in the `order` of the file that they were imported from. Failing that the key is first.
+    fn columns(mut self, order: &[String]) -> Option<Table> {
+        if self.lead_of_records <= 0 || self.names.len() >= MAX_COLUMNS {
             return None;
         }
         // Just `key,value` would be read back as keys and values.
@@ -123,8 +138,13 @@ impl Survey {
         while self.names.contains(&own) {
             own.insert(0, '_');
         }
-        let first = self.key_fields?.into_iter().next().unwrap_or(own);
-        self.names.remove(&first);
-        Some([first].into_iter().chain(self.names).collect())
+        let key = self.key_fields?.into_iter().next().unwrap_or(own);
+        let mut names: Vec<_> = order.iter().filter_map(|name| self.names.take(name)).collect();
+        if !names.contains(&key) {
+            self.names.remove(&key);
+            names.insert(0, key.clone());
+        }
+        names.extend(self.names);
+        Some(Table { names, key })
     }
 }

@@ -1,37 +1,86 @@
-//! A feature collection, with one feature on each line.
+//! Features, one on each line: in a collection, or alone.
 
+use std::borrow::Cow;
 use std::io::Write;
 
-use super::{Source, fold_parts, unfit};
-use crate::Result;
-use crate::json::Object;
+use itertools::Itertools;
 
-pub(super) fn write(source: &impl Source, out: &mut (impl Write + Send)) -> Result<u64> {
-    let first =
-        source.parts(1).next().transpose()?.and_then(|part| source.entries(part).next()).transpose()?;
+use super::{Part, Source, Writer};
+use crate::json::{Object, Record, quoted};
+use crate::{PROVISIONAL, Result, crs};
+
+/// A collection has the coordinate system of most of its first features.
+const SAMPLE: usize = 1024;
+const SAMPLE_BYTES: usize = 4 << 20;
+
+const NO_FEATURE: &str = "is not a GeoJSON feature";
+
+pub(super) fn write_collection(mut writer: Writer<impl Source, impl Write + Send>) -> Result<u64> {
     // GIS programs look for the coordinate system only on the collection.
-    let crs = match &first {
-        Some((key, value)) => crs_of(key, value)?.map(str::to_owned),
-        None => None,
-    };
-    let member = crs.as_ref().map(|crs| format!("\"crs\":{crs},")).unwrap_or_default();
-    write!(out, "{{\"type\":\"FeatureCollection\",{member}\"features\":[")?;
-    let feature = |text: &mut Vec<u8>, key: &[u8], value: &[u8]| {
-        if crs_of(key, value)? != crs.as_deref() {
-            return Err(unfit(key, "has another coordinate system than the features before it"));
+    let named = usual_crs(writer.source)?;
+    let system = crs::system(named.as_deref());
+    let members = writer.layout.members.iter().map(|(name, json)| (&name[..], json));
+    let members = members
+        .chain(named.iter().map(|crs| ("crs", crs)))
+        .map(|(name, json)| format!("{}:{json},", quoted(name)));
+    write!(writer.out, "{{\"type\":\"FeatureCollection\",{}\"features\":[", members.format(""))?;
+    let feature = |part: &mut Part, _: &[u8], value: &[u8], is_provisional: bool| {
+        let own = crs_of(value).ok_or(NO_FEATURE)?;
+        if own != named.as_deref() && crs::system(own) != system {
+            return Err("has another coordinate system than the other features");
         }
-        text.extend_from_slice(b",\n");
-        text.extend_from_slice(value);
+        part.text.extend_from_slice(b",\n");
+        part.text.extend_from_slice(&as_written(value, own.is_some(), is_provisional));
         Ok(())
     };
-    let mut leading_comma = 1;
-    let count =
-        fold_parts(source, feature, |text| Ok(out.write_all(&text[std::mem::take(&mut leading_comma)..])?))?;
-    out.write_all(b"\n]}\n")?;
+    let count = writer.write_entries(feature, 1)?;
+    writer.out.write_all(b"\n]}\n")?;
     Ok(count)
 }
 
-fn crs_of<'a>(key: &[u8], value: &'a [u8]) -> Result<Option<&'a str>> {
-    let feature = Object::parse(value).ok().filter(Object::is_feature);
-    Ok(feature.ok_or_else(|| unfit(key, "is not a GeoJSON feature"))?.get("crs"))
+pub(super) fn write_lines(mut writer: Writer<impl Source, impl Write + Send>) -> Result<u64> {
+    let feature = |part: &mut Part, _: &[u8], value: &[u8], is_provisional: bool| {
+        crs_of(value).ok_or(NO_FEATURE)?;
+        // A string has its line ends escaped, so any others are only white space.
+        let text = as_written(value, false, is_provisional);
+        part.text.extend(text.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }));
+        part.text.push(b'\n');
+        Ok(())
+    };
+    writer.write_entries(feature, 0)
+}
+
+fn as_written(feature: &[u8], drops_crs: bool, is_provisional: bool) -> Cow<'_, [u8]> {
+    let Some(mut record) = (drops_crs || is_provisional).then(|| Record::parse(feature)).flatten() else {
+        return feature.into();
+    };
+    if let Some(members) = record.members.as_mut().filter(|_| drops_crs) {
+        members.remove("crs");
+    }
+    if is_provisional {
+        record.fields.insert(PROVISIONAL.into(), "\"provisional\"".into());
+    }
+    record.into_json().into_bytes().into()
+}
+
+fn usual_crs(source: &impl Source) -> Result<Option<String>> {
+    let (mut names, mut bytes) = (Vec::new(), 0);
+    for entry in source.parts(SAMPLE as u64).map_ok(|part| source.entries(part)).flatten_ok() {
+        let (_, value) = entry??;
+        if let Some(name) = crs_of(&value) {
+            names.push((crs::system(name), name.map(str::to_owned)));
+            bytes += value.len();
+        }
+        if names.len() == SAMPLE || bytes > SAMPLE_BYTES {
+            break;
+        }
+    }
+    let counts = names.iter().counts_by(|(system, _)| system);
+    let usual = names.iter().rev().max_by_key(|(system, _)| counts[system]);
+    Ok(usual.and_then(|(system, name)| system.as_ref().and(name.clone())))
+}
+
+/// A feature's `crs`, or `None` for a value that is no feature.
+fn crs_of(value: &[u8]) -> Option<Option<&str>> {
+    Some(Object::parse(value).ok().filter(Object::is_feature)?.get("crs"))
 }

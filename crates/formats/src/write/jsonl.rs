@@ -2,16 +2,14 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
-use crate::Result;
 use crate::json::write_string;
 
-pub(super) fn row(out: &mut Vec<u8>, key: &[u8], value: &[u8]) -> Result<()> {
+pub(super) fn row(out: &mut Vec<u8>, key: &[u8], value: &[u8], is_provisional: bool) {
     out.push(b'{');
     write_json_bytes(out, "key", key);
     out.push(b',');
     write_json_bytes(out, "value", value);
-    out.extend_from_slice(b"}\n");
-    Ok(())
+    out.extend_from_slice(if is_provisional { b",\"conflict\":true}\n" } else { b"}\n" });
 }
 
 /// Appends the JSON member `"name":"text"`, or `"name_base64":"..."` if `bytes` are not UTF-8.

@@ -7,24 +7,97 @@ mod source;
 
 use std::io::Write;
 
+use bytes::Bytes;
 pub use jsonl::write_json_bytes;
 pub use source::{Entry, Source, fold_parts};
 
 use crate::error::excerpt;
-use crate::{Error, Format, Result};
+use crate::{Error, Format, Layout, Result};
 
-/// Writes the entries of `source`, and returns how many there were. Reading the file back gives the same
+/// How to write a file.
+#[derive(Clone, Debug)]
+pub struct WriteOptions {
+    /// Its format.
+    pub format: Format,
+    /// Its order of columns, or its collection's members.
+    pub layout: Layout,
+}
+
+/// An entry that has no form in the format asked for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeftOut {
+    /// Its key.
+    pub key: Bytes,
+    /// Why, as in "is not a GeoJSON feature".
+    pub problem: &'static str,
+}
+
+/// Writes the entries of `source`, and returns how many it wrote. Reading the file back gives the same
 /// entries, if they were read from that format.
-pub fn write(format: Format, source: &impl Source, mut out: impl Write + Send) -> Result<u64> {
-    let count = match format {
-        Format::JsonLines => fold_parts(source, jsonl::row, |text| Ok(out.write_all(&text)?))?,
-        Format::Csv => csv::write(source, &mut out)?,
-        Format::GeoJson => geojson::write(source, &mut out)?,
+///
+/// Those that do not fit the format go to `left_out`, in order. It fails if none fits.
+pub fn write(
+    options: &WriteOptions,
+    source: &impl Source,
+    mut out: impl Write + Send,
+    mut left_out: impl FnMut(LeftOut) -> Result<()> + Send,
+) -> Result<u64> {
+    let mut writer = Writer { source, layout: &options.layout, out: &mut out, left_out: &mut left_out };
+    let count = match options.format {
+        Format::JsonLines => writer.write_entries(
+            |part, key, value, is_provisional| {
+                jsonl::row(&mut part.text, key, value, is_provisional);
+                Ok(())
+            },
+            0,
+        )?,
+        Format::Csv => csv::write(writer)?,
+        Format::GeoJson => geojson::write_collection(writer)?,
+        Format::GeoJsonLines => geojson::write_lines(writer)?,
     };
     out.flush()?;
     Ok(count)
 }
 
-fn unfit(key: &[u8], problem: &'static str) -> Error {
-    Error::Unfit { key: excerpt(key), problem }
+struct Writer<'a, S, W> {
+    source: &'a S,
+    layout: &'a Layout,
+    out: W,
+    left_out: &'a mut (dyn FnMut(LeftOut) -> Result<()> + Send),
+}
+
+#[derive(Default)]
+struct Part {
+    text: Vec<u8>,
+    left_out: Vec<LeftOut>,
+}
+
+impl<S: Source, W: Write + Send> Writer<'_, S, W> {
+    /// `row` is told whether a value is provisional. The first row goes without the `separator` bytes that start it.
+    fn write_entries(
+        &mut self,
+        row: impl Fn(&mut Part, &[u8], &[u8], bool) -> Result<(), &'static str> + Sync,
+        mut separator: usize,
+    ) -> Result<u64> {
+        let (source, has_conflicts) = (self.source, self.source.has_conflicts());
+        let add = |part: &mut Part, key: &[u8], value: &[u8]| {
+            if let Err(problem) = row(part, key, value, has_conflicts && source.is_in_conflict(key)?) {
+                part.left_out.push(LeftOut { key: Bytes::copy_from_slice(key), problem });
+            }
+            Ok(())
+        };
+        let (mut unfit, mut first_unfit) = (0, None);
+        let count = fold_parts(source, add, |part| {
+            if !part.text.is_empty() {
+                self.out.write_all(&part.text[std::mem::take(&mut separator)..])?;
+            }
+            unfit += part.left_out.len() as u64;
+            first_unfit = first_unfit.take().or(part.left_out.first().cloned());
+            part.left_out.into_iter().try_for_each(&mut self.left_out)
+        })?;
+        match first_unfit.filter(|_| unfit == count) {
+            Some(LeftOut { key, problem }) => Err(Error::Unfit { key: excerpt(&key), problem }),
+            None => Ok(count - unfit),
+        }
+    }
 }

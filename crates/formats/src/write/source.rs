@@ -23,6 +23,16 @@ pub trait Source: Sync {
 
     /// The entries in a part, or in the tail of one, ascending.
     fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry>;
+
+    /// Whether any of the entries is the provisional value of a key in conflict.
+    fn has_conflicts(&self) -> bool {
+        false
+    }
+
+    /// Whether this key's is.
+    fn is_in_conflict(&self, _key: &[u8]) -> larch_tree::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// Folds runs of entries in parallel, gives the results to `sink` in order, and counts the entries.

@@ -1,7 +1,7 @@
 //! Reads files that are given as literals.
 #![allow(dead_code, clippy::unwrap_used)]
 
-use larch_formats::{Entry, Format, ReadOptions, Source, read, write};
+use larch_formats::{Entry, Format, ReadOptions, Source, WriteOptions, read, write};
 use larch_tree::KeyRange;
 
 pub type Edits = Vec<(Vec<u8>, Option<Vec<u8>>)>;
@@ -45,6 +45,8 @@ impl Source for Puts<'_> {
 
 pub fn export(format: Format, edits: &Edits) -> Result<String, String> {
     let mut out = Vec::new();
-    write(format, &Puts(edits), &mut out).map_err(|error| error.to_string())?;
+    let options = WriteOptions { format, layout: Default::default() };
+    let refuse = |entry: larch_formats::LeftOut| Err(std::io::Error::other(format!("{entry:?}")).into());
+    write(&options, &Puts(edits), &mut out, refuse).map_err(|error| error.to_string())?;
     Ok(String::from_utf8(out).unwrap())
 }

@@ -3,8 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use itertools::{Either, EitherOrBoth};
-use larch_formats::Table;
+use itertools::EitherOrBoth;
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 
@@ -18,7 +17,7 @@ use crate::{Error, Result, names};
 /// when it returns, and gives back the branch as that save left it.
 #[derive(Clone)]
 pub struct Branch {
-    pub(super) replica: Replica,
+    pub(crate) replica: Replica,
     pub(super) name: String,
     pub(super) terms: Terms,
 }
@@ -121,32 +120,6 @@ impl Branch {
         })
     }
 
-    /// Saves the rows of a file. A row that only repeats a provisional value leaves its conflict open,
-    /// since it most likely came from an export, and its author has not seen the other sides.
-    pub(crate) fn save_rows(
-        &self,
-        rows: impl Iterator<Item = larch_tree::Result<Edit>>,
-        table: Option<Table>,
-        replace: bool,
-    ) -> Result<Snapshot> {
-        self.update(|edit| {
-            edit.resolves = true;
-            let (session, Version { contents, conflicts, .. }) = (&edit.session.clone(), edit.head.working);
-            let rows = match table.filter(|_| !contents.is_empty()) {
-                Some(table) => Either::Left(table.fit(rows, |key| contents.get(session, key), replace)),
-                None => Either::Right(rows),
-            };
-            if replace {
-                return edit.write(edits_to_match(session, contents, rows));
-            }
-            let unless_provisional = |row: Edit| {
-                let is_open = !conflicts.is_empty() && conflicts.get(session, &row.key)?.is_some();
-                Ok((!is_open || contents.get(session, &row.key)? != row.value).then_some(row))
-            };
-            edit.write(rows.filter_map(|row| row.and_then(unless_provisional).transpose()))
-        })
-    }
-
     /// Resolves the conflicts in `range` that have the chosen side, and says how many that was.
     /// To resolve a key to some other value, put it through [`resolving`](Branch::resolving).
     pub fn resolve(&self, range: KeyRange, choice: &Choice) -> Result<(u64, Snapshot)> {
@@ -176,7 +149,7 @@ impl Branch {
         Ok(edit)
     }
 
-    pub(super) fn update(&self, change: impl FnOnce(&mut HeadEdit) -> Result<()>) -> Result<Snapshot> {
+    pub(crate) fn update(&self, change: impl FnOnce(&mut HeadEdit) -> Result<()>) -> Result<Snapshot> {
         let mut edit = self.begin()?;
         let before = edit.head.working;
         change(&mut edit)?;

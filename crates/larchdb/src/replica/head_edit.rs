@@ -193,6 +193,9 @@ impl<'a> HeadEdit<'a> {
 
     /// Makes the edit durable, and returns the branch as it then stood.
     pub fn finish(mut self) -> Result<Snapshot> {
+        if self.head.moves < self.original.moves {
+            crate::files::forget_move(&self.session, &mut self.batch, &self.name, self.head.moves)?;
+        }
         if self.head != self.original || !self.batch.is_empty() {
             let times = self.save_times()?;
             SaveTimes::store(&self.session, &mut self.batch, &self.name, times)?;

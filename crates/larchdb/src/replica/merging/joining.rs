@@ -42,7 +42,6 @@ impl HeadEdit<'_> {
 
     /// Saves edits whose keys ascend strictly, as one move. One that comes with `true` joins its key's values,
     /// unless it is among them. The others are plain writes.
-    #[allow(dead_code)]
     pub fn write_or_join(&mut self, sorted: impl Iterator<Item = Result<(Edit, bool)>>) -> Result<()> {
         let (before, nodes) = (self.head.working, &self.session);
         let is_open = |key: &Bytes| before.conflicts.get_unloaded(nodes, key).map(|entry| entry.is_some());

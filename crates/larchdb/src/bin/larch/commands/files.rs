@@ -10,28 +10,42 @@ use anyhow::{Context as _, Result};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::ProgressBar;
-use larch_formats::{Format, Keep, ReadOptions, Totals};
-use larchdb::Snapshot;
-use larchdb::files::Imported;
+use larchdb::KeyRange;
+use larchdb::files::{ExportOptions, Exported, Format, IfStale, ImportOptions, Keep, ReadOptions, Totals};
 
-use super::changes::Tally;
 use super::write::print_save;
 use crate::context::Context;
 use crate::exit::{from_formats, invalid};
-use crate::options::{self, Expect, Range, Revision};
+use crate::options::{self, Expect, Range, Revision, Settles};
 use crate::output::{Row, progress, show};
-use crate::selection::Selection;
 
 #[derive(Args)]
 pub struct Import {
     /// The file, or - for standard input
     file: PathBuf,
-    /// The field that identifies each record, in CSV, GeoJSON or other JSON. The whole record is the value
+    /// The field that identifies each record, in CSV, GeoJSON or other JSON, or a pattern such as
+    /// 'roads/{TOWN}/{ID}'. The whole record is the value
     #[arg(short, long, value_name = "FIELD")]
     key: Option<String>,
-    /// Make the branch match the file, deleting the keys that the file lacks
+    /// Delete the keys that the file lacks, in the range of --prefix, --from and --to [default range: all keys]
     #[arg(long)]
     replace: bool,
+    #[command(flatten)]
+    range: Range,
+    /// Replace even if that deletes most of the range
+    #[arg(long, requires = "replace")]
+    force: bool,
+    /// Say what would be added, changed and deleted, and save nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Save an old export's old values too, undoing later work [default: save only the file's own edits]
+    #[arg(long)]
+    overwrite: bool,
+    /// If the file could come from either of two exports, keep the work between them [default: refuse the file]
+    #[arg(long, conflicts_with = "overwrite")]
+    keep_newer: bool,
+    #[command(flatten)]
+    settles: Settles,
     /// Which of the records that share an id to keep [default: refuse the file]
     #[arg(long, value_parser = PossibleValuesParser::new(["first", "last"]).map(|name| keep(&name)))]
     keep: Option<Keep>,
@@ -41,8 +55,8 @@ pub struct Import {
     /// What to do with a CSV row whose id is a word such as Total [default: refuse the file]
     #[arg(long, value_parser = PossibleValuesParser::new(["skip", "keep"]).try_map(|word| word.parse::<Totals>()))]
     totals: Option<Totals>,
-    /// Store every CSV cell as text [default: keep the types and geometry of the stored records]
-    #[arg(long)]
+    /// Store each record just as the file has it, with CSV cells as text [default: lay it over the stored one]
+    #[arg(long, visible_alias = "exact")]
     as_text: bool,
     /// The file's format [default: by its extension, or else its contents]
     #[arg(long, value_parser = format())]
@@ -59,12 +73,33 @@ fn keep(name: &str) -> Keep {
 }
 
 fn format() -> impl TypedValueParser<Value = Format> {
-    PossibleValuesParser::new(["jsonl", "csv", "geojson"]).try_map(|name| name.parse())
+    PossibleValuesParser::new(["jsonl", "csv", "geojson", "geojsonl"]).try_map(|name| name.parse())
+}
+
+fn file_name(path: &Path) -> Option<String> {
+    path.file_name().filter(|name| *name != "-").map(|name| name.to_string_lossy().into())
+}
+
+impl Import {
+    fn how_to_save(&self) -> Result<ImportOptions> {
+        let range = self.range.keys()?;
+        if !self.replace && range != KeyRange::ALL {
+            return Err(invalid("--prefix, --from and --to say where --replace may delete, so they need it"));
+        }
+        let if_stale = match (self.overwrite, self.keep_newer) {
+            (true, _) => IfStale::Overwrite,
+            (_, true) => IfStale::Merge,
+            _ => IfStale::MergeIfSure,
+        };
+        let (replace, name) = (self.replace.then_some(range), file_name(&self.file));
+        Ok(ImportOptions { replace, force: self.force, if_stale, dry_run: self.dry_run, name })
+    }
 }
 
 pub fn import(context: &mut Context, import: Import) -> Result<()> {
-    let (replica, branch) = (context.replica()?, context.branch(&import.expect)?);
-    let Import { file, key, replace, keep, skip_missing, totals, as_text, format, encoding, .. } = import;
+    let (replica, branch) = (context.replica()?, import.settles.on(context.branch(&import.expect)?));
+    let how = import.how_to_save()?;
+    let Import { file, key, keep, skip_missing, totals, as_text, format, encoding, .. } = import;
     let options = ReadOptions {
         format: format.or(Format::of_path(&file)),
         key,
@@ -82,37 +117,28 @@ pub fn import(context: &mut Context, import: Import) -> Result<()> {
     let input = progress::bar("Reading", template, length.unwrap_or(0)).wrap_read(input);
     let read =
         larch_formats::read(input, &options, replica.dir()).map_err(from_formats).with_context(failed)?;
-    let before = branch.snapshot()?;
     let count = progress::counter(progress::bar("Saving", progress::KEYS, read.rows));
-    let Imported { rows: keys, repeats, skipped, notes, saved } =
-        branch.import_file(read, replace, count).with_context(failed)?;
+    let imported = branch.import_with(read, &how, count).with_context(failed)?;
 
-    notes.iter().for_each(|note| context.out.note(note));
-    let mut done = format!("Imported {}", show::count(keys, "row"));
-    if repeats > 0 {
-        done += &format!(", passing over {}", show::count(repeats, "repeat"));
+    imported.notes.iter().for_each(|note| context.out.note(note));
+    let mut done = format!(
+        "{} {}",
+        if how.dry_run { "Would import" } else { "Imported" },
+        show::count(imported.rows, "row")
+    );
+    if imported.repeats > 0 {
+        done += &format!(", passing over {}", show::count(imported.repeats, "repeat"));
     }
-    if skipped > 0 {
-        done += &format!(", and left out {} with no id", show::count(skipped, "record"));
+    if imported.skipped > 0 {
+        done += &format!(", and left out {} with no id", show::count(imported.skipped, "record"));
     }
-    let row = Row::new().with("imported", keys).with("repeats", repeats).with("skipped", skipped);
-    print_save(context, &done, row, branch.name(), &saved)?;
-    if context.out.is_terminal && !context.out.json && !before.is_empty() {
-        note_effect(context, &before, &saved)?;
+    done += &format!(": {}", imported.counts);
+    if how.dry_run {
+        done += ". Nothing was saved";
+    } else if imported.counts.is_idle() {
+        done += ". Nothing changed, so `larch undo` would take back an earlier save";
     }
-    Ok(())
-}
-
-/// Someone who edited three rows should hear at once if the file changed three thousand.
-fn note_effect(context: &mut Context, before: &Snapshot, after: &Snapshot) -> Result<()> {
-    let (bound, tally) = Tally::of_save(before, after)?;
-    match tally.total() {
-        0 => context.out.note("the branch held all of this already"),
-        _ => context
-            .out
-            .note(format_args!("{bound}{tally}. `larch undo` takes the import back, until mainline has it")),
-    }
-    Ok(())
+    print_save(context, &done, imported.row().with("dry_run", how.dry_run), branch.name(), &imported.saved)
 }
 
 #[derive(Args)]
@@ -137,23 +163,58 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
         true => ProgressBar::hidden(),
         false => progress::bar("Exporting", progress::KEYS, snapshot.count(range.clone())?),
     };
-    let source = Selection { snapshot: snapshot.clone(), range: range.clone(), progress };
+    let (replica, name) = (context.replica()?, context.revision_name(&revision)?);
+    let options = ExportOptions { format, range, name: output.as_deref().and_then(file_name) };
+    let write = |out: &mut (dyn Write + Send)| {
+        let exported = replica.export(&name, &options, out, |keys| advance(&progress, keys));
+        progress.finish_and_clear();
+        exported.map_err(|error| match error {
+            larchdb::Error::Io(error) => anyhow::Error::from(error),
+            other => other.into(),
+        })
+    };
+    let exported = match &output {
+        Some(path) => write_whole(path, |mut file| write(&mut file))
+            .with_context(|| format!("{} was not written", path.display()))?,
+        None => {
+            context.out.name_source(&snapshot);
+            write(&mut context.out.raw())?
+        }
+    };
     if let Some(path) = output {
-        let keys = write_whole(&path, |file| write(source, format, file))
-            .with_context(|| format!("{} was not written", path.display()))?;
+        let Exported { keys, from, left_out_count, .. } = &exported;
         let row = || {
-            Row::new().with("exported", keys).text("root", snapshot.root()).text("origin", snapshot.origin())
+            let row = Row::new().with("exported", keys).with("left_out", left_out_count);
+            row.text("root", from.root()).text("origin", from.origin())
         };
-        context.out.emit(row, || format!("Exported {} to {}", show::count(keys, "key"), path.display()))?;
-    } else {
-        context.out.name_source(&snapshot);
-        write(source, format, context.out.raw())?;
+        context.out.emit(row, || format!("Exported {} to {}", show::count(*keys, "key"), path.display()))?;
     }
-    if snapshot.conflicts(range).next().transpose()?.is_some() {
-        let name = context.revision_name(&revision)?;
-        context.out.note(format_args!("some of these values are provisional: see `larch conflicts {name}`"));
+    exported.notes.iter().for_each(|note| context.out.note(note));
+    for entry in &exported.left_out {
+        context.out.note(format_args!(
+            "left out {:?}, which {}",
+            String::from_utf8_lossy(&entry.key),
+            entry.problem
+        ));
+    }
+    if exported.left_out_count > 0 {
+        let keys = show::count(exported.left_out_count, "key");
+        context.out.note(format_args!("the file lacks {keys} in all; JSON Lines can hold any entry"));
+    }
+    if exported.has_conflicts {
+        context.out.note(format_args!(
+            "some of these values are provisional, and marked: see `larch conflicts {name}`"
+        ));
     }
     Ok(())
+}
+
+/// A table is read twice, to learn its columns first.
+fn advance(progress: &ProgressBar, keys: u64) {
+    if progress.length().is_some_and(|length| progress.position() >= length) {
+        progress.reset();
+    }
+    progress.inc(keys);
 }
 
 /// A file called `parcels.xlsx` that held JSON Lines would only mislead.
@@ -164,15 +225,10 @@ fn format_to_write(path: Option<&Path>) -> Result<Format> {
     let format = Format::of_path(path).filter(|_| !extension.eq_ignore_ascii_case("tsv"));
     format.ok_or_else(|| {
         invalid(format!(
-            "name the file .jsonl, .csv or .geojson in place of .{}, or give --format",
+            "name the file .jsonl, .csv, .geojson or .geojsonl in place of .{}, or give --format",
             extension.display()
         ))
     })
-}
-
-/// Takes the source, so that its progress bar is gone before anything else is printed.
-fn write(source: Selection, format: Format, out: impl Write + Send) -> Result<u64> {
-    larch_formats::write(format, &source, out).map_err(from_formats)
 }
 
 /// Leaves any earlier file as it was unless `fill` succeeds.

@@ -1,0 +1,67 @@
+//! A JSON record as a set of fields. A feature's are its properties and its own members.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use super::{Object, quoted};
+
+/// Names, each with the JSON text of its value.
+pub(crate) type Fields<'a> = BTreeMap<Cow<'a, str>, Cow<'a, str>>;
+
+#[derive(Clone, Default)]
+pub(crate) struct Record<'a> {
+    /// The members of a plain object, or the properties of a feature.
+    pub fields: Fields<'a>,
+    /// A feature's geometry, `id` and the like. A plain object has none.
+    pub members: Option<Fields<'a>>,
+}
+
+impl<'a> Record<'a> {
+    pub fn parse(value: &'a [u8]) -> Option<Record<'a>> {
+        let fields = |object: Object<'a>| -> Fields<'a> {
+            object.0.into_iter().map(|(name, json)| (name, json.get().into())).collect()
+        };
+        let record = Object::parse(value).ok()?;
+        let properties = match record.get("properties") {
+            _ if !record.is_feature() => None,
+            None | Some("null") => Some(Fields::new()),
+            Some(_) => record.object("properties").map(fields),
+        };
+        let mut members = fields(record);
+        Some(match properties {
+            Some(properties) => {
+                members.retain(|name, _| name != "type" && name != "properties");
+                Record { fields: properties, members: Some(members) }
+            }
+            None => Record { fields: members, members: None },
+        })
+    }
+
+    pub fn member(&self, name: &str) -> Option<&str> {
+        self.members.as_ref()?.get(name).map(|json| &json[..])
+    }
+
+    /// What a row of a table shows. A property hides a member of the same name.
+    pub fn into_cells(mut self) -> Fields<'a> {
+        for (name, json) in self.members.unwrap_or_default() {
+            self.fields.entry(name).or_insert(json);
+        }
+        self.fields
+    }
+
+    pub fn into_json(self) -> String {
+        let Some(mut members) = self.members else { return object(&self.fields) };
+        members.entry("geometry".into()).or_insert("null".into());
+        members.insert("properties".into(), object(&self.fields).into());
+        members.insert("type".into(), "\"Feature\"".into());
+        object(&members)
+    }
+}
+
+fn object(fields: &Fields) -> String {
+    let mut json = String::from("{");
+    for (name, value) in fields {
+        json.extend([if json.len() > 1 { "," } else { "" }, &quoted(name), ":", value]);
+    }
+    json + "}"
+}

@@ -1,0 +1,87 @@
+//! How a record's key is made from its fields.
+
+use std::borrow::Cow;
+
+use unicode_normalization::{UnicodeNormalization, is_nfc};
+
+use crate::{Error, Result};
+
+/// One field, as in `ML`, or text with fields in braces, as in `roads/{TOWN}/{ID}`.
+#[derive(Clone, Debug)]
+pub(crate) struct KeyPattern {
+    /// Each field, with the text before it.
+    parts: Vec<(String, String)>,
+    ending: String,
+}
+
+impl KeyPattern {
+    pub fn parse(pattern: &str) -> Result<KeyPattern> {
+        if !pattern.contains('{') {
+            return Ok(KeyPattern { parts: vec![(String::new(), pattern.into())], ending: String::new() });
+        }
+        let malformed = || {
+            let advice = "Put each field in braces, with text between fields, as in roads/{TOWN}/{ID}";
+            Error::File(format!("{pattern:?} cannot make a key. {advice}"))
+        };
+        let (mut parts, mut rest) = (Vec::new(), pattern);
+        while let Some((text, after)) = rest.split_once('{') {
+            let (field, after) = after.split_once('}').ok_or_else(malformed)?;
+            // With nothing between them, 1 and 23 would make the key of 12 and 3.
+            let runs_on = text.is_empty() && !parts.is_empty();
+            if runs_on || text.contains('}') || field.is_empty() || field.contains('{') {
+                return Err(malformed());
+            }
+            parts.push((text.into(), field.into()));
+            rest = after;
+        }
+        if rest.contains('}') { Err(malformed()) } else { Ok(KeyPattern { parts, ending: rest.into() }) }
+    }
+
+    pub fn fields(&self) -> impl Iterator<Item = &str> + Clone {
+        self.parts.iter().map(|(_, field)| &field[..])
+    }
+
+    pub fn uses(&self, name: &str) -> bool {
+        self.fields().any(|field| field.trim() == name)
+    }
+
+    /// The key for the texts of the fields, in order. `None` if one of them is blank.
+    pub fn fill<'a>(&self, texts: impl IntoIterator<Item = Cow<'a, str>>) -> Option<Cow<'a, str>> {
+        let mut key = String::new();
+        for ((before, _), text) in self.parts.iter().zip(texts) {
+            let id = match text {
+                Cow::Borrowed(text) => id_of(text),
+                Cow::Owned(text) => id_of(&text).into_owned().into(),
+            };
+            if id.is_empty() {
+                return None;
+            }
+            if self.parts.len() == 1 && before.is_empty() && self.ending.is_empty() {
+                return Some(id);
+            }
+            key.extend([before, &id[..]]);
+        }
+        Some((key + &self.ending).into())
+    }
+}
+
+/// Texts that look alike give one id: spaces around it, its line ends and the coding of its accents do not count.
+pub(crate) fn id_of(text: &str) -> Cow<'_, str> {
+    match text.trim() {
+        id if id.contains('\r') || !(id.is_ascii() || is_nfc(id)) => {
+            Cow::Owned(with_line_feeds(id).nfc().collect())
+        }
+        id => id.into(),
+    }
+}
+
+pub(crate) fn with_line_feeds(text: &str) -> Cow<'_, str> {
+    if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n").into() } else { text.into() }
+}
+
+/// The other keys that a record with the id `key` may have been put under.
+pub(crate) fn lookalikes(key: &str) -> impl Iterator<Item = String> {
+    let decomposed = (!key.is_ascii()).then(|| key.nfd().collect());
+    let with_returns = key.contains('\n').then(|| ["\r\n", "\r"].map(|end| key.replace('\n', end)));
+    decomposed.into_iter().chain(with_returns.into_iter().flatten()).filter(move |other| other != key)
+}

@@ -1,0 +1,66 @@
+//! Finds a table's header, and with it the delimiter.
+
+use std::cmp::Reverse;
+
+use super::no_such_field;
+use super::table::{Rows, Table};
+use super::text::NOT_UTF8;
+use crate::key::KeyPattern;
+use crate::spelling::sheet::unguarded;
+use crate::{Error, PROVISIONAL, Result};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// How far down the header may be, under titles and notes.
+const MAX_TITLE_ROWS: usize = 20;
+
+/// Excel's way of naming the delimiter, on the first line.
+pub(super) fn declared_delimiter(head: &[u8]) -> Option<u8> {
+    let line = head.strip_prefix(b"\"").unwrap_or(head);
+    line.get(..4)?.eq_ignore_ascii_case(b"sep=").then(|| line.get(4).copied())?
+}
+
+pub(super) struct Header {
+    pub delimiter: u8,
+    pub line: u64,
+    pub names: Vec<String>,
+    /// The columns of the key's fields. A row that lacks one is no header.
+    pub key: Option<Vec<usize>>,
+    /// A space follows every delimiter, and is no part of the next cell.
+    pub is_spaced: bool,
+}
+
+impl Header {
+    /// The header is the first row that names the key field, and the delimiter is the one that shows it.
+    pub fn find(head: &[u8], pattern: Option<&KeyPattern>) -> Result<Header> {
+        let declared = declared_delimiter(head);
+        let mut candidates = Vec::new();
+        for &delimiter in if declared.is_some() { declared.as_slice() } else { &DELIMITERS } {
+            let (mut table, mut rows) = (Table::new(head, delimiter), Rows::default());
+            (0..=MAX_TITLE_ROWS).take_while(|_| table.read_row(&mut rows).unwrap_or(false)).for_each(drop);
+            candidates.extend(rows.iter().skip(declared.iter().count()).map(|(line, cells)| {
+                let names: Vec<_> = cells.iter().map(|cell| name(cell)).collect();
+                let column = |field: &str| names.iter().position(|name| name == field.trim());
+                let is_plain = names == ["key", "value"] || names == ["key", "value", PROVISIONAL];
+                let key = pattern.map_or(is_plain.then(|| vec![0]), |key| key.fields().map(column).collect());
+                let is_spaced = cells.len() > 1 && cells[1..].iter().all(|cell| cell.starts_with(b" "));
+                Header { delimiter, line, key, names, is_spaced }
+            }));
+        }
+        let width = |header: &Header| header.names.iter().filter(|name| !name.is_empty()).count();
+        candidates.sort_by_key(|header| match header.key {
+            Some(_) => (false, header.line, Reverse(width(header))),
+            None => (true, if width(header) > 1 { header.line } else { u64::MAX }, Reverse(width(header))),
+        });
+        match candidates.into_iter().next() {
+            Some(header) if header.names.iter().any(|name| name.contains('\u{fffd}')) => {
+                Err(Error::row(header.line, NOT_UTF8))
+            }
+            Some(header) if header.key.is_some() => Ok(header),
+            other => Err(no_such_field(pattern, &other.map(|header| header.names).unwrap_or_default())),
+        }
+    }
+}
+
+pub(super) fn name(cell: &[u8]) -> String {
+    unguarded(String::from_utf8_lossy(cell).trim_start_matches('\u{feff}')).trim().replace("\r\n", "\n")
+}

@@ -1,0 +1,131 @@
+//! Dates and times, in the spellings of ISO 8601, GDAL and spreadsheets.
+
+/// Nanoseconds in a millisecond, which is all that GDAL keeps of a time.
+const MILLISECOND: u64 = 1_000_000;
+
+type Day = (u32, u32, u32);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Time {
+    nanoseconds: u64,
+    /// Minutes east of Greenwich.
+    zone: Option<i32>,
+}
+
+struct Moment<'a> {
+    /// None for a time alone, and two for `3/4/2007`.
+    days: Vec<Day>,
+    is_year_first: bool,
+    time: Option<Time>,
+    time_text: &'a str,
+}
+
+/// Only a spreadsheet puts the year last, so that is looked for only in a table's cell.
+pub(crate) fn is_same(new: &str, old: &str, untyped: bool) -> bool {
+    let Some((new, old)) = parse(old).and_then(|old| Some((parse(new)?, old))) else { return false };
+    let is_same_day = match (&new.days[..], &old.days[..]) {
+        ([], []) => true,
+        (new_days, [old_day]) if old.is_year_first => {
+            (new.is_year_first || untyped)
+                && new_days.iter().any(|&(year, month, day)| {
+                    [old_day.0, old_day.0 % 100].contains(&year) && (month, day) == (old_day.1, old_day.2)
+                })
+        }
+        (new_days, old_days) => untyped && !new.is_year_first && new_days == old_days,
+    };
+    let (new_time, old_time) = (new.time.unwrap_or_default(), old.time.unwrap_or_default());
+    let is_rounded = new_time.nanoseconds % MILLISECOND == 0
+        && new_time.nanoseconds.abs_diff(old_time.nanoseconds) < MILLISECOND;
+    let is_same_clock = is_rounded || new_time.nanoseconds == old_time.nanoseconds;
+    // A GeoPackage has every time in UTC, so one with no zone comes back with a Z.
+    let is_same_zone = new_time.zone.unwrap_or(0) == old_time.zone.unwrap_or(0);
+    let instant = |moment: &Moment, time: Time| {
+        let minutes = day_number(*moment.days.first()?) * 24 * 60 - i64::from(time.zone?);
+        Some(minutes * 60_000 + (time.nanoseconds / MILLISECOND) as i64)
+    };
+    (is_same_day && is_same_clock && is_same_zone)
+        || (!is_same_zone && instant(&new, new_time).is_some_and(|at| Some(at) == instant(&old, old_time)))
+}
+
+/// An edited date in the spelling of `example`, if that is an ISO date. It fails if day and month could be swapped.
+pub(crate) fn respell(new: &str, example: &str) -> Result<Option<String>, ()> {
+    let is_iso = |old: &Moment| old.is_year_first && example.as_bytes().get(4) == Some(&b'-');
+    let Some((old, new)) = parse(example).filter(is_iso).zip(parse(new)) else { return Ok(None) };
+    let (year, month, day) = match new.days[..] {
+        [] => return Ok(None),
+        [day] if day.0 >= 1000 => day,
+        _ => return Err(()),
+    };
+    let date = format!("{year:04}-{month:02}-{day:02}");
+    let Some(time) = new.time.filter(|time| old.time.is_some() || *time != Time::default()) else {
+        return Ok(Some(date));
+    };
+    if new.time_text.ends_with('M') {
+        return Ok(None);
+    }
+    let clock = new.time_text.split(['Z', '+', '-']).next().unwrap_or_default();
+    let zone = match time.zone {
+        None => String::new(),
+        Some(0) if !example.ends_with("+00:00") => "Z".into(),
+        Some(zone) => {
+            format!("{}{:02}:{:02}", if zone < 0 { '-' } else { '+' }, zone.abs() / 60, zone.abs() % 60)
+        }
+    };
+    Ok(Some(format!("{date}{}{clock}{zone}", if example.contains(' ') { ' ' } else { 'T' })))
+}
+
+fn parse(text: &str) -> Option<Moment<'_>> {
+    if text.len() > 40 || !text.starts_with(|first: char| first.is_ascii_digit()) {
+        return None;
+    }
+    if let Some(time) = parse_time(text) {
+        return Some(Moment { days: Vec::new(), is_year_first: false, time: Some(time), time_text: text });
+    }
+    let (date, time_text) = text.split_once(['T', ' ']).unwrap_or((text, ""));
+    let time = if time_text.is_empty() { None } else { Some(parse_time(time_text)?) };
+    let parts: Vec<_> = date.split(['-', '/', '.']).collect();
+    let [first, second, third] = parts[..] else { return None };
+    let (a, b, c) = (whole(first)?, whole(second)?, whole(third)?);
+    let is_year_first = first.len() == 4;
+    let mut days = match (is_year_first, third.len()) {
+        (true, 2) if second.len() == 2 => vec![(a, b, c)],
+        (true, _) if date.contains('/') => vec![(a, b, c)],
+        (false, 4) => vec![(c, a, b), (c, b, a)],
+        (false, 2) if date.contains('/') => vec![(c, a, b), (c, b, a)],
+        _ => return None,
+    };
+    days.dedup();
+    days.retain(|(_, month, day)| (1..=12).contains(month) && (1..=31).contains(day));
+    (!days.is_empty()).then_some(Moment { days, is_year_first, time, time_text })
+}
+
+fn parse_time(text: &str) -> Option<Time> {
+    let (clock, suffix) = text.split_at(text.find(['Z', '+', '-', ' ']).unwrap_or(text.len()));
+    let (clock, fraction) = clock.split_once('.').unwrap_or((clock, "0"));
+    let mut parts = clock.split(':').map(|part| whole(part).filter(|&n| part.len() <= 2 && n <= 60));
+    let (hour, minute, second) = (parts.next()??, parts.next()??, parts.next().unwrap_or(Some(0))?);
+    let (hour, zone) = match suffix {
+        "" => (hour, None),
+        " AM" => (hour % 12, None),
+        " PM" => (hour % 12 + 12, None),
+        "Z" => (hour, Some(0)),
+        _ => {
+            let digits = suffix.strip_prefix(['+', '-'])?.replace(':', "");
+            let zone = whole(&format!("{digits:0<4}")).filter(|_| matches!(digits.len(), 2 | 4))? as i32;
+            (hour, Some((zone / 100 * 60 + zone % 100) * if suffix.starts_with('-') { -1 } else { 1 }))
+        }
+    };
+    let seconds = u64::from((hour * 60 + minute) * 60 + second);
+    let nanoseconds = seconds * 1_000_000_000 + u64::from(whole(&format!("{fraction:0<9}"))?);
+    (parts.next().is_none() && hour <= 24 && fraction.len() <= 9).then_some(Time { nanoseconds, zone })
+}
+
+fn whole(digits: &str) -> Option<u32> {
+    digits.parse().ok().filter(|_| !digits.starts_with('+'))
+}
+
+/// Days since a fixed one. Counting years from March puts the leap day last.
+fn day_number((year, month, day): Day) -> i64 {
+    let (year, month) = (i64::from(year) - i64::from(month < 3), i64::from(month + 9) % 12);
+    year * 365 + year / 4 - year / 100 + year / 400 + (153 * month + 2) / 5 + i64::from(day)
+}

@@ -1,0 +1,82 @@
+//! GeoJSON geometries that differ only in how they are written.
+
+use super::{items, number};
+use crate::json::Object;
+
+const MAX_DEPTH: usize = 8;
+
+/// Programs also wrap a geometry in a "multi" of one part, and wind its rings the other way.
+pub(crate) fn is_same(new: &str, old: &str) -> bool {
+    new == old || compare(new, old, 0).unwrap_or_else(|| super::is_same(new, old, false))
+}
+
+fn compare(new: &str, old: &str, depth: usize) -> Option<bool> {
+    let (new, old) = (Object::parse(new.as_bytes()).ok()?, Object::parse(old.as_bytes()).ok()?);
+    if let Some((new, old)) = new.get("geometries").zip(old.get("geometries")).filter(|_| depth < MAX_DEPTH) {
+        return Some(all_pairs(items(new)?, items(old)?, |new, old| {
+            compare(new, old, depth + 1) == Some(true)
+        }));
+    }
+    let ((new_type, new), (old_type, old)) = (parts(&new)?, parts(&old)?);
+    let is_same_ring = |new: &str, old: &str| {
+        is_same_line(new, old)
+            || items(new).zip(items(old)).is_some_and(|(mut new, old)| {
+                new.reverse();
+                all_pairs(new, old, is_same_line)
+            })
+    };
+    let is_same_part = |new: &str, old: &str| match new_type {
+        "Polygon" => items(new).zip(items(old)).is_some_and(|(new, old)| all_pairs(new, old, is_same_ring)),
+        _ => is_same_line(new, old),
+    };
+    Some(new_type == old_type && all_pairs(new, old, is_same_part))
+}
+
+/// The type without its "Multi", and the coordinates of each part.
+fn parts<'a>(geometry: &Object<'a>) -> Option<(&'a str, Vec<&'a str>)> {
+    let (name, coordinates) = (geometry.get("type")?.trim_matches('"'), geometry.get("coordinates")?);
+    Some(match name.strip_prefix("Multi") {
+        Some(single) => (single, items(coordinates)?),
+        None => (name, vec![coordinates]),
+    })
+}
+
+fn all_pairs(new: Vec<&str>, old: Vec<&str>, is_same: impl Fn(&str, &str) -> bool) -> bool {
+    new.len() == old.len() && new.into_iter().zip(old).all(|(new, old)| is_same(new, old))
+}
+
+fn is_same_line(new: &str, old: &str) -> bool {
+    let brackets = |text: &str| text.bytes().filter(|byte| b"[],".contains(byte)).collect::<Vec<_>>();
+    brackets(new) == brackets(old)
+        && numbers(new).zip(numbers(old)).all(|(new, old)| new == old || number::is_same_coordinate(new, old))
+}
+
+const PUNCTUATION: [char; 8] = ['[', ']', ',', '}', ' ', '\n', '\r', '\t'];
+
+fn numbers(text: &str) -> impl Iterator<Item = &str> {
+    text.split(PUNCTUATION).filter(|word| !word.is_empty())
+}
+
+/// `new`, with the stored digits for each coordinate that has not moved, so that a diff shows only those that have.
+pub(crate) fn with_stored_digits(new: &str, old: &str) -> String {
+    let mut stored: Vec<_> = numbers(old).filter_map(|text| Some((number::parse(text)?, text))).collect();
+    stored.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let mut result = String::with_capacity(new.len());
+    for piece in new.split_inclusive(PUNCTUATION) {
+        let text = piece.trim_end_matches(PUNCTUATION);
+        let unmoved = number::parse(text).and_then(|value| {
+            let at = stored.partition_point(|(old, _)| *old < value);
+            let near = [stored.get(at), stored.get(at.wrapping_sub(1))].into_iter().flatten();
+            near.map(|(_, old)| *old).find(|old| number::is_same_coordinate(text, old))
+        });
+        result.extend([unmoved.unwrap_or(text), &piece[text.len()..]]);
+    }
+    result
+}
+
+/// Whether the coordinates could be longitudes and latitudes.
+pub(crate) fn may_be_degrees(geometry: &str) -> bool {
+    let within =
+        |position: &str| numbers(position).take(2).filter_map(number::parse).all(|n| n.abs() <= 360.0);
+    geometry.split('[').all(within)
+}

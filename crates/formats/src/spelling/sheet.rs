@@ -1,0 +1,113 @@
+//! Text that a spreadsheet would run or change, and the apostrophe that stops it.
+
+use super::number;
+
+const MONTHS: [&str; 12] =
+    ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
+/// No spreadsheet's number or date is longer.
+const LONGEST_TYPED: usize = 64;
+
+/// Whether an export puts an apostrophe before `text`. [`unguarded`] gives every text back.
+pub(crate) fn needs_guard(text: &str) -> bool {
+    if text.starts_with('\'') { unguarded(text).len() < text.len() } else { is_at_risk(text) }
+}
+
+/// Drops a guard, even if the number behind it has been edited into one that needs none.
+#[inline]
+pub(crate) fn unguarded(cell: &str) -> &str {
+    let Some(rest) = cell.strip_prefix('\'') else { return cell };
+    let text = rest.trim_start_matches('\'');
+    let is_figures =
+        !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit() || b".-/".contains(&byte));
+    if is_figures || is_at_risk(text) { rest } else { cell }
+}
+
+fn is_at_risk(text: &str) -> bool {
+    text.starts_with(['\t', '\r', '\n'])
+        || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+        || (text.len() <= LONGEST_TYPED && (is_odd_number(text) || is_day_and_month(text)))
+}
+
+fn as_number(text: &str) -> Option<String> {
+    let text = text.trim();
+    text.starts_with(|first: char| first.is_ascii_digit() || "+-.".contains(first)).then_some(())?;
+    let has_thousands = text.split('.').next()?.split(',').skip(1).all(|group| group.len() == 3);
+    let plain = if has_thousands { text.replace(',', "") } else { text.into() };
+    number::parse(&plain).map(|_| plain)
+}
+
+/// A number that would not be saved as it is written.
+pub(crate) fn is_odd_number(text: &str) -> bool {
+    let is_short_and_whole = text.len() <= 11 && text.bytes().all(|byte| byte.is_ascii_digit());
+    if is_short_and_whole {
+        return text.len() > 1 && text.starts_with('0');
+    }
+    // Excel shows a number of twelve digits with an exponent, and saves what it shows.
+    as_number(text)
+        .and_then(|plain| number::parse(&plain))
+        .is_some_and(|n| text.len() > 11 || n.to_string() != text)
+}
+
+/// Excel reads `1-2`, `12-54` and `3/4` as dates.
+fn is_day_and_month(text: &str) -> bool {
+    let Some((first, second)) = text.split_once(['-', '/']) else { return false };
+    let (Ok(a), Ok(b)) = (first.parse::<u16>(), second.parse::<u16>()) else { return false };
+    let (is_month, is_year) = (|n| (1..=12).contains(&n), |n| n >= 1900);
+    (is_month(a) && (b < 100 || is_year(b))) || (is_month(b) && ((1..=31).contains(&a) || is_year(a)))
+}
+
+/// Whether a program that took the text `old` for a number or a truth would write it as `new`.
+pub(crate) fn may_become(old: &str, new: &str) -> bool {
+    if ["true", "false"].iter().any(|word| old.eq_ignore_ascii_case(word)) {
+        return new == old.to_ascii_uppercase();
+    }
+    let Some((old, value)) = as_number(old).zip(number::parse(new)) else { return false };
+    // pandas gives a column of whole numbers a decimal place if one of them is missing.
+    let printed = new.strip_suffix(".0").filter(|_| !old.contains('.')).unwrap_or(new);
+    (printed == value.to_string() || is_scientific(new)) && number::is_same(new, &old)
+}
+
+/// As in `2.67E-15`.
+pub(crate) fn is_scientific(text: &str) -> bool {
+    text.split_once(['e', 'E']).is_some_and(|(mantissa, exponent)| {
+        let whole = mantissa.trim_start_matches('-').split('.').next().unwrap_or_default();
+        whole.len() == 1
+            && exponent.len() >= 3
+            && exponent.starts_with(['+', '-'])
+            && number::parse(text).is_some()
+    })
+}
+
+/// Ids that a spreadsheet would turn into `id`, apart from those with leading zeros.
+pub(crate) fn sources(id: &str) -> Vec<String> {
+    let month = |name: &str| MONTHS.iter().position(|month| *month == name).map(|at| at as u32 + 1);
+    if let Some((first, second)) = id.split_once('-')
+        && let Some((month, other)) =
+            month(first).zip(second.parse::<u32>().ok()).or(month(second).zip(first.parse().ok()))
+    {
+        return ['-', '/']
+            .iter()
+            .flat_map(|by| [format!("{month}{by}{other}"), format!("{other}{by}{month}")])
+            .collect();
+    }
+    let Some(value) = number::parse(id).filter(|_| id.len() <= LONGEST_TYPED) else { return Vec::new() };
+    let mut sources = Vec::new();
+    if number::is_whole(id) {
+        sources.push(format!("+{id}"));
+    } else if id.ends_with(".0") || is_scientific(id) {
+        sources.push(value.to_string());
+    } else {
+        sources.extend([format!("{id}0"), format!("{id}00")]);
+    }
+    // A map and lot such as 267E-17 is a number with an exponent.
+    let scientific = format!("{value:e}");
+    if let Some((mantissa, Ok(exponent))) =
+        scientific.split_once('e').map(|(m, e)| (m.replace('.', ""), e.parse::<i32>()))
+    {
+        let exponent = exponent + 1 - mantissa.len() as i32;
+        let spelt = |zeros: usize| format!("{mantissa}{}E{}", "0".repeat(zeros), exponent - zeros as i32);
+        sources.extend((0..3).filter(|_| exponent != 0).map(spelt));
+    }
+    sources.retain(|source| source != id);
+    sources
+}

@@ -1,0 +1,143 @@
+//! What each row of a file does to its key.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_formats::fit::{Merged, Overlay, Shape, merge};
+use larch_store::Session;
+use larch_tree::KeyRange;
+
+use super::baseline::Baseline;
+use super::respelt_ids;
+use super::rows::{Row, in_parts, keys_of};
+use crate::Result;
+use crate::history::Version;
+
+/// So many records on each side of a key show what its table is like.
+const NEIGHBOURS: usize = 64;
+const NEIGHBOURS_BYTES: usize = 1 << 20;
+
+pub struct Outcome {
+    pub value: Option<Bytes>,
+    pub was_present: bool,
+    pub is_changed: bool,
+    pub is_in_conflict: bool,
+    /// The file edited what other work has changed since its export.
+    pub clashes: bool,
+    /// Such work was kept.
+    pub is_stale: bool,
+    /// A later export showed that work, so the file may be that export with the old value typed back.
+    pub is_doubtful: bool,
+    /// The file's own edit, with the position of the baseline that it was made on.
+    pub own_edit: Option<(usize, Option<Bytes>)>,
+    /// The stored key of which this new one may be a respelling.
+    pub respelt_from: Option<Bytes>,
+}
+
+pub struct Judge<'a> {
+    pub session: &'a Session,
+    pub version: Version,
+    pub overlay: Option<&'a Overlay>,
+    /// The likeliest first.
+    pub origins: &'a [Baseline],
+    pub name: Option<&'a str>,
+    pub is_edition: bool,
+    pub shape: Shape,
+}
+
+impl Judge<'_> {
+    pub fn judge(&mut self, batch: &[Row]) -> Result<Vec<Outcome>> {
+        if let Some(overlay) = self.overlay {
+            for shape in in_parts(batch, |part| self.survey(part, overlay))? {
+                self.shape.join(shape);
+            }
+        }
+        let judge_part = |part: &[Row]| {
+            let values = self.version.contents.get_many_unloaded(self.session, &keys_of(part))?;
+            let current =
+                values.into_iter().map(|value| value.map(|value| value.load(self.session)).transpose());
+            part.iter().zip(current).map(|(row, current)| self.outcome(row, current?)).collect()
+        };
+        Ok(in_parts::<Vec<_>>(batch, judge_part)?.into_iter().flatten().collect())
+    }
+
+    /// Stored values are looked up twice, since a batch of them may not fit in memory.
+    fn survey(&self, rows: &[Row], overlay: &Overlay) -> Result<Shape> {
+        let (mut shape, mut first_edited, contents) = (Shape::default(), None, self.version.contents);
+        for Row { edit, .. } in rows.iter().filter(|row| row.is_in_file) {
+            let stored = contents.get(self.session, &edit.key)?;
+            if stored != edit.value {
+                stored.inspect(|stored| shape.add(stored));
+                first_edited.get_or_insert(&edit.key);
+            }
+        }
+        let Some(key) = first_edited else { return Ok(shape) };
+        let at = || Bound::Excluded(key.clone());
+        let after = contents.range(self.session, KeyRange { start: at(), end: Bound::Unbounded });
+        let before = contents.range(self.session, KeyRange { start: Bound::Unbounded, end: at() });
+        let mut bytes = 0;
+        for entry in before.rev().take(NEIGHBOURS).interleave(after.take(NEIGHBOURS)) {
+            let (_, value) = entry?;
+            shape.add_neighbour(&value, overlay);
+            bytes += value.len();
+            if bytes > NEIGHBOURS_BYTES {
+                break;
+            }
+        }
+        Ok(shape)
+    }
+
+    fn outcome(&self, Row { edit, .. }: &Row, current: Option<Bytes>) -> Result<Outcome> {
+        let (key, by_field) = (&edit.key, self.overlay.is_some());
+        let origin = self.origins.iter().position(|origin| origin.range().contains(key));
+        let base = origin.map_or(Ok(current.clone()), |at| self.origins[at].get(self.session, key))?;
+        let edited = match self.overlay.zip(edit.value.as_ref()) {
+            Some((overlay, row)) => Some(overlay.lay(
+                key,
+                row,
+                base.as_ref().or(current.as_ref()),
+                &self.shape,
+                self.is_edition,
+            )?),
+            None => edit.value.clone(),
+        };
+        let Merged { value, clashes } = merge(base.as_ref(), edited.as_ref(), current.as_ref(), by_field);
+        let is_stale = base != current && value != edited;
+        let mut is_doubtful = false;
+        for rival in
+            origin.filter(|_| is_stale).into_iter().flat_map(|at| self.rivals(&self.origins[at], key))
+        {
+            let shown = rival.get(self.session, key)?;
+            is_doubtful |= shown != base
+                && merge(base.as_ref(), edited.as_ref(), shown.as_ref(), by_field).value != edited;
+        }
+        let is_new = by_field && base.is_none() && current.is_none() && !self.version.contents.is_empty();
+        let conflicts = self.version.conflicts;
+        Ok(Outcome {
+            was_present: current.is_some(),
+            is_changed: value != current,
+            is_in_conflict: !conflicts.is_empty() && conflicts.get_unloaded(self.session, key)?.is_some(),
+            clashes,
+            is_stale,
+            is_doubtful,
+            own_edit: origin.filter(|_| edited != base).map(|at| (at, edited)),
+            respelt_from: if is_new {
+                respelt_ids::source_of(self.session, self.version.contents, key)?
+            } else {
+                None
+            },
+            value,
+        })
+    }
+
+    /// The later baselines that the file could have come from as well. None can if only `origin` has its name.
+    fn rivals(&self, origin: &Baseline, key: &[u8]) -> impl Iterator<Item = &Baseline> {
+        let is_named = |baseline: &Baseline| self.name.is_some() && baseline.name.as_deref() == self.name;
+        self.origins.iter().filter(move |other| {
+            other.number > origin.number
+                && other.range().contains(key)
+                && (is_named(other) || (other.import.is_none() && !is_named(origin)))
+        })
+    }
+}

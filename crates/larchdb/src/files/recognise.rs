@@ -1,0 +1,131 @@
+//! Tells from a file's contents which export it came from, since other programs keep no mark of it.
+
+use std::cmp::Reverse;
+
+use bytes::Bytes;
+use larch_formats::fit::{Agreement, Overlay};
+use larch_store::Session;
+use larch_tree::Tree;
+
+use super::baseline::Baseline;
+use super::rows::{Row, in_parts};
+use crate::Result;
+
+/// So many edits, or fewer, can be somebody typing old values back. More show that the file is an old one.
+pub const MOST_RETYPED: u64 = 10;
+/// A file comes from an export if it has at most so many edited fields for each that is as exported.
+const EDITS_PER_AGREEMENT: u64 = 4;
+/// Each row is compared with this many baselines at most, the newest.
+const MOST_CANDIDATES: usize = 64;
+
+/// How well a file fits one baseline.
+#[derive(Clone, Copy, Default)]
+struct Fit {
+    fields: Agreement,
+    rows: u64,
+    edited_rows: u64,
+    /// How many more edits the file has against this baseline than against the branch.
+    cost: i64,
+}
+
+pub struct Recogniser<'a> {
+    session: &'a Session,
+    contents: Tree,
+    overlay: Option<&'a Overlay>,
+    baselines: Vec<Baseline>,
+    fits: Vec<Fit>,
+}
+
+/// The baselines that a file may have come from, the likeliest first.
+#[derive(Default)]
+pub struct Origins {
+    pub ranked: Vec<Baseline>,
+    /// Most of the file's records differ from the likeliest.
+    pub is_rewritten: bool,
+}
+
+impl<'a> Recogniser<'a> {
+    /// `baselines` are newest first.
+    pub fn new(
+        session: &'a Session,
+        contents: Tree,
+        overlay: Option<&'a Overlay>,
+        baselines: Vec<Baseline>,
+    ) -> Self {
+        Recogniser { session, contents, overlay, fits: vec![Fit::default(); baselines.len()], baselines }
+    }
+
+    pub fn add(&mut self, batch: &[Row]) -> Result<()> {
+        for part in in_parts(batch, |part| self.compare(part))? {
+            for (total, fit) in self.fits.iter_mut().zip(part) {
+                total.fields.same += fit.fields.same;
+                total.fields.edited += fit.fields.edited;
+                total.rows += fit.rows;
+                total.edited_rows += fit.edited_rows;
+                total.cost += fit.cost;
+            }
+        }
+        Ok(())
+    }
+
+    fn compare(&self, rows: &[Row]) -> Result<Vec<Fit>> {
+        let mut fits = vec![Fit::default(); self.baselines.len()];
+        let ranges: Vec<_> = self.baselines.iter().map(Baseline::range).collect();
+        for Row { edit, .. } in rows {
+            let mut covering = (0..ranges.len()).filter(|&at| ranges[at].contains(&edit.key)).peekable();
+            if covering.peek().is_none() {
+                continue;
+            }
+            let against = |value: &Option<Bytes>| match (&edit.value, value, self.overlay) {
+                (Some(row), Some(value), Some(overlay)) => overlay.compare(&edit.key, row, value),
+                (row, value, _) => Agreement { same: (row == value).into(), edited: (row != value).into() },
+            };
+            let current = self.contents.get(self.session, &edit.key)?;
+            let now = against(&current);
+            for at in covering.take(MOST_CANDIDATES) {
+                let (base, fit) = (self.baselines[at].get(self.session, &edit.key)?, &mut fits[at]);
+                let then = if base == current { now } else { against(&base) };
+                fit.cost += then.edited as i64 - now.edited as i64;
+                if edit.value.is_some() && base.is_some() {
+                    // A file of ids alone has nothing else to agree in.
+                    fit.fields.same += then.same.max((then.edited == 0).into());
+                    fit.fields.edited += then.edited;
+                    fit.rows += 1;
+                    fit.edited_rows += u64::from(then.edited > 0);
+                }
+            }
+        }
+        Ok(fits)
+    }
+
+    /// The likeliest origin is the one that explains the file with the fewest edits.
+    pub fn finish(self, name: Option<&str>) -> Origins {
+        let is_named = |baseline: &Baseline| name.is_some() && baseline.name.as_deref() == name;
+        let mut fitting: Vec<_> = self.baselines.iter().zip(&self.fits).collect();
+        fitting.retain(|(baseline, Fit { fields, rows, .. })| {
+            (*rows > 0 && is_named(baseline))
+                || (fields.same > 0 && fields.edited <= EDITS_PER_AGREEMENT * fields.same)
+        });
+        fitting.sort_by_cached_key(|(baseline, fit)| {
+            // A file that has newer values than an export is not that export, whatever it is called.
+            let has_its_name = baseline.import.is_none() && is_named(baseline) && fit.cost <= 0;
+            let cost = fit.cost - if has_its_name { MOST_RETYPED as i64 } else { 0 };
+            let cost = if self.has_moved_on(baseline, name) { i64::MAX } else { cost };
+            (cost, Reverse(baseline.number))
+        });
+        let is_rewritten = fitting.first().is_some_and(|(_, fit)| 2 * fit.edited_rows > fit.rows);
+        Origins { ranked: fitting.into_iter().map(|(baseline, _)| baseline.clone()).collect(), is_rewritten }
+    }
+
+    /// Whether edits of `old` have been imported, and the file is a later state of that work: it has the name that
+    /// was imported, or the export has since been made afresh. An old value in it then takes one of those edits back.
+    fn has_moved_on(&self, old: &Baseline, name: Option<&str>) -> bool {
+        let later = |than: u64| self.baselines.iter().take_while(move |other| other.number > than);
+        let is_made_afresh =
+            |after| later(after).any(|other| other.import.is_none() && other.name == old.name);
+        later(old.number).any(|child| {
+            child.import.as_ref().is_some_and(|import| import.parent == old.shown)
+                && (child.name.as_deref() == name || is_made_afresh(child.number))
+        })
+    }
+}

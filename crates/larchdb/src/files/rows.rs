@@ -1,0 +1,55 @@
+//! An import's rows, in batches that all cores can work on.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_tree::Edit;
+use rayon::prelude::*;
+
+use crate::Result;
+
+const BATCH_ROWS: usize = 4096;
+const BATCH_BYTES: usize = 8 << 20;
+/// Below this, threads cost more than they save.
+const PARALLEL_ROWS: usize = 256;
+/// How many keys a message names.
+pub const EXAMPLES: usize = 10;
+
+/// One key of an import.
+pub struct Row {
+    pub edit: Edit,
+    /// If not, the key is one that the file lacks, in a range that it replaces.
+    pub is_in_file: bool,
+}
+
+pub fn batches(mut rows: impl Iterator<Item = Result<Row>>) -> impl Iterator<Item = Result<Vec<Row>>> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let has_room = |row: &Result<Row>| {
+            bytes += row.as_ref().map_or(BATCH_BYTES, |row| row.edit.value.as_ref().map_or(0, Bytes::len));
+            bytes < BATCH_BYTES
+        };
+        let batch: Result<Vec<_>> = rows.by_ref().take(BATCH_ROWS).take_while_inclusive(has_room).collect();
+        (!batch.as_ref().is_ok_and(Vec::is_empty)).then_some(batch)
+    })
+}
+
+pub fn in_parts<T: Send>(batch: &[Row], work: impl Fn(&[Row]) -> Result<T> + Sync + Send) -> Result<Vec<T>> {
+    if batch.len() <= PARALLEL_ROWS {
+        return Ok(vec![work(batch)?]);
+    }
+    batch.par_chunks(PARALLEL_ROWS / 2).map(work).collect()
+}
+
+pub fn keys_of(rows: &[Row]) -> Vec<Bytes> {
+    rows.iter().map(|row| row.edit.key.clone()).collect()
+}
+
+/// The first few of `count` keys, for a message.
+pub fn some_of(keys: &[Bytes], count: u64) -> String {
+    let named =
+        keys.iter().take(EXAMPLES).map(|key| format!("{:?}", String::from_utf8_lossy(key))).join(", ");
+    match count.saturating_sub(keys.len().min(EXAMPLES) as u64) {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
+}
