@@ -16,6 +16,7 @@ mod value;
 mod violation;
 mod witness;
 
+pub use actions::import_row;
 pub use history::History;
 pub use invent::{Theme, invent};
 pub use search::{Played, play, shrink};

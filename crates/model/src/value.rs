@@ -49,7 +49,7 @@ impl Value {
     }
 
     /// A value as a step spells it. A dot in a record keeps that field of `shown`, as in `.y.`.
-    pub(crate) fn spelled(word: &str, shown: &Value) -> Value {
+    pub fn spelled(word: &str, shown: &Value) -> Value {
         let kept = if let Value::Record(letters) = shown { *letters } else { *b"Axp" };
         match <[u8; FIELDS]>::try_from(word.as_bytes()) {
             Ok(new) => {
@@ -82,7 +82,7 @@ impl Sides {
     }
 
     /// The value that a crew would start an edit from.
-    pub(crate) fn last(&self) -> &Value {
+    pub fn last(&self) -> &Value {
         self.0.last().unwrap_or(&Value::Absent)
     }
 

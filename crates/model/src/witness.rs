@@ -7,7 +7,7 @@ use larchdb::{CommitId, MainlineId, Replica, Snapshot};
 
 use crate::machine::Machine;
 use crate::notebook::{Contents, KEYS, Notebook};
-use crate::oracle::{Commits, Deed, Grain, Intent, Occasion, Oracle, Sight};
+use crate::oracle::{Commits, Grain, Intent, Occasion, Oracle, Sight};
 use crate::violation::Checked;
 use crate::{Fault, Sides};
 
@@ -51,7 +51,7 @@ impl Witness {
             Fault::WrongView.unless(found == expected, detail)
         };
         if (origin.mainline, &origin.commits) == (notebook.origin.mainline, &notebook.origin.commits) {
-            return self.require_idle(&errand, &notebook.sight).and_then(|()| is_as_left());
+            return self.oracle.judge_unsealed(&errand, &notebook.sight).and_then(|()| is_as_left());
         }
 
         let (sight, own) = sight_of(&snapshot, replica.name(), name)?;
@@ -72,7 +72,7 @@ impl Witness {
 
         for (deeds, commit) in [(saves, made.first()), (errand, made.last())] {
             let Some(&commit) = commit else {
-                self.require_idle(&deeds, &notebook.sight)?;
+                self.oracle.judge_unsealed(&deeds, &notebook.sight)?;
                 continue;
             };
             let occasion = Occasion { commit, author: replica.name(), sight: &notebook.sight, grain };
@@ -88,34 +88,15 @@ impl Witness {
         Ok(())
     }
 
-    /// Deeds that made no commit must have had nothing to do.
-    fn require_idle(&self, deeds: &[Deed], sight: &Sight) -> Checked {
-        deeds.iter().try_for_each(|deed| {
-            let is_idle = match deed.intent {
-                Intent::JoinAgain => true,
-                Intent::Revert(commit) | Intent::Undo(commit) => !self.oracle.can_be_reverted(commit, sight),
-                _ => false,
-            };
-            let key = deed.key.escape_ascii();
-            Fault::Lost.unless(is_idle, || format!("what was done to {key} is in no commit"))
-        })
-    }
-
     /// Judges the machine's mainline and branches. Every commit that they hold must have been noted.
     pub fn judge(&mut self, machine: &Machine) -> Checked {
         self.judge_mainline(&mainline_of(machine)?)?;
         for (name, notebook) in &machine.notebooks {
             let mainline = self.mainlines.get(&notebook.origin.mainline);
             for (key, found) in &notebook.sealed {
-                let on_branch = |detail| format!("on {name}, {detail}");
-                if self.oracle.is_touched(key.as_bytes(), &notebook.sight.pending) {
-                    let verdict = self.oracle.judge_branch(&notebook.sight, key.as_bytes(), found);
-                    verdict.map_err(|wrong| Fault::WrongView.with(on_branch(wrong.detail)))?;
-                } else if let Some((_, held)) = mainline {
-                    let detail =
-                        || on_branch(format!("{key}={found}, though its mainline has {}", held[key]));
-                    Fault::WrongView.unless(*found == held[key], detail)?;
-                }
+                let held = mainline.map(|(_, held)| &held[key]);
+                let verdict = self.oracle.judge_branch(&notebook.sight, key.as_bytes(), found, held);
+                verdict.map_err(|wrong| wrong.fault.with(format_args!("on {name}, {}", wrong.detail)))?;
             }
         }
         Ok(())

@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use itertools::Either::{Left, Right};
 use itertools::Itertools;
-use larchdb::{CommitId, Hash, KeyRange, MainlineId, Origin, Replica, Role, Snapshot, State};
+use larch_model::Value;
+use larch_model::oracle::Sight;
+use larchdb::{CommitId, Hash, KeyRange, MainlineId, Origin, Replica, Role, Snapshot};
 
-use crate::model::{BranchModel, Commits, Contents, History, Seen};
+use crate::model::{BranchModel, Change, Commits, Contents, History, Seen};
 use crate::violation::Checked;
 use crate::{Check, trace};
 
@@ -16,6 +19,8 @@ pub struct Known {
     pub mainline: Option<MainlineId>,
     pub commits: Commits,
     pub branches: BTreeMap<String, BranchModel>,
+    /// Whether the disk was restored, and so may seal saves as joins.
+    pub is_copy: bool,
     /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
     pub last_read: BTreeMap<String, (Origin, Hash)>,
 }
@@ -60,27 +65,31 @@ impl Known {
         self.last_read.insert(name.into(), mark);
         let contents = contents_of(&snapshot)?;
         let branch = match branch {
-            Some(branch) if !branch.has_moved(&origin) => return branch.check_saves(contents).map(|()| None),
+            Some(branch) if !branch.has_moved(&origin) => {
+                return branch.check_saves(history, contents).map(|()| None);
+            }
             other => other,
         };
 
         Check::SavesSurvive.require(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
         let log: Vec<_> = snapshot.log()?.try_collect()?;
+        let (merged, pending) =
+            log.iter().partition_map(|it| if it.in_mainline { Left(it.id) } else { Right(it.id) });
         let commits = Rc::new(log.iter().map(|entry| entry.id).collect());
         if let Some(branch) = branch {
-            history.check_covers(&branch.sealed.commits, &commits)?;
+            if !branch.may_shrink {
+                history.check_covers(&branch.sealed.commits, &commits)?;
+            }
             let is_new = |id: &CommitId| !history.commits.contains_key(id);
             let own =
                 log.iter().filter(|it| it.summary.branch == name && it.summary.author == replica.name());
             let mut made = Vec::new();
             for id in own.map(|entry| entry.id).filter(is_new).sorted() {
-                let commit = replica.show(&id.to_string())?;
-                let updates = commit.updates(KeyRange::ALL)?.map_ok(|it| (it.key, (it.old, it.new)));
-                made.push((id, updates.try_collect()?));
+                made.push((id, change_of(replica, id)?));
             }
-            branch.check_sealing(history, replica.name(), made, &commits)?;
+            branch.check_sealing(history, replica.name(), self.is_copy, made)?;
         }
-        Ok(Some(Seen { origin, commits, contents }))
+        Ok(Some(Seen { origin, sight: Sight { merged, pending }, commits, contents }))
     }
 
     fn audit_mainline(&mut self, replica: &Replica, machine: usize, history: &mut History) -> Checked<bool> {
@@ -97,9 +106,9 @@ impl Known {
             let commits: BTreeSet<_> = snapshot.log()?.map_ok(|entry| entry.id).try_collect()?;
             let kind = if snapshot.conflict_count() > 0 { "with conflicts" } else { "without conflicts" };
             trace::note(&format!("work: a mainline is made {kind}"), format_args!("{id:?} {commits:?}"));
-            history.add_mainline(id, Rc::new(commits), &contents_of(&snapshot)?)?;
+            history.add_mainline(id, Rc::new(commits), contents_of(&snapshot)?)?;
         }
-        let commits = history.mainlines[&id].clone();
+        let commits = history.mainlines[&id].commits.clone();
         let dropped = self.commits.difference(&commits).find(|id| !history.written_off.contains(id));
         Check::CommitsStay.require(dropped.is_none(), || format!("its mainline lost {dropped:?}"))?;
         for &id in commits.difference(&self.commits).filter(|_| replica.role() == Role::Depot) {
@@ -124,15 +133,23 @@ pub fn holds(replica: &Replica, id: CommitId) -> bool {
     replica.show(&id.to_string()).is_ok_and(|commit| commit.base().is_some())
 }
 
-fn contents_of(snapshot: &Snapshot) -> Checked<Contents> {
-    let entries = snapshot.range(KeyRange::ALL).map_ok(|(key, value)| (key, State::Settled(Some(value))));
+/// The keys whose values a commit changed.
+fn change_of(replica: &Replica, id: CommitId) -> Checked<Change> {
+    let commit = replica.show(&id.to_string())?;
+    let updates = commit.updates(KeyRange::ALL)?.map_ok(|it| (it.key, ((&it.old).into(), (&it.new).into())));
+    Ok(updates.filter_ok(|(_, (old, new))| old != new).try_collect()?)
+}
+
+pub fn contents_of(snapshot: &Snapshot) -> Checked<Contents> {
+    let entries =
+        snapshot.range(KeyRange::ALL).map_ok(|(key, value)| (key, Value::read(Some(&value)).into()));
     let mut contents: Contents = entries.try_collect()?;
     for conflict in snapshot.conflicts(KeyRange::ALL) {
-        let conflict = conflict?;
-        let state = State::Conflict(conflict.sides);
-        let provisional = contents.insert(conflict.key.clone(), state.clone());
-        Check::LatestWrites.require(provisional.as_ref().and_then(State::value) == state.value(), || {
-            format!("{:?} reads as a value that is not its provisional one", conflict.key)
+        let key = conflict?.key;
+        let state = snapshot.state(&key)?;
+        let provisional = contents.insert(key.clone(), (&state).into());
+        Check::WritesStand.require(provisional == Some(Value::read(state.value()).into()), || {
+            format!("{key:?} reads as a value that is not its provisional one")
         })?;
     }
     Ok(contents)

@@ -1,11 +1,12 @@
 //! What crews do at their machines.
 
 use itertools::Itertools;
-use larchdb::{Bytes, Choice, Edit, Error, KeyRange, Replica, Role, Settings, State};
+use larch_model::Value;
+use larchdb::{Bytes, Choice, CommitId, Edit, Error, KeyRange, Replica, Role, Settings};
 
 use crate::audit::holds;
 use crate::machine::Machine;
-use crate::model::{Doubt, show};
+use crate::model::{Doubt, sides};
 use crate::violation::Problem;
 use crate::world::World;
 use crate::{Check, trace};
@@ -13,6 +14,8 @@ use crate::{Check, trace};
 const LOCAL_BRANCHES: [&str; 2] = ["trial", "survey"];
 /// Few values, so that keys keep returning to earlier ones.
 const VALUES: [&str; 4] = ["a", "b", "c", ""];
+/// A letter for each field of a record, or a dot to leave it.
+const FIELD_EDITS: [&str; 7] = ["A..", "B..", ".x.", ".y.", "..p", "..q", "Axp"];
 /// Too long for a leaf, for a conflict's entry, and for a change that travels with its commit.
 const LARGE_VALUES: [usize; 5] = [2100, 2100, 5000, 5000, 36_000];
 
@@ -23,6 +26,9 @@ pub enum Task {
     Resolve,
     Undo,
     Revert,
+    Pick,
+    Import,
+    SwitchFields,
     Branch,
     DeleteBranch,
     MergeLocal,
@@ -80,20 +86,32 @@ impl World {
         let merge = |source: &str| branch.merge(source).map(|_| source.to_owned());
         let detail = match (task, local) {
             (Task::Save, _) => {
-                let edits = (0..=self.random.below(3)).map(|_| self.some_edit()).collect();
+                let edits = (0..=self.random.below(3)).map(|_| self.some_edit(index, name)).collect();
                 self.save(index, name, edits)?
             }
             (Task::Commit, _) => format!("{:?}", branch.commit("")?),
             (Task::Resolve, _) if branch.snapshot()?.conflict_count() > 0 => {
                 let choice = Choice::Side(self.random.below(2) as usize);
-                self.unpredicted(index, name, || branch.resolve(KeyRange::ALL, &choice))?
+                self.unpredicted(index, name, None, || branch.resolve(KeyRange::ALL, &choice))?
             }
-            (Task::Undo, _) => self.unpredicted(index, name, || branch.undo())?,
-            (Task::Revert, _) => {
+            (Task::Undo, _) => self.undo(index, &branch)?,
+            (Task::Revert | Task::Pick, _) => {
                 let commits = self.machines[index].known.branches[name].sealed.commits.clone();
-                let commits = commits.iter().skip(1).copied().collect_vec();
+                let writes = |id: &CommitId| self.history.oracle.writes_of(*id).next().is_some();
+                let commits = commits.iter().skip(1).copied().filter(writes).collect_vec();
                 let Some(id) = self.choose(commits) else { return Ok(None) };
-                self.unpredicted(index, name, || branch.revert(&id.to_string()))?
+                if task == Task::Pick {
+                    self.pick(index, &branch, id)?
+                } else {
+                    self.revert(index, &branch, id)?
+                }
+            }
+            (Task::Import, _) => {
+                let edit = self.some_edit(index, name);
+                self.import(index, &branch, edit)?
+            }
+            (Task::SwitchFields, _) if replica.role() == Role::Depot && self.plan.switches_fields => {
+                replica.set_merges_fields(self.one_in(2)).map(|()| String::new())?
             }
             (Task::Branch, Some(local)) => replica.create_branch(local, name).map(|_| local.into())?,
             (Task::DeleteBranch, Some(local)) => {
@@ -120,7 +138,7 @@ impl World {
     pub fn place_for(&mut self, task: Task) -> Option<usize> {
         let suits = |machine: &Machine| match task {
             Task::MergeLocal | Task::DeleteBranch => machine.known.branches.len() > 1,
-            Task::Integrate => machine.role == Role::Depot,
+            Task::Integrate | Task::SwitchFields => machine.role == Role::Depot,
             Task::MergeCrew => machine
                 .replica
                 .iter()
@@ -131,15 +149,15 @@ impl World {
         self.any(|machine| machine.is_running() && suits(machine))
     }
 
-    fn some_edit(&mut self) -> Edit {
+    fn some_edit(&mut self, index: usize, name: &str) -> Edit {
         // The keys that crews fight over lie scattered among those of the first import.
         let key = format!("key-{:03}", self.random.below(self.plan.hot_keys) * 37);
         let value = if self.plan.has_large_values && self.one_in(8) {
             let mut bytes = larch_workload::Random::new(self.random.below(2));
             Some((0..self.random.pick(&LARGE_VALUES)).map(|_| bytes.bits() as u8).collect())
         } else if self.plan.merges_fields && !self.one_in(8) {
-            let [x, y] = [(); 2].map(|()| self.random.pick(&[0, 0, 0, 1, 2]));
-            Some(format!(r#"{{"x":{x},"y":{y}}}"#).into())
+            let shown = sides(&self.machines[index].known.branches[name].working, key.as_bytes());
+            Value::spelled(self.random.pick(&FIELD_EDITS), shown.last()).stored()
         } else {
             (!self.one_in(5)).then(|| Bytes::from(self.random.pick(&VALUES)))
         };
@@ -157,38 +175,17 @@ impl World {
         let mut expected = model.working.clone();
         for Edit { key, value } in edits.clone() {
             match value {
-                Some(value) => expected.insert(key, State::Settled(Some(value))),
+                Some(value) => expected.insert(key, Value::read(Some(&value)).into()),
                 None => expected.remove(&key),
             };
         }
-        let one = |edit: &Edit| format!("{}={}", edit.key.escape_ascii(), show(&[edit.value.clone()].into()));
+        let one = |edit: &Edit| format!("{}={}", edit.key.escape_ascii(), Value::read(edit.value.as_ref()));
         let detail = edits.iter().take(3).map(one).join(" ");
         model.doubts.push(Doubt::Leaves(expected.clone()));
         replica.branch(name)?.resolving().save(edits)?;
         model.doubts.pop();
         model.acknowledge(expected);
         Ok(detail)
-    }
-
-    fn unpredicted<T>(
-        &mut self,
-        index: usize,
-        name: &str,
-        save: impl FnOnce() -> larchdb::Result<T>,
-    ) -> larchdb::Result<String> {
-        let saved = save();
-        let machine = &mut self.machines[index];
-        let is_in_doubt = saved.as_ref().is_err_and(|error| machine.excuses(error));
-        if saved.is_ok() || is_in_doubt {
-            machine.known.branches.entry(name.into()).and_modify(|it| it.doubts.push(Doubt::Unpredicted));
-        }
-        if saved.is_ok() {
-            // If the power went just after the save, the doubt lasts until the machine is up again.
-            if self.audit(index) {
-                self.machines[index].known.branches.entry(name.into()).and_modify(|it| drop(it.doubts.pop()));
-            }
-        }
-        saved.map(|_| String::new())
     }
 
     /// Collects, usually with the least retention.
@@ -220,8 +217,8 @@ impl World {
 fn is_fair_refusal(task: Task, error: &Error) -> bool {
     matches!(
         (task, error),
-        (Task::Undo, Error::Invalid(_))
-            | (Task::Revert, Error::NotRetained(_))
+        (Task::Undo | Task::Revert | Task::Pick, Error::Invalid(_))
+            | (Task::Revert | Task::Pick, Error::NotRetained(_))
             | (Task::MergeCrew, Error::MainlineBehind(_) | Error::MissingChange(_))
     )
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use larchdb::{Edit, Role};
 use tokio::time::Instant;
 
+use crate::audit::Known;
 use crate::links::Connection;
 use crate::machine::EPOCH;
 use crate::trace;
@@ -220,7 +221,9 @@ impl World {
         trace::note(&format!("fault: a {role} is restored from a copy"), "");
         self.has_lost_a_depot |= role == Role::Depot;
         self.kill(index);
-        (self.machines[index].disk, self.machines[index].known) = (copy.copy(), known);
+        // An image of the whole disk looks like the original to the replica, and copied files do not.
+        let disk = if self.one_in(2) { copy.copy() } else { copy.raw_copy() };
+        (self.machines[index].disk, self.machines[index].known) = (disk, Known { is_copy: true, ..known });
     }
 
     /// Ends every fault but wrong clocks. Links that are up stay up, with whatever state they are in.

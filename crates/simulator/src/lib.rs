@@ -8,6 +8,7 @@ mod bundles;
 mod crew;
 #[cfg(test)]
 mod deadlines;
+mod errands;
 mod faults;
 mod jobs;
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larch_model::oracle::Grain;
 use larch_workload::Random;
 use larchdb::{Edit, Role};
 use tokio::time::sleep;
@@ -17,12 +18,15 @@ const MOST_DEPOTS: usize = 4;
 const MOST_VANS: usize = 7;
 
 /// How often each is chosen, relative to the others.
-const TASKS: [(Task, usize); 12] = [
+const TASKS: [(Task, usize); 15] = [
     (Task::Save, 16),
     (Task::Commit, 4),
     (Task::Resolve, 3),
     (Task::Undo, 2),
-    (Task::Revert, 1),
+    (Task::Revert, 2),
+    (Task::Pick, 1),
+    (Task::Import, 2),
+    (Task::SwitchFields, 1),
     (Task::Branch, 2),
     (Task::DeleteBranch, 1),
     (Task::MergeLocal, 4),
@@ -64,6 +68,8 @@ pub struct Plan {
     pub hot_keys: u64,
     pub has_large_values: bool,
     pub merges_fields: bool,
+    /// Whether depots go on to switch that off and on.
+    pub switches_fields: bool,
     pub carries_bundles: bool,
     pub slow_jobs_in_sixteen: u64,
     pub actions: u64,
@@ -79,6 +85,7 @@ impl Plan {
             kept.flat_map(|&(item, weight)| std::iter::repeat_n(item, weight)).collect()
         }
         let faults_in_four = 1 + random.below(3);
+        let merges_fields = random.below(4) == 0;
         Plan {
             depots: random.pick(&[1, 2, 2, 3]),
             vans: random.pick(&[2, 2, 2, 3, 3, 4, 5, 6]),
@@ -89,7 +96,8 @@ impl Plan {
             imported_keys: random.pick(&[0, 0, 3, 3, 3, 3, 3, 120]),
             hot_keys: 1 + random.below(5),
             has_large_values: random.below(8) == 0,
-            merges_fields: random.below(5) == 0,
+            merges_fields,
+            switches_fields: merges_fields && random.below(3) == 0,
             carries_bundles: random.below(3) == 0,
             slow_jobs_in_sixteen: random.pick(&[0, 1, 2, 6]),
             actions: 20 + random.below(60),
@@ -134,6 +142,11 @@ pub async fn stage(plan: Plan, random: Random, act: impl AsyncFnOnce(&Shared)) {
 
 impl World {
     fn form(&mut self) {
+        self.history.grain = match (self.plan.merges_fields, self.plan.switches_fields) {
+            (false, _) => Grain::Whole,
+            (true, false) => Grain::Fields,
+            (true, true) => Grain::Either,
+        };
         self.found();
         if let Some(founder) = self.machines[0].replica.as_ref().filter(|_| self.plan.merges_fields) {
             self.judge(0, founder.set_merges_fields(true).map_err(Problem::from));

@@ -13,8 +13,8 @@ pub enum Check {
     CommitsStay,
     /// The same commits make the same mainline.
     OrderIsIrrelevant,
-    /// A key holds the values of its latest writes.
-    LatestWrites,
+    /// A key holds every write that nobody replaced or withdrew, and no other.
+    WritesStand,
     /// A depot keeps every change, and a van keeps its own until depots have it.
     ChangesAreKept,
     /// A sync that succeeds has delivered the replica's commits.
@@ -59,8 +59,20 @@ impl From<larchdb::Error> for Problem {
     }
 }
 
+impl From<larch_model::Violation> for Problem {
+    fn from(verdict: larch_model::Violation) -> Problem {
+        Problem::of(Check::WritesStand, verdict.to_string())
+    }
+}
+
+impl Problem {
+    pub fn of(check: Check, detail: String) -> Problem {
+        Problem::Broken(Violation { check, detail })
+    }
+}
+
 impl Check {
     pub(crate) fn require(self, holds: bool, detail: impl FnOnce() -> String) -> Checked {
-        if holds { Ok(()) } else { Err(Problem::Broken(Violation { check: self, detail: detail() })) }
+        if holds { Ok(()) } else { Err(Problem::of(self, detail())) }
     }
 }

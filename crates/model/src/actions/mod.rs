@@ -8,6 +8,7 @@ mod upkeep;
 mod writing;
 
 pub use scene::Scene;
+pub use writing::import_row;
 
 use crate::Theme;
 use crate::fleet::TWIN;

@@ -23,12 +23,15 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
             let oracle = &scene.fleet.witness.oracle;
             let is_first_in = |id: &_| oracle.writes_of(*id).any(|it| it.key == key && it.shown == before);
             let change = Deed { key: key.into(), intent: Intent::Put, shown: after, written: before.clone() };
-            if let Some(commit) = commit.filter(is_first_in) {
-                let shown = scene.notebook().shows(key).clone();
-                scene.seal_errand(vec![Deed { intent: Intent::Undo(commit), shown, ..change }])?;
-            } else {
-                follow(scene, &undone, &[change])?;
-            }
+            let commit = commit.filter(is_first_in).map(|id| (id, oracle.is_put_back(id, key.as_bytes())));
+            let (intent, written) = match commit {
+                Some((id, Some(false))) => (Intent::Undo(id), before),
+                Some((_, None)) => (Intent::Unknown(None), Sides::from(&undone.state(key)?)),
+                // A withdrawal is final, so what a put-back took is written afresh.
+                Some((_, Some(true))) | None => return follow(scene, &undone, &[change]).map(|_| true),
+            };
+            let shown = scene.notebook().shows(key).clone();
+            scene.seal_errand(vec![Deed { key: key.into(), intent, shown, written }])?;
         }
         Move::Merge { brought, offered } => {
             let sight = sight_of(&undone, "", "")?.0;

@@ -1,12 +1,12 @@
 //! Steps that write values.
 
 use larchdb::files::{ReadOptions, read};
-use larchdb::{Choice, Edit, ErrorKind, KeyRange, Snapshot, State};
+use larchdb::rows::{Row, value_row};
+use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, Snapshot, State};
 
 use super::Scene;
 use super::scene::{known_key, unless_refused};
-use crate::oracle::{Deed, Intent};
-use crate::value::FIELDS;
+use crate::oracle::{Deed, Intent, repeat};
 use crate::violation::Checked;
 use crate::witness::contents_of;
 use crate::{Fault, Sides, Value};
@@ -55,18 +55,19 @@ fn note_save(scene: &mut Scene, key: &'static str, value: Value) -> bool {
 /// Imports a file of one row, which joins a conflict if it meets one.
 pub fn import(scene: &mut Scene) -> Checked<bool> {
     let (key, value) = (scene.key(), scene.value());
-    let row = match value.stored() {
-        Some(stored) => serde_json::json!({ "key": key, "value": String::from_utf8_lossy(&stored) }),
-        None => serde_json::json!({ "key": key, "delete": true }),
-    };
-    let text = row.to_string();
-    let file = read(text.as_bytes(), &ReadOptions::default(), &std::env::temp_dir());
-    let saved = scene.handle()?.import_file(file.map_err(larchdb::Error::from)?, false, || Ok(()))?.saved;
+    let saved = import_row(&scene.handle()?, key.as_bytes(), &value)?;
     let shown = scene.notebook().shows(key).clone();
     if !shown.is_conflict() {
         return Ok(note_save(scene, key, value));
     }
     follow(scene, &saved, &[Deed { key: key.into(), intent: Intent::Put, shown, written: value.into() }])
+}
+
+/// Imports a file of one row.
+pub fn import_row(branch: &Branch, key: &[u8], value: &Value) -> larchdb::Result<Snapshot> {
+    let text = value_row(Row::new().bytes("key", key), value.stored().as_ref()).finish();
+    let file = read(&text[..], &ReadOptions::default(), &std::env::temp_dir())?;
+    Ok(branch.import_file(file, false, || Ok(()))?.saved)
 }
 
 /// Cherry-picks a commit.
@@ -78,38 +79,14 @@ pub fn pick(scene: &mut Scene) -> Checked<bool> {
     follow(scene, &saved, &deeds)
 }
 
-/// Judges a command that repeats `changes` on a branch, and notes what it did. A change that fits the key is
-/// a put. One that clashes, or meets a conflict, adds a side and leaves the others.
+/// Judges a command that repeats `changes` on the branch, and notes what it did.
 pub fn follow(scene: &mut Scene, saved: &Snapshot, changes: &[Deed]) -> Checked<bool> {
     let (before, after) = (scene.notebook().contents(), contents_of(saved)?);
     let by_field = scene.notebook().merges_fields;
     let mut deeds = Vec::new();
     for change in changes {
         let key = known_key(&change.key);
-        let (shown, found) = (&before[key], &after[key]);
-        let detail = || format!("{} to {} took {key} from {shown} to {found}", change.shown, change.written);
-        let is_changed = |field: &usize| change.shown.field(*field) != change.written.field(*field);
-        let fields = if by_field { 0..FIELDS } else { FIELDS..FIELDS + 1 };
-        let has_arrived = |field| change.written.field(field).0.is_subset(&found.field(field).0);
-        Fault::Lost.unless(fields.clone().filter(is_changed).all(has_arrived), detail)?;
-
-        let (intent, written) = if found.0.is_superset(&shown.0) {
-            match Sides(&found.0 - &shown.0) {
-                added if added.0.is_empty() => (Intent::JoinAgain, change.written.clone()),
-                added => (Intent::Join, added),
-            }
-        } else {
-            Fault::SettledUnasked.unless(!shown.is_conflict(), detail)?;
-            let fits = |field| {
-                let ours = shown.field(field);
-                ours == found.field(field) || (is_changed(&field) && ours == change.shown.field(field))
-            };
-            Fault::Lost.unless(fields.clone().all(fits), detail)?;
-            (Intent::Put, found.clone())
-        };
-        if intent != Intent::JoinAgain || shown.is_conflict() {
-            deeds.push(Deed { key: key.into(), intent, shown: shown.clone(), written });
-        }
+        deeds.extend(repeat(change, &before[key], &after[key], by_field)?);
     }
     let notebook = scene.notebook();
     if saved.origin().commits == notebook.origin.commits && deeds.iter().all(|it| it.intent == Intent::Put) {

@@ -105,13 +105,25 @@ impl Entry {
         let is_of = |at: usize, commit| earlier[at].commit == Some(commit);
         let named: Positions = match self.deed.intent {
             Intent::Put => return self.put_back(earlier, gone, on_mainline),
-            Intent::Revert(commit) => (0..earlier.len())
-                .filter(|&at| is_of(at, commit) && !earlier[at].deed.written.0.is_empty())
-                .collect(),
+            Intent::Revert(commit) => {
+                // A put-back is a withdrawal, and those are final.
+                let writes = |takes_back: fn(&Entry) -> &Positions| {
+                    let is_write = |it: &Entry| !it.deed.written.0.is_empty() && takes_back(it).is_empty();
+                    (0..earlier.len()).filter(|&at| is_of(at, commit) && is_write(&earlier[at])).collect()
+                };
+                return Bounds {
+                    may: writes(|it| &it.takes_back.must),
+                    must: writes(|it| &it.takes_back.may),
+                };
+            }
             Intent::Undo(commit) => self
                 .own(earlier)
                 .filter(|&at| is_of(at, commit) || earlier[at].knew.iter().any(|&it| is_of(it, commit)))
                 .collect(),
+            Intent::Unknown(commit) => {
+                let named = (0..earlier.len()).filter(|&at| commit.is_some_and(|it| is_of(at, it)));
+                return Bounds { may: named.chain(self.own(earlier)).collect(), must: Positions::new() };
+            }
             _ => Positions::new(),
         };
         Bounds { may: named.clone(), must: named }
@@ -129,8 +141,8 @@ impl Entry {
         for start in self.own(earlier).rev() {
             let first = &earlier[start];
             let is_plain = |entry: &Entry| entry.deed.intent == Intent::Put;
-            if !is_plain(first) || first.deed.shown != self.deed.written || !first.takes_back.must.is_empty()
-            {
+            let may_be_plain = matches!(first.deed.intent, Intent::Put | Intent::Unknown(_));
+            if !may_be_plain || first.deed.shown != self.deed.written || !first.takes_back.must.is_empty() {
                 continue;
             }
             let run: Positions = self.own(earlier).filter(|&at| at >= start).collect();
@@ -158,13 +170,13 @@ impl Entry {
             Intent::Put => (is_taken_back || grain == Grain::Either, is_taken_back),
             Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, true),
             Intent::Join | Intent::Copied(_) => (true, true),
-            Intent::JoinAgain => (true, false),
+            Intent::JoinAgain | Intent::Unknown(_) => (true, false),
         };
         if !is_written {
             return FieldWrite::default();
         }
         let mut replaces = Bounds::default();
-        if matches!(self.deed.intent, Intent::Put | Intent::Copied(_)) {
+        if matches!(self.deed.intent, Intent::Put | Intent::Copied(_) | Intent::Unknown(_)) {
             replaces = self.replaced(earlier, gone, field, &shown);
         }
         if !is_certain || self.deed.intent != Intent::Put || !self.takes_back.may.is_empty() {

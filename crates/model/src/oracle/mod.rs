@@ -5,6 +5,7 @@
 //! keeps whatever nobody may have replaced, and shows nothing that somebody must have.
 
 mod entry;
+mod repeat;
 mod verdict;
 
 use std::cell::Cell;
@@ -13,8 +14,9 @@ use std::rc::Rc;
 
 use entry::Entry;
 use larchdb::{Bytes, CommitId};
+pub use repeat::repeat;
 
-use crate::{Sides, Violation};
+use crate::{Fault, Sides, Violation};
 
 /// A set of commits.
 pub type Commits = BTreeSet<CommitId>;
@@ -56,6 +58,9 @@ pub enum Intent {
     Undo(CommitId),
     /// This commit's write is to be taken back.
     Revert(CommitId),
+    /// Nobody can tell what the command did, as when a disk failed under it. It may have put or joined the
+    /// value, and may have taken back the crew's pending writes, or this commit's.
+    Unknown(Option<CommitId>),
 }
 
 /// What a crew did to one key between two seals.
@@ -72,13 +77,14 @@ pub struct Deed {
 }
 
 /// Whether the fleet merged by field, as far as a commit's author knew.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Grain {
     /// It did not.
+    #[default]
     Whole,
     /// It did.
     Fields,
-    /// Word of a change came in the command that made the commit.
+    /// Nobody can tell, as word of a change may have come just before the commit was made.
     Either,
 }
 
@@ -120,13 +126,18 @@ impl Oracle {
         entries.map(|entry| &entry.deed).filter(|deed| !deed.written.0.is_empty())
     }
 
-    /// Whether any of the commits did anything to the key.
-    pub fn is_touched(&self, key: &[u8], commits: &Commits) -> bool {
+    fn is_touched(&self, key: &[u8], commits: &Commits) -> bool {
         self.entries
             .get(key)
             .into_iter()
             .flatten()
             .any(|it| it.commit.is_some_and(|id| commits.contains(&id)))
+    }
+
+    /// Whether what the commit wrote to the key is a put-back. `None` if it can be meant either way.
+    pub fn is_put_back(&self, commit: CommitId, key: &[u8]) -> Option<bool> {
+        let taken = &self.entries.get(key)?.iter().find(|entry| entry.commit == Some(commit))?.takes_back;
+        (taken.may == taken.must).then_some(!taken.must.is_empty())
     }
 
     /// Whether the commit has only ordinary writes, of which one at least still stands on this branch.
@@ -136,7 +147,9 @@ impl Oracle {
             let known = entry::among(entries, |id| sight.holds(id));
             let gone = entry::taken_back(entries, &known).may;
             for (at, entry) in entries.iter().enumerate().filter(|(_, it)| it.commit == Some(commit)) {
-                if !entry.takes_back.may.is_empty() || entry.deed.intent == Intent::JoinAgain {
+                if !entry.takes_back.may.is_empty()
+                    || matches!(entry.deed.intent, Intent::JoinAgain | Intent::Unknown(_))
+                {
                     return false;
                 }
                 stands |= !gone.contains(&at);
@@ -150,10 +163,36 @@ impl Oracle {
         self.with_entries(key, |entries| verdict::of_mainline(entries, commits, found))
     }
 
-    /// Judges what a branch shows. Only a depot knows who wrote mainline's values, so the view may be
-    /// provisional. Even then it hides none of the branch's own pending writes.
-    pub fn judge_branch(&self, sight: &Sight, key: &[u8], found: &Sides) -> Result<(), Violation> {
-        self.with_entries(key, |entries| verdict::of_branch(entries, sight, found))
+    /// Judges what a branch shows. Only a depot knows who wrote mainline's values, so the view of a key with
+    /// pending writes may be provisional. Even then it hides none of those.
+    pub fn judge_branch(
+        &self,
+        sight: &Sight,
+        key: &[u8],
+        found: &Sides,
+        on_mainline: Option<&Sides>,
+    ) -> Result<(), Violation> {
+        let verdict = self.with_entries(key, |entries| match on_mainline {
+            _ if self.is_touched(key, &sight.pending) => verdict::of_branch(entries, sight, found),
+            Some(held) => {
+                Fault::WrongView.unless(found == held, || format!("{found}, and mainline has {held}"))
+            }
+            None => Ok(()),
+        });
+        verdict.map_err(|wrong| Fault::WrongView.with(wrong.detail))
+    }
+
+    /// Judges deeds for which no commit was made. They must have had nothing to do.
+    pub fn judge_unsealed(&self, deeds: &[Deed], sight: &Sight) -> Result<(), Violation> {
+        deeds.iter().try_for_each(|deed| {
+            let is_idle = match deed.intent {
+                Intent::JoinAgain => true,
+                Intent::Revert(commit) | Intent::Undo(commit) => !self.can_be_reverted(commit, sight),
+                _ => false,
+            };
+            Fault::Lost
+                .unless(is_idle, || format!("what was done to {} is in no commit", deed.key.escape_ascii()))
+        })
     }
 
     fn with_entries(

@@ -36,8 +36,13 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides) -> Checked {
     claims
         .iter()
         .try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter().filter(is_own)))?;
-    // Only a depot can work out a withdrawal.
-    if case.has_holes || !case.gone.may.is_empty() { Ok(()) } else { allow_only(found, &claims) }
+    // Only a depot can work out a withdrawal, or tell which fields of mainline's value anybody changed.
+    let is_field_edit = |entry: &Entry| {
+        entry.is_by_field && entry.deed.shown.0.iter().chain(&entry.deed.written.0).all(Value::is_record)
+    };
+    let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
+    let is_plain = case.gone.may.is_empty() && (case.fields().start == WHOLE || pending.all(is_field_edit));
+    if is_plain && !case.has_holes { allow_only(found, &claims) } else { Ok(()) }
 }
 
 fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)]) -> Checked {

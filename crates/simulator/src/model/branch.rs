@@ -4,30 +4,34 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
-use larchdb::{Bytes, CommitId, Origin, State};
+use larch_model::Sides;
+use larch_model::oracle::{Deed, Intent, Occasion, Sight};
+use larchdb::{Bytes, CommitId, Origin};
 
-use super::{ABSENT, Commit, Commits, Contents, History, show, values};
-use crate::violation::Checked;
+use super::{Commit, Commits, Contents, History, sides};
+use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
 
 /// A branch as it was read.
 #[derive(Clone)]
 pub struct Seen {
     pub origin: Origin,
+    pub sight: Sight,
+    /// All of those.
     pub commits: Commits,
     pub contents: Contents,
 }
 
-/// A save that reported a failure, and so may or may not take effect.
+/// A command that reported a failure, and so may or may not take effect.
 #[derive(Clone)]
 pub enum Doubt {
     Leaves(Contents),
-    /// The model does not predict an undo, a revert or a resolution. It holds the product to the result.
-    Unpredicted,
+    /// The simulator does not predict what it leaves, as for an undo. It names the commit, if it is a revert.
+    Unpredicted(Option<CommitId>),
 }
 
 /// Each key's state before and after.
-pub type Change = BTreeMap<Bytes, (State, State)>;
+pub type Change = BTreeMap<Bytes, (Sides, Sides)>;
 
 #[derive(Clone)]
 pub struct BranchModel {
@@ -36,31 +40,45 @@ pub struct BranchModel {
     /// That, with the acknowledged saves since.
     pub working: Contents,
     pub doubts: Vec<Doubt>,
+    /// What a revert, a cherry-pick or an import has just committed, in place of saves.
+    pub errand: Vec<Deed>,
     /// Whether the crew has tried to delete it.
     pub may_vanish: bool,
+    /// Whether the crew has tried to undo, which takes a merge's commits off it again.
+    pub may_shrink: bool,
 }
 
 impl BranchModel {
-    pub fn new(seen: Seen) -> BranchModel {
-        BranchModel { working: seen.contents.clone(), sealed: seen, doubts: Vec::new(), may_vanish: false }
+    pub fn new(sealed: Seen) -> BranchModel {
+        let (working, doubts, errand) = (sealed.contents.clone(), Vec::new(), Vec::new());
+        BranchModel { sealed, working, doubts, errand, may_vanish: false, may_shrink: false }
     }
 
     pub fn has_moved(&self, origin: &Origin) -> bool {
         (origin.mainline, &origin.commits) != (self.sealed.origin.mainline, &self.sealed.origin.commits)
     }
 
-    /// Whether `test` holds for the acknowledged saves, or for those and one that is in doubt.
-    fn allows(&self, test: impl Fn(&Contents) -> bool) -> bool {
-        test(&self.working)
-            || self.doubts.iter().any(|doubt| match doubt {
-                Doubt::Leaves(contents) => test(contents),
-                Doubt::Unpredicted => true,
-            })
+    /// The acknowledged saves, and those with each one that is in doubt.
+    fn candidates(&self) -> impl Iterator<Item = &Contents> {
+        let doubted = self.doubts.iter().filter_map(|doubt| match doubt {
+            Doubt::Leaves(contents) => Some(contents),
+            Doubt::Unpredicted(_) => None,
+        });
+        [&self.working].into_iter().chain(doubted)
+    }
+
+    fn unpredicted(&self) -> impl Iterator<Item = Option<CommitId>> {
+        self.doubts.iter().filter_map(|doubt| match doubt {
+            Doubt::Leaves(_) => None,
+            Doubt::Unpredicted(reverted) => Some(*reverted),
+        })
     }
 
     /// A branch that has taken no commits holds just its saves.
-    pub fn check_saves(&mut self, found: Contents) -> Checked {
-        Check::SavesSurvive.require(self.allows(|contents| *contents == found), || {
+    pub fn check_saves(&mut self, history: &History, found: Contents) -> Checked {
+        history.oracle.judge_unsealed(&std::mem::take(&mut self.errand), &self.sealed.sight)?;
+        let is_allowed = self.unpredicted().next().is_some() || self.candidates().contains(&found);
+        Check::SavesSurvive.require(is_allowed, || {
             format!("it differs from its saves: {}", describe(&difference(&self.working, &found)))
         })?;
         self.acknowledge(found);
@@ -79,56 +97,102 @@ impl BranchModel {
         &self,
         history: &mut History,
         author: &str,
+        is_copy: bool,
         made: Vec<(CommitId, Change)>,
-        now: &Commits,
     ) -> Checked {
-        let sealed: Change = made.iter().flat_map(|(_, change)| change.clone()).collect();
-        // A copy's saves may have been committed already by the disk that it was copied from.
-        let twins = now.difference(&self.sealed.commits).filter_map(|id| history.commits.get(id));
-        let twins = twins.filter(|it| it.author == author && it.saw == self.sealed.commits).collect_vec();
-        let is_sealed = |contents: &Contents| {
-            let saves = difference(&self.sealed.contents, contents);
-            let in_twin = |key, new| {
-                twins.iter().any(|twin| twin.writes.get(key).is_some_and(|[_, it]| *it == values(new)))
-            };
-            sealed.iter().all(|(key, update)| saves.get(key) == Some(update))
-                && saves.iter().all(|(key, (_, new))| sealed.contains_key(key) || in_twin(key, new))
-        };
-        Check::SavesSurvive.require(self.allows(is_sealed), || {
-            let saves = difference(&self.sealed.contents, &self.working);
-            format!("it saved {} but sealed {}", describe(&saves), describe(&sealed))
-        })?;
-
-        let (base, mut saw) = (self.sealed.origin.mainline, self.sealed.commits.clone());
-        for (id, change) in made {
+        let (mut sight, mut saw) = (self.sealed.sight.clone(), self.sealed.commits.clone());
+        let mut shown = self.sealed.contents.clone();
+        if made.is_empty() && self.unpredicted().next().is_none() {
+            self.deeds_of_saves(&Change::new(), is_copy)?;
+            history.oracle.judge_unsealed(&self.errand, &sight)?;
+        }
+        for (number, (id, change)) in made.into_iter().enumerate() {
             trace::note("work: a commit is made", format_args!("{id:?} {}", describe(&change)));
-            let inherited = saw.iter().flat_map(|id| history.commits[id].outranks.iter().chain([id]));
-            let mut outranks: BTreeSet<_> = inherited.copied().collect();
-            // Only a write-off changes nothing. Later commits outrank what it names, should that turn up.
-            for lost in history.writing_off.get(author).into_iter().flatten().filter(|_| change.is_empty()) {
-                outranks.extend(history.commits[lost].outranks.iter().chain([lost]));
+            let deeds = match number {
+                0 if !self.errand.is_empty() => self.errand.clone(),
+                _ if self.unpredicted().next().is_some() => {
+                    self.unknown_deeds(history, &sight, &shown, &change)
+                }
+                0 => self.deeds_of_saves(&change, is_copy)?,
+                _ => Check::SavesSurvive
+                    .require(change.is_empty(), || describe(&change))
+                    .map(|()| Vec::new())?,
+            };
+            let occasion = Occasion { commit: id, author, sight: &sight, grain: history.grain };
+            let mainline = history.mainlines.get(&self.sealed.origin.mainline);
+            for deed in deeds {
+                let held = mainline.map(|it| sides(&it.contents, &deed.key));
+                history.oracle.record(occasion, deed, held);
             }
-            let writes =
-                change.into_iter().map(|(key, (old, new))| (key, [&old, &new].map(values))).collect();
-            let commit = Commit { author: author.into(), base, saw: saw.clone(), outranks, writes };
-            history.commits.insert(id, commit);
+
+            let inherited = saw.iter().flat_map(|id| history.commits[id].follows.iter().chain([id]));
+            let mut follows: BTreeSet<_> = inherited.copied().collect();
+            // A write-off changes nothing. Later commits follow what it names, should that turn up.
+            for lost in history.writing_off.get(author).into_iter().flatten().filter(|_| change.is_empty()) {
+                follows.extend(history.commits[lost].follows.iter().chain([lost]));
+            }
+            history.commits.insert(id, Commit { author: author.into(), saw: saw.clone(), follows });
             Rc::make_mut(&mut saw).insert(id);
+            sight.pending.insert(id);
+            shown.extend(change.into_iter().map(|(key, (_, new))| (key, new)));
         }
         Ok(())
+    }
+
+    /// The saves that a commit seals. It has all of them and no more, though a copy's may be joins.
+    fn deeds_of_saves(&self, sealed: &Change, is_copy: bool) -> Checked<Vec<Deed>> {
+        let explain = |contents: &Contents| {
+            let saves = difference(&self.sealed.contents, contents);
+            sealed.keys().all(|key| saves.contains_key(key)).then_some(())?;
+            let deed = |(key, (shown, written)): (Bytes, (Sides, Sides))| {
+                let (old, new) = sealed.get(&key).map_or((&shown, &shown), |(old, new)| (old, new));
+                let is_join = is_copy && new.0 == &shown.0 | &written.0;
+                let intent = if *new == written { Intent::Put } else { is_join.then_some(Intent::Join)? };
+                (*old == shown).then_some(())?;
+                Some(Deed { key, intent, shown, written })
+            };
+            saves.into_iter().map(deed).collect()
+        };
+        self.candidates().find_map(explain).ok_or_else(|| {
+            let saves = difference(&self.sealed.contents, &self.working);
+            Problem::of(
+                Check::SavesSurvive,
+                format!("it saved {} but sealed {}", describe(&saves), describe(sealed)),
+            )
+        })
+    }
+
+    /// A commit of an unpredicted command. It may also take back writes to keys that it leaves as they are.
+    fn unknown_deeds(
+        &self,
+        history: &History,
+        sight: &Sight,
+        shown: &Contents,
+        change: &Change,
+    ) -> Vec<Deed> {
+        let mut deeds = Vec::new();
+        for reverted in self.unpredicted().unique() {
+            let targets = sight.pending.iter().copied().chain(reverted);
+            let keys = targets.flat_map(|id| history.oracle.writes_of(id)).map(|deed| &deed.key);
+            for key in BTreeSet::from_iter(keys.chain(change.keys())) {
+                let shown = sides(shown, key).clone();
+                let written = change.get(key).map_or(&shown, |(_, new)| new).clone();
+                deeds.push(Deed { key: key.clone(), intent: Intent::Unknown(reverted), shown, written });
+            }
+        }
+        deeds
     }
 }
 
 fn difference(old: &Contents, new: &Contents) -> Change {
     let states = |key: &Bytes| {
-        let [old, new] = [old, new].map(|contents| contents.get(key).unwrap_or(ABSENT));
+        let [old, new] = [old, new].map(|contents| sides(contents, key));
         (old != new).then(|| (key.clone(), (old.clone(), new.clone())))
     };
     old.keys().merge(new.keys()).dedup().filter_map(states).collect()
 }
 
 fn describe(change: &Change) -> String {
-    let one = |(key, (old, new)): (&Bytes, &(State, State))| {
-        format!("{} {}→{}", key.escape_ascii(), show(&values(old)), show(&values(new)))
-    };
+    let one = |(key, (old, new)): (&Bytes, &(Sides, Sides))| format!("{} {old}→{new}", key.escape_ascii());
     format!("{{{}}}", change.iter().take(6).map(one).join(", "))
 }

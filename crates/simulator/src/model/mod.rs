@@ -1,45 +1,47 @@
 //! What the fleet ought to hold, worked out from the crews' saves and from what each crew had seen.
 //!
-//! It shares no logic with the product: a commit is its writes and the plain set of commits that were on
-//! its branch, and a key's values are found by comparing every pair of writes.
+//! This module follows commits and mainlines through the fleet. What a key may hold is for the oracle of
+//! `larch-model` to say, which shares no logic with the product.
 
 mod branch;
-mod latest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::LazyLock;
 
-pub use branch::{BranchModel, Doubt, Seen};
+pub use branch::{BranchModel, Change, Doubt, Seen};
 use itertools::Itertools;
-use larchdb::{Bytes, CommitId, Hash, MainlineId, State};
+use larch_model::oracle::{Grain, Oracle};
+use larch_model::{Sides, Value};
+use larchdb::{Bytes, CommitId, MainlineId};
 
 use crate::Check;
 use crate::violation::Checked;
 
-/// More than one is a conflict, and `None` is absence.
-pub type Values = BTreeSet<Option<Bytes>>;
-/// The state of every key that is not simply absent.
-pub type Contents = BTreeMap<Bytes, State>;
+/// What a version holds for every key that is not simply absent.
+pub type Contents = BTreeMap<Bytes, Sides>;
 pub type Commits = Rc<BTreeSet<CommitId>>;
-
-pub const ABSENT: &State = &State::Settled(None);
 
 pub struct Commit {
     pub author: String,
-    /// The mainline that its branch rested on.
-    pub base: MainlineId,
     pub saw: Commits,
     /// Those, what they saw, and what they wrote off.
-    pub outranks: BTreeSet<CommitId>,
-    /// Each key's values before and after.
-    pub writes: BTreeMap<Bytes, [Values; 2]>,
+    pub follows: BTreeSet<CommitId>,
+}
+
+pub struct Mainline {
+    pub commits: Commits,
+    contents: Contents,
 }
 
 /// Everything that has happened anywhere in the fleet, on lost disks too.
 #[derive(Default)]
 pub struct History {
+    pub oracle: Oracle,
+    /// How commits merge.
+    pub grain: Grain,
     pub commits: BTreeMap<CommitId, Commit>,
-    pub mainlines: BTreeMap<MainlineId, Commits>,
+    pub mainlines: BTreeMap<MainlineId, Mainline>,
     names: BTreeMap<Commits, MainlineId>,
     /// The depots whose mainlines have held each commit.
     pub merged_at: BTreeMap<CommitId, BTreeSet<usize>>,
@@ -50,20 +52,36 @@ pub struct History {
 
 impl History {
     /// Checks a mainline that no replica has had before.
-    pub fn add_mainline(&mut self, id: MainlineId, commits: Commits, contents: &Contents) -> Checked {
+    pub fn add_mainline(&mut self, id: MainlineId, commits: Commits, contents: Contents) -> Checked {
         self.check_closed(&commits)?;
+        for key in self.keys(&contents) {
+            self.oracle.judge_mainline(&commits, key, sides(&contents, key))?;
+        }
         let name = *self.names.entry(commits.clone()).or_insert(id);
-        self.check_latest_writes(&commits, contents)?;
         Check::OrderIsIrrelevant
             .require(name == id, || format!("{commits:?} made both {name:?} and {id:?}"))?;
-        self.mainlines.insert(id, commits);
+        self.mainlines.insert(id, Mainline { commits, contents });
         Ok(())
+    }
+
+    pub fn check_view(&self, seen: &Seen) -> Checked {
+        self.check_closed(&seen.commits)?;
+        for key in self.keys(&seen.contents) {
+            let held = self.mainlines.get(&seen.origin.mainline).map(|it| sides(&it.contents, key));
+            self.oracle.judge_branch(&seen.sight, key, sides(&seen.contents, key), held)?;
+        }
+        Ok(())
+    }
+
+    /// Every key that was ever written, or is there though it never was.
+    fn keys<'a>(&'a self, contents: &'a Contents) -> impl Iterator<Item = &'a Bytes> {
+        self.oracle.keys().merge(contents.keys()).dedup()
     }
 
     /// Only a commit that is written off may go, and with it those that it alone names.
     pub fn check_covers(&self, before: &Commits, after: &Commits) -> Checked {
         let is_lost =
-            |id| self.written_off.iter().any(|it| it == id || self.commits[it].outranks.contains(id));
+            |id| self.written_off.iter().any(|it| it == id || self.commits[it].follows.contains(id));
         let dropped = before.difference(after).filter(|id| !is_lost(*id)).collect_vec();
         Check::CommitsStay.require(dropped.is_empty(), || format!("{dropped:?} went missing"))
     }
@@ -77,20 +95,7 @@ impl History {
     }
 }
 
-pub fn values(state: &State) -> Values {
-    match state {
-        State::Settled(value) => Values::from([value.clone()]),
-        State::Conflict(sides) => sides.iter().map(|side| side.value.clone()).collect(),
-    }
-}
-
-pub fn show(values: &Values) -> String {
-    let one = |value: &Option<Bytes>| match value {
-        None => "absent".into(),
-        Some(value) if value.len() > 16 => {
-            format!("{} bytes {:.6}", value.len(), Hash::of(value).to_string())
-        }
-        Some(value) => format!("\"{}\"", value.escape_ascii()),
-    };
-    format!("[{}]", values.iter().map(one).join(", "))
+pub fn sides<'a>(contents: &'a Contents, key: &[u8]) -> &'a Sides {
+    static ABSENT: LazyLock<Sides> = LazyLock::new(|| Value::Absent.into());
+    contents.get(key).unwrap_or(&ABSENT)
 }

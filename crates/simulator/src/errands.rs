@@ -1,0 +1,111 @@
+//! Commands whose result is more than a save: undo, revert, cherry-pick, and rows that may join a conflict.
+
+use larch_model::oracle::{Deed, Intent, repeat};
+use larch_model::{Sides, Value, import_row};
+use larchdb::{Branch, CommitId, Edit, Result, Snapshot};
+
+use crate::audit::contents_of;
+use crate::model::{BranchModel, Contents, Doubt, sides};
+use crate::violation::Checked;
+use crate::world::World;
+
+impl World {
+    pub fn undo(&mut self, index: usize, branch: &Branch) -> Result<String> {
+        let is_sealed = !branch.snapshot()?.origin().has_saves;
+        self.with_branch(index, branch.name(), |model| model.may_shrink = true);
+        self.unpredicted(index, branch.name(), None, || {
+            branch.undo()?;
+            if is_sealed { branch.commit("").map(drop) } else { Ok(()) }
+        })
+    }
+
+    pub fn revert(&mut self, index: usize, branch: &Branch, commit: CommitId) -> Result<String> {
+        let writes = Vec::from_iter(self.history.oracle.writes_of(commit).cloned());
+        let withdraw = |before: &Contents, _: &Contents| {
+            let deed = |Deed { key, .. }| {
+                let shown = sides(before, &key).clone();
+                Deed { key, intent: Intent::Revert(commit), shown, written: Sides::default() }
+            };
+            Ok(writes.into_iter().map(deed).collect())
+        };
+        self.errand(index, branch, Some(commit), || branch.revert(&commit.to_string()), withdraw)
+    }
+
+    pub fn pick(&mut self, index: usize, branch: &Branch, commit: CommitId) -> Result<String> {
+        let changes = Vec::from_iter(self.history.oracle.writes_of(commit).cloned());
+        let pick = || branch.cherry_pick(&commit.to_string());
+        if changes.iter().any(|it| matches!(it.intent, Intent::Unknown(_))) {
+            return self.unpredicted(index, branch.name(), None, || pick().and_then(|_| branch.commit("")));
+        }
+        let by_field = self.plan.merges_fields;
+        self.errand(index, branch, None, pick, |before, after| repeat_all(&changes, before, after, by_field))
+    }
+
+    pub fn import(&mut self, index: usize, branch: &Branch, Edit { key, value }: Edit) -> Result<String> {
+        let value = Value::read(value.as_ref());
+        let deeds = |before: &Contents, after: &Contents| {
+            let (shown, written) = (sides(before, &key).clone(), value.clone().into());
+            repeat_all(
+                &[Deed { key: key.clone(), intent: Intent::Put, shown, written }],
+                before,
+                after,
+                false,
+            )
+        };
+        self.errand(index, branch, None, || import_row(branch, &key, &value), deeds)
+    }
+
+    /// Gives the command a commit of its own, so that its deeds are apart from any saves.
+    fn errand(
+        &mut self,
+        index: usize,
+        branch: &Branch,
+        reverted: Option<CommitId>,
+        run: impl FnOnce() -> Result<Snapshot>,
+        deeds: impl FnOnce(&Contents, &Contents) -> Checked<Vec<Deed>>,
+    ) -> Result<String> {
+        branch.commit("")?;
+        let run = || run().and_then(|saved| branch.commit("").map(|_| saved));
+        let is_read = self.audit(index);
+        let model = self.machines[index].known.branches.get(branch.name());
+        let before = model.filter(|it| is_read && it.doubts.is_empty()).map(|it| it.working.clone());
+        // A disk that may fail could leave the command half known.
+        let Some(before) = before.filter(|_| !self.machines[index].is_ailing) else {
+            return self.unpredicted(index, branch.name(), reverted, run);
+        };
+        let deeds = contents_of(&run()?).and_then(|after| deeds(&before, &after));
+        let deeds = self.judge(index, deeds).unwrap_or_default();
+        let detail = format!("{:?}", Vec::from_iter(deeds.iter().map(|deed| (&deed.key, &deed.intent))));
+        self.with_branch(index, branch.name(), |model| model.errand = deeds);
+        Ok(detail)
+    }
+
+    /// Runs a command whose result is taken as the crew's intent.
+    pub fn unpredicted<T>(
+        &mut self,
+        index: usize,
+        name: &str,
+        reverted: Option<CommitId>,
+        save: impl FnOnce() -> Result<T>,
+    ) -> Result<String> {
+        let saved = save();
+        if saved.as_ref().map_or_else(|error| self.machines[index].excuses(error), |_| true) {
+            self.with_branch(index, name, |model| model.doubts.push(Doubt::Unpredicted(reverted)));
+        }
+        // If the power went just after the save, the doubt lasts until the machine is up again.
+        if saved.is_ok() && self.audit(index) {
+            self.with_branch(index, name, |model| drop(model.doubts.pop()));
+        }
+        saved.map(|_| String::new())
+    }
+
+    fn with_branch(&mut self, index: usize, name: &str, change: impl FnOnce(&mut BranchModel)) {
+        self.machines[index].known.branches.get_mut(name).map(change);
+    }
+}
+
+fn repeat_all(changes: &[Deed], before: &Contents, after: &Contents, by_field: bool) -> Checked<Vec<Deed>> {
+    let deed =
+        |change: &Deed| repeat(change, sides(before, &change.key), sides(after, &change.key), by_field);
+    Ok(changes.iter().filter_map(|change| deed(change).transpose()).collect::<Result<_, _>>()?)
+}
