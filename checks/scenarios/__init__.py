@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from checks.harness.stage import Stage
 from checks.scenarios import (
+    crews,
     cuts,
     failover,
     fleet,
@@ -27,6 +28,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "power": power.run,
     "rot": rot.run,
     "merges": merges.run,
+    "crews": crews.run,
     "restores": restores.run,
     "manual": manual.run,
 }
