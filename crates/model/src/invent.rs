@@ -68,6 +68,9 @@ pub fn invent(seed: u64, themes: &[Theme]) -> History {
         (false, false) => Start::Letters,
     };
     let mut cast = Cast::new(random, start, has(Theme::Branches));
+    if has(Theme::WriteOffs) && cast.depots.len() == 1 {
+        cast.depots.push(DEPOTS[1].into());
+    }
     let actions =
         ACTIONS.iter().filter(|it| it.themes.is_empty() || it.themes.iter().any(|theme| has(*theme)));
     let actions = actions.flat_map(|action| std::iter::repeat_n(action, action.weight)).collect_vec();
