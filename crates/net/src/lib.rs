@@ -5,6 +5,7 @@
 //! so that channel 0 and small messages overtake bulk.
 
 mod caller;
+mod dial;
 mod error;
 mod frame;
 mod link;
@@ -16,9 +17,10 @@ mod tls;
 mod work;
 
 pub use caller::{Caller, Incoming, Reply, Traffic};
+pub use dial::dial;
 pub use error::{Error, Result};
 pub use link::Link;
-pub use tcp::{Listener, dial};
+pub use tcp::Listener;
 pub use work::{simulate_work, work};
 
 /// The largest message.

@@ -1,4 +1,4 @@
-//! Dialling and listening.
+//! Listening, and the settings of every socket.
 
 use std::io;
 use std::net::SocketAddr;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larch_trust::SecretKey;
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -16,37 +16,11 @@ use tokio_util::io::InspectWriter;
 use crate::{Error, Link, Result};
 
 /// Covers a few lost packets at a round trip of 600 ms.
-const DEADLINE: Duration = Duration::from_secs(20);
-const FRESH_ATTEMPT_EVERY: Duration = Duration::from_secs(2);
+pub const DEADLINE: Duration = Duration::from_secs(20);
 const MAX_HANDSHAKES: usize = 512;
 /// Room for a whole fleet that dials in the same instant.
 const BACKLOG: i32 = 4096;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
-
-/// Connects to `address`, a host and a port.
-pub async fn dial(address: &str, key: &SecretKey) -> Result<Link> {
-    let unreachable = |cause| Error::Unreachable { address: address.into(), cause };
-    let link = timeout(DEADLINE, async {
-        let stream = connect(address).await.and_then(tuned).map_err(unreachable)?;
-        Link::connect(stream, key).await
-    });
-    link.await.map_err(|_| unreachable(io::ErrorKind::TimedOut.into()))?
-}
-
-/// The kernel doubles its wait after each lost SYN, so it would notice up to 8 s late that a path is back.
-/// Fresh attempts therefore run beside the first, which alone is given time for a very long round trip.
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let addresses = Vec::from_iter(lookup_host(address).await?);
-    let afresh = async {
-        sleep(FRESH_ATTEMPT_EVERY).await;
-        loop {
-            if let Ok(connected) = timeout(FRESH_ATTEMPT_EVERY, TcpStream::connect(&addresses[..])).await {
-                return connected;
-            }
-        }
-    };
-    tokio::select! { biased; first = TcpStream::connect(&addresses[..]) => first, later = afresh => later }
-}
 
 /// Accepts links until it is dropped.
 pub struct Listener {
@@ -134,7 +108,7 @@ async fn greet(
     }
 }
 
-fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
+pub fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     // The kernel would take seconds of bulk on a thin link, and nothing could overtake it there.
     #[cfg(target_os = "linux")]
