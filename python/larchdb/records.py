@@ -8,11 +8,23 @@ Data: TypeAlias = str | bytes | bytearray | memoryview
 Role: TypeAlias = Literal["van", "depot"]
 
 
-class Side(NamedTuple):
-    """One of the values in a conflict, or None for a deletion, and the replicas known to have written it."""
-
+class _Side(NamedTuple):
     value: bytes | None
     authors: tuple[str, ...]
+
+
+class Side(_Side):
+    """One of the values in a conflict, or None for a deletion, and the replicas known to have written it."""
+
+    commits: tuple[str, ...] = ()
+    """The commits known to have written it, oldest first."""
+
+
+class Sides(tuple[Side, ...]):
+    """The sides of a conflict."""
+
+    base: bytes | None = None
+    """The value from which they parted. None if the key was absent, or if Larch 0.1 made the conflict."""
 
 
 class Conflicted(bytes):
@@ -35,7 +47,7 @@ class Conflict(NamedTuple):
     """A key whose latest writes disagree. Sides ascend by value, a deletion first. Reads give the last."""
 
     key: bytes
-    sides: tuple[Side, ...]
+    sides: Sides
 
 
 class Change(NamedTuple):

@@ -4,6 +4,7 @@
 mod story;
 mod support;
 
+use larchdb::State;
 use story::Story;
 
 #[test]
@@ -51,4 +52,41 @@ fn a_cherry_pick_settles_no_conflict() {
 #[test]
 fn a_join_keeps_no_side_that_another_crew_has_replaced() {
     Story::whole("v1 put D as old; v1 put E; v1 sync; v1 pick old; v1 shows D|E; d put F").ends_as("D|F");
+}
+
+#[test]
+fn a_conflict_has_its_base_and_its_sides_name_their_commits() {
+    let mut story = Story::whole("v1 put B; v1 sync; v1 put C as one; v2 put D; v2 put E as two");
+    let State::Conflict(sides) = story.ends_as("C|E") else { panic!("no conflict") };
+    assert_eq!(sides.base(), Some(&Some("A".into())));
+    for (side, (author, commit)) in sides.iter().zip([("v1", "one"), ("v2", "two")]) {
+        assert_eq!(
+            (&side.authors, &side.commits),
+            (&vec![author.into()], &vec![story.commits[commit].clone()])
+        );
+    }
+
+    // The name is enough to take a side back.
+    story.commits.insert("side".into(), sides[1].commits[0].clone());
+    story.then("d revert side").ends_as("C|D");
+}
+
+#[test]
+fn a_base_can_be_a_side_too_or_absent_or_long() {
+    let base = |start: &str, steps: &str, sides: &str| match Story::tell(false, start, steps).ends_as(sides) {
+        State::Conflict(sides) => (sides.base().cloned(), sides.iter().all(|side| side.commits.len() == 1)),
+        settled => panic!("{settled:?}"),
+    };
+    let long = "L".repeat(5000);
+    assert_eq!(base("-", "v1 put B; v2 put C", "B|C"), (Some(None), true));
+    assert_eq!(base(&long, "v1 put B; v2 put C", "B|C"), (Some(Some(long.clone().into())), true));
+    let picked = format!("d put B as old; d put {long}; d pick old");
+    assert_eq!(base("A", &picked, &format!("B|{long}")), (Some(Some(long.into())), true));
+}
+
+#[test]
+fn a_join_does_not_fold_into_the_save_before_it() {
+    let mut story = Story::whole("v1 put B as first; v1 sync");
+    support::home(&story.replica("v1")).put("k", "C").unwrap();
+    story.then("v1 pick first; v1 shows B|C; d put D").ends_as("B|C|D");
 }

@@ -88,3 +88,10 @@ fn a_change_of_order_alone_is_kept() {
     let turned = r#"{"use":"x","owner":"B"}"#;
     Story::by_field(&format!("v1 put Bx; v1 put {turned}")).ends_as(turned);
 }
+
+#[test]
+fn a_withdrawn_creation_does_not_come_back_from_under_whole_writes() {
+    let mut story = Story::tell(false, "-", "d put Ax as made; d put Ay; d put Az; v1 get");
+    story.fleet.depot.set_merges_fields(true).unwrap();
+    story.then("v1 get; d revert made; v1 put Aw").ends_as("Aw");
+}

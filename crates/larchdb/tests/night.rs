@@ -16,17 +16,17 @@ fn edits_reach_every_van_and_collisions_are_reported_everywhere() {
         assert!(fleet.sync(van).is_same_mainline);
     }
 
-    let side =
-        |value: &'static str, author: &str| Side { value: Some(value.into()), authors: vec![author.into()] };
+    let side = |value: &'static str, author: &str| (Some(value.into()), vec![author.to_owned()]);
     for snapshot in [main_of(&fleet.depot), main_of(&one), main_of(&two), home(&one).snapshot().unwrap()] {
         assert_eq!(snapshot.root(), main_of(&fleet.depot).root());
         assert_eq!(
             [1, 2, 9].map(|n| text(&snapshot, &key(n))),
             [Some("one".into()), Some("two".into()), None]
         );
+        let State::Conflict(sides) = snapshot.state(key(5)).unwrap() else { panic!("no conflict") };
         assert_eq!(
-            snapshot.state(key(5)).unwrap(),
-            State::Conflict(vec![side("from one", "van-1"), side("from two", "van-2")])
+            Vec::from_iter(sides.into_iter().map(|Side { value, authors, .. }| (value, authors))),
+            [side("from one", "van-1"), side("from two", "van-2")]
         );
     }
 

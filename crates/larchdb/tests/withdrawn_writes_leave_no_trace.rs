@@ -77,7 +77,9 @@ fn a_commit_that_was_only_cherry_picked_is_reverted_by_value() {
     let draft = story.replica("d").create_branch("draft", "main").unwrap();
     draft.put("k", "C").unwrap();
     story.commits.insert("draft".into(), draft.commit("").unwrap().unwrap().short());
-    story.then("d revert draft; d shows B; d pick draft; d shows C; d revert draft").ends_as("B");
+    let error = home(&story.replica("d")).revert(&story.commits["draft"]).unwrap_err();
+    assert!(error.to_string().starts_with("nothing of commit"), "{error}");
+    story.then("d pick draft; d shows C; d revert draft").ends_as("B");
 }
 
 #[test]

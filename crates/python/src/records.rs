@@ -47,7 +47,13 @@ impl Record for State {
         match self {
             State::Settled(value) => value.to_python(py),
             State::Conflict(ref sides) => {
-                record!(py, Conflicted(self.value().cloned().to_python(py)?, sides.clone().to_python(py)?))
+                record!(
+                    py,
+                    Conflicted(
+                        self.value().cloned().to_python(py)?,
+                        sides_to_python(py, sides, sides.base())?
+                    )
+                )
             }
         }
     }
@@ -56,12 +62,19 @@ impl Record for State {
 impl Record for Side {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
         record!(py, Side(self.value.to_python(py)?, PyTuple::new(py, self.authors)?))
+            .and_then(|side| side.setattr("commits", PyTuple::new(py, self.commits)?).map(|()| side))
     }
+}
+
+fn sides_to_python<'py>(py: Python<'py>, sides: &[Side], base: Option<&Option<Bytes>>) -> Made<'py> {
+    let sides = record!(py, Sides(sides.to_vec().to_python(py)?))?;
+    sides.setattr("base", base.cloned().flatten().to_python(py)?)?;
+    Ok(sides)
 }
 
 impl Record for Conflict {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        record!(py, Conflict(self.key.to_python(py)?, self.sides.to_python(py)?))
+        record!(py, Conflict(self.key.to_python(py)?, sides_to_python(py, &self.sides, self.sides.base())?))
     }
 }
 

@@ -2,11 +2,11 @@
 //! too long for an entry. So no merge can fail for its size.
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use larch_tree::{Hash, MAX_VALUE, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::{Side, State};
+use super::{Side, Sides, State};
 use crate::encoding::{decode, digest, encode};
 use crate::{Error, Result};
 
@@ -21,7 +21,13 @@ pub enum SideValue {
     Long(Hash),
 }
 
-/// Each side, after its authors.
+/// Starts a label that is not an author, as no member's name can.
+pub const NOT_AN_AUTHOR: char = '@';
+pub const BASE: &str = "@base";
+const BASE_AND_SIDE: &str = "@base too";
+
+/// Each value after its labels: a side's authors, and then its commits. The base has a label of its own, and comes
+/// last unless it is a side too. An entry of 0.1 is one that has only authors.
 pub type Entry = Vec<(Vec<String>, SideValue)>;
 
 /// The sides that `entry` lists, unless it is in parts. Encoding them gives its bytes back.
@@ -29,10 +35,15 @@ pub fn sides_in(entry: &[u8]) -> Option<Entry> {
     decode(entry).ok().filter(|sides: &Entry| !sides.is_empty() && encode(sides) == entry)
 }
 
+/// A value's name in the tree of long sides.
+pub fn long_name(key: &[u8], value: &[u8]) -> Hash {
+    digest("larch long side", &(key, Hash::of(value)))
+}
+
 /// The entry for `sides`. Each long value goes to `put_long`, with its name in the tree of long sides.
-pub fn write(key: &[u8], sides: &[Side], mut put_long: impl FnMut(Bytes, Bytes)) -> Bytes {
+pub fn write(key: &[u8], sides: &Sides, mut put_long: impl FnMut(Bytes, Bytes)) -> Bytes {
     let mut set_apart = |value: Bytes| {
-        let name = digest("larch long side", &(key, Hash::of(&value)));
+        let name = long_name(key, &value);
         put_long(Bytes::copy_from_slice(&name.0), value);
         name
     };
@@ -41,8 +52,15 @@ pub fn write(key: &[u8], sides: &[Side], mut put_long: impl FnMut(Bytes, Bytes))
         Some(value) if value.len() <= LONGEST_INLINE => SideValue::Inline(value.clone()),
         Some(value) => SideValue::Long(set_apart(value.clone())),
     };
-    let entry =
-        encode(&sides.iter().map(|side| (side.authors.clone(), store(&side.value))).collect::<Entry>());
+    let label = |side: &Side| {
+        let commits = side.commits.iter().map(|commit| format!("{NOT_AN_AUTHOR}{commit}"));
+        let base = (sides.base() == Some(&side.value)).then(|| BASE_AND_SIDE.into());
+        side.authors.iter().cloned().chain(commits).chain(base).collect_vec()
+    };
+    let mut entry: Entry = sides.iter().map(|side| (label(side), store(&side.value))).collect();
+    let base = sides.base().filter(|base| sides.iter().all(|side| side.value != **base));
+    entry.extend(base.map(|base| (vec![BASE.into()], store(base))));
+    let entry = encode(&entry);
     if entry.len() <= MAX_VALUE {
         return entry;
     }
@@ -52,17 +70,30 @@ pub fn write(key: &[u8], sides: &[Side], mut put_long: impl FnMut(Bytes, Bytes))
 }
 
 pub fn read(nodes: &dyn Nodes, long_sides: Tree, entry: &[u8]) -> Result<State> {
-    let side = |(authors, value)| {
+    let (entry, _) = assemble(nodes, long_sides, entry)?;
+    require_distinct(long_values(&entry))?;
+    let (mut sides, mut base) = (Vec::new(), None);
+    for (mut labels, value) in entry {
         let value = match value {
             SideValue::Absent => None,
             SideValue::Inline(value) => Some(value),
             SideValue::Long(name) => Some(long(nodes, long_sides, name)?),
         };
-        Ok(Side { value, authors })
-    };
-    let (sides, _) = assemble(nodes, long_sides, entry)?;
-    require_distinct(long_values(&sides))?;
-    Ok(State::from_sides(sides.into_iter().map(side).collect::<Result<Vec<_>>>()?))
+        if labels == [BASE] {
+            base = Some(value);
+            continue;
+        }
+        if labels.pop_if(|label| label == BASE_AND_SIDE).is_some() {
+            base = Some(value.clone());
+        }
+        let (authors, commits) =
+            labels.into_iter().partition_map(|label| match label.strip_prefix(NOT_AN_AUTHOR) {
+                Some(commit) => Either::Right(commit.to_owned()),
+                None => Either::Left(label),
+            });
+        sides.push(Side { value, authors, commits });
+    }
+    Ok(State::from_sides(sides).with_base(base))
 }
 
 /// The names of all that `entry` has in the tree of long sides.

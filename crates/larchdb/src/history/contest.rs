@@ -4,11 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use super::settle::Act;
-use super::sight::Sight;
 use super::writes::{Part, Write};
-use super::{CommitId, Mark, State, Update};
-use crate::Result;
+use super::{CommitId, State, Update};
 
 /// Everything known to have written one key: the commits being merged, and earlier ones.
 pub struct Contest {
@@ -49,21 +46,9 @@ impl Contest {
         self.writes.pop()?.update.map(|Update { key, new, .. }| (key, new))
     }
 
-    pub fn act_by(&self, sight: &Sight, writer: CommitId) -> Result<Act> {
+    /// `writer`'s update, if it has been read and has no mark.
+    pub fn unmarked_update_by(&self, writer: CommitId) -> Option<&Update> {
         // Commits nearly always come in the order of their ids, and a miss only costs a read.
-        if let Ok(index) = self.writes.binary_search_by_key(&writer, |write| write.commit)
-            && let Some(update) = &self.writes[index].update
-        {
-            return Ok(Act::new(&*sight.commit(writer)?, Some(update.clone()), None));
-        }
-        read_act(sight, writer, self.key())
+        self.writes[self.writes.binary_search_by_key(&writer, |write| write.commit).ok()?].update.as_ref()
     }
-}
-
-/// What `writer` did to `key`.
-pub fn read_act(sight: &Sight, writer: CommitId, key: &Bytes) -> Result<Act> {
-    let (held, nodes) = (sight.commit(writer)?, sight.session);
-    let (old, new) = (held.change.before.state(nodes, key)?, held.change.after.state(nodes, key)?);
-    let update = (old != new).then(|| Update { key: key.clone(), old, new });
-    Ok(Act::new(&held, update, Mark::of(nodes, held.marks, key)?))
 }

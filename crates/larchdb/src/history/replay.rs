@@ -10,6 +10,7 @@ use itertools::Itertools;
 use larch_tree::Hash;
 
 use super::contest::Contest;
+use super::reader::KeyReader;
 use super::settle::{Act, Case, Kind};
 use super::sight::{Answers, Listing};
 use super::{CommitId, HeldCommit, Ledger, Sight, State, Writers, format_1};
@@ -60,11 +61,12 @@ impl<'a> Replay<'a> {
             if contest.lone_write().is_some_and(|(writer, _)| !self.on_lost_work.contains(&writer)) {
                 return Ok(contest.into_uncontested().expect("it has a lone write"));
             }
-            let mut window = Window::new(self, &contest)?;
+            let reader = KeyReader::of(self.sight, &contest);
+            let mut window = Window::new(self, &contest, &reader)?;
             if let Some(older) = older.remove(contest.key()) {
                 window.learn(Ledger::default(), older)?;
             }
-            Ok((contest.key().clone(), window.settle()?))
+            Ok((contest.key().clone(), reader.restore(window.settle()?)?))
         }))
     }
 
@@ -89,7 +91,7 @@ fn is_on_lost_work(sight: &Sight, held: &HeldCommit) -> Result<bool> {
 struct Window<'a> {
     replay: &'a Replay<'a>,
     sight: &'a Sight<'a>,
-    contest: &'a Contest,
+    reader: &'a KeyReader<'a>,
     inside: BTreeSet<CommitId>,
     /// The writers found so far that are not inside.
     outside: BTreeSet<CommitId>,
@@ -105,11 +107,11 @@ struct Window<'a> {
 }
 
 impl<'a> Window<'a> {
-    fn new(replay: &'a Replay<'a>, contest: &'a Contest) -> Result<Window<'a>> {
+    fn new(replay: &'a Replay<'a>, contest: &Contest, reader: &'a KeyReader<'a>) -> Result<Window<'a>> {
         let mut window = Window {
             replay,
             sight: replay.sight,
-            contest,
+            reader,
             inside: BTreeSet::new(),
             outside: contest.writes.iter().map(|write| write.commit).collect(),
             searched: BTreeSet::new(),
@@ -169,8 +171,24 @@ impl<'a> Window<'a> {
             self.acts.values().cloned().collect_vec()
         };
         let verdict = Case::new(self.sight, start, &acts).settle(|id| !self.acts.contains_key(&id))?;
-        let _ = &verdict.writers;
-        Ok((verdict.state, verdict.has_nameless_side))
+        Ok((verdict.state.with_base(self.base(&verdict.writers)?), verdict.has_nameless_side))
+    }
+
+    /// Where the sides of those `writers` parted: the old value of the first write that one of them had not seen.
+    fn base(&self, writers: &BTreeSet<CommitId>) -> Result<Option<Option<Bytes>>> {
+        for &id in self.inside.iter().filter(|_| !writers.is_empty()) {
+            let seen = writers
+                .iter()
+                .filter(|&&it| it != id || writers.len() == 1)
+                .map(|&it| self.sight.saw(it, id));
+            if seen.process_results(|mut seen| seen.contains(&false))?
+                && let act = self.act(id)?
+                && act.kind != Kind::Withdraw
+            {
+                return Ok(act.old.base());
+            }
+        }
+        Ok(None)
     }
 
     /// `None` unless 0.1 made all the writes that no other has seen.
@@ -228,6 +246,12 @@ impl<'a> Window<'a> {
             }
             self.acts.insert(id, act);
         }
+        // A withdrawal reaches its target ahead of the writes in between, which may bury it.
+        for (id, act) in std::mem::take(&mut self.acts) {
+            if act.kind == Kind::PutBack || !self.is_buried(id)? {
+                self.acts.insert(id, act);
+            }
+        }
         Ok(())
     }
 
@@ -260,7 +284,7 @@ impl<'a> Window<'a> {
         if self.searched.contains(&ledger.hash()) || self.searched.contains(&Ledger::default().hash()) {
             return Ok(());
         }
-        self.learn(ledger, self.replay.unseen_by(ledger, std::slice::from_ref(self.contest.key()))?.concat())
+        self.learn(ledger, self.replay.unseen_by(ledger, std::slice::from_ref(self.reader.key))?.concat())
     }
 
     fn learn(&mut self, ledger: Ledger, unseen: Vec<CommitId>) -> Result<()> {
@@ -279,6 +303,6 @@ impl<'a> Window<'a> {
     }
 
     fn act(&self, id: CommitId) -> Result<Act> {
-        self.acts.get(&id).map_or_else(|| self.contest.act_by(self.sight, id), |act| Ok(act.clone()))
+        self.acts.get(&id).map_or_else(|| self.reader.act(id), |act| Ok(act.clone()))
     }
 }

@@ -1,23 +1,70 @@
 //! The state of one key: a value, absence, or a conflict.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Deref;
 
 use bytes::Bytes;
 use itertools::Either;
 use serde::{Deserialize, Serialize};
 
+use super::CommitId;
+
 /// One of the values that a conflicted key could take.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Side {
     /// `None` if this side deleted the key.
     pub value: Option<Bytes>,
     /// The replicas that wrote it, where known, in order of name.
     pub authors: Vec<String>,
+    /// The commits that wrote it, where known, oldest first. Each is a [short id](CommitId::short).
+    pub commits: Vec<String>,
 }
 
 impl Side {
-    pub(crate) fn by(value: Option<Bytes>, author: &str, _commit: super::CommitId) -> Side {
-        Side { value, authors: vec![author.into()] }
+    pub(crate) fn by(value: Option<Bytes>, author: &str, commit: CommitId) -> Side {
+        Side { value, authors: vec![author.into()], commits: vec![commit.short()] }
+    }
+}
+
+/// A conflict: two or more sides with distinct values, in ascending order with absence first. It reads as a
+/// slice of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sides {
+    sides: Box<[Side]>,
+    /// Boxed, so that the states of ordinary keys stay small.
+    base: Option<Box<Option<Bytes>>>,
+}
+
+impl Sides {
+    /// The value from which the sides parted, with `Some(None)` if the key was absent. Larch 0.1 did not record it.
+    pub fn base(&self) -> Option<&Option<Bytes>> {
+        self.base.as_deref()
+    }
+}
+
+impl Deref for Sides {
+    type Target = [Side];
+
+    fn deref(&self) -> &[Side] {
+        &self.sides
+    }
+}
+
+impl IntoIterator for Sides {
+    type Item = Side;
+    type IntoIter = std::vec::IntoIter<Side>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.sides.into_vec().into_iter()
+    }
+}
+
+impl<'a> IntoIterator for &'a Sides {
+    type Item = &'a Side;
+    type IntoIter = std::slice::Iter<'a, Side>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.sides.iter()
     }
 }
 
@@ -26,8 +73,8 @@ impl Side {
 pub enum State {
     /// One value, or `None` for an absent key.
     Settled(Option<Bytes>),
-    /// Two or more sides with distinct values, in ascending order with absence first.
-    Conflict(Vec<Side>),
+    /// Writes that disagree.
+    Conflict(Sides),
 }
 
 impl State {
@@ -48,9 +95,10 @@ impl State {
     pub(crate) fn sides(&self, author: Option<&str>) -> Vec<Side> {
         match self {
             State::Settled(value) => {
-                vec![Side { value: value.clone(), authors: author.map(String::from).into_iter().collect() }]
+                let authors = author.map(String::from).into_iter().collect();
+                vec![Side { value: value.clone(), authors, commits: Vec::new() }]
             }
-            State::Conflict(sides) => sides.clone(),
+            State::Conflict(sides) => sides.to_vec(),
         }
     }
 
@@ -76,20 +124,58 @@ impl State {
         if self.holds(value) {
             return self;
         }
-        State::from_sides([self.sides(None), State::Settled(value.clone()).sides(Some(author))].concat())
+        let sides = [self.sides(None), State::Settled(value.clone()).sides(Some(author))];
+        State::from_sides(sides.concat()).with_base(self.base())
     }
 
-    /// The one canonical state with these sides, whatever their order.
+    /// The base of a conflict that grows out of this state.
+    pub(crate) fn base(&self) -> Option<Option<Bytes>> {
+        match self {
+            State::Settled(value) => Some(value.clone()),
+            State::Conflict(sides) => sides.base().cloned(),
+        }
+    }
+
+    /// This state with that base, if it is a conflict.
+    pub(crate) fn with_base(self, base: Option<Option<Bytes>>) -> State {
+        match self {
+            State::Conflict(sides) => State::Conflict(Sides { base: base.map(Box::new), ..sides }),
+            settled => settled,
+        }
+    }
+
+    /// This state with other bytes for its values and its base.
+    pub(crate) fn map_values(self, mut map: impl FnMut(Bytes) -> Bytes) -> State {
+        match self {
+            State::Settled(value) => State::Settled(value.map(map)),
+            State::Conflict(Sides { sides, base }) => {
+                let base = base.map(|value| value.map(&mut map));
+                let sides = sides.into_iter().map(|side| Side { value: side.value.map(&mut map), ..side });
+                State::from_sides(sides).with_base(base)
+            }
+        }
+    }
+
+    /// The one canonical state with these sides, whatever their order. It has no base.
     pub(crate) fn from_sides(sides: impl IntoIterator<Item = Side>) -> State {
-        let mut authors_of: BTreeMap<Option<Bytes>, BTreeSet<String>> = BTreeMap::new();
-        for side in sides {
-            authors_of.entry(side.value).or_default().extend(side.authors);
+        let mut by_value: BTreeMap<Option<Bytes>, Side> = BTreeMap::new();
+        for Side { value, authors, commits } in sides {
+            let side = by_value.entry(value.clone()).or_insert(Side { value, ..Side::default() });
+            side.authors.extend(authors);
+            side.commits.extend(commits);
         }
-        if authors_of.len() < 2 {
-            return State::Settled(authors_of.into_keys().next().flatten());
+        if by_value.len() < 2 {
+            return State::Settled(by_value.into_keys().next().flatten());
         }
-        let side = |(value, authors): (_, BTreeSet<_>)| Side { value, authors: Vec::from_iter(authors) };
-        State::Conflict(authors_of.into_iter().map(side).collect())
+        let mut sides = Vec::from_iter(by_value.into_values());
+        for Side { authors, commits, .. } in &mut sides {
+            authors.sort();
+            authors.dedup();
+            // Only the height varies in length, so this is the order of the ids.
+            commits.sort_by(|left, right| (left.len(), left).cmp(&(right.len(), right)));
+            commits.dedup();
+        }
+        State::Conflict(Sides { sides: sides.into(), base: None })
     }
 
     /// Roughly the memory that the state takes.
@@ -97,7 +183,7 @@ impl State {
         let weigh = |value: &Option<Bytes>| 64 + value.as_ref().map_or(0, Bytes::len);
         match self {
             State::Settled(value) => weigh(value),
-            State::Conflict(sides) => sides.iter().map(|side| weigh(&side.value)).sum(),
+            State::Conflict(sides) => self.values().chain(sides.base()).map(weigh).sum(),
         }
     }
 }

@@ -7,7 +7,7 @@ use itertools::{EitherOrBoth, Itertools};
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 
-use super::contest::read_act;
+use super::reader::KeyReader;
 use super::settle::{Act, Kind};
 use super::{BranchHead, Change, CommitId, HeldCommit, Mark, Sight, State, Update, Version, Writers, view};
 use crate::streams::{batches, join};
@@ -55,12 +55,22 @@ impl<'a> Draft<'a> {
     }
 
     fn put_back(&self, update: Update, writers: &[CommitId]) -> Result<Option<(Bytes, Mark)>> {
-        let acts = self.acts(&update.key, writers)?;
-        for first in self.own(&acts).rev().filter(|act| act.is_plain() && act.old.reads_like(&update.new)) {
+        // Nearly every save is ruled out here, before any value is read.
+        let mut has_been_so = false;
+        for &writer in writers {
+            let since = Change { before: self.sight.commit(writer)?.change.before, after: self.head.working };
+            has_been_so |= since.touches(self.sight.session, std::slice::from_ref(&update.key))? == [false];
+        }
+        if !has_been_so {
+            return Ok(None);
+        }
+        let reader = KeyReader::new(&self.sight, &update.key);
+        let (acts, saved) = (acts(&reader, writers)?, reader.shrink(update.new));
+        for first in self.own(&acts).rev().filter(|act| act.is_plain() && act.old.reads_like(&saved)) {
             let mark =
                 Mark::PutBack(self.own(&acts).map(|act| act.id).filter(|id| *id >= first.id).collect());
-            if self.shows(update.clone(), &mark, acts.clone())?.reads_like(&update.new) {
-                return Ok(Some((update.key, mark)));
+            if self.shows(&reader, acts.clone(), &mark, saved.clone())?.reads_like(&saved) {
+                return Ok(Some((update.key.clone(), mark)));
             }
         }
         Ok(None)
@@ -75,19 +85,17 @@ impl<'a> Draft<'a> {
             let (batch, mut states, mut marked, mut others) = (batch?, Vec::new(), Vec::new(), Vec::new());
             let writers = self.writers_of(batch.iter().map(|update| &update.key))?;
             for (update, writers) in batch.into_iter().zip(writers) {
-                let acts = self.acts(&update.key, &writers)?;
-                if !self.own(&acts).any(|act| act.id == commit && act.old.reads_like(&update.old)) {
+                let reader = KeyReader::new(&self.sight, &update.key);
+                let (acts, before) = (acts(&reader, &writers)?, reader.shrink(update.old.clone()));
+                // Undoing a put-back is a write like any other, since withdrawal is final.
+                let is_first = |act: &Act| act.kind != Kind::PutBack && act.old.reads_like(&before);
+                if !self.own(&acts).any(|act| act.id == commit && is_first(act)) {
                     others.push(update);
                     continue;
                 }
                 let mut targets = Vec::new();
                 for act in self.own(&acts) {
                     targets.extend((act.id == commit || self.sight.saw(act.id, commit)?).then_some(act.id));
-                }
-                // Taking back a put-back is a write like any other, since withdrawal is final.
-                if acts.iter().any(|act| act.id == commit && act.kind == Kind::PutBack) {
-                    others.push(update);
-                    continue;
                 }
                 marked.push((update.key.clone(), Mark::PutBack(targets)));
                 states.push(Ok((update.key, update.old)));
@@ -113,9 +121,9 @@ impl<'a> Draft<'a> {
         for batch in batches(keys, |key| key.len() + size_of::<Update>()) {
             let batch = batch?;
             let states = batch.iter().zip(self.writers_of(batch.iter())?).map(|(key, writers)| {
-                let unknown =
-                    Update { key: key.clone(), old: State::Settled(None), new: State::Settled(None) };
-                Ok((key.clone(), self.shows(unknown, &mark, self.acts(key, &writers)?)?))
+                let reader = KeyReader::new(&self.sight, key);
+                let shown = self.shows(&reader, acts(&reader, &writers)?, &mark, State::Settled(None))?;
+                Ok((key.clone(), reader.restore(shown)?))
             });
             version = version.apply(nodes, states)?;
             marks = Mark::add(nodes, marks, batch.into_iter().map(|key| (key, mark.clone())))?;
@@ -137,23 +145,24 @@ impl<'a> Draft<'a> {
         })
     }
 
-    /// What the branch would show after `acts` and the marked update.
-    fn shows(&self, update: Update, mark: &Mark, mut acts: Vec<Act>) -> Result<State> {
-        let (key, mainline) = (update.key.clone(), self.head.mainline);
+    /// What the branch would show after `acts` and one more, which has that mark and new state.
+    fn shows(&self, reader: &KeyReader, mut acts: Vec<Act>, mark: &Mark, new: State) -> Result<State> {
+        let (update, mainline) =
+            (Update { key: reader.key.clone(), old: new.clone(), new }, self.head.mainline);
         acts.push(Act::draft(self.author, Some(update), Some(mark.clone())));
-        view::state(&self.sight, mainline, &key, &mainline.version.state(self.sight.session, &key)?, acts)
+        view::state(reader, mainline, mainline.version.state(self.sight.session, reader.key)?, acts)
     }
 
     fn writers_of<'k>(&self, sorted_keys: impl Iterator<Item = &'k Bytes>) -> Result<Vec<Vec<CommitId>>> {
         self.writers.of(&self.sight, &sorted_keys.cloned().collect_vec())
     }
 
-    fn acts(&self, key: &Bytes, writers: &[CommitId]) -> Result<Vec<Act>> {
-        writers.iter().map(|&writer| read_act(&self.sight, writer, key)).collect()
-    }
-
     /// The crew's own acts that gave the key a value.
     fn own<'b>(&self, acts: &'b [Act]) -> impl DoubleEndedIterator<Item = &'b Act> {
         acts.iter().filter(|act| act.author == self.author && act.kind != Kind::Withdraw)
     }
+}
+
+fn acts(reader: &KeyReader, writers: &[CommitId]) -> Result<Vec<Act>> {
+    writers.iter().map(|&writer| reader.act(writer)).collect()
 }

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use itertools::Itertools;
 
-use super::contest::{Contest, read_act};
+use super::contest::Contest;
 use super::merge_pass::merge_writes;
+use super::reader::KeyReader;
 use super::settle::{Act, Case, Kind};
 use super::sight::Listing;
 use super::{CommitId, HeldCommit, Mainline, Sight, State, Version, Writers, format_1};
@@ -35,20 +35,21 @@ pub fn with_commits(
             let Some(start) = start.filter(is_moved) else {
                 return Ok(contest.into_uncontested().expect("it has a lone write"));
             };
-            let acts = contest.writers().into_iter().map(|id| contest.act_by(sight, id)).try_collect()?;
-            Ok((contest.key().clone(), state(sight, mainline, contest.key(), &start, acts)?))
+            let (mut reader, writers) = (KeyReader::of(sight, &contest), contest.writers());
+            let may_split =
+                |id: &CommitId| sight.commit(*id).map(|it| it.commit.merges_fields || !it.marks.is_empty());
+            reader.keeps_objects =
+                writers.iter().map(may_split).process_results(|mut all| all.contains(&true))?;
+            let acts = writers.into_iter().map(|id| reader.act(id)).try_collect()?;
+            Ok((contest.key().clone(), reader.restore(state(&reader, mainline, start, acts)?)?))
         }))
     })
 }
 
-/// The state that the ascending `pending` acts make of `start`, which is the key's on `mainline`.
-pub fn state(
-    sight: &Sight,
-    mainline: Mainline,
-    key: &Bytes,
-    start: &State,
-    pending: Vec<Act>,
-) -> Result<State> {
+/// The state that the ascending `pending` acts make of `start`, which is the key's on `mainline`. The acts and the
+/// result have `reader`'s stand-ins.
+pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<Act>) -> Result<State> {
+    let (sight, start) = (reader.sight, &reader.shrink(start));
     if pending.iter().all(|act| act.is_format_1) {
         return state_in_format_1(sight, start, pending);
     }
@@ -70,7 +71,7 @@ pub fn state(
         acts.push(act);
     }
     for &target in &merged_targets {
-        acts.push(read_act(sight, target, key)?);
+        acts.push(reader.act(target)?);
     }
     acts.sort_by_key(|act| act.id);
     let mut case = Case::new(sight, Some(start), &acts);
@@ -79,7 +80,8 @@ pub fn state(
             case.rewind(position);
         }
     }
-    Ok(case.settle(|_| false)?.state)
+    let first_write = acts.iter().find(|act| act.kind != Kind::Withdraw).filter(|_| !start.is_conflict());
+    Ok(case.settle(|_| false)?.state.with_base(first_write.map_or(start, |act| &act.old).base()))
 }
 
 /// A branch of 0.1 merged fields only among its pending commits, and it reads the same after an upgrade.

@@ -10,7 +10,7 @@ use larch_tree::{Hash, KeyRange, Tree};
 
 use super::Cursor;
 use crate::Result;
-use crate::history::{BranchHead, CommitId, MainlineId, Side, State, Update, Version};
+use crate::history::{BranchHead, CommitId, MainlineId, Sides, State, Update, Version};
 
 /// A version that never changes, whatever is saved or collected meanwhile. It keeps its data on
 /// disk until it is dropped.
@@ -26,7 +26,7 @@ pub struct Conflict {
     /// The key.
     pub key: Bytes,
     /// In ascending order of value, with a deletion first. Reads return the last.
-    pub sides: Vec<Side>,
+    pub sides: Sides,
 }
 
 /// Where in history a snapshot stands.
@@ -209,7 +209,10 @@ impl Snapshot {
         let version = self.head.working;
         version.conflicts.range(&self.session, range).map(move |entry| {
             let (key, entry) = entry?;
-            Ok(Conflict { key, sides: version.conflict(&self.session, &entry)?.sides(None) })
+            match version.conflict(&self.session, &entry)? {
+                State::Conflict(sides) => Ok(Conflict { key, sides }),
+                State::Settled(_) => Err(crate::Error::Malformed("conflict: it has only one side".into())),
+            }
         })
     }
 

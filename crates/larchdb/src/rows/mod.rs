@@ -57,8 +57,11 @@ pub fn value_row(row: Row, value: Option<&Bytes>) -> Row {
 
 /// Adds the sides of a conflict.
 pub fn sides_row(row: Row, sides: &[Side]) -> Row {
-    let side = |side: &Side| value_row(Row::new(), side.value.as_ref()).with("authors", &side.authors);
-    row.rows("sides", sides.iter().map(side))
+    row.rows("sides", sides.iter().map(side_row))
+}
+
+fn side_row(side: &Side) -> Row {
+    value_row(Row::new(), side.value.as_ref()).with("authors", &side.authors)
 }
 
 /// Adds a key's value, and its sides if it is in conflict.
@@ -163,4 +166,15 @@ pub fn entry_row(key: &[u8], value: Option<&[u8]>, in_conflict: bool) -> Row {
 /// An open conflict.
 pub fn conflict_row(conflict: &Conflict) -> Row {
     sides_row(Row::new().bytes("key", &conflict.key), &conflict.sides)
+}
+
+/// An open conflict, with its base and the commits behind its sides.
+pub fn conflict_row_with_origins(conflict: &Conflict) -> Row {
+    let sides = conflict.sides.iter().map(|side| side_row(side).with("commits", &side.commits));
+    let row = Row::new().bytes("key", &conflict.key).rows("sides", sides);
+    conflict
+        .sides
+        .base()
+        .into_iter()
+        .fold(row, |row, base| row.row("base", value_row(Row::new(), base.as_ref())))
 }

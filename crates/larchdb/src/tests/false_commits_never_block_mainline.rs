@@ -56,7 +56,7 @@ fn bulk(
 }
 
 fn conflict_of(values: impl IntoIterator<Item = Bytes>) -> State {
-    State::from_sides(values.into_iter().map(|value| Side { value: Some(value), authors: Vec::new() }))
+    State::from_sides(values.into_iter().map(|value| Side { value: Some(value), ..Side::default() }))
 }
 
 #[test]
@@ -139,11 +139,9 @@ fn conflicts_that_outgrow_the_largest_value_when_joined_still_merge() {
         forge(van, |session, held| {
             let value = |side| format!("{:4096}", format!("{} {side}", van.name())).into();
             let states = [Ok((key(1).into(), conflict_of((0..sides).map(value))))];
-            held.change.after = held.change.after.apply(session, states.into_iter())?;
             // The strong codec would take most of a minute over these.
             let before = crate::replica::current(session)?.mainline.version;
-            held.change =
-                Change { before, after: crate::history::merge_three_way(session, before, held.change)? };
+            held.change = Change { before, after: before.apply(session, states.into_iter())? };
             held.commit.bulk = true;
             Ok(())
         });

@@ -16,7 +16,7 @@ fn any_state(random: &mut ChaCha8Rng) -> State {
     let sides = if random.random_ratio(1, 8) { 2 } else { 1 };
     State::from_sides((0..sides).map(|_| {
         let object = format!(r#"{{"x":{},"y":{}}}"#, random.random_range(0..2), random.random_range(0..2));
-        Side { value: random.random_ratio(7, 8).then(|| object.into()), authors: Vec::new() }
+        Side { value: random.random_ratio(7, 8).then(|| object.into()), ..Side::default() }
     }))
 }
 

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_tree::Edit;
+use larch_tree::{Difference, Edit, KeyRange};
 
 use crate::Result;
-use crate::history::{Change, CommitId, State, Update};
+use crate::history::{Change, CommitId, State, Update, Version};
 use crate::replica::{Branch, HeadEdit, Snapshot};
 use crate::streams::batches;
 
@@ -35,9 +35,7 @@ impl HeadEdit<'_> {
             let states = ours.states(nodes, &batch.iter().map(|update| update.key.clone()).collect_vec())?;
             picked = picked.apply(nodes, batch.into_iter().zip(states).map(pick))?;
         }
-        self.check_sides(ours, picked, true)?;
-        self.save(picked);
-        Ok(())
+        self.save_with_joins(picked)
     }
 
     /// Saves edits whose keys ascend strictly, as one move. One that comes with `true` joins its key's values,
@@ -57,7 +55,22 @@ impl HeadEdit<'_> {
             Ok((key, State::Settled(value)))
         });
         let after = before.apply(nodes, states)?;
-        self.check_sides(before, after, true)?;
+        self.save_with_joins(after)
+    }
+
+    /// A join is a write of its own, so an earlier save to its key is sealed first.
+    fn save_with_joins(&mut self, after: Version) -> Result<()> {
+        let saves = Change { before: self.head.sealed, after: self.head.working };
+        self.check_sides(saves.after, after, true)?;
+        let mut follows_a_save = false;
+        for difference in saves.after.conflicts.diff(&self.session, after.conflicts, KeyRange::ALL) {
+            let Difference { key, new, .. } = difference?;
+            follows_a_save =
+                follows_a_save || new.is_some() && saves.touches(&self.session, &[key])? == [true];
+        }
+        if follows_a_save {
+            self.seal("")?;
+        }
         self.save(after);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Taking work back, by withdrawing the writes that made it.
 
-use crate::history::{Change, CommitId, merge_three_way, tables};
-use crate::replica::{Branch, HeadEdit, Snapshot, undo};
+use crate::history::{Change, CommitId, tables};
+use crate::replica::{Branch, HeadEdit, Snapshot, current, undo};
 use crate::{Error, Result, names};
 
 impl Branch {
@@ -37,9 +37,18 @@ impl HeadEdit<'_> {
     fn withdraw(&mut self, target: CommitId) -> Result<()> {
         let missing = || Error::NotRetained(format!("the change of commit {}", target.short()));
         let target = tables::COMMITS.get(&self.session, &target)?.ok_or_else(missing)?;
+        // A serving van lets its branch lag behind mainline for a moment.
+        let newest = current(&self.session)?.mainline;
+        if self.is_home() && newest.ledger.has_merged(&self.session, target.id)? {
+            self.join(newest, &[])?;
+        }
         let is_merged = self.head.mainline.ledger.has_merged(&self.session, target.id)?;
-        if !is_merged && !self.head.pending(&self.session, &[])?.contains(&target.id) {
-            return self.pick(target.change.reversed());
+        if !is_merged && !self.pending()?.contains(&target.id) {
+            let before = self.head.working;
+            self.pick(target.change.reversed())?;
+            let absent =
+                || Error::Invalid(format!("nothing of commit {} is on {}", target.id.short(), self.name));
+            return if self.head.working == before { Err(absent()) } else { Ok(()) };
         }
         self.seal("")?;
         let (version, marks) = self.draft()?.withdrawing(&target)?;
@@ -53,16 +62,15 @@ impl HeadEdit<'_> {
     }
 
     /// Takes back a save that the pending `commit` holds. Where that save was the commit's first to a key, the key
-    /// is put back, so the mistake leaves no trace in anyone's conflicts. Other keys are saved as they were before.
+    /// is put back, so the mistake leaves no trace in anyone's conflicts. Returns the rest of the save.
     #[allow(dead_code)]
-    pub fn undo_sealed(&mut self, commit: CommitId, undone: Change) -> Result<()> {
+    pub fn put_back(&mut self, commit: CommitId, undone: Change) -> Result<Change> {
         self.seal("")?;
         let (version, marks, rest) = self.draft()?.undoing(commit, undone)?;
         if !marks.is_empty() {
             self.head.working = version;
             self.commit_marked("", Vec::new(), marks)?;
         }
-        self.head.working = merge_three_way(&self.session, self.head.working, rest.reversed())?;
-        Ok(())
+        Ok(rest)
     }
 }

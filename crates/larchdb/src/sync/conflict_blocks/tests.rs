@@ -14,7 +14,11 @@ fn edited(nodes: &MemoryNodes, version: Version, keys: u32, random: &mut ChaCha8
             let kind = random.random_range(0..=longest);
             let value = [0, 1, 30, 31, 200, LONGEST_INLINE, 5000][..longest].get(kind);
             let authors = vec![format!("van-{}", random.random_range(0..2))];
-            Side { value: value.map(|&length| vec![b'a' + kind as u8; length].into()), authors }
+            Side {
+                value: value.map(|&length| vec![b'a' + kind as u8; length].into()),
+                authors,
+                ..Side::default()
+            }
         });
         let state = State::from_sides(sides.collect_vec());
         random.random_ratio(4, 5).then(|| Ok((key_of(key), state)))

@@ -20,14 +20,22 @@ pub struct List {
     revision: Revision,
     #[command(flatten)]
     range: Range,
+    /// Also give the value from which the sides parted, and the commits that wrote them
+    #[arg(long)]
+    origins: bool,
 }
 
-pub fn list(context: &mut Context, List { revision, range }: List) -> Result<()> {
+pub fn list(context: &mut Context, List { revision, range, origins }: List) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
     for conflict in snapshot.conflicts(range.keys()?) {
         let conflict = conflict?;
         let text = || format!("{}{}", OneLine(&conflict.key), show::sides(&conflict.sides));
-        context.out.emit(|| show::conflict_row(&conflict), text)?;
+        if origins {
+            let row = || larchdb::rows::conflict_row_with_origins(&conflict);
+            context.out.emit(row, || format!("{}{}", text(), show::origins(&conflict)))?;
+        } else {
+            context.out.emit(|| show::conflict_row(&conflict), text)?;
+        }
     }
     if context.out.is_terminal && !context.out.json {
         context.out.note(match snapshot.conflict_count() {

@@ -49,6 +49,19 @@ pub fn value(value: Option<&Bytes>) -> OneLine<&[u8]> {
     OneLine(value.map_or(b"(deleted)", |value| value))
 }
 
+/// Lines that say where a conflict came from: its base, and the commits behind each side.
+pub fn origins(larchdb::Conflict { sides, .. }: &larchdb::Conflict) -> impl Display {
+    fmt::from_fn(move |out| {
+        if let Some(base) = sides.base() {
+            write!(out, "\n    base: {}", OneLine(base.as_deref().unwrap_or(b"(absent)")))?;
+        }
+        let mut named = (1..).zip(sides).filter(|(_, side)| !side.commits.is_empty());
+        named.try_for_each(|(number, side)| {
+            write!(out, "\n    commits of side {number}: {}", OneLine(side.commits.join(", ")))
+        })
+    })
+}
+
 /// A line for each side, numbered as `resolve --side` takes them, and then the fields that they disagree on.
 pub fn sides(sides: &[Side]) -> impl Display {
     fmt::from_fn(move |out| {
