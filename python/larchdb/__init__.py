@@ -34,7 +34,7 @@ from .records import (
     Verified,
     Write,
 )
-from .replica import Replica, clone, init
+from .replica import Replica, clone, init, salvage
 from .replica import open as open  # Not in __all__, where `import *` would hide the built-in.
 from .server import Server
 from .snapshot import Snapshot, Version, check_proof
@@ -82,4 +82,5 @@ __all__ = [
     "check_proof",
     "clone",
     "init",
+    "salvage",
 ]

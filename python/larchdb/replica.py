@@ -31,6 +31,14 @@ def open(path: StrPath) -> "Replica":
     return Replica(_native.Replica.open(path), path)
 
 
+def salvage(path: StrPath) -> bool:
+    """Makes the replica in `path` open again after it has lost the file `head`, or the end of its log.
+
+    Nothing may have it open. Returns whether its latest saves were lost.
+    """
+    return _native.Replica.salvage(Path(path).resolve())
+
+
 def clone(address: str, path: StrPath, invitation: str, *, seed: StrPath | None = None) -> "Replica":
     """Joins the fleet through the depot that made `invitation`, and copies its mainline into `path`.
 

@@ -47,6 +47,10 @@ pub enum Error {
     MainlineBehind(String),
     #[error("{0}")]
     Invalid(String),
+    #[error(
+        "damage on this disk has cost some saves that were not yet sent, {0}; enter those again, as all other work is safe"
+    )]
+    EditsLost(String),
     #[error("malformed {0}")]
     Malformed(String),
     #[error("{0}")]
@@ -103,9 +107,19 @@ impl Error {
         }
     }
 
+    /// Whether the disk failed in the middle of a save, which may have taken effect all the same.
+    pub fn is_outcome_unknown(&self) -> bool {
+        match self {
+            Error::Shared(error) => error.is_outcome_unknown(),
+            error => matches!(error, Error::Store(larch_store::Error::OutcomeUnknown(_))),
+        }
+    }
+
     /// The broad cause.
     pub fn kind(&self) -> ErrorKind {
-        use larch_store::Error::{Changed, Exists, NewerFormat, NotAStore, NotEmpty, TooLarge};
+        use larch_store::Error::{
+            Changed, Exists, InUse, NewerFormat, NotAStore, NotEmpty, TooLarge, UpgradeBlocked,
+        };
         match self {
             Error::Transfer(larch_transfer::Error::Shelf(_)) => ErrorKind::Disk,
             Error::Shared(error) => error.kind(),
@@ -125,13 +139,17 @@ impl Error {
             ) => ErrorKind::Invalid,
             Error::Refused(_) => ErrorKind::Refused,
             Error::Peer(_) | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
-            Error::Malformed(_) | Error::Delta(_) | Error::Tree(larch_tree::Error::Damaged { .. }) => {
-                ErrorKind::Damaged
-            }
+            Error::EditsLost(_)
+            | Error::Malformed(_)
+            | Error::Delta(_)
+            | Error::Tree(larch_tree::Error::Damaged { .. }) => ErrorKind::Damaged,
             Error::Tree(_) => ErrorKind::Invalid,
+            Error::Store(error) if error.is_failing_disk() => ErrorKind::Disk,
             Error::Store(error) if error.is_damage() => ErrorKind::Damaged,
             Error::Store(NotAStore(_)) => ErrorKind::NotFound,
-            Error::Store(Exists(_) | NotEmpty(_) | NewerFormat(_) | TooLarge { .. }) => ErrorKind::Invalid,
+            Error::Store(
+                Exists(_) | InUse(_) | UpgradeBlocked(_) | NotEmpty(_) | NewerFormat(_) | TooLarge { .. },
+            ) => ErrorKind::Invalid,
             Error::Store(Changed { .. }) => ErrorKind::HeadMoved,
             Error::Store(_) | Error::Io(_) => ErrorKind::Disk,
         }

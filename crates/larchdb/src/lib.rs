@@ -41,14 +41,14 @@ pub use bytes::Bytes;
 pub use environment::Environment;
 pub use error::{Error, ErrorKind, Result};
 pub use history::{CommitId, MAX_MESSAGE, MainlineId, Side, State, Summary, Tally, Update};
-pub use larch_store::{Collected, OnProgress, Progress, Stage, Usage, Verified};
+pub use larch_store::{Collected, OnProgress, Progress, Salvaged, Stage, Usage};
 pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE};
 pub use larch_trust::{FleetId, Invitation, Refusal, Role};
 pub use proof::{Proof, Proven};
 pub use replica::{
     Ahead, Arrival, Branch, Changed, Choice, CommitView, Conflict, Cursor, Holder, Integrated, KeyHistory,
     KeyWrite, Lent, LocalWork, LogEntry, Member, Origin, Replica, Settings, Snapshot, Status, Transaction,
-    Waiting, Watch, Writes,
+    Verified, Waiting, Watch, Writes,
 };
 
 // Tests that need private parts, to forge what a peer sends. They share the other tests' fleet.

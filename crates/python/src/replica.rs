@@ -71,6 +71,12 @@ impl Replica {
     }
 
     #[staticmethod]
+    fn salvage(py: Python, dir: PathBuf) -> Result<bool> {
+        watch_for_forks()?;
+        interruptibly(py, |_| Ok(larchdb::Replica::salvage(dir)?.lost_commits))
+    }
+
+    #[staticmethod]
     fn clone(
         py: Python,
         address: String,

@@ -67,11 +67,11 @@ pub enum Error {
         /// What is wrong with it.
         reason: &'static str,
     },
-    /// The store does not open, but [`Store::recover`](crate::Store::recover) can get back what is left.
+    /// The store does not open, but [`Store::salvage`](crate::Store::salvage) can get back what is left.
     #[error(
-        "{path} is damaged ({reason}), and nothing was changed: `larch recover` gets back the data that is left"
+        "{path} is damaged ({reason}), and nothing was changed: `larch salvage` gets back the data that is left"
     )]
-    NeedsRecovery {
+    NeedsSalvage {
         /// The file.
         path: PathBuf,
         /// What is wrong with it.
@@ -98,7 +98,7 @@ impl Error {
     pub fn is_damage(&self) -> bool {
         match self {
             Error::Corrupt { .. }
-            | Error::NeedsRecovery { .. }
+            | Error::NeedsSalvage { .. }
             | Error::Tree(larch_tree::Error::Damaged { .. }) => true,
             Error::Io(error) => {
                 matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)

@@ -20,16 +20,27 @@ pub(crate) struct Reserve {
 }
 
 impl Store {
-    /// Runs `job` with most of the room that is set aside for collection. It is for work that must be done
-    /// on a full disk, and that takes little room for good. What `job` leaves is set aside again.
-    pub fn with_reserve<T, E: From<Error>>(&self, job: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    /// Frees most of the room that is kept for collection, for this process to use until the result is dropped.
+    /// It is for small work that must be done on a full disk. Whatever that leaves is then set aside again.
+    pub fn borrow_reserve(&self) -> Result<BorrowedRoom> {
         let reserve = &self.core.log.reserve;
         let file = reserve.directory.open(RESERVE, Access::Create)?;
-        let _released = Released::down_to(file, reserve.least() / 4)?;
+        let released = Released::down_to(file, reserve.least() / 4)?;
         reserve.borrowers.fetch_add(1, SeqCst);
-        let outcome = job();
-        reserve.borrowers.fetch_sub(1, SeqCst);
-        outcome
+        Ok(BorrowedRoom { borrowers: reserve.borrowers.clone(), _released: released })
+    }
+}
+
+/// See [`Store::borrow_reserve`].
+#[must_use = "the room is set aside again at once if this is not kept"]
+pub struct BorrowedRoom {
+    borrowers: Arc<AtomicUsize>,
+    _released: Released,
+}
+
+impl Drop for BorrowedRoom {
+    fn drop(&mut self) {
+        self.borrowers.fetch_sub(1, SeqCst);
     }
 }
 

@@ -107,7 +107,7 @@ impl Session {
     fn append_and_sync(&self, batch: Batch) -> Result<()> {
         let core = &self.0.core;
         batch.check_limits()?;
-        core.log.check_in_place()?;
+        core.log.check_directory_in_place()?;
         self.prepare(batch.trees().copied())?;
         let appender = core.log.appender()?;
         let admitted = appender.newest().admit(&OnThisThread(core), batch);
@@ -124,7 +124,7 @@ impl Session {
         drop(appender);
         // A refusal waits too: it tells of a commit, which a retry must be able to see.
         let is_appended = matches!(outcome, Ok(true));
-        match core.log.sync_to(end).and_then(|()| core.log.check_in_place()) {
+        match core.log.sync_to(end).and_then(|()| core.log.check_log_in_place()) {
             Err(error @ Error::Displaced(_)) => return Err(error),
             Err(error) if is_appended => return Err(error.with_unknown_outcome()),
             synced => synced.and(outcome)?,

@@ -56,7 +56,8 @@ impl Replica {
             self.integrate()?;
             node.publish_all()?;
         } else {
-            self.seal_default_branch()?;
+            // What has gone to `out` cannot be taken back, so damage is looked for first.
+            self.despite_full_disk(|| self.rescue().and_then(|()| self.seal_default_branch()))?;
         }
         let session = self.session_for_sending(|_| !matches!(scope, Scope::Whole))?;
         let Contents { commits, known, legs } = choose(&node, &session, scope)?;

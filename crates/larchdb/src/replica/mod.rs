@@ -15,6 +15,7 @@ mod members;
 mod merging;
 mod migration;
 mod refs;
+mod rescue;
 mod retention;
 mod revision;
 mod save_times;
@@ -24,6 +25,7 @@ mod status;
 mod transaction;
 mod underway;
 mod undo;
+mod upkeep;
 mod watch;
 
 use std::path::{Path, PathBuf, absolute};
@@ -34,7 +36,7 @@ pub use branch::{Branch, Choice};
 pub use cursor::{Cursor, Lent};
 pub(crate) use head_edit::HeadEdit;
 pub use key_history::{KeyHistory, KeyWrite, Writes};
-use larch_store::{Batch, OnProgress, Options, Session, Store, Verified};
+use larch_store::{Batch, Options, Session, Store};
 use larch_trust::{FleetId, Identity, Role, SecretKey};
 pub use local_work::LocalWork;
 pub use log::{CommitView, LogEntry};
@@ -52,6 +54,7 @@ pub use status::{Status, Waiting};
 pub use transaction::Transaction;
 pub(crate) use underway::Underway;
 pub use underway::{Ahead, Holder};
+pub use upkeep::Verified;
 pub use watch::{Changed, Watch};
 
 pub(crate) use crate::history::held;
@@ -178,22 +181,15 @@ impl Replica {
         &self.0.home_branch
     }
 
-    /// Reads and rehashes everything that is retained.
-    pub fn verify(&self) -> Result<Verified> {
-        self.verify_observed(None)
-    }
-
-    /// [`verify`](Replica::verify), telling how far it has come.
-    pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
-        Ok(self.0.store.verify_observed(on_progress)?)
-    }
-
     /// Copies this replica as it stands into `dir`, which must be new or empty, while work goes on,
     /// and verifies the copy. It has this replica's key: it is for taking this one's place, not for
     /// running beside it.
     pub fn back_up(&self, dir: impl AsRef<Path>) -> Result<Replica> {
         let store = self.0.store.back_up(dir.as_ref())?;
-        if !store.verify()?.damaged.is_empty() {
+        let verified = store.verify();
+        if !verified.as_ref().is_ok_and(|verified| verified.damaged.is_empty()) {
+            store.discard()?;
+            verified?;
             return Err(Error::Malformed(
                 "data in the copy; `larch verify` tells whether this replica has the damage too".into(),
             ));

@@ -75,8 +75,7 @@ impl Node {
         if incoming.channel == TREES {
             self.trees.answer(incoming, self.replica.now()).await;
         } else if let Some(reply) = incoming.reply {
-            let answer = async { self.answer(peer, decode(&incoming.body)?).await };
-            reply.send(answer.await.map_err(|error: Error| error.to_string()));
+            reply.send(self.answer_despite_disk(peer, &incoming.body).await);
         }
     }
 

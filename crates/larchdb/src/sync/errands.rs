@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Verified;
 use larch_net::Link;
-use larch_store::Verified;
 use tokio::time::timeout;
 
 use super::Node;
@@ -13,9 +13,14 @@ use crate::Result;
 const FLUSH: Duration = Duration::from_millis(20);
 
 impl Node {
-    /// Mends this replica's damaged nodes from the peer on `link`, and reports what is still damaged.
+    /// Mends this replica's damaged nodes from the peer on `link`, gets round those in unsent work, and reports
+    /// what is still damaged.
     pub async fn repair(&self, link: Link) -> Result<Verified> {
-        self.visit(link, async |peer| self.repair_from(peer, self.find_damage().await?).await).await?;
+        let left =
+            self.visit(link, async |peer| self.repair_from(peer, self.find_damage().await?).await).await?;
+        if !left.is_empty() {
+            self.rescue(left).await?;
+        }
         self.work(|node| node.replica.verify()).await
     }
 

@@ -67,7 +67,7 @@ pub use health::{Health, TaskFailures};
 pub use larch_net::{Link, Traffic};
 pub use node::Node;
 pub use overview::{MemberStatus, Overview, Standing};
-pub(crate) use parcels::drop_old_parcels;
+pub(crate) use parcels::{drop_old_parcels, set_aside_damaged_parcels};
 pub use peer::PeerStatus;
 pub use peer_history::PeerWrites;
 pub use rekey::rekey_over;

@@ -36,6 +36,23 @@ pub fn open_shelf(replica: &Replica) -> Result<Shelf> {
     Ok(Shelf::open(replica.environment().disk.clone(), &replica.dir().join("parcels"))?)
 }
 
+/// Reads every parcel that a record names, and returns those that were damaged.
+pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<Hash>> {
+    let session = replica.session()?;
+    let steps = STEPS.all(&session).map_ok(|(_, kept)| kept.step).chain(HEAD.get(&session, &()).transpose());
+    let packed = PACKED.all(&session).map_ok(|(_, packed)| packed.parcel);
+    let parcels: BTreeSet<_> = steps.filter_map_ok(|step| step.claim.parcel).chain(packed).try_collect()?;
+    if parcels.is_empty() || replica.store().is_read_only() {
+        return Ok(Vec::new());
+    }
+    let shelf = open_shelf(replica)?;
+    parcels
+        .into_iter()
+        .map(|parcel| Ok(shelf.is_damaged(parcel)?.then_some(parcel.id)))
+        .flatten_ok()
+        .collect()
+}
+
 /// Drops steps from before `oldest` or beyond the disk's allowance, and whatever transfers left behind.
 pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result<()> {
     let (shelf, now) = (open_shelf(replica)?, replica.now());

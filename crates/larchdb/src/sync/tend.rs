@@ -47,7 +47,11 @@ impl Node {
             .await;
             let may_seal = self.wait_to_seal(&mut seals, tended.is_none()).await;
             let before = (self.view(), self.mirrored_word());
-            self.write(move |node| node.update_branch(may_seal)).await?;
+            self.write(move |node| match may_seal {
+                true => node.replica.despite_full_disk(|| node.update_branch(true)),
+                false => node.update_branch(false),
+            })
+            .await?;
             self.rest(&before.0).await;
             // Anything that came meanwhile is left for the next round.
             tended = Some(before);

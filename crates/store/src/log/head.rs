@@ -22,10 +22,10 @@ pub(crate) const ACKNOWLEDGED: &str = "acknowledged";
 /// The head's position and format.
 pub(crate) fn read_head(directory: &Directory) -> Result<(Position, u32)> {
     let load = || directory.load_with_format(HEAD);
-    let needs_recovery = |reason| Error::NeedsRecovery { path: directory.path(HEAD), reason };
+    let needs_salvage = |reason| Error::NeedsSalvage { path: directory.path(HEAD), reason };
     match load() {
         Ok(Some(head)) => Ok(head),
-        Err(Error::Corrupt { reason, .. }) => Err(needs_recovery(reason)),
+        Err(Error::Corrupt { reason, .. }) => Err(needs_salvage(reason)),
         Err(error) => Err(error),
         Ok(None) => {
             let has_data = unless_damaged(directory.segments())?.is_some_and(|all| !all.is_empty());
@@ -33,7 +33,7 @@ pub(crate) fn read_head(directory: &Directory) -> Result<(Position, u32)> {
                 return Err(Error::NotAStore(directory.root.clone()));
             }
             // Another process may have finished the store just now.
-            load()?.ok_or_else(|| needs_recovery("it is missing"))
+            load()?.ok_or_else(|| needs_salvage("it is missing"))
         }
     }
 }

@@ -10,6 +10,11 @@ use crate::processes::{LOCK_FILE, Word};
 impl Log {
     /// Fails, now and from then on, unless a process that opened the store would find what this one writes.
     pub fn check_in_place(&self) -> Result<()> {
+        self.check_directory_in_place().and_then(|()| self.check_log_in_place())
+    }
+
+    /// The half to check before a commit, so that none goes into a directory that has been set aside.
+    pub fn check_directory_in_place(&self) -> Result<()> {
         let directory = &self.directory;
         directory.check_in_place()?;
         if !self.shared.is_own() {
@@ -18,6 +23,12 @@ impl Log {
         if directory.size(HEAD)?.is_none() {
             return Err(directory.displaced(HEAD));
         }
+        Ok(())
+    }
+
+    /// The half to check after a commit's sync, which shows that the commit can be found by its path.
+    pub fn check_log_in_place(&self) -> Result<()> {
+        let directory = &self.directory;
         let (log, id) = {
             let tail = self.tail.lock();
             (tail.end().log, tail.id)

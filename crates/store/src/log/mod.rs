@@ -25,7 +25,7 @@ pub(crate) use frame::Position;
 pub(crate) use head::{ACKNOWLEDGED, DRAFT_HEAD, HEAD, read_head};
 pub(crate) use history::History;
 pub(crate) use rotate::create_first;
-pub use salvage::Recovered;
+pub use salvage::Salvaged;
 use tail::Tail;
 
 use crate::catalog::Catalog;

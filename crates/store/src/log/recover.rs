@@ -95,11 +95,11 @@ fn read_log(
     start: Position,
     acknowledged: Option<Position>,
 ) -> Result<(Tail, Survey)> {
-    let needs_recovery =
-        |log: SegmentId, reason| Error::NeedsRecovery { path: directory.path(&log.name()), reason };
+    let needs_salvage =
+        |log: SegmentId, reason| Error::NeedsSalvage { path: directory.path(&log.name()), reason };
     let latest = acknowledged.map_or(start, |acknowledged| acknowledged.max(start));
     if latest.log > start.log || directory.size(&start.log.name())?.is_none() {
-        return Err(needs_recovery(latest.log, "this log is missing"));
+        return Err(needs_salvage(latest.log, "this log is missing"));
     }
     let mut tail = Tail::open(directory, start.log)?;
     let mut read = || {
@@ -110,7 +110,7 @@ fn read_log(
     match read() {
         Ok(survey) if tail.checkpoint_end == start.offset => Ok((tail, survey)),
         Err(error) if !error.is_damage() => Err(error),
-        _ => Err(needs_recovery(start.log, "saves that were acknowledged cannot be read")),
+        _ => Err(needs_salvage(start.log, "saves that were acknowledged cannot be read")),
     }
 }
 

@@ -15,9 +15,9 @@ use crate::processes::{DOOR, LockFile, Pins, PlainLock};
 use crate::segment::REWRITE;
 use crate::{Access, Disk, Error, Result, Store};
 
-/// What [`Store::recover`] had to do.
+/// What [`Store::salvage`] had to do.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Recovered {
+pub struct Salvaged {
     /// Whether the file `head` was missing, unreadable or old, and was made again. That alone loses nothing.
     pub rebuilt_head: bool,
     /// Whether the latest commits were lost. The store then holds an earlier state.
@@ -27,10 +27,10 @@ pub struct Recovered {
 }
 
 impl Store {
-    /// Makes a store open again after [`Error::NeedsRecovery`], with every commit up to the first that is unreadable.
+    /// Makes a store open again after [`Error::NeedsSalvage`], with every commit up to the first that is unreadable.
     ///
     /// No process may have the store open. It changes no data in a sound store, and can be cut short and run again.
-    pub fn recover(disk: Arc<dyn Disk>, dir: &Path) -> Result<Recovered> {
+    pub fn salvage(disk: Arc<dyn Disk>, dir: &Path) -> Result<Salvaged> {
         let directory = &Directory::new(disk, dir);
         let read_named = || Ok::<_, Error>(unless_damaged(read_head(directory))?.map(|(start, _)| start));
         // Nothing is created in a directory that is not a store.
@@ -40,7 +40,7 @@ impl Store {
         if Pins::are_others_present(&file)? {
             return Err(Error::InUse(dir.into()));
         }
-        let mut recovered = Recovered::default();
+        let mut salvaged = Salvaged::default();
         without_old_processes(directory, || {
             let (named, acknowledged) = (read_named()?, Acknowledged::read(directory)?);
             let start = match named {
@@ -51,7 +51,7 @@ impl Store {
             };
             let (end, damaged_log) = cut_at_damage(directory, start, acknowledged)?;
             let lost_commits = damaged_log.is_some() || acknowledged.max(named) > Some(end);
-            recovered = Recovered { rebuilt_head: named != Some(start), lost_commits, damaged_log };
+            salvaged = Salvaged { rebuilt_head: named != Some(start), lost_commits, damaged_log };
             // Until `acknowledged` goes, the store still reports the loss.
             replace(directory, HEAD, |draft| directory.overwrite(draft, Access::CreateNew, &start))?;
             if lost_commits {
@@ -59,7 +59,7 @@ impl Store {
             }
             directory.sync_root()
         })?;
-        Ok(recovered)
+        Ok(salvaged)
     }
 }
 

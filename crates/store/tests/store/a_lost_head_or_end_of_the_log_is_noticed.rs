@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use larch_store::{Access, Disk, Error, MemoryDisk, Recovered, Result, Store};
+use larch_store::{Access, Disk, Error, MemoryDisk, Result, Salvaged, Store};
 
 use crate::script::*;
 use crate::support::*;
@@ -11,8 +11,8 @@ use crate::support::*;
 const HEAD: &str = "/store/head";
 const ACKNOWLEDGED: &str = "/store/acknowledged";
 
-fn recover(disk: &MemoryDisk) -> Result<Recovered> {
-    Store::recover(Arc::new(disk.clone()), Path::new(DIR))
+fn salvage(disk: &MemoryDisk) -> Result<Salvaged> {
+    Store::salvage(Arc::new(disk.clone()), Path::new(DIR))
 }
 
 fn write_over(disk: &MemoryDisk, path: impl AsRef<Path>, bytes: &[u8], offset: usize) {
@@ -30,7 +30,7 @@ fn fifteen_commits() -> (MemoryDisk, std::path::PathBuf, usize) {
 }
 
 #[test]
-fn a_log_that_is_zeroed_or_cut_anywhere_is_damage_and_its_start_can_be_recovered() {
+fn a_log_that_is_zeroed_or_cut_anywhere_is_damage_and_its_start_can_be_salvaged() {
     let (disk, log, used) = fifteen_commits();
     // The last 24 bytes are only a mark, and the first frame holds all that came before the log.
     for (from, is_cut) in (40..used - 24).flat_map(|from| [(from, false), (from, true)]) {
@@ -40,10 +40,10 @@ fn a_log_that_is_zeroed_or_cut_anywhere_is_damage_and_its_start_can_be_recovered
             false => write_over(&disk, &log, &vec![0; used - from], from),
         }
         let found = disk.read(&log, u64::MAX).unwrap();
-        assert!(matches!(open(&disk), Err(Error::NeedsRecovery { .. })), "from {from}");
-        let recovered = recover(&disk).unwrap();
-        assert!(recovered.lost_commits && !recovered.rebuilt_head);
-        assert_eq!(disk.read(&recovered.damaged_log.unwrap(), u64::MAX).unwrap(), found);
+        assert!(matches!(open(&disk), Err(Error::NeedsSalvage { .. })), "from {from}");
+        let salvaged = salvage(&disk).unwrap();
+        assert!(salvaged.lost_commits && !salvaged.rebuilt_head);
+        assert_eq!(disk.read(&salvaged.damaged_log.unwrap(), u64::MAX).unwrap(), found);
         let session = open(&disk).unwrap().session().unwrap();
         let kept = session.sequence();
         assert!(kept < 15 && (kept + 2) * used as u64 / 15 > from as u64, "{kept} kept before {from}");
@@ -91,8 +91,8 @@ fn an_old_head_does_not_hide_that_the_newest_log_is_gone() {
     let disk = disk.copy();
     write_over(&disk, HEAD, &old, 0);
     disk.remove(&segments(&disk).pop().unwrap()).unwrap();
-    assert!(matches!(open(&disk), Err(Error::NeedsRecovery { .. })));
-    assert!(recover(&disk).unwrap().lost_commits);
+    assert!(matches!(open(&disk), Err(Error::NeedsSalvage { .. })));
+    assert!(salvage(&disk).unwrap().lost_commits);
     assert_eq!(open(&disk).unwrap().session().unwrap().get(b"n").unwrap(), Some(data(1)));
 }
 
@@ -101,19 +101,19 @@ fn a_store_without_its_head_is_left_alone_and_comes_back_whole() {
     for steps in 0..=STEPS {
         let (disk, store) = new_store();
         (1..=steps).for_each(|step| run_step(&store, step).unwrap());
-        assert!(matches!(recover(&disk), Err(Error::InUse(_))));
+        assert!(matches!(salvage(&disk), Err(Error::InUse(_))));
         drop(store);
-        assert_eq!(recover(&disk).unwrap(), Recovered::default());
+        assert_eq!(salvage(&disk).unwrap(), Salvaged::default());
         disk.remove(Path::new(HEAD)).unwrap();
         if steps % 2 == 0 {
             disk.remove(Path::new(ACKNOWLEDGED)).unwrap();
         }
         let before = disk.operations();
-        assert!(matches!(open(&disk), Err(Error::NeedsRecovery { .. })));
+        assert!(matches!(open(&disk), Err(Error::NeedsSalvage { .. })));
         let created = Store::create(Arc::new(disk.clone()), Path::new(DIR));
-        assert!(matches!(created, Err(Error::NeedsRecovery { .. })));
+        assert!(matches!(created, Err(Error::NeedsSalvage { .. })));
         assert_eq!(disk.operations(), before);
-        assert_eq!(recover(&disk).unwrap(), Recovered { rebuilt_head: true, ..Recovered::default() });
+        assert_eq!(salvage(&disk).unwrap(), Salvaged { rebuilt_head: true, ..Salvaged::default() });
         assert_eq!(steps_held(&open(&disk).unwrap()), steps);
     }
 }
@@ -125,16 +125,16 @@ fn power_fails_at_every_operation_of_getting_back() {
     disk.open(Path::new(ACKNOWLEDGED), Access::Write).unwrap().sync().unwrap();
     disk.remove(Path::new(HEAD)).and_then(|()| disk.sync_dir(Path::new(DIR))).unwrap();
     let undisturbed = disk.copy();
-    recover(&undisturbed).unwrap();
+    salvage(&undisturbed).unwrap();
     let operations = undisturbed.operations() - disk.operations();
     let expected = open(&undisturbed).unwrap().sequence().unwrap();
     for (operation, seed) in (0..operations).flat_map(|at| (0..4).map(move |seed| (at, seed))) {
         let disk = disk.copy();
         disk.power_off_after(operation);
-        assert!(recover(&disk).is_err());
+        assert!(salvage(&disk).is_err());
         disk.crash(operation * 4 + seed);
         if open(&disk).is_err() {
-            assert!(recover(&disk).unwrap().lost_commits);
+            assert!(salvage(&disk).unwrap().lost_commits);
         }
         assert_eq!(open(&disk).unwrap().sequence().unwrap(), expected);
     }

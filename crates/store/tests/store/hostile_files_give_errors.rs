@@ -59,7 +59,7 @@ fn rot_in_any_byte_of_the_log_never_passes_for_a_torn_write() {
         disk.flip(&segments(&disk)[0], offset).unwrap();
         match open(&disk) {
             Ok(store) => assert_eq!(store.session().unwrap().get(b"head").unwrap(), Some(data(3))),
-            Err(error) => assert!(matches!(error, Error::Corrupt { .. } | Error::NeedsRecovery { .. })),
+            Err(error) => assert!(matches!(error, Error::Corrupt { .. } | Error::NeedsSalvage { .. })),
         }
     }
 }

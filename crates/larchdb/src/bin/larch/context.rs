@@ -32,12 +32,16 @@ impl Context {
         self.dir.as_deref().unwrap_or(Path::new("."))
     }
 
+    /// The replica's directory, once it is known to be this user's.
+    pub fn owned_dir(&self) -> Result<&Path> {
+        check_owner(self.dir()).map(|()| self.dir())
+    }
+
     pub fn replica(&mut self) -> Result<Replica> {
         match &self.replica {
             Some(replica) => Ok(replica.clone()),
             None => {
-                check_owner(self.dir())?;
-                let replica = Replica::open(self.dir())?;
+                let replica = Replica::open(self.owned_dir()?)?;
                 if replica.role() == Role::Van {
                     crate::memory::return_pages_sooner();
                 }
@@ -74,7 +78,7 @@ impl Context {
 
 /// Files are private to whoever makes them, so one command run as root could lock the service out of its replica.
 fn check_owner(dir: &Path) -> Result<()> {
-    match dir.join("head").metadata().map(|about| about.uid()) {
+    match dir.join("head").metadata().or_else(|_| dir.join("segments").metadata()).map(|about| about.uid()) {
         Ok(owner) if owner != rustix::process::geteuid().as_raw() => Err(failure(
             ErrorKind::Refused,
             format!(

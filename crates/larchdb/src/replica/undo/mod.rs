@@ -2,12 +2,14 @@
 
 mod format_1;
 mod merges;
+mod saves;
 mod trim;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 pub use merges::{bar_merges, commits_of_earlier_heads};
+pub use saves::{is_record_of, saves_in};
 use serde::{Deserialize, Serialize};
 pub use trim::trim;
 

@@ -53,6 +53,7 @@ impl Node {
         }
         tokio::select! { biased;
             never = self.run() => Ok(never),
+            ended = self.watch_files() => ended,
             never = self.keep_sightings() => Ok(never),
             Some(Err(failed)) = tasks.join_next() => std::panic::resume_unwind(failed.into_panic()),
         }
@@ -117,7 +118,7 @@ impl Replica {
 
     /// [`sync`](Replica::sync), telling `observer` of its progress.
     pub fn sync_observed(&self, address: &str, observer: Observer) -> Result<Synced> {
-        self.call_on(address, observer, async |node, link| node.exchange(link).await)
+        self.sync_despite_disk(address, &observer)
     }
 
     /// Mends damaged nodes from the replica that serves at `address`, and reports what is still damaged.
@@ -146,7 +147,7 @@ impl Replica {
         })
     }
 
-    fn call_on<T>(
+    pub(super) fn call_on<T>(
         &self,
         address: &str,
         observer: Observer,

@@ -76,7 +76,8 @@ fn create(context: &mut Context, Create { file, reply_to, since, whole, commits 
     let bundle = write_whole(&file, |out| Ok(replica.write_bundle(&scope, bar.wrap_write(out))?));
     drop(bar);
     let bundle = bundle.with_context(|| format!("{} was not written", file.display()))?;
-    context.out.emit(|| row(&bundle), || format!("Wrote {}, with {}", file.display(), contents(&bundle)))
+    context.out.emit(|| row(&bundle), || format!("Wrote {}, with {}", file.display(), contents(&bundle)))?;
+    Ok(replica.report_lost_edits()?)
 }
 
 /// A full id may name a mainline whose trees are gone but whose steps are still stored.

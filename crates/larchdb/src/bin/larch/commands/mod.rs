@@ -103,6 +103,8 @@ pub enum Command {
     Backup(upkeep::Backup),
     /// Read and rehash everything that is retained
     Verify(upkeep::Verify),
+    /// Get back into a replica that has lost the file `head` or the end of its log
+    Salvage,
     /// Print a script that completes these commands in a shell
     Completions {
         /// The shell
@@ -152,6 +154,7 @@ impl Command {
             Command::Gc => upkeep::gc(context),
             Command::Backup(it) => upkeep::backup(context, it),
             Command::Verify(it) => upkeep::verify(context, it),
+            Command::Salvage => upkeep::salvage(context),
             Command::Completions { shell } => {
                 // The generator panics if a write fails, as it does on a closed pipe.
                 let mut script = Vec::new();

@@ -1,11 +1,11 @@
-//! Looking after a replica: `integrate`, `settings`, `gc`, `backup` and `verify`.
+//! Looking after a replica: `integrate`, `settings`, `gc`, `backup`, `verify` and `salvage`.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
 use indicatif::DecimalBytes;
-use larchdb::{CommitId, ErrorKind, Integrated};
+use larchdb::{CommitId, ErrorKind, Integrated, Replica, Salvaged};
 
 use super::write::print_save;
 use crate::context::Context;
@@ -107,16 +107,43 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             .with("nodes", nodes)
             .with("bytes", bytes)
             .texts("damaged", damaged.iter().map(|it| it.link.hash))
+            .texts("damaged_deltas", verified.damaged_deltas.iter().copied())
     };
-    let finding = if damaged.is_empty() { "all sound".into() } else { format!("{} damaged", damaged.len()) };
+    let finding = match damaged.len() + verified.damaged_deltas.len() {
+        0 => "all sound".into(),
+        count => format!("{count} damaged"),
+    };
     context.out.emit(row, || {
         format!("Checked {}, {}: {finding}", show::count(nodes, "node"), DecimalBytes(bytes))
     })?;
-    if damaged.is_empty() {
-        return Ok(());
-    }
-    Err(failure(
-        ErrorKind::Damaged,
-        "stored data is damaged. `larch verify --repair-from ADDRESS` mends it from a peer that has it",
-    ))
+    replica.report_lost_edits()?;
+    let advice = match (damaged.len(), verified.damaged_deltas.len()) {
+        (0, 0) => return Ok(()),
+        (0, _) => {
+            "stored deltas were damaged. They have been set aside and no data is lost, but check the disk"
+        }
+        _ => "stored data is damaged. `larch verify --repair-from ADDRESS` mends it from a peer that has it",
+    };
+    Err(failure(ErrorKind::Damaged, advice))
+}
+
+pub fn salvage(context: &mut Context) -> Result<()> {
+    let Salvaged { rebuilt_head, lost_commits, damaged_log } = Replica::salvage(context.owned_dir()?)?;
+    let copy = damaged_log.map(|path| path.display().to_string());
+    let row = || {
+        Row::new()
+            .with("rebuilt_head", rebuilt_head)
+            .with("lost_saves", lost_commits)
+            .with("damaged_log", copy.clone())
+    };
+    context.out.emit(row, || match (lost_commits, rebuilt_head) {
+        (true, _) => {
+            "The replica opens again, without its latest saves. Run `larch verify`, and then sync: \
+            whatever a peer had taken comes back"
+        }
+        (false, true) => "Made the file `head` again; no save is known to be lost",
+        (false, false) => "Nothing needed salvaging",
+    })?;
+    copy.inspect(|copy| context.out.note(format_args!("the damaged log was kept as {copy}")));
+    Ok(())
 }

@@ -1,5 +1,7 @@
 //! Finding damaged nodes in the background, and mending them from peers.
 
+mod own_disk;
+
 use std::time::Duration;
 
 use larch_store::{Batch, Damage, Scrub};
@@ -49,6 +51,10 @@ impl Node {
                 for peer in self.peers() {
                     damaged = self.repair_from(&peer, damaged).await?;
                 }
+                if !damaged.is_empty() {
+                    damaged = self.rescue(damaged).await?;
+                    self.replica.lost_edits()?.inspect(|lost| self.report_failure("scrubbing", lost));
+                }
                 self.troubles.lock().damaged_nodes = damaged.len();
                 rest = if damaged.is_empty() { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };
             }
@@ -67,11 +73,28 @@ impl Node {
             SCRUB.set(&mut batch, &(), &scrub);
             self.replica.session()?.commit(batch)?;
         }
+        if scrub.passes > before.passes {
+            super::set_aside_damaged_parcels(&self.replica)?;
+        }
         Ok((damaged, scrub.passes > before.passes))
     }
 
+    /// Gets round the damage that is in unsent work, which no peer can mend, and returns the rest.
+    pub(super) async fn rescue(&self, damaged: Vec<Damage>) -> Result<Vec<Damage>> {
+        let before = self.replica.store().sequence()?;
+        let rescue = move |node: &Node| {
+            match node.replica.rescue() {
+                Err(error) if error.is_on_this_disk() => {}
+                rescued => rescued?,
+            }
+            node.replica.forget_damaged_undo(&damaged).map(|()| damaged)
+        };
+        let damaged = self.write(rescue).await?;
+        if self.replica.store().sequence()? == before { Ok(damaged) } else { self.find_damage().await }
+    }
+
     pub(super) async fn find_damage(&self) -> Result<Vec<Damage>> {
-        Ok(self.work(|node| node.replica.verify()).await?.damaged)
+        Ok(self.work(|node| node.replica.store().verify()).await?.damaged)
     }
 
     /// Returns the damage that is left. A damaged node hides any below it, so this goes round until nothing more mends.

@@ -1,0 +1,129 @@
+//! Which keys of a version cannot be read.
+
+use std::fmt;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use larch_tree::{KeyRange, Kind, Link, Nodes, Tree};
+use serde::{Deserialize, Serialize};
+
+use super::unless_damaged;
+use crate::Result;
+use crate::history::Version;
+
+/// The keys above `after`, up to and including `through`. An end that is `None` is open.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gap {
+    after: Option<Bytes>,
+    through: Option<Bytes>,
+}
+
+impl Gap {
+    pub fn keys(&self) -> KeyRange {
+        KeyRange {
+            start: self.after.clone().map_or(Bound::Unbounded, Bound::Excluded),
+            end: self.through.clone().map_or(Bound::Unbounded, Bound::Included),
+        }
+    }
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match (
+            self.after.as_deref().map(<[u8]>::escape_ascii),
+            self.through.as_deref().map(<[u8]>::escape_ascii),
+        ) {
+            (Some(after), Some(through)) => write!(out, "keys after \"{after}\" up to \"{through}\""),
+            (Some(after), None) => write!(out, "keys after \"{after}\""),
+            (None, Some(through)) => write!(out, "keys up to \"{through}\""),
+            (None, None) => out.write_str("any key"),
+        }
+    }
+}
+
+/// Where `version` is damaged, in order of their starts. Nodes that `base` has too are not looked at.
+pub fn unreadable(nodes: &dyn Nodes, base: Version, version: Version) -> Result<Vec<Gap>> {
+    let mut gaps = Vec::new();
+    for (base, tree) in [(base.contents, version.contents), (base.conflicts, version.conflicts)] {
+        let mut search = Search { nodes, base, gaps: &mut gaps };
+        tree.root().map_or(Ok(()), |root| search.descend(root, Gap::default()))?;
+    }
+    // Long sides are not stored in the order of their keys.
+    if gaps.is_empty() && base.long_sides != version.long_sides {
+        let mut after = None;
+        for entry in version.conflicts.range(nodes, KeyRange::ALL) {
+            let (key, entry) = entry?;
+            if unless_damaged(version.conflict(nodes, &entry))?.is_none() {
+                gaps.push(Gap { after, through: Some(key.clone()) });
+            }
+            after = Some(key);
+        }
+    }
+    gaps.sort();
+    Ok(gaps)
+}
+
+/// The keys in none of `gaps`.
+pub fn around(gaps: &[Gap]) -> Vec<KeyRange> {
+    let (mut ranges, mut after) = (Vec::new(), None);
+    for gap in gaps {
+        if gap.after > after {
+            ranges.push(Gap { after: after.clone(), through: gap.after.clone() }.keys());
+        }
+        if gap.through.is_none() {
+            return ranges;
+        }
+        after = after.max(gap.through.clone());
+    }
+    ranges.push(Gap { after, through: None }.keys());
+    ranges
+}
+
+struct Search<'a> {
+    nodes: &'a dyn Nodes,
+    base: Tree,
+    gaps: &'a mut Vec<Gap>,
+}
+
+impl Search<'_> {
+    fn descend(&mut self, link: Link, keys: Gap) -> Result<()> {
+        if self.is_in_base(&link, &keys)? {
+            return Ok(());
+        }
+        let Some(node) = unless_damaged(self.nodes.read(&link).map_err(Into::into))? else {
+            if self.gaps.last() != Some(&keys) {
+                self.gaps.push(keys);
+            }
+            return Ok(());
+        };
+        if link.kind == Kind::Value {
+            return node.children().try_for_each(|part| self.descend(part, keys.clone()));
+        }
+        let mut after = keys.after;
+        for index in 0..node.entry_count() {
+            let through = Some(Bytes::copy_from_slice(node.key(index)));
+            if let Some(child) = node.child(index) {
+                self.descend(child, Gap { after, through: through.clone() })?;
+            }
+            after = through;
+        }
+        Ok(())
+    }
+
+    /// Whether the way to the node's last key leads through the same node in the base.
+    fn is_in_base(&self, wanted: &Link, keys: &Gap) -> Result<bool> {
+        let mut next = self.base.root();
+        while let Some(link) = next {
+            let is_above =
+                link.kind != Kind::Value && (link.level > wanted.level || wanted.kind == Kind::Value);
+            let Some(key) = keys.through.as_ref().filter(|_| is_above) else {
+                return Ok(link.hash == wanted.hash);
+            };
+            let node = self.nodes.read(&link)?;
+            next = (0..node.entry_count())
+                .find(|&index| node.key(index) >= &key[..])
+                .and_then(|index| node.child(index));
+        }
+        Ok(false)
+    }
+}

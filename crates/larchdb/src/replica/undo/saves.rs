@@ -1,0 +1,29 @@
+//! The log of moves as a second copy of a branch's saves.
+
+use larch_store::Session;
+
+use super::{Form, HELD_BY, MOVES, prefix};
+use crate::Result;
+use crate::history::{Change, CommitId};
+
+/// The saves that `commit` holds, or else those that none holds yet, oldest first. The oldest may be gone.
+pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Result<Vec<Change>> {
+    let holders = HELD_BY.starting_with(session, &prefix(branch)).collect::<Result<Vec<_>>>()?;
+    let mut saves = Vec::new();
+    for item in MOVES.starting_with(session, &prefix(branch)) {
+        let (place, found) = item?;
+        let holder = holders.iter().find(|(newest, _)| *newest >= place).map(|(_, holder)| *holder);
+        if holder == commit && matches!(found.form, Form::Whole | Form::Trimmed) {
+            saves.push(found.change);
+        }
+    }
+    Ok(saves)
+}
+
+/// Whether the store's record of that name is one of the branch's moves.
+pub fn is_record_of(record: &[u8], branch: &str) -> bool {
+    let tables: [&[u8]; 2] = [b"undo/", b"undo-merge/"];
+    tables
+        .iter()
+        .any(|table| record.strip_prefix(*table).is_some_and(|rest| rest.starts_with(&prefix(branch))))
+}

@@ -1,0 +1,141 @@
+//! Getting a crew's work home from a disk that is full or damaged, and blaming that disk and not the peer.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use larch_net::Link;
+use larch_trust::Refusal;
+
+use crate::sync::message::{Request, Settled, ask};
+use crate::sync::peer::{Failure, Peer};
+use crate::sync::{Node, Observer, Synced};
+use crate::{Error, Replica, Result};
+
+const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
+
+fn is_full(error: &Error) -> bool {
+    match error {
+        Error::Shared(error) => is_full(error),
+        Error::Transfer(larch_transfer::Error::Shelf(error)) => {
+            matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+        }
+        error => matches!(error, Error::Store(larch_store::Error::Full)),
+    }
+}
+
+fn is_own_fault(error: &Error) -> bool {
+    error.is_on_this_disk() || error.kind() == crate::ErrorKind::Disk
+}
+
+impl Replica {
+    pub(in crate::sync) fn sync_despite_disk(&self, address: &str, observer: &Observer) -> Result<Synced> {
+        let exchange = || {
+            self.call_on(address, observer.clone(), async |node, link| {
+                node.blame_own_disk(node.exchange(link).await)
+            })
+        };
+        let is_damaged = |outcome: &Result<Synced>| outcome.as_ref().is_err_and(Error::is_on_this_disk);
+        let mut outcome = exchange();
+        // A rescue reads only the unsent work. A repair reads the whole replica, so it comes last.
+        if is_damaged(&outcome) {
+            outcome = self.rescue().and_then(|()| exchange());
+        }
+        if is_damaged(&outcome) {
+            outcome = self.repair(address).and_then(|_| exchange());
+        }
+        match outcome {
+            Err(error) if is_full(&error) && !self.is_depot() => {
+                let _room = self.store().borrow_reserve()?;
+                self.call_on(address, observer.clone(), async |node, link| {
+                    node.blame_own_disk(node.deliver(link).await)
+                })?;
+                let advice = "the disk is full, so this replica's work was delivered but mainline was not fetched: \
+                    free some space or collect garbage, then sync again";
+                Err(Error::Io(io::Error::new(ErrorKind::StorageFull, advice)))
+            }
+            outcome => outcome.and_then(|synced| self.report_lost_edits().map(|()| synced)),
+        }
+    }
+
+    /// Runs `job`, and if the disk is full runs it again with the room that is kept for collection.
+    pub(crate) fn despite_full_disk<T>(&self, job: impl Fn() -> Result<T>) -> Result<T> {
+        match job() {
+            Err(error) if is_full(&error) => {
+                let _room = self.store().borrow_reserve()?;
+                job()
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+impl Node {
+    /// A peer that could not be answered passes that failure back, as if it were its own.
+    fn blame_own_disk<T>(&self, outcome: Result<T>) -> Result<T> {
+        match (outcome, self.failure.lock().1.clone()) {
+            (Err(error), Some(Failure::Other(own))) if !is_own_fault(&error) && is_own_fault(&own) => {
+                Err(Error::Shared(own))
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Hands the van's work over, and takes no mainline.
+    async fn deliver(&self, link: Link) -> Result<()> {
+        self.visit(link, async |peer| {
+            let has_heard = || peer.state().news_heard > 0 && peer.state().has_nothing_to_pull();
+            self.until(Some(peer), |_| has_heard().then_some(())).await;
+            // Earlier commits can go even if the saves do not fit.
+            let sealed = match self.view().has_saves() {
+                true => self.write(|node| node.update_branch(true)).await,
+                false => Ok(()),
+            };
+            self.announce(peer, &self.view());
+            ask::<Result<Settled, Refusal>>(&peer.caller, &Request::Settle).await??;
+            sealed
+        })
+        .await
+    }
+
+    /// Answers a peer, on a full disk too, and notes any failure that is this disk's.
+    pub(in crate::sync) async fn answer_despite_disk(
+        &self,
+        peer: &Peer,
+        request: &[u8],
+    ) -> Result<bytes::Bytes, String> {
+        let decode = || crate::encoding::decode::<Request>(request);
+        let attempt = async || self.answer(peer, decode()?).await;
+        let mut answer = attempt().await;
+        let is_for_commit = || matches!(decode(), Ok(Request::Commit { .. }));
+        if answer.as_ref().is_err_and(is_full)
+            && is_for_commit()
+            && let Ok(_room) = self.work(|node| node.replica.store().borrow_reserve()).await
+        {
+            answer = attempt().await;
+        }
+        answer.map_err(|error| {
+            let reason = error.to_string();
+            if is_own_fault(&error) && is_for_commit() {
+                self.note_failure("sending a commit", error);
+            }
+            reason
+        })
+    }
+
+    /// Ends once the log can take no more commits, which only opening the store anew can cure.
+    ///
+    /// A process whose files were moved stays, and refuses. A new one might open a restore that is half copied.
+    pub(in crate::sync) async fn watch_files(&self) -> Result<Infallible> {
+        let mut was_sound = true;
+        loop {
+            tokio::time::sleep(CHECK_FILES_EVERY).await;
+            let checked = self.work(|node| node.replica.store().check_log()).await;
+            match (std::mem::replace(&mut was_sound, checked.is_ok()), checked) {
+                (_, Err(error @ larch_store::Error::Corrupt { .. })) => return Err(error.into()),
+                (true, Err(error)) => self.report_failure("checking its files", &error.into()),
+                _ => {}
+            }
+        }
+    }
+}

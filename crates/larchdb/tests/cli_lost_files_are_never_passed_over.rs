@@ -1,0 +1,56 @@
+//! An operator or a failing disk removes, replaces or zeroes a replica's files.
+#![allow(clippy::unwrap_used)]
+
+mod cli_support;
+
+use std::io::{Read, Write};
+
+use cli_support::Scratch;
+
+#[test]
+fn a_replica_without_its_head_is_not_overwritten_and_can_be_salvaged() {
+    let scratch = Scratch::with_depot();
+    scratch.ok("put k v");
+    std::fs::remove_file(scratch.path("depot/head")).unwrap();
+    for command in ["get k", "verify", "init depot"] {
+        scratch.fails(8, command, "larch salvage");
+    }
+    assert_eq!(scratch.json("salvage")[0]["lost_saves"], false);
+    assert_eq!(scratch.ok("get k"), "v");
+    scratch.ok("verify");
+}
+
+#[test]
+fn a_log_with_a_zeroed_end_is_damage_and_salvaging_says_what_it_cost() {
+    let scratch = Scratch::with_depot();
+    (0..15).for_each(|n| _ = scratch.ok(&format!("put k{n} v")));
+    let log = scratch.path("depot/segments/0000000002");
+    let mut bytes = std::fs::read(&log).unwrap();
+    let used = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    bytes[used - 2000..].fill(0);
+    std::fs::write(&log, bytes).unwrap();
+    scratch.fails(8, "verify", "acknowledged");
+    assert_eq!(scratch.json("salvage")[0]["lost_saves"], true);
+    assert_eq!(scratch.ok("get k0"), "v");
+    scratch.ok("verify");
+}
+
+#[test]
+fn a_server_whose_files_are_gone_is_not_healthy() {
+    for script in ["mv depot aside; cp -a copy depot", "rm -r depot/run", "rm depot/segments/*"] {
+        let scratch = Scratch::with_depot();
+        scratch.ok("backup copy");
+        let mut server = scratch.start("serve --listen 127.0.0.1:0 --http 127.0.0.1:0 --json");
+        let url = server.until(|line| line["event"] == "http")["url"].as_str().unwrap().to_owned();
+        let health = || {
+            let address = url.split('/').nth(2).unwrap();
+            let (mut socket, mut reply) = (std::net::TcpStream::connect(address).unwrap(), String::new());
+            write!(socket, "GET /health HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n").unwrap();
+            socket.read_to_string(&mut reply).unwrap();
+            reply[9..12].to_owned()
+        };
+        assert_eq!(health(), "200");
+        assert!(scratch.shell(script).status.success());
+        assert_eq!(health(), "503", "{script}");
+    }
+}

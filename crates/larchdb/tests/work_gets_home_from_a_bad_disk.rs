@@ -1,0 +1,237 @@
+//! A van's disk is full, or has rotted where only this van has the data. Its crew's work still reaches the depot.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use larch_store::{Access, Disk, MemoryDisk, OsDisk, Store};
+use larchdb::bundle::Scope;
+use larchdb::{Edit, Environment, Error, ErrorKind, Replica};
+use support::*;
+
+const EDITS: usize = 500;
+
+fn open(disk: &MemoryDisk) -> Replica {
+    Replica::open_in(
+        Environment { disk: Arc::new(disk.clone()), ..Environment::default() },
+        Path::new("/van"),
+    )
+    .unwrap()
+}
+
+fn edited(number: usize) -> (String, String) {
+    (key(number * 7), format!("surveyed {}", larchdb::Hash::of(&number.to_le_bytes())))
+}
+
+/// A van on a disk in memory, with a day's saves, and the segments that only those saves are in.
+fn van_after_a_day(fleet: &Fleet, name: &str, prepare: impl Fn(&Replica)) -> (MemoryDisk, Vec<PathBuf>) {
+    let (cloned, disk) = (fleet.van(name), MemoryDisk::new());
+    cloned.gc().unwrap();
+    disk.create_dir_all(Path::new("/van/segments")).unwrap();
+    let segments = OsDisk
+        .list(&cloned.dir().join("segments"))
+        .unwrap()
+        .into_iter()
+        .map(|name| format!("segments/{name}"));
+    for name in segments.chain(["head".into()]) {
+        let bytes = std::fs::read(cloned.dir().join(&name)).unwrap();
+        disk.open(&Path::new("/van").join(name), Access::CreateNew).unwrap().write_at(&bytes, 0).unwrap();
+    }
+    let van = open(&disk);
+    let segments =
+        || disk.files().into_iter().filter(|path| path.starts_with("/van/segments")).collect::<Vec<_>>();
+    let first_log = segments().pop().unwrap();
+    for save in 0..5 {
+        home(&van)
+            .save((save..EDITS).step_by(5).map(edited).map(|(key, value)| Edit::put(key, value)))
+            .unwrap();
+    }
+    prepare(&van);
+    van.gc().unwrap();
+    let mut own = segments();
+    own.pop();
+    own.retain(|path| *path >= first_log);
+    drop(van);
+    (disk, own)
+}
+
+fn missing_at(depot: &Replica) -> Vec<String> {
+    let main = main_of(depot);
+    (0..EDITS)
+        .map(edited)
+        .filter(|(key, value)| text(&main, key).as_ref() != Some(value))
+        .map(|(key, _)| key)
+        .collect()
+}
+
+fn send(fleet: &Fleet, van: &Replica, by_bundle: bool) -> larchdb::Result<()> {
+    if !by_bundle {
+        return van.sync(&fleet.served.address).map(drop);
+    }
+    let mut bundle = Vec::new();
+    van.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+    fleet.depot.apply_bundle(&bundle[..]).unwrap();
+    fleet.depot.integrate().unwrap();
+    van.report_lost_edits()
+}
+
+/// Spoils one byte after another of what only the van has, and gives what each sending said and left out.
+fn for_each_spoilt_byte(prepare: impl Fn(&Replica), check: impl Fn(larchdb::Result<()>, Vec<String>)) {
+    for round in 0..24 {
+        let fleet = Fleet::with_keys(4000);
+        let (disk, own) = van_after_a_day(&fleet, "van-1", &prepare);
+        let largest = own.iter().max_by_key(|path| disk.file_len(path).unwrap()).unwrap();
+        let offset = disk.file_len(largest).unwrap() * round / 25;
+        if round % 3 == 0 { disk.spoil(largest, offset) } else { disk.flip(largest, offset) }.unwrap();
+        // Nothing can stand in for the catalog of records.
+        let damaged =
+            Store::open(Arc::new(disk.clone()), Path::new("/van")).unwrap().verify().unwrap().damaged;
+        if damaged.iter().any(|damage| damage.record.is_empty()) {
+            continue;
+        }
+        let van = open(&disk);
+        let sent = send(&fleet, &van, round % 2 == 0);
+        check(sent, missing_at(&fleet.depot));
+        home(&van).put(key(1), "later work").unwrap();
+        send(&fleet, &van, round % 2 == 0).unwrap();
+        assert_eq!(text(&main_of(&fleet.depot), &key(1)).unwrap(), "later work");
+        if round % 3 != 0 {
+            assert_eq!(van.repair(&fleet.served.address).unwrap().damaged, []);
+        }
+    }
+}
+
+fn commit(van: &Replica) {
+    home(van).commit("a day").unwrap();
+}
+
+/// Pushes the day's saves out of the undo log.
+fn save_a_thousand_times(van: &Replica) {
+    (0..1000).for_each(|n| _ = home(van).put("counter", n.to_string()).unwrap());
+    van.gc().unwrap();
+}
+
+#[test]
+fn rot_in_saves_or_their_commit_costs_nothing_while_undo_has_them() {
+    for prepare in [|_: &Replica| (), commit] {
+        for_each_spoilt_byte(prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
+    }
+}
+
+#[test]
+fn rot_in_a_commit_costs_nothing_while_the_branch_has_its_values() {
+    let prepare = |van: &Replica| {
+        commit(van);
+        save_a_thousand_times(van);
+    };
+    for_each_spoilt_byte(prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
+}
+
+#[test]
+fn rot_in_the_only_copy_costs_a_range_which_is_named() {
+    let losses = std::cell::Cell::new(0);
+    for_each_spoilt_byte(save_a_thousand_times, |sent, missing| {
+        let Err(Error::EditsLost(named)) = sent else {
+            return assert_eq!((sent.unwrap(), missing), ((), vec![]));
+        };
+        let bound = |word: &str| Some(named.split_once(word)?.1.split('"').next()?.to_owned());
+        let (after, through) = (bound("after \""), bound("up to \""));
+        assert!(
+            missing
+                .iter()
+                .all(|key| after.as_ref() < Some(key) && through.as_ref().is_none_or(|last| key <= last))
+        );
+        losses.set(losses.get() + usize::from((1..EDITS / 4).contains(&missing.len())));
+    });
+    assert!(losses.get() > 5);
+}
+
+#[test]
+fn a_serving_van_gets_round_rot_by_itself() {
+    let fleet = Fleet::with_keys(4000);
+    let (disk, own) = van_after_a_day(&fleet, "van-1", commit);
+    let largest = own.iter().max_by_key(|path| disk.file_len(path).unwrap()).unwrap();
+    let is_in_the_commit = |disk: &MemoryDisk| {
+        open(disk).verify().unwrap().damaged.iter().any(|it| it.record.starts_with(b"commit"))
+    };
+    let mut spoilt = (0..50).map(|part| {
+        let disk = disk.copy();
+        disk.flip(largest, disk.file_len(largest).unwrap() * part / 50).map(|()| disk).unwrap()
+    });
+    let _served = serve(&open(&spoilt.find(is_in_the_commit).unwrap()), &[&fleet.served.address]);
+    eventually("the day is home", || missing_at(&fleet.depot).is_empty());
+}
+
+fn fill(disk: &MemoryDisk) {
+    let van = open(disk);
+    disk.set_capacity(Some(disk.used_bytes()));
+    let refused = (0..).find_map(|n| home(&van).put(format!("last/{n}"), "x").err()).unwrap();
+    assert_eq!(refused.kind(), ErrorKind::Disk);
+}
+
+#[test]
+fn a_full_van_delivers_its_work_and_blames_its_disk() {
+    for prepare in [|_: &Replica| (), commit] {
+        let fleet = Fleet::with_keys(4000);
+        let (disk, _) = van_after_a_day(&fleet, "van-1", prepare);
+        fill(&disk);
+        let van = open(&disk);
+        let error = van.sync(&fleet.served.address).unwrap_err();
+        assert!(error.kind() == ErrorKind::Disk && error.to_string().contains("was delivered"), "{error}");
+        assert_eq!(missing_at(&fleet.depot), [""; 0]);
+        disk.set_capacity(None);
+        fleet.sync(&van);
+        assert_eq!(states(&main_of(&van)), states(&main_of(&fleet.depot)));
+    }
+}
+
+#[test]
+fn a_full_van_that_serves_or_writes_a_bundle_delivers_too() {
+    for by_bundle in [false, true] {
+        let fleet = Fleet::with_keys(4000);
+        let (disk, _) = van_after_a_day(&fleet, "van-1", |_| ());
+        fill(&disk);
+        let van = open(&disk);
+        let _served = (!by_bundle).then(|| serve(&van, &[&fleet.served.address]));
+        by_bundle.then(|| send(&fleet, &van, true).unwrap());
+        eventually("the day is home", || missing_at(&fleet.depot).is_empty());
+    }
+}
+
+#[test]
+fn a_bad_sector_in_a_depots_delta_is_seen_and_mended() {
+    for is_verified in [true, false] {
+        let disk = MemoryDisk::new();
+        let environment = Environment { disk: Arc::new(disk.clone()), ..Environment::default() };
+        let depot = Replica::init_in(environment, Path::new("/depot"), "depot-1").unwrap();
+        home(&depot).save((0..40_000).map(|n| Edit::put(key(n), "old"))).unwrap();
+        let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+        let (writer, reader) = (fleet.van("van-1"), fleet.van("van-2"));
+        home(&writer).save((0..5000).map(edited).map(|(key, value)| Edit::put(key, value))).unwrap();
+        fleet.sync(&writer);
+        for path in disk.files().iter().filter(|path| path.starts_with("/depot/parcels/whole")) {
+            disk.spoil(path, disk.file_len(path).unwrap() / 2).unwrap();
+        }
+        assert!(!is_verified || !fleet.depot.verify().unwrap().damaged_deltas.is_empty());
+        let _served = serve(&reader, &[&fleet.served.address]);
+        eventually("the other van has the step", || missing_at(&reader).is_empty());
+    }
+}
+
+#[test]
+fn a_server_whose_log_can_take_no_more_commits_ends() {
+    let disk = MemoryDisk::new();
+    let depot = in_memory(&disk);
+    home(&depot).put("k", "v").unwrap();
+    let log = disk.files().into_iter().rfind(|path| path.starts_with("/depot/segments")).unwrap();
+    let node = larchdb::sync::Node::new(&depot, Arc::new(drop)).unwrap();
+    disk.open(&log, Access::Write)
+        .unwrap()
+        .write_at(&vec![0; disk.file_len(&log).unwrap() as usize], 0)
+        .unwrap();
+    let options = larchdb::sync::ServeOptions { listen: None, peers: vec![] };
+    let Err(error) = tokio::runtime::Runtime::new().unwrap().block_on(node.serve(&options));
+    assert_eq!(error.kind(), ErrorKind::Damaged);
+}
