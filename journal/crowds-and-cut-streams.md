@@ -33,7 +33,8 @@ replies make rows at a time, and a large one must find room in a budget or fail 
 its row, which is the fault, or its turn, which stops small replies.
 
 The wrong guess was that the budget would be enough. mimalloc keeps freed pages for the thread that used them, and each connection has a
-thread, so even refused replies cost megabytes each. `entry` and `proof` now pay a switch of thread for that.
+thread, so even refused replies cost megabytes each. Moving every `entry` and `proof` to another thread took small ones
+from about 30 µs to 70 or more, so only those of large values and conflicts move.
 
 ## Connections and file descriptors
 

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use tokio::sync::oneshot;
 
 use super::Token;
+use super::api::value::is_for_a_small_value;
 use super::call::Call;
 use super::conditions::Conditions;
 use super::connections::Seat;
@@ -126,6 +127,10 @@ async fn run(
     let turn = if route.makes_rows() { shared.room.turn().await } else { None };
     let (lines_turn, _whole_turn) = if is_stream { (turn, None) } else { (None, turn) };
     let mut call = Call { shared: shared.clone(), query, headers: head.headers, conditions, upload };
+    // Streams and files need the connection to keep moving. And the allocator keeps what a large row
+    // took for the thread that made it, which must not be one that a connection keeps alive.
+    let needs_thread =
+        is_stream || route.takes == Takes::File || (route.makes_rows() && !is_for_a_small_value(&call));
     let (done, answered) = oneshot::channel();
     let work = move || {
         let problem = match route.handler {
@@ -148,9 +153,7 @@ async fn run(
             call.shared.node.note_failure(TASK, *fault);
         }
     };
-    // Streams and files need the connection to keep moving. And the allocator keeps what a large row
-    // took for the thread that made it, which must not be one that a connection keeps alive.
-    if route.makes_rows() || route.takes == Takes::File {
+    if needs_thread {
         shared.pool.spawn_blocking(work);
     } else {
         work();

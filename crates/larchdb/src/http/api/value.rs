@@ -39,6 +39,14 @@ pub fn entry(call: &mut Call) -> Outcome {
     })
 }
 
+/// Whether the request names a key whose answer is sure to be short.
+pub fn is_for_a_small_value(call: &Call) -> bool {
+    let stored = || -> Outcome<_> { Ok(call.snapshot()?.stored(&call.query.key()?)?) };
+    // A commit's version must be rebuilt, which is not worth doing twice.
+    call.query.text("at").is_none()
+        && stored().is_ok_and(|key| key.is_none_or(|it| it.value_bytes() < PIECE_BYTES && !it.in_conflict()))
+}
+
 /// Absence is an answer too, so it names its version.
 fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -> Outcome) -> Outcome {
     let (key, version) = (call.query.key()?, call.snapshot()?);
