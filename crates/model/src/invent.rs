@@ -46,6 +46,20 @@ impl Theme {
     }
 }
 
+/// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
+/// `V` and `W` are vans, `D` and `E` depots, `K` is a key, and each `X` is some value.
+const MOTIFS: [(Option<Theme>, &str); 9] = [
+    (None, "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
+    (Some(Theme::WriteOffs), "E set K X; V load E; V set K X; V send D; D write-off"),
+    (Some(Theme::WriteOffs), "W set K X; W sync E; V load E; V set K X; V send D; D write-off; V load D"),
+    (Some(Theme::Crews), "W set K X; W send V; V adopt W"),
+    (Some(Theme::Branches), "V/t set K X; V merge t"),
+    (Some(Theme::Backups), "V backup; V set K X; V sync D; V restore"),
+    (Some(Theme::Backups), "D backup; D set K X; V sync D; D restore"),
+    (Some(Theme::Images), "V set K X; V image; V set K X; V sync D; V restore"),
+    (Some(Theme::Twins), "V set K X; V twin; V+ set K X"),
+];
+
 /// The words that one history draws from.
 struct Cast {
     vans: Vec<String>,
@@ -85,7 +99,13 @@ pub fn invent(seed: u64, themes: &[Theme]) -> History {
         }
         Step { place, action, words }
     });
-    History { start, steps: steps.collect() }
+    let mut steps = steps.collect_vec();
+    for (_, motif) in MOTIFS.iter().filter(|(theme, _)| theme.is_none_or(has)) {
+        if random.below(3) == 0 {
+            cast.weave(random, motif, &mut steps);
+        }
+    }
+    History { start, steps }
 }
 
 impl Cast {
@@ -105,6 +125,19 @@ impl Cast {
             has_branches,
             keys: random.pick(&[&["k"][..], &["k"], &["j"], &["k", "j"], &["k", "j"]]),
             values,
+        }
+    }
+
+    fn weave(&self, random: &mut Random, motif: &str, steps: &mut Vec<Step>) {
+        let [van, depot, key] = [Slot::Van, Slot::Depot, Slot::Key].map(|slot| self.draw(random, slot, ""));
+        let others = [self.draw(random, Slot::Van, &van), self.draw(random, Slot::Depot, &depot)];
+        let parts = [("V", &van), ("W", &others[0]), ("D", &depot), ("E", &others[1]), ("K", &key)];
+        let mut position = random.below(steps.len() as u64) as usize;
+        for text in motif.split(';') {
+            let text = parts.iter().fold(text.to_owned(), |text, (letter, word)| text.replace(letter, word));
+            let text = text.replace('X', &self.draw(random, Slot::Value, ""));
+            steps.insert(position, text.parse().expect("the motif is well formed"));
+            position = steps.len().min(position + random.pick(&[1, 1, 1, 2, 4]));
         }
     }
 

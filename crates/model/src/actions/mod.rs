@@ -44,7 +44,6 @@ pub enum Slot {
     Switch,
 }
 
-/// A verb may have further lines, which draw it more often between the machines that a theme needs.
 #[rustfmt::skip]
 pub const ACTIONS: &[Action] = {
     use Slot::*;
@@ -70,14 +69,11 @@ pub const ACTIONS: &[Action] = {
         action(Machine, "sync",      &[Depot],       3,  &[],                carrying::sync),
         action(Van,     "meet",      &[Van],         1,  &[],                carrying::sync),
         action(Machine, "send",      &[Machine],     3,  &[],                carrying::send),
-        action(Van,     "send",      &[Van],         2,  &[Crews],           carrying::send),
-        action(Van,     "send",      &[Depot],       5,  &[WriteOffs],       carrying::send),
         action(Van,     "get",       &[Machine],     2,  &[],                carrying::get),
         action(Van,     "load",      &[Depot],       2,  &[],                carrying::load),
-        action(Van,     "load",      &[Depot],       3,  &[WriteOffs],       carrying::load),
         action(Depot,   "integrate", &[],            1,  &[],                upkeep::integrate),
         action(Depot,   "fields",    &[Switch],      2,  &[Switches],        upkeep::fields),
-        action(Depot,   "write-off", &[],            6,  &[WriteOffs],       upkeep::write_off),
+        action(Depot,   "write-off", &[],            1,  &[WriteOffs],       upkeep::write_off),
         action(Machine, "collect",   &[],            2,  &[Collections],     upkeep::collect),
         action(Machine, "backup",    &[],            2,  &[Backups],         upkeep::backup),
         action(Machine, "image",     &[],            2,  &[Images],          upkeep::image),

@@ -14,16 +14,16 @@ use crate::{Fault, Sides, Value};
 struct Case<'a> {
     entries: &'a [Entry],
     present: Positions,
+    /// Entries that are written off, though one that is present had seen them. They may still count through it.
+    missing: Positions,
     gone: Bounds<usize>,
-    /// Whether a write had seen one that is written off, which hides who built on what.
-    has_holes: bool,
 }
 
 pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Checked {
     let case = Case::new(entries, among(entries, |id| commits.contains(id)));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
     claims.iter().try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter()))?;
-    if found.is_conflict() && case.has_holes { Ok(()) } else { allow_only(found, &claims) }
+    if found.is_conflict() && case.has_holes() { Ok(()) } else { allow_only(found, &claims) }
 }
 
 pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides) -> Checked {
@@ -42,7 +42,7 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides) -> Checked {
     };
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
     let is_plain = case.gone.may.is_empty() && (case.fields().start == WHOLE || pending.all(is_field_edit));
-    if is_plain && !case.has_holes { allow_only(found, &claims) } else { Ok(()) }
+    if is_plain && !case.has_holes() { allow_only(found, &claims) } else { Ok(()) }
 }
 
 fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)]) -> Checked {
@@ -70,12 +70,22 @@ fn require_all<'a>(found: &Sides, field: usize, needed: impl Iterator<Item = &'a
 
 impl<'a> Case<'a> {
     fn new(entries: &'a [Entry], present: Positions) -> Case<'a> {
-        let has_holes = present.iter().any(|&at| !entries[at].knew.is_subset(&present));
-        Case { entries, gone: taken_back(entries, &present), present, has_holes }
+        let missing = &present.iter().flat_map(|&at| &entries[at].knew).copied().collect() - &present;
+        let may = taken_back(entries, &(&present | &missing)).may;
+        Case { entries, gone: Bounds { may, ..taken_back(entries, &present) }, present, missing }
+    }
+
+    /// A write-off hides who built on what.
+    fn has_holes(&self) -> bool {
+        !self.missing.is_empty()
     }
 
     fn fields(&self) -> Range<usize> {
-        if self.present.iter().any(|&at| self.entries[at].is_by_field) { 0..WHOLE } else { WHOLE..WHOLE + 1 }
+        if self.present.union(&self.missing).any(|&at| self.entries[at].is_by_field) {
+            0..WHOLE
+        } else {
+            WHOLE..WHOLE + 1
+        }
     }
 
     /// The writes that may hold their values, given which entries `gone` has and which take something back.
@@ -106,7 +116,7 @@ impl<'a> Case<'a> {
     /// The values that the field may show, and those that it must.
     fn claims(&self, field: usize) -> Bounds<Claim> {
         let standing = Bounds {
-            may: self.standing(&self.gone.must, |entry| &entry.takes_back.must),
+            may: &self.standing(&self.gone.must, |entry| &entry.takes_back.must) | &self.missing,
             must: self.standing(&self.gone.may, |entry| &entry.takes_back.may),
         };
         let kept = if field == WHOLE { Bounds::default() } else { self.foundations(&standing) };
@@ -123,7 +133,7 @@ impl<'a> Case<'a> {
             standing.must.union(&kept.must).flat_map(|at| &replaces(at).must).collect();
 
         let mut claims = Bounds::default();
-        for &at in &self.present {
+        for &at in self.present.union(&self.missing) {
             let (entry, write) = (&self.entries[at], &self.entries[at].fields[field]);
             // A put-back is a side only if somebody replaced what it took back without having seen it.
             let is_contested =
@@ -133,9 +143,10 @@ impl<'a> Case<'a> {
                 };
             let Bounds { may: may_take, must: takes } = &entry.takes_back;
             let must_count = write.is_certain
+                && self.present.contains(&at)
                 && !self.gone.may.contains(&at)
                 && (may_take.is_empty()
-                    || (!self.has_holes && is_contested(&standing.must, |it| &it.must, takes)));
+                    || (!self.has_holes() && is_contested(&standing.must, |it| &it.must, takes)));
             let may_count = kept.may.contains(&at)
                 || (!self.gone.must.contains(&at)
                     && (takes.is_empty() || is_contested(&standing.may, |it| &it.may, may_take)));
