@@ -43,7 +43,7 @@ pub struct Entry {
     pub commit: Option<CommitId>,
     author: String,
     pub deed: Deed,
-    pub is_by_field: bool,
+    grain: Grain,
     /// The entries that the branch held, and those of them that its mainline lacked.
     pub knew: Positions,
     pending: Positions,
@@ -65,7 +65,7 @@ impl Entry {
             commit: None,
             author: String::new(),
             deed,
-            is_by_field: false,
+            grain: Grain::Whole,
             knew: Positions::new(),
             pending: Positions::new(),
             takes_back: Bounds::default(),
@@ -78,15 +78,25 @@ impl Entry {
         let mut entry = Entry {
             commit: Some(occasion.commit),
             author: occasion.author.into(),
-            is_by_field: has_record && occasion.grain != Grain::Whole,
+            grain: if has_record { occasion.grain } else { Grain::Whole },
             knew: among(earlier, |id| occasion.sight.holds(id)),
             pending: &among(earlier, |id| occasion.sight.pending.contains(id)) - &[0].into(),
             ..Entry::bare(deed)
         };
         let gone = taken_back(earlier, &entry.knew);
         entry.takes_back = entry.targets(earlier, &gone, on_mainline);
-        entry.fields = std::array::from_fn(|field| entry.write(earlier, &gone, field, occasion.grain));
+        entry.fields = std::array::from_fn(|field| entry.write(earlier, &gone, field));
         entry
+    }
+
+    pub fn may_be_by_field(&self) -> bool {
+        self.grain != Grain::Whole
+    }
+
+    /// Whether it surely changed only some fields, of a record that was there.
+    pub fn edits_fields(&self) -> bool {
+        self.grain == Grain::Fields
+            && self.deed.shown.0.iter().chain(&self.deed.written.0).all(Value::is_record)
     }
 
     /// Whether it made a record where there was none. Edits of single fields then rest on its other fields.
@@ -161,13 +171,13 @@ impl Entry {
         Bounds { may, must: Positions::new() }
     }
 
-    fn write(&self, earlier: &[Entry], gone: &Bounds<usize>, field: usize, grain: Grain) -> FieldWrite {
+    fn write(&self, earlier: &[Entry], gone: &Bounds<usize>, field: usize) -> FieldWrite {
         let (shown, values) = (self.deed.shown.field(field), self.deed.written.field(field));
         let is_taken_back =
             self.takes_back.may.iter().any(|&at| !earlier[at].fields[field].values.0.is_empty());
         let (is_written, is_certain) = match self.deed.intent {
-            Intent::Put if shown != values || grain == Grain::Whole => (true, true),
-            Intent::Put => (is_taken_back || grain == Grain::Either, is_taken_back),
+            Intent::Put if shown != values || self.grain == Grain::Whole => (true, true),
+            Intent::Put => (is_taken_back || self.grain == Grain::Either, is_taken_back),
             Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, true),
             Intent::Join | Intent::Copied(_) => (true, true),
             Intent::JoinAgain | Intent::Unknown(_) => (true, false),
@@ -199,6 +209,10 @@ impl Entry {
             let surely_stands = !gone.may.contains(&at);
             // With no work of its own on this key, the crew was shown mainline's verdict on every write.
             let was_followed = self.pending.is_empty() && surely_stands && entry.takes_back.may.is_empty();
+            // Between two writes of whole values, a shared field does not show the one to the other.
+            let is_comparable = self.grain == Grain::Fields
+                || entry.edits_fields()
+                || !entry.deed.written.0.is_disjoint(&self.deed.shown.0);
             for value in &write.values.0 {
                 let is_shown = shown.0.contains(value);
                 if is_shown {
@@ -206,11 +220,11 @@ impl Entry {
                     if !gone.must.contains(&at) || (field != WHOLE && entry.creates()) {
                         replaces.may.extend(write.replaces.may.iter().cloned());
                     }
-                    if surely_stands {
+                    if surely_stands && is_comparable {
                         replaces.must.extend(write.replaces.must.iter().cloned());
                     }
                 }
-                if is_shown || was_followed {
+                if (is_shown && is_comparable) || was_followed {
                     replaces.must.insert((at, value.clone()));
                 }
             }

@@ -37,11 +37,9 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides) -> Checked {
         .iter()
         .try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter().filter(is_own)))?;
     // Only a depot can work out a withdrawal, or tell which fields of mainline's value anybody changed.
-    let is_field_edit = |entry: &Entry| {
-        entry.is_by_field && entry.deed.shown.0.iter().chain(&entry.deed.written.0).all(Value::is_record)
-    };
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
-    let is_plain = case.gone.may.is_empty() && (case.fields().start == WHOLE || pending.all(is_field_edit));
+    let is_plain =
+        case.gone.may.is_empty() && (case.fields().start == WHOLE || pending.all(Entry::edits_fields));
     if is_plain && !case.has_holes() { allow_only(found, &claims) } else { Ok(()) }
 }
 
@@ -81,7 +79,7 @@ impl<'a> Case<'a> {
     }
 
     fn fields(&self) -> Range<usize> {
-        if self.present.union(&self.missing).any(|&at| self.entries[at].is_by_field) {
+        if self.present.union(&self.missing).any(|&at| self.entries[at].may_be_by_field()) {
             0..WHOLE
         } else {
             WHOLE..WHOLE + 1
@@ -103,7 +101,7 @@ impl<'a> Case<'a> {
                 all.filter(|heir| heir.knew.contains(&at) && !heir.deed.written.0.is_empty()).collect_vec()
             };
             let rests_on_it = |heir: &&Entry| {
-                heir.is_by_field
+                heir.may_be_by_field()
                     && !taken_back(self.entries, &heir.knew).may.contains(&at)
                     && heir.fields[..WHOLE].iter().any(|it| it.replaces.must.iter().any(|(by, _)| *by == at))
             };
