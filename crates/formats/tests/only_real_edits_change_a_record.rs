@@ -52,6 +52,9 @@ fn a_respelt_json_value_is_no_edit() {
         (r#""{\"a\": 1}""#, r#"{"a":1}"#),
         (r#"{"a":1.50,"b":null}"#, r#"{"a":1.5}"#),
         ("[1,2]", r#""(2:1,2)""#),
+        ("[1,2.5]", r#""[1.  2.5]""#),
+        (r#"["a b","it's"]"#, r#""['a b' \"it's\"]""#),
+        (r#"{"a":true,"b":null}"#, r#""{'a': True, 'b': None}""#),
         (r#"["a","b,c"]"#, r#""(2:a,b,c)""#),
     ] {
         assert_eq!(lay(&record(stored), &record(returned)), Ok(record(stored)), "{returned}");
@@ -94,7 +97,11 @@ fn a_cell_is_read_as_the_type_and_spelling_of_its_field() {
         (r#""2007-06-14""#, "14.06.2007", None),
         (r#""2020-01-02T03:04:05Z""#, "2020/01/02 03:04:05+00", None),
         ("12345678901234567891", "1.23456789012346E+019", None),
+        (r#""2007-06-14""#, "14-Jun-07", None),
+        (r#""2007-06-14""#, "39247", None),
         ("true", "1", None),
+        ("[1,2]", "(3:1,2,3)", Some("[1,2,3]")),
+        (r#"["a"]"#, "['a' 'b']", Some(r#"["a","b"]"#)),
         ("[1,2]", "[ 1, 2 ]", None),
         (r#""2138""#, "02138", Some(r#""02138""#)),
         (r#""1.1""#, "1.10", Some(r#""1.10""#)),
@@ -137,6 +144,18 @@ fn a_geometry_changes_only_where_a_vertex_moved() {
     assert!(lay(&stored, "k,WKT\n1,POINT M (1 2 3)\n").unwrap_err().contains("measures"));
     let points = lay(&stored, "k,WKT\n1,\"MULTIPOINT Z ((5 6 7),8 9 +.5)\"\n").unwrap();
     assert_eq!(points, feature("", "MultiPoint", "[[5,6,7],[8,9,0.5]]"));
+}
+
+#[test]
+fn only_a_geometry_that_shapely_cannot_read_may_be_dropped_or_closed_unasked() {
+    let (broken, sound) = (
+        feature("", "Polygon", "[[[0,0],[1,1],[2,0]]]"),
+        feature("", "Polygon", "[[[0,0],[1,1],[2,0],[0,0]]]"),
+    );
+    let emptied = "k,WKT\n1,\n";
+    assert_eq!(lay(&broken, emptied).unwrap(), broken);
+    assert_eq!(lay(&broken, &sound).unwrap(), broken);
+    assert!(lay(&sound, emptied).unwrap().contains(r#""geometry":null"#));
 }
 
 #[test]

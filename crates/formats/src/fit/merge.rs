@@ -80,7 +80,7 @@ fn apply<'a>(
         if is_same(name, new_json, was) || is_same(name, new_json, now) {
             continue;
         }
-        clashes |= now.unwrap_or("null") != was.unwrap_or("null");
+        clashes |= !is_same(name, now.unwrap_or("null"), was);
         match edited.get(name) {
             Some(json) => merged.insert(name.clone(), json.clone()),
             None => merged.remove(name),

@@ -4,7 +4,7 @@ use serde_json::value::RawValue;
 
 use crate::error::excerpt;
 use crate::json::{Object, quoted, text_of, write_value};
-use crate::spelling::{Kind, date, gdal_list, items, number, truth, wkt};
+use crate::spelling::{Kind, date, gdal_list, items, number, python, truth, wkt};
 
 /// A table's cell takes the type that it `had`, or else its `column`'s.
 pub(super) fn from_cell(
@@ -40,9 +40,12 @@ fn read(cell: &str, example: &str) -> Option<String> {
         Kind::Text => {
             Some(quoted(date::respell(cell, &text_of(example).ok()?).ok()?.as_deref().unwrap_or(cell)))
         }
-        _ if cell.trim().is_empty() => Some("null".into()),
+        _ if matches!(cell.trim(), "" | "NaN" | "nan") => Some("null".into()),
         Kind::Truth => truth(cell).map(str::to_owned),
         Kind::Structure if cell.starts_with('(') => list(cell, example),
+        Kind::Structure => canonical(cell)
+            .or_else(|| canonical(&python::to_json(cell)?))
+            .filter(|json| json.starts_with(['[', '{'])),
         kind => {
             canonical(cell).filter(|json| Kind::of(json) == Some(kind)).map(|json| whole_like(json, example))
         }

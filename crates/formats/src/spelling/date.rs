@@ -1,7 +1,12 @@
 //! Dates and times, in the spellings of ISO 8601, GDAL and spreadsheets.
 
+use super::sheet::MONTHS;
+
 /// Nanoseconds in a millisecond, which is all that GDAL keeps of a time.
 const MILLISECOND: u64 = 1_000_000;
+
+/// A spreadsheet counts days from this one.
+const SERIAL_ZERO: Day = (1899, 12, 30);
 
 type Day = (u32, u32, u32);
 
@@ -22,7 +27,11 @@ struct Moment<'a> {
 
 /// Only a spreadsheet puts the year last, so that is looked for only in a table's cell.
 pub(crate) fn is_same(new: &str, old: &str, untyped: bool) -> bool {
-    let Some((new, old)) = parse(old).and_then(|old| Some((parse(new)?, old))) else { return false };
+    let Some(old) = parse(old) else { return false };
+    if let (Some(serial), [day]) = (serial_number(new), &old.days[..]) {
+        return untyped && old.time.is_none() && day_number(*day) - day_number(SERIAL_ZERO) == serial;
+    }
+    let Some(new) = parse(new) else { return false };
     let is_same_day = match (&new.days[..], &old.days[..]) {
         ([], []) => true,
         (new_days, [old_day]) if old.is_year_first => {
@@ -50,7 +59,8 @@ pub(crate) fn is_same(new: &str, old: &str, untyped: bool) -> bool {
 /// An edited date in the spelling of `example`, if that is an ISO date. It fails if day and month could be swapped.
 pub(crate) fn respell(new: &str, example: &str) -> Result<Option<String>, ()> {
     let is_iso = |old: &Moment| old.is_year_first && example.as_bytes().get(4) == Some(&b'-');
-    let Some((old, new)) = parse(example).filter(is_iso).zip(parse(new)) else { return Ok(None) };
+    let Some(old) = parse(example).filter(is_iso) else { return Ok(None) };
+    let Some(new) = parse(new) else { return serial_number(new).map_or(Ok(None), |_| Err(())) };
     let (year, month, day) = match new.days[..] {
         [] => return Ok(None),
         [day] if day.0 >= 1000 => day,
@@ -74,12 +84,30 @@ pub(crate) fn respell(new: &str, example: &str) -> Result<Option<String>, ()> {
     Ok(Some(format!("{date}{}{clock}{zone}", if example.contains(' ') { ' ' } else { 'T' })))
 }
 
+/// A date in a cell that has lost its format.
+fn serial_number(text: &str) -> Option<i64> {
+    whole(text).filter(|_| text.len() == 5).map(i64::from)
+}
+
+/// As in `14 Jun 2007` or `14-Jun-07`.
+fn day_with_a_name(text: &str) -> Option<Day> {
+    let [day, month, year] = text.split([' ', '-']).collect::<Vec<_>>()[..] else { return None };
+    Some((
+        whole(year)?,
+        MONTHS.iter().position(|name| *name == month)? as u32 + 1,
+        whole(day).filter(|day| (1..=31).contains(day))?,
+    ))
+}
+
 fn parse(text: &str) -> Option<Moment<'_>> {
     if text.len() > 40 || !text.starts_with(|first: char| first.is_ascii_digit()) {
         return None;
     }
     if let Some(time) = parse_time(text) {
         return Some(Moment { days: Vec::new(), is_year_first: false, time: Some(time), time_text: text });
+    }
+    if let Some(day) = day_with_a_name(text) {
+        return Some(Moment { days: vec![day], is_year_first: false, time: None, time_text: "" });
     }
     let (date, time_text) = text.split_once(['T', ' ']).unwrap_or((text, ""));
     let time = if time_text.is_empty() { None } else { Some(parse_time(time_text)?) };

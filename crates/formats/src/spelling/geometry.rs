@@ -1,13 +1,41 @@
 //! GeoJSON geometries that differ only in how they are written.
 
+use itertools::Itertools;
+
 use super::{items, number};
 use crate::json::Object;
 
 const MAX_DEPTH: usize = 8;
 
-/// Programs also wrap a geometry in a "multi" of one part, and wind its rings the other way.
+/// Programs also wrap a geometry in a "multi" of one part, and wind its rings the other way. Shapely drops one
+/// that it cannot read, or closes its rings.
 pub(crate) fn is_same(new: &str, old: &str) -> bool {
-    new == old || compare(new, old, 0).unwrap_or_else(|| super::is_same(new, old, false))
+    new == old
+        || (new == "null" && is_malformed(old))
+        || compare(new, old, 0).unwrap_or_else(|| super::is_same(new, old, false))
+}
+
+fn is_malformed(geometry: &str) -> bool {
+    let Some((kind, parts)) = Object::parse(geometry.as_bytes()).ok().as_ref().and_then(parts) else {
+        return false;
+    };
+    parts.into_iter().filter_map(items).any(|part| match kind {
+        "Polygon" => part.into_iter().filter_map(items).any(|ring| is_broken(&ring)),
+        _ => kind == "LineString" && part.len() == 1,
+    })
+}
+
+fn is_broken(ring: &[&str]) -> bool {
+    ring.len() < 4 || !is_same_line(ring[0], ring[ring.len() - 1])
+}
+
+/// A ring's positions, with none repeated to close it or to make it long enough.
+fn corners(ring: Vec<&str>) -> Vec<&str> {
+    let mut corners = ring.into_iter().dedup().collect_vec();
+    if corners.len() > 1 && corners.first() == corners.last() {
+        corners.pop();
+    }
+    corners
 }
 
 fn compare(new: &str, old: &str, depth: usize) -> Option<bool> {
@@ -21,6 +49,9 @@ fn compare(new: &str, old: &str, depth: usize) -> Option<bool> {
     let is_same_ring = |new: &str, old: &str| {
         is_same_line(new, old)
             || items(new).zip(items(old)).is_some_and(|(mut new, old)| {
+                if is_broken(&old) && all_pairs(corners(new.clone()), corners(old.clone()), is_same_line) {
+                    return true;
+                }
                 new.reverse();
                 all_pairs(new, old, is_same_line)
             })

@@ -6,6 +6,7 @@
 pub(crate) mod date;
 pub(crate) mod geometry;
 pub(crate) mod number;
+pub(crate) mod python;
 pub(crate) mod sheet;
 pub(crate) mod wkt;
 
@@ -66,7 +67,9 @@ fn is_same_at(new: &str, old: &str, untyped: bool, depth: usize) -> bool {
         (_, Some(Kind::Number)) => number::is_same(new_text.trim(), old),
         (_, Some(Kind::Truth)) => truth(new_text) == Some(old),
         (_, Some(Kind::Structure)) => {
-            is_same_structure(new_text.trim(), old, depth) || is_same_list(new_text, old, depth)
+            is_same_structure(new_text.trim(), old, depth)
+                || is_same_list(new_text, old, depth)
+                || python::to_json(new_text).is_some_and(|new| is_same_structure(&new, old, depth))
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::number;
 
-const MONTHS: [&str; 12] =
+pub(super) const MONTHS: [&str; 12] =
     ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
 /// No spreadsheet's number or date is longer.
 const LONGEST_TYPED: usize = 64;
