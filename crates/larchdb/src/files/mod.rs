@@ -20,8 +20,8 @@ use larch_tree::KeyRange;
 
 #[cfg(doc)]
 use crate::Branch;
-use crate::Snapshot;
 use crate::rows::Row;
+use crate::{Error, Result, Snapshot};
 
 /// How many keys a report names.
 const NAMED_KEYS: usize = 1000;
@@ -41,6 +41,18 @@ pub struct ImportOptions {
     pub name: Option<String>,
 }
 
+impl ImportOptions {
+    /// The value of `replace` for a flag and a range. A range without the flag is refused, since it would limit nothing.
+    pub fn range_to_replace(replace: bool, range: KeyRange) -> Result<Option<KeyRange>> {
+        if !replace && range != KeyRange::ALL {
+            return Err(Error::Invalid(
+                "a range says where --replace may delete, so it needs --replace".into(),
+            ));
+        }
+        Ok(replace.then_some(range))
+    }
+}
+
 /// What to do with a file that was exported before other work was saved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum IfStale {
@@ -51,6 +63,18 @@ pub enum IfStale {
     Merge,
     /// Save all that differs from the branch, which undoes the other work.
     Overwrite,
+}
+
+impl IfStale {
+    /// The choice that the options `overwrite` and `keep_newer` make.
+    pub fn from_flags(overwrite: bool, keep_newer: bool) -> Result<IfStale> {
+        match (overwrite, keep_newer) {
+            (true, true) => Err(Error::Invalid("choose one of --overwrite and --keep-newer".into())),
+            (true, false) => Ok(IfStale::Overwrite),
+            (false, true) => Ok(IfStale::Merge),
+            (false, false) => Ok(IfStale::MergeIfSure),
+        }
+    }
 }
 
 /// What an import did, or would do.

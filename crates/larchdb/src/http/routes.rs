@@ -67,8 +67,22 @@ const SCAN: &[Parameter] = &[
 const IMPORT: &[Parameter] = &[
     BRANCH,
     parameter("format", OneOf(&["jsonl", "csv", "geojson"]), "The default is to judge by the contents"),
-    parameter("key", Text, "The field that identifies each record. The whole record is then the value"),
-    parameter("replace", Flag, "Delete the keys that the file lacks"),
+    parameter(
+        "key",
+        Text,
+        "The field that identifies each record, or a pattern such as roads/{TOWN}/{ID}. The whole record is then the value",
+    ),
+    parameter("replace", Flag, "Delete the keys that the file lacks, in the range"),
+    parameter("force", Flag, "Replace even if that deletes most of the range"),
+    parameter("dry_run", Flag, "Report what would happen, and save nothing"),
+    parameter("overwrite", Flag, "Save an old export's old values too, undoing later work"),
+    parameter(
+        "keep_newer",
+        Flag,
+        "If the file could come from either of two exports, keep the work between them",
+    ),
+    parameter("name", Text, "The file's name, which helps to tell which export it came from"),
+    SETTLES,
     parameter("keep", OneOf(&["first", "last"]), "Which of the records that share an id to keep"),
     parameter("skip_missing", Flag, "Leave out records that have no id"),
     parameter(
@@ -76,7 +90,7 @@ const IMPORT: &[Parameter] = &[
         OneOf(&["skip", "keep"]),
         "What to do with a CSV row whose id is a word such as Total",
     ),
-    parameter("as_text", Flag, "Store every CSV cell as text, whatever types the stored records have"),
+    parameter("as_text", Flag, "Store each record just as the file has it, with CSV cells as text"),
     parameter("encoding", Text, "Such as windows-1252"),
 ];
 const DIFF: &[Parameter] = &[
@@ -129,7 +143,7 @@ pub const ROUTES: &[Route] = &[
         .is("root", "Version", "Name a version"),
     route("POST", "/v1/save", Whole(write::save), &[&[BRANCH, SETTLES]]).taking(Takes::File)
         .is("save", "Imported", "Save rows of JSON Lines, all or none"),
-    route("POST", "/v1/import", Whole(write::import), &[IMPORT]).taking(Takes::File)
+    route("POST", "/v1/import", Whole(write::import), &[IMPORT, RANGE]).taking(Takes::File)
         .is("import", "Imported", "Save a JSON Lines, CSV or GeoJSON file of any size, all or none"),
     route("GET", "/v1/diff", Stream(changes::diff), &[DIFF, RANGE])
         .is("diff", "Update", "List the keys that differ between two versions"),

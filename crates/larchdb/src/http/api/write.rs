@@ -5,6 +5,7 @@ use larch_formats::{Format, Import, Keep, ReadOptions};
 
 use super::saved;
 use crate::Error;
+use crate::files::{IfStale, ImportOptions};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
 use crate::rows::Row;
@@ -24,7 +25,8 @@ pub fn save(call: &mut Call) -> Outcome {
     } else {
         branch.import(edits)?
     };
-    Ok(saved(counts(keys, file.rows - keys, 0, &[]), &branch, &version))
+    let row = Row::new().with("imported", keys).with("repeats", file.rows - keys).with("skipped", 0);
+    Ok(saved(row.with("notes", [""; 0]), &branch, &version))
 }
 
 pub fn import(call: &mut Call) -> Outcome {
@@ -38,15 +40,18 @@ pub fn import(call: &mut Call) -> Outcome {
         totals: query.parsed("totals"),
         as_text: query.flag("as_text"),
     };
+    let how = ImportOptions {
+        replace: ImportOptions::range_to_replace(query.flag("replace"), query.range())?,
+        force: query.flag("force"),
+        if_stale: IfStale::from_flags(query.flag("overwrite"), query.flag("keep_newer"))?,
+        dry_run: query.flag("dry_run"),
+        name: query.parsed("name"),
+    };
     let branch = call.branch()?;
-    let done = branch.import_file(read(call, &options)?, call.query.flag("replace"), || Ok(()))?;
-    Ok(saved(counts(done.rows, done.repeats, done.skipped, &done.notes), &branch, &done.saved))
+    let done = branch.import_with(read(call, &options)?, &how, || Ok(()))?;
+    Ok(saved(done.row().with("dry_run", how.dry_run), &branch, &done.saved))
 }
 
 fn read(call: &mut Call, options: &ReadOptions) -> larch_formats::Result<Import> {
     larch_formats::read(&mut call.upload, options, call.shared.node.replica().dir())
-}
-
-fn counts(keys: u64, repeats: u64, skipped: u64, notes: &[String]) -> Row {
-    Row::new().with("imported", keys).with("repeats", repeats).with("skipped", skipped).with("notes", notes)
 }
