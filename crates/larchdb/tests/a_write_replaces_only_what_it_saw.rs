@@ -90,3 +90,29 @@ fn a_join_does_not_fold_into_the_save_before_it() {
     support::home(&story.replica("v1")).put("k", "C").unwrap();
     story.then("v1 pick first; v1 shows B|C; d put D").ends_as("B|C|D");
 }
+
+#[test]
+fn a_join_that_restores_earlier_sides_is_no_put_back() {
+    Story::whole(
+        "v1 put B as first; v2 put C; v2 sync; v1 get; v1 resolve D; v1 put C; v1 pick first; d put E",
+    )
+    .ends_as("B|C|E");
+}
+
+#[test]
+fn a_commit_that_turns_up_after_its_write_off_stays_replaced() {
+    let mut story = Story::whole("v1 get");
+    let (van, depot) = (story.replica("v1"), story.replica("d"));
+    let other = story.fleet.join("other", larchdb::Role::Depot);
+    let served = support::serve(&other, &[]);
+    story.then("v1 put B");
+    let lost = support::home(&van).snapshot().unwrap().log().unwrap().next().unwrap().unwrap().id;
+    van.sync(&served.address).unwrap();
+    story.then("v1 put -; v1 send");
+    depot.write_off(&[lost]).unwrap();
+    story.then("d shows -; d put A");
+
+    story.fleet.sync(&other);
+    assert!(support::main_of(&depot).log().unwrap().any(|entry| entry.unwrap().id == lost));
+    story.ends_as("A");
+}

@@ -112,3 +112,37 @@ impl Known {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Replica;
+    use crate::history::held;
+
+    /// A set of ancestors for each of 6,000 commits would have 18 million members.
+    #[test]
+    fn a_long_line_of_commits_takes_one_run_each() {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+        let main = depot.branch("main").unwrap();
+        main.put("k", "v").unwrap();
+        let (first, session) = (main.commit("").unwrap().unwrap(), depot.session().unwrap());
+        let next = |parent: &HeldCommit| {
+            let mut child = parent.clone();
+            (child.commit.parents, child.commit.height) = (vec![parent.id], parent.id.height + 1);
+            Some(HeldCommit { id: child.commit.id(), ..child })
+        };
+        let line = std::iter::successors(held(&session, first).ok(), next).take(6000).collect_vec();
+
+        let (sight, lineages) = (Sight::new(&session, &line), Lineages::default());
+        for position in (0..line.len()).map(|number| number * 7 % line.len()) {
+            for other in [0, position / 2, position, line.len() - 1] {
+                assert_eq!(
+                    lineages.includes(&sight, &line[position], line[other].id).unwrap(),
+                    other < position
+                );
+            }
+        }
+        assert!(lineages.0.read().of.values().all(|lineage| lineage.runs.len() <= 1));
+    }
+}

@@ -164,14 +164,26 @@ impl<'a> Window<'a> {
     }
 
     fn verdict(&self, start: Option<&State>) -> Result<(State, bool)> {
-        // Whether a put-back counts depends on writes that may be buried.
-        let acts = if self.acts.values().any(|act| act.kind == Kind::PutBack) {
+        let acts = if self.do_buried_writes_matter()? {
             self.inside.iter().map(|&id| self.act(id)).try_collect()?
         } else {
             self.acts.values().cloned().collect_vec()
         };
         let verdict = Case::new(self.sight, start, &acts).settle(|id| !self.acts.contains_key(&id))?;
         Ok((verdict.state.with_base(self.base(&verdict.writers)?), verdict.has_nameless_side))
+    }
+
+    /// They can decide whether a put-back counts. And they can have replaced a write that was written off at the
+    /// time of their burial, or that lay under one.
+    fn do_buried_writes_matter(&self) -> Result<bool> {
+        for &buried in self.inside.iter().filter(|id| !self.acts.contains_key(id)) {
+            for &lower in self.acts.keys().take_while(|id| id.height < buried.height) {
+                if self.sight.saw(buried, lower)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(self.acts.values().any(|act| act.kind == Kind::PutBack))
     }
 
     /// Where the sides of those `writers` parted: the old value of the first write that one of them had not seen.

@@ -61,7 +61,8 @@ impl<'a> Draft<'a> {
             let since = Change { before: self.sight.commit(writer)?.change.before, after: self.head.working };
             has_been_so |= since.touches(self.sight.session, std::slice::from_ref(&update.key))? == [false];
         }
-        if !has_been_so {
+        // A save that leaves a conflict is a join, even if the key has had those sides before.
+        if !has_been_so || update.new.is_conflict() {
             return Ok(None);
         }
         let reader = KeyReader::new(&self.sight, &update.key);
