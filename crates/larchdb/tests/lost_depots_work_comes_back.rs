@@ -41,6 +41,27 @@ fn a_depots_own_writes_come_back_from_a_van_that_saw_them() {
 }
 
 #[test]
+fn bundles_do_the_same() {
+    for (is_whole, edits) in [(true, 3), (false, 2000)] {
+        let fleet = Fleet::with_keys(15_000);
+        let (van, restored) = (fleet.van("van-1"), backup_of(&fleet));
+        let carry = |from: &Replica, scope, to: &Replica| {
+            let mut bundle = Vec::new();
+            let made = from.write_bundle(&scope, &mut bundle).unwrap();
+            to.apply_bundle(&bundle[..]).unwrap();
+            Scope::Reply(Box::new(made))
+        };
+        home(&fleet.depot).save(scattered(edits, "office")).unwrap();
+        let reply = carry(&van, Scope::Commits, &fleet.depot);
+        carry(&fleet.depot, if is_whole { Scope::Whole } else { reply }, &van);
+
+        let expected = states(&home(&van).put("later", "crew").unwrap());
+        carry(&van, carry(&restored, Scope::Commits, &van), &restored);
+        assert_eq!(states(&main_of(&restored)), expected);
+    }
+}
+
+#[test]
 fn a_serving_van_gives_them_to_a_depot_that_was_away() {
     let fleet = Fleet::with_keys(3);
     let (van, second) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));
@@ -102,12 +123,10 @@ fn no_clock_shortens_the_keeping_of_a_day() {
 #[test]
 fn work_that_waits_is_reported_and_a_write_off_leaves_the_values_on_the_van() {
     let fleet = Fleet::with_keys(3);
-    let (van, second) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));
-    // A bundle brings a van mainline's values, but no commits to keep.
+    let second = fleet.join("depot-2", Role::Depot);
+    // A clone brings a van mainline's values, but no commits to keep.
     home(&fleet.depot).put(key(1), "office").unwrap();
-    let mut bundle = Vec::new();
-    fleet.depot.write_bundle(&Scope::Whole, &mut bundle).unwrap();
-    van.apply_bundle(&bundle[..]).unwrap();
+    let van = fleet.van("van-1");
     home(&van).put(key(2), "crew").unwrap();
 
     let runtime = tokio::runtime::Runtime::new().unwrap();

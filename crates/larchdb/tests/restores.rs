@@ -12,7 +12,7 @@ fn a_restored_van_keeps_both_timelines() {
     let van = fleet.van("van-1");
     home(&van).put(key(1), "before the copy").unwrap();
     let copy = fleet.dir.path().join("copy");
-    copy_dir(van.dir(), &copy);
+    van.back_up(&copy).unwrap();
     home(&van).put(key(2), "after the copy").unwrap();
     fleet.sync(&van);
     home(&van).put(key(1), "a night later").unwrap();

@@ -103,3 +103,27 @@ fn or_the_branch_has_committed_or_moved() {
     moved.apply_bundle(&bundle[..]).unwrap();
     assert_refused(&home(&moved), "another mainline");
 }
+
+#[test]
+fn or_the_replica_is_a_copy_whose_original_may_have_sent_them() {
+    let fleet = Fleet::with_keys(3);
+    let van = merged_draft(&fleet, "van-1");
+    assert_refused(&home(&van.back_up(fleet.dir.path().join("backup")).unwrap()), "sent");
+    home(&van).undo().unwrap();
+}
+
+#[test]
+fn an_undone_save_that_was_sealed_gives_way_to_another_crews_write() {
+    let fleet = Fleet::with_keys(3);
+    let (ours, theirs) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&ours).put(key(1), "typo").unwrap();
+    home(&ours).commit("").unwrap();
+    home(&theirs).put(key(1), "B").unwrap();
+    fleet.sync(&theirs);
+    let mut bundle = Vec::new();
+    theirs.write_bundle(&Scope::Whole, &mut bundle).unwrap();
+    ours.apply_bundle(&bundle[..]).unwrap();
+    assert_eq!(home(&ours).undo().unwrap().state(key(1)).unwrap(), settled("B"));
+    fleet.sync(&ours);
+    assert_eq!(main_of(&fleet.depot).state(key(1)).unwrap(), settled("B"));
+}

@@ -8,6 +8,7 @@ use larch_tree::Tree;
 use larch_trust::{Certificate, Fact, Role, Roster, Signature};
 
 use super::header::{Bundle, Header, Leg};
+use super::safekeeping::Safekept;
 use super::stream::Reader;
 use crate::encoding::decode;
 use crate::history::{Change, Commit, HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
@@ -73,9 +74,15 @@ impl Replica {
             let new = sections::Reader::new(reader.blocks()).apply_step(&session, base, leg.step.claim.to)?;
             unkept = Some((session, base, new, leg));
         }
+        let (last, applied) = match &unkept {
+            Some((session, base, new, _)) => (session.clone(), Some((*base, *new))),
+            None => (session.clone(), None),
+        };
+        let safekept = Safekept::read(self, &mut reader, &last, &header.legs, applied)?;
         reader.finish()?;
 
         unkept.map(keep).transpose()?;
+        safekept.keep(self)?;
         self.take_word(&header, &maker, &roster)?;
         let carried = commits.len();
         if maker.role() == Role::Depot {

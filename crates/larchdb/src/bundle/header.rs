@@ -13,7 +13,8 @@ use crate::history::{Mainline, MainlineId};
 use crate::replica::Policy;
 use crate::sync::step::Step;
 
-/// After it come the commits, each with the blocks of its ledger and of its change, and then each leg's blocks.
+/// After it come the commits, each with the blocks of its ledger and of its change, then each leg's blocks,
+/// and then the commits that a van is to keep safe.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Header {
     /// The maker's mainline, and then earlier ones that it keeps. A reply starts from one of them.

@@ -6,6 +6,7 @@
 
 mod apply;
 mod header;
+mod safekeeping;
 mod seed;
 mod stream;
 mod write;

@@ -47,6 +47,7 @@ impl Seed {
                 leg.step.claim.to,
             )?;
         }
+        super::safekeeping::skip(&mut self.reader)?;
         self.reader.finish().map(|()| mainline)
     }
 }

@@ -19,7 +19,7 @@ use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 13] = b"larch bundle\n";
-/// Format 2 can hold newer commits, conflicts and certificates, and is laid out as format 1 was.
+/// Format 2 can hold newer commits, conflicts and certificates, and ends with commits for safekeeping.
 const FORMAT: u8 = 2;
 const SIGNED_AS: &str = "larch bundle chunk";
 const CHUNK: usize = 1 << 20;
@@ -80,6 +80,7 @@ pub struct Reader<R> {
     input: R,
     /// Whom the chunks are checked against. Whether to trust it is for the caller.
     pub maker: Certificate,
+    pub format: u8,
     chain: Hash,
     checked: BytesMut,
     has_ended: bool,
@@ -98,7 +99,14 @@ impl<R: Read> Reader<R> {
         }
         let certificate = read_bytes(&mut input, u32::from_le_bytes(length) as usize, LONGEST_CERTIFICATE)?;
         let maker = decode(&certificate).map_err(|_| damaged())?;
-        Ok(Reader { input, maker, chain: Hash::of(&certificate), checked: BytesMut::new(), has_ended: false })
+        Ok(Reader {
+            format,
+            input,
+            maker,
+            chain: Hash::of(&certificate),
+            checked: BytesMut::new(),
+            has_ended: false,
+        })
     }
 
     pub fn item(&mut self) -> Result<Bytes> {

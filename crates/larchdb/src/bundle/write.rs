@@ -9,6 +9,7 @@ use larch_tree::Tree;
 use larch_trust::{Certificate, Role};
 
 use super::header::{Bundle, Header, Leg};
+use super::safekeeping::Safekept;
 use super::stream::Writer;
 use crate::encoding::encode;
 use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
@@ -71,6 +72,7 @@ impl Replica {
         let is_for_depot = recipient.is_some_and(|it| it.role() == Role::Depot);
         let roster = self.roster(&session)?;
         let newest = recipient.and_then(|old| roster.member(&old.key()).filter(|it| it.certificate != old));
+        let safekept = Safekept::choose(self, &session, &legs)?;
         let header = Header {
             mainlines: [mine.id()]
                 .into_iter()
@@ -104,6 +106,7 @@ impl Replica {
         for leg in &header.legs {
             write_leg(&mut writer, &node, &session, leg)?;
         }
+        safekept.write(&mut writer, &session)?;
         writer.finish().map(|()| bundle)
     }
 

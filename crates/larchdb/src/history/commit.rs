@@ -175,16 +175,6 @@ impl Commit {
     pub fn mismatch(&self, part: &str) -> Error {
         Error::Malformed(format!("commit {}: its {part} does not match it", self.id().short()))
     }
-
-    /// Names the point in history that the commit was made at. Only a replica restored from a
-    /// copy makes two commits at one point.
-    pub fn slot(&self) -> Hash {
-        Commit::slot_of(&self.summary.author, &self.summary.branch, self.mainline, &self.parents)
-    }
-
-    pub fn slot_of(author: &str, branch: &str, mainline: MainlineId, parents: &[CommitId]) -> Hash {
-        digest("larch commit slot", &(author, branch, mainline, parents))
-    }
 }
 
 /// A commit with everything that is needed to merge it or pass it on.

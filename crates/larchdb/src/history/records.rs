@@ -160,8 +160,6 @@ pub mod tables {
     pub const BRANCHES: Table<String, BranchHead> = Table::new("branch/");
     pub const TAGS: Table<String, BranchHead> = Table::new("tag/");
     pub const COMMITS: Table<CommitId, HeldCommit> = Table::new("commit/");
-    /// Held commits by [`slot`](crate::history::Commit::slot).
-    pub const SLOTS: Table<Hash, CommitId> = Table::new("slot/");
     /// Held commits whose changes are whole trees.
     pub const BULK: Table<CommitId, ()> = Table::new("bulk/");
     /// Held commits that are bound for mainline and not yet in this replica's.

@@ -41,7 +41,23 @@ impl<'a> HeadEdit<'a> {
         HeadEdit::under((replica.lock_branch(name)?, Some(replica.lock_commits()?)), replica, name)
     }
 
+    /// For mending a damaged branch. On a copy, its saves can be sealed only after that.
+    pub(super) fn begin_mending(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+        HeadEdit::read((replica.lock_branch(name)?, Some(replica.lock_commits()?)), replica, name)
+    }
+
     fn under(turn: (Guard, Option<Guard>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+        replica.notice_copy_once()?;
+        let mut edit = HeadEdit::read(turn, replica, name)?;
+        if edit.is_doubted()? {
+            edit.seal_doubted()?;
+            edit.store()?;
+            return HeadEdit::read(edit._turn, replica, name);
+        }
+        Ok(edit)
+    }
+
+    fn read(turn: (Guard, Option<Guard>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
         let (session, name) = (replica.session()?, name.to_owned());
         let head = tables::BRANCHES.get(&session, &name)?;
         let head = head.ok_or_else(|| Error::NotFound { kind: "branch", name: name.clone() })?;
@@ -128,6 +144,7 @@ impl<'a> HeadEdit<'a> {
             author: self.replica.name().into(),
             branch: self.name.clone(),
             message: message.into(),
+            life: super::copies::life(&self.session)?,
             ..times.dates(&self.session, &self.head.tips, &self.fresh, now)?
         };
         let merges_fields = Policy::read(&self.session)?.merges_fields;
@@ -154,7 +171,6 @@ impl<'a> HeadEdit<'a> {
     /// Stores a commit. One that `is_shared` goes in the inbox too.
     pub fn store_commit(batch: &mut Batch, held: &HeldCommit, is_shared: bool) {
         tables::COMMITS.set(batch, &held.id, held);
-        tables::SLOTS.set(batch, &held.commit.slot(), &held.id);
         tables::LEDGERS.set(batch, &held.commit.ledger, &KeptLedger { ledger: held.ledger });
         if held.commit.bulk {
             tables::BULK.set(batch, &held.id, &());
@@ -193,6 +209,13 @@ impl<'a> HeadEdit<'a> {
 
     /// Makes the edit durable, and returns the branch as it then stood.
     pub fn finish(mut self) -> Result<Snapshot> {
+        self.store()?;
+        // Only a new session holds the commits that were just sealed.
+        let session = if self.fresh.is_empty() { self.session } else { self.replica.session()? };
+        Ok(Snapshot::new(session, self.head))
+    }
+
+    fn store(&mut self) -> Result<()> {
         if self.head.moves < self.original.moves {
             crate::files::forget_move(&self.session, &mut self.batch, &self.name, self.head.moves)?;
         }
@@ -201,10 +224,8 @@ impl<'a> HeadEdit<'a> {
             SaveTimes::store(&self.session, &mut self.batch, &self.name, times)?;
             tables::BRANCHES.expect_unchanged(&mut self.batch, &self.session, &self.name)?;
             tables::BRANCHES.set(&mut self.batch, &self.name, &self.head);
-            self.session.commit(self.batch)?;
+            self.session.commit(std::mem::take(&mut self.batch))?;
         }
-        // Only a new session holds the commits that were just sealed.
-        let session = if self.fresh.is_empty() { self.session } else { self.replica.session()? };
-        Ok(Snapshot::new(session, self.head))
+        Ok(())
     }
 }

@@ -1,14 +1,13 @@
 //! Moving this replica's mainline, and its default branch after it.
 
 use larch_store::{Batch, Guard, OnProgress, Progress, Session, Stage};
-use larch_tree::Hash;
 use larch_trust::Refusal;
 
 use super::arrivals::Order;
 use super::{HeadEdit, Replica, Snapshot};
 use crate::history::{
-    BranchHead, Commit, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, MainlineId,
-    Retained, Table, integrate, tables,
+    BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, MainlineId, Retained, Table,
+    integrate, tables,
 };
 use crate::{Error, Result};
 
@@ -116,12 +115,8 @@ impl Replica {
         Ok(self.store().lock("mainline")?)
     }
 
-    /// The slot that the default branch's next commit would take, from `head`.
-    pub(crate) fn open_slot(&self, head: &BranchHead) -> Hash {
-        Commit::slot_of(self.name(), self.default_branch(), head.mainline.id(), &head.tips)
-    }
-
     pub(crate) fn seal_default_branch(&self) -> Result<Option<CommitId>> {
+        self.notice_copy()?;
         let head = tables::BRANCHES.get(&self.session()?, &self.default_branch().into())?;
         if head.is_some_and(|head| head.has_saves()) {
             self.branch(self.default_branch())?.commit("")

@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod branch;
+mod copies;
 mod cursor;
 mod group;
 mod guard;
@@ -30,9 +31,11 @@ mod watch;
 
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 pub use arrivals::Arrival;
 pub use branch::{Branch, Choice};
+pub(crate) use copies::CopyCheck;
 pub use cursor::{Cursor, Lent};
 pub(crate) use head_edit::HeadEdit;
 pub use key_history::{KeyHistory, KeyWrite, Writes};
@@ -79,6 +82,7 @@ struct Shared {
     home_branch: String,
     roster: members::RosterCache,
     saves: group::SaveQueues,
+    has_looked_for_copy: AtomicBool,
 }
 
 impl Replica {
@@ -144,6 +148,7 @@ impl Replica {
             home_branch,
             roster,
             saves: Default::default(),
+            has_looked_for_copy: AtomicBool::new(false),
         }))
     }
 
@@ -153,7 +158,7 @@ impl Replica {
         IDENTITY.expect_unchanged(batch, session, &())?;
         IDENTITY.set(batch, &(), &self.0.identity);
         tables::BRANCHES.set(batch, &self.0.home_branch, &BranchHead::at(mainline));
-        Ok(())
+        self.begin_life(batch)
     }
 
     /// This replica's name in its fleet.
@@ -181,10 +186,11 @@ impl Replica {
         &self.0.home_branch
     }
 
-    /// Copies this replica as it stands into `dir`, which must be new or empty, while work goes on,
-    /// and verifies the copy. It has this replica's key: it is for taking this one's place, not for
+    /// Commits every branch's saves, and copies this replica into `dir`, which must be new or empty, while work
+    /// goes on. The copy is verified. It has this replica's key: it is for taking this one's place, not for
     /// running beside it.
     pub fn back_up(&self, dir: impl AsRef<Path>) -> Result<Replica> {
+        let sealed = self.seal_for_backup()?;
         let store = self.0.store.back_up(dir.as_ref())?;
         let verified = store.verify();
         if !verified.as_ref().is_ok_and(|verified| verified.damaged.is_empty()) {
@@ -194,7 +200,10 @@ impl Replica {
                 "data in the copy; `larch verify` tells whether this replica has the damage too".into(),
             ));
         }
-        Ok(Replica::assemble(self.0.environment.clone(), dir.as_ref(), store, self.0.identity.clone()))
+        let copy =
+            Replica::assemble(self.0.environment.clone(), dir.as_ref(), store, self.0.identity.clone());
+        copy.finish_backup(&sealed)?;
+        Ok(copy)
     }
 
     pub(crate) fn is_depot(&self) -> bool {

@@ -161,7 +161,6 @@ impl Replica {
                 && if is_merged { is_safe_elsewhere } else { is_own || is_shut_out(&held) }
             {
                 tables::COMMITS.remove(&mut batch, &id);
-                tables::SLOTS.remove(&mut batch, &held.commit.slot());
                 tables::INBOX.remove(&mut batch, &id);
                 tables::BULK.remove(&mut batch, &id);
                 continue;

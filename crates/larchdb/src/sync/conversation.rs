@@ -133,7 +133,6 @@ impl Node {
         // A depot's clone takes mainline first. A bulk commit would otherwise bring the same trees again.
         let is_cloning = self.replica.is_depot() && self.view().branch.is_none();
         let offers = if is_cloning { Vec::new() } else { offers };
-        let twin = twin.filter(|_| !self.replica.is_depot());
         let backlog = self.update_peer(peer, |state| {
             state.news_heard += 1;
             if let Some(head) = head {

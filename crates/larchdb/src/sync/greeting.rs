@@ -12,7 +12,6 @@ use super::message::{Hello, Notice, PROTOCOL, Request, Welcome, tell};
 use super::peer::{Peer, Told};
 use super::{Event, Node};
 use crate::encoding::{decode, encode};
-use crate::history::tables;
 use crate::{Error, Result};
 
 const GREETING_DEADLINE: Duration = Duration::from_secs(60);
@@ -41,18 +40,18 @@ impl Node {
         let comparisons = [false, true].map(|all| Comparison::new(&view.roster, all));
         let facts = comparisons.each_ref().map(Comparison::outline);
         let (ruling, clock) = (view.roster.ruling().map(|it| it.rank()), self.replica.now());
-        let open_slot = view.branch.and_then(|branch| branch.open_slot);
+        let copy_check = view.branch.and_then(|branch| branch.copy_check);
         let hello = Hello {
             certificate: identity.certificate.clone(),
             facts,
             ruling,
             clock,
-            open_slot,
+            copy_check,
             is_brief: self.is_brief,
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
 
-        let Hello { certificate, facts: mut their_facts, ruling, clock, open_slot, is_brief } =
+        let Hello { certificate, facts: mut their_facts, ruling, clock, copy_check, is_brief } =
             self.hear_hello(link).await?;
         if ruling != view.roster.ruling().map(|it| it.rank()) {
             view.roster.authenticate(&certificate, link.peer)?;
@@ -76,8 +75,8 @@ impl Node {
                 if node.view().roster.member(&theirs.key()).is_none() {
                     node.replica.learn(vec![Fact::Admitted(theirs.clone())])?;
                 }
-                let twin =
-                    open_slot.map(|slot| tables::SLOTS.get(&node.replica.session()?, &slot)).transpose()?;
+                let session = node.replica.session()?;
+                let twin = copy_check.map(|check| check.answer(&session, theirs.name())).transpose()?;
                 Ok((node.replica.renew(&theirs)?, twin.flatten()))
             })
             .await?;

@@ -14,7 +14,7 @@ use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
 use crate::history::{Commit, CommitId, MainlineId};
-use crate::replica::{Policy, Recovery};
+use crate::replica::{CopyCheck, Policy, Recovery};
 use crate::{Error, Result};
 
 pub const PROTOCOL: u32 = 2;
@@ -45,8 +45,8 @@ pub struct Hello {
     pub ruling: Option<Rank>,
     /// Unix seconds. Only a depot that doubts its own clock uses it.
     pub clock: u64,
-    /// The slot that a van's unsealed saves would take, so that a depot can say if it is taken.
-    pub open_slot: Option<Hash>,
+    /// Sent with saves that are still to be sealed. The answer is [`News::twin`].
+    pub copy_check: Option<CopyCheck>,
     /// Whether the sender will hang up after one exchange.
     pub is_brief: bool,
 }
@@ -67,7 +67,7 @@ pub struct News {
     pub distance: Option<u8>,
     /// A mainline that two depots hold, or the only one.
     pub mirrored: Option<MainlineId>,
-    /// The commit that already fills the receiver's open slot: it has been restored from a copy.
+    /// A commit in the receiver's name that it did not make, which shows that it is a copy.
     pub twin: Option<CommitId>,
     pub policy: Option<Policy>,
     /// All the commits that depots lack and wait for, and that the sender lacks too.

@@ -48,7 +48,7 @@ mod rekey;
 mod repair;
 mod replay;
 mod roster_news;
-mod safekeeping;
+pub(crate) mod safekeeping;
 pub(crate) mod sections;
 mod server;
 mod settle;

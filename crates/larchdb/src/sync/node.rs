@@ -98,6 +98,7 @@ impl Node {
     }
 
     fn build(replica: &Replica, observer: Observer, is_brief: bool) -> Result<Node> {
+        replica.notice_copy_once()?;
         let shelf = parcels::open_shelf(replica)?;
         let seed = (replica.environment().random)().first_chunk().copied().unwrap_or_default();
         Ok(Node(Arc::new(Shared {

@@ -47,7 +47,7 @@ pub struct PeerState {
     pub earlier_heads: VecDeque<Step>,
     pub distance: Option<u8>,
     pub mirrored: Option<MainlineId>,
-    /// This van's own commit that the peer holds, until it is here too.
+    /// A commit that the peer says another copy of this replica made, until it is here too.
     pub twin: Option<CommitId>,
     /// Commits to pull that have not been started, and those that have.
     pub wanted: BTreeSet<CommitId>,

@@ -57,7 +57,9 @@ impl Node {
             self.report_failure("fetching a commit", &error);
             let is_final = matches!(error, Error::Refused(_) | Error::MissingChange(_));
             // A van that carried a revoked van's commit has done nothing wrong itself.
-            if !peer.state().withheld.contains(&id) {
+            // Nor has one that knows of a twin only from its mainline.
+            let is_only_listed = matches!(error, Error::MissingChange(_)) && peer.state().twin == Some(id);
+            if !is_only_listed && !peer.state().withheld.contains(&id) {
                 self.update_peer(peer, |state| state.failure = Some(error.into()));
             }
             if is_final || self.is_brief {
@@ -74,7 +76,7 @@ impl Node {
         }
         self.update_peer(peer, |state| {
             state.pulling.remove(&id);
-            state.twin.take_if(|twin| *twin == id);
+            state.twin.take_if(|twin| *twin == id && is_here);
         });
     }
 

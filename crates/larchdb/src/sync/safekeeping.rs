@@ -6,10 +6,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_transfer::Parcel;
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -20,7 +20,10 @@ use super::packing::{read_selection, selection};
 use super::peer::Peer;
 use super::pull::Form;
 use super::sections::{self, Reader, Section};
-use crate::history::{Change, Commit, CommitId, HeldCommit, KeptLedger, MainlineId, Retained, Table, tables};
+use crate::history::{
+    Change, Commit, CommitId, HeldCommit, KeptLedger, Ledger, Mainline, MainlineId, Retained, Summary, Table,
+    tables,
+};
 use crate::replica::{KEYS_PER_KEPT_EDIT, current, retained};
 use crate::{Error, Result};
 
@@ -30,7 +33,7 @@ const ASKED_UP_TO: Table<(), KeptLedger> = Table::new("safekept");
 const LEAST_ROOM: u64 = 100_000;
 const MOST_COMMITS: usize = 1024;
 /// With no mainlines to refer to, a commit costs its values over again. That is worth it up to this many edits.
-const LARGEST_UNREFERRED: u64 = 1000;
+pub const LARGEST_UNREFERRED: u64 = 1000;
 const AT_ONCE: usize = 64;
 /// Steps come in bursts, and each round ends with a write to the disk.
 const REST: Duration = Duration::from_secs(1);
@@ -96,42 +99,84 @@ impl Node {
                 return Ok(None);
             }
         }
-        let cargo = match around.map(|it| it.bases(&session, &held.commit)).transpose()?.flatten() {
-            Some(bases) => self.cargo_of(self.refer(&session, held.clone(), bases)?, true)?,
+        let cargo = match around.map(|it| it.mainlines(&session)).transpose()?.flatten() {
+            Some(ends) => self.cargo_of(self.shelf.put(references(&session, ends, &held)?)?, true)?,
             None if held.commit.summary.edits <= LARGEST_UNREFERRED => self.cargo(&session, &held, false)?,
             None => return Ok(None),
         };
         Ok(Some(Package { commit: held.commit, signature: held.signature, cargo }))
     }
-
-    fn refer(&self, session: &Session, mut held: HeldCommit, mut bases: Change) -> Result<Parcel> {
-        let trees = bases.trees_mut().zip(held.change.trees_mut());
-        let selections = trees.map(|(base, tree)| selection(session, *base, *tree));
-        let all = selections.chain([Section::between(session, Tree::EMPTY, held.marks)]);
-        Ok(self.shelf.put(sections::blocks(session, held.commit.summary.edits, all))?)
-    }
 }
 
 impl Around {
-    /// The versions that a commit's old and new states are picked from, if both mainlines are here. When the commit
-    /// is much of the step they hold only the step's keys, among which a rank costs next to nothing.
-    fn bases(self, session: &Session, commit: &Commit) -> Result<Option<Change>> {
-        let Some((from, to)) = retained(session, self.0)?.zip(retained(session, self.1)?) else {
-            return Ok(None);
-        };
-        let is_much = from.ledger.edits_until(session, to.ledger)? / 4 <= commit.summary.edits;
-        let whole = Change { before: from.version, after: to.version };
-        Ok(Some(if is_much { Change::between(session, whole.before, whole.after)?.change } else { whole }))
+    fn mainlines(self, session: &Session) -> Result<Option<(Mainline, Mainline)>> {
+        Ok(retained(session, self.0)?.zip(retained(session, self.1)?))
     }
 
     /// The change and the marks that `reader` holds, checked against `commit`.
-    pub fn unpack(self, mut reader: Reader, session: &Session, commit: &Commit) -> Result<(Change, Tree)> {
-        let mut change = self.bases(session, commit)?.ok_or(Error::MissingChange(commit.id()))?;
-        for tree in change.trees_mut() {
-            *tree = read_selection(&mut reader, session, *tree)?;
-        }
-        commit.check_bulk_change(session, change, reader.apply(session, Tree::EMPTY)?)
+    pub fn unpack(self, reader: Reader, session: &Session, commit: &Commit) -> Result<(Change, Tree)> {
+        let ends = self.mainlines(session)?.ok_or(Error::MissingChange(commit.id()))?;
+        resolve_references(reader, session, ends, commit)
     }
+}
+
+/// The versions that a commit's old and new states are picked from. When the commit is much of the step they hold
+/// only the step's keys, among which a rank costs next to nothing.
+fn bases(session: &Session, (from, to): (Mainline, Mainline), commit: &Commit) -> Result<Change> {
+    let is_much = from.ledger.edits_until(session, to.ledger)? / 4 <= commit.summary.edits;
+    let whole = Change { before: from.version, after: to.version };
+    Ok(if is_much { Change::between(session, whole.before, whole.after)?.change } else { whole })
+}
+
+/// The blocks of a commit's change, for a replica that has the mainlines at both `ends` of its step.
+pub fn references<'a>(
+    session: &'a Session,
+    ends: (Mainline, Mainline),
+    held: &HeldCommit,
+) -> Result<impl Iterator<Item = larch_transfer::Result<Bytes>> + use<'a>> {
+    let (mut bases, mut change) = (bases(session, ends, &held.commit)?, held.change);
+    let selections =
+        bases.trees_mut().zip(change.trees_mut()).map(|(base, tree)| selection(session, *base, *tree));
+    let all = selections.chain([Section::between(session, Tree::EMPTY, held.marks)]).collect_vec();
+    Ok(sections::blocks(session, held.commit.summary.edits, all))
+}
+
+/// The change and the marks that those blocks make, checked against `commit`.
+pub fn resolve_references(
+    mut reader: Reader,
+    session: &Session,
+    ends: (Mainline, Mainline),
+    commit: &Commit,
+) -> Result<(Change, Tree)> {
+    let mut change = bases(session, ends, commit)?;
+    for tree in change.trees_mut() {
+        *tree = read_selection(&mut reader, session, *tree)?;
+    }
+    commit.check_bulk_change(session, change, reader.apply(session, Tree::EMPTY)?)
+}
+
+/// How many edits a van with that mainline takes at a time.
+pub fn room_for(mainline: Mainline) -> u64 {
+    LEAST_ROOM.max(mainline.version.contents.len() / KEYS_PER_KEPT_EDIT)
+}
+
+/// The newest of the wanted commits that `to` has gained, with their authors, up to `room` edits.
+pub fn worth_keeping(
+    session: &Session,
+    from: Ledger,
+    to: Ledger,
+    mut room: u64,
+    is_wanted: impl Fn(CommitId, &Summary) -> Result<bool>,
+) -> Result<Vec<(CommitId, String)>> {
+    let mut chosen = Vec::new();
+    for id in from.difference(session, to)?.gained.into_iter().rev() {
+        let Some(summary) = to.summary(session, id)? else { continue };
+        if summary.edits <= room && chosen.len() < MOST_COMMITS && is_wanted(id, &summary)? {
+            room -= summary.edits;
+            chosen.push((id, summary.author));
+        }
+    }
+    Ok(chosen)
 }
 
 /// Which of `depots` to ask, for which commit.
@@ -143,20 +188,19 @@ fn to_ask_for(session: &Session, depots: &[String]) -> Result<Option<Vec<Wanted>
     let mut mainlines: Vec<Retained> = tables::RETAINED.all(session).map_ok(|(_, it)| it).try_collect()?;
     mainlines.retain(|it| it.number <= newest.number);
     mainlines.sort_by_key(|it| Reverse(it.number));
-    let (ledger, keys) = (newest.mainline.ledger, newest.mainline.version.contents.len());
+    let ledger = newest.mainline.ledger;
     let first = mainlines.last().map_or(ledger, |it| it.mainline.ledger);
     let asked = ASKED_UP_TO.get(session, &())?.map(|kept| kept.ledger);
     if asked == Some(ledger) {
         return Ok(None);
     }
-    let (mut wanted, mut room) = (Vec::new(), LEAST_ROOM.max(keys / KEYS_PER_KEPT_EDIT));
-    for id in asked.unwrap_or(first).difference(session, ledger)?.gained.into_iter().rev() {
-        let Some(summary) = ledger.summary(session, id)? else { continue };
-        let Some(depot) = depots.iter().position(|name| *name == summary.author) else { continue };
-        if summary.edits <= room && wanted.len() < MOST_COMMITS && !tables::COMMITS.has(session, &id)? {
-            room -= summary.edits;
-            wanted.push((depot, id, around(session, &mainlines, id)?));
-        }
+    let is_wanted = |id, it: &Summary| Ok(depots.contains(&it.author) && !tables::COMMITS.has(session, &id)?);
+    let mut wanted = Vec::new();
+    for (id, author) in
+        worth_keeping(session, asked.unwrap_or(first), ledger, room_for(newest.mainline), is_wanted)?
+    {
+        let around = around(session, &mainlines, id)?;
+        wanted.extend(depots.iter().position(|name| *name == author).map(|depot| (depot, id, around)));
     }
     Ok(Some(wanted))
 }

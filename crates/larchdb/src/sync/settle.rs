@@ -62,6 +62,7 @@ impl Node {
         self.until(Some(peer), |_| (peer.state().news_heard > 0).then_some(())).await;
         self.until_done(peer, |_| peer.state().has_nothing_to_pull()).await?;
         if has_branch {
+            self.wait_for_twin(peer).await?;
             self.write(|node| node.update_branch(true)).await?;
         }
         let mut offered = self.view();
@@ -104,6 +105,12 @@ impl Node {
             is_same_mainline: peer.state().mainline() == view.mainline,
             traffic: peer.caller.traffic(),
         })
+    }
+
+    /// If the peer says that this replica is a copy, takes the commit or the mainline that would prove it.
+    async fn wait_for_twin(&self, peer: &Peer) -> Result<()> {
+        let has_twin = peer.state().twin.is_some();
+        if has_twin { self.caught_up_with(peer, !self.replica.is_depot()).await } else { Ok(()) }
     }
 
     /// A van's own commits that were `offered` and have not come back in mainline. A depot can tell for itself.
@@ -176,6 +183,7 @@ impl Node {
         let _hurry = self.hurry.clone();
         self.refresh().await?;
         if self.view().has_saves() {
+            self.wait_for_twin(peer).await?;
             self.write(|node| node.update_branch(true)).await?;
         }
         self.caught_up_with(peer, !self.replica.is_depot()).await?;

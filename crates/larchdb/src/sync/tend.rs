@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use itertools::Itertools;
 use larch_store::Batch;
 use tokio::time::{Instant, timeout};
 
@@ -13,9 +12,8 @@ use super::announce::DEPOT_GRACE;
 use super::budget::Budget;
 use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
-use crate::history::{Change, CommitId, KeptLedger, MainlineId, Update, tables};
+use crate::history::{CommitId, KeptLedger, MainlineId, tables};
 use crate::replica::{HeadEdit, MIRRORED, base_for, current, held, retained};
-use crate::streams::batches;
 use crate::{Error, Result};
 
 /// Commits cost bytes for the whole fleet, so a crew that keeps saving makes one a minute.
@@ -30,6 +28,7 @@ const LONGEST_REST: Duration = Duration::from_secs(60);
 
 impl Node {
     pub(super) async fn tend_branch(&self) -> Result<()> {
+        self.let_peers_speak().await;
         let mut seals = Budget::new(SEAL_BURST, SEAL_EVERY);
         let mut tended: Option<(Arc<View>, Option<MainlineId>)> = None;
         let is_alike = |old: &View, new: &View| {
@@ -58,6 +57,16 @@ impl Node {
         }
     }
 
+    /// A depot that starts with saves may be a disk image, which only a peer can tell. It must not wait for ever.
+    async fn let_peers_speak(&self) {
+        let view = self.view();
+        if self.replica.is_depot() && view.has_saves() && view.roster.members().nth(1).is_some() {
+            let has_heard =
+                |_: &View| self.peers().iter().any(|peer| peer.state().news_heard > 0).then_some(());
+            timeout(DEPOT_GRACE, self.until(None, has_heard)).await.ok();
+        }
+    }
+
     /// Lets mainline run ahead of a van's branch, for as long as nothing else has changed since `tended`.
     /// Once mainline has the van's commits, following it costs nothing.
     async fn rest(&self, tended: &View) {
@@ -73,7 +82,7 @@ impl Node {
     /// Waits until the branch's saves should be sealed. False if there are none, or none are left.
     async fn wait_to_seal(&self, seals: &mut Budget, is_first: bool) -> bool {
         let started = Instant::now();
-        let with_saves = || self.view().branch.filter(|branch| branch.open_slot.is_some());
+        let with_saves = || self.view().branch.filter(|branch| branch.copy_check.is_some());
         // Saves from before the link opened have had their lull.
         let mut is_overdue = is_first;
         let mut seen = None;
@@ -96,7 +105,7 @@ impl Node {
         false
     }
 
-    /// A van first hears from a depot whether it has been restored, unless there is none to ask.
+    /// A van first hears from a depot whether it is a disk image, unless there is none to ask.
     pub(super) fn may_seal(&self) -> bool {
         let peers = self.peers();
         let has_spoken = |peer: &Arc<Peer>| {
@@ -106,7 +115,7 @@ impl Node {
         let is_sending_twin = |peer: &Arc<Peer>| {
             peer.state().twin.is_some() && (peer.is_depot() || peer.since.elapsed() < VAN_PATIENCE)
         };
-        self.replica.is_depot() || (peers.iter().any(has_spoken) && !peers.iter().any(is_sending_twin))
+        (self.replica.is_depot() || peers.iter().any(has_spoken)) && !peers.iter().any(is_sending_twin)
     }
 
     fn mirrored_word(&self) -> Option<MainlineId> {
@@ -117,6 +126,7 @@ impl Node {
     /// Brings the branch up to date. If it has saves, that takes `may_seal`.
     pub(crate) fn update_branch(&self, may_seal: bool) -> Result<()> {
         let replica = &self.replica;
+        replica.notice_copy()?;
         let mut edit = HeadEdit::begin_adopting(replica, replica.default_branch())?;
         if edit.head.has_saves() && !may_seal {
             return Ok(());
@@ -124,33 +134,12 @@ impl Node {
         let mainline = current(&edit.session)?.mainline;
         let mut tips = Vec::new();
         if !replica.is_depot() {
-            tips.extend(self.drop_saves_of_twin(&mut edit)?);
             tips.extend(self.own_later_commits(&edit)?);
             self.note_mirrored(&edit.session.clone(), &mut edit.batch)?;
         }
         edit.seal("")?;
         edit.join(mainline, &tips)?;
         edit.finish().map(drop)
-    }
-
-    /// A copy may hold saves that the original went on to commit. Committed again, they would
-    /// collide with the crew's later edits, so those that the twin has are left to it.
-    fn drop_saves_of_twin(&self, edit: &mut HeadEdit) -> Result<Option<CommitId>> {
-        let (session, head) = (&edit.session, &mut edit.head);
-        let slot = self.replica.open_slot(head);
-        let Some(twin) = tables::SLOTS.get(session, &slot)? else { return Ok(None) };
-        tracing::debug!(?twin, "this replica is a copy whose original went on to commit");
-        let committed = held(session, twin)?.change;
-        for batch in
-            batches(Change { before: head.sealed, after: head.working }.updates(session), Update::weight)
-        {
-            let batch = batch?;
-            let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
-            let both = batch.into_iter().zip(committed.updates_of(session, &keys)?);
-            let shared = both.map(|(ours, theirs)| Ok(theirs?.filter(|theirs| *theirs == ours))).flatten_ok();
-            head.working = head.working.apply(session, shared.map_ok(|ours| (ours.key, ours.old)))?;
-        }
-        Ok(Some(twin))
     }
 
     /// This van's commits that its branch lacks and can take now.

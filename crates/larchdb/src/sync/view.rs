@@ -9,7 +9,7 @@ use larch_trust::Roster;
 
 use super::step::{HEAD, Step};
 use crate::history::{CommitId, Mainline, MainlineId, tables};
-use crate::replica::{Policy, current, held};
+use crate::replica::{CopyCheck, Policy, current, held};
 use crate::{Replica, Result};
 
 /// It holds names and counts and no trees, so it keeps nothing from being collected.
@@ -42,8 +42,8 @@ pub struct BranchView {
     pub mainline: MainlineId,
     pub root: Hash,
     pub moves: u64,
-    /// Where its unsealed saves would go, if it has any.
-    pub open_slot: Option<Hash>,
+    /// What to ask peers before its saves are sealed, if it has any.
+    pub copy_check: Option<CopyCheck>,
 }
 
 impl View {
@@ -72,16 +72,15 @@ impl View {
                 has_fork |= retained.number > newest.number;
             }
         }
-        let branch = branch.map(|head| {
-            let mainline = head.mainline.id();
-            let slot = || replica.open_slot(&head);
-            BranchView {
-                mainline,
+        let branch = branch.map(|head| -> Result<_> {
+            Ok(BranchView {
+                mainline: head.mainline.id(),
                 root: head.working.contents.hash(),
                 moves: head.moves,
-                open_slot: head.has_saves().then(slot),
-            }
+                copy_check: head.has_saves().then(|| CopyCheck::of(&session, &head)).transpose()?,
+            })
         });
+        let branch = branch.transpose()?;
         let roster = replica.roster(&session)?;
         Ok(View {
             sequence: session.sequence(),
@@ -104,7 +103,7 @@ impl View {
     }
 
     pub fn has_saves(&self) -> bool {
-        self.branch.is_some_and(|branch| branch.open_slot.is_some())
+        self.branch.is_some_and(|branch| branch.copy_check.is_some())
     }
 
     /// The edits of those of `commits` that are in the inbox.

@@ -14,7 +14,7 @@ use crate::sync::message::*;
 use crate::sync::packing::sections_of;
 use crate::sync::step::HEAD;
 use crate::sync::{Node, sections};
-use crate::{Bytes, Hash, Replica};
+use crate::{Bytes, Replica};
 
 /// The commit that the stored van has made and no depot has.
 pub fn pending_commit(van: &Replica) -> HeldCommit {
@@ -37,7 +37,7 @@ pub fn hello(replica: &Replica) -> Hello {
         facts: [vec![(1, [1; 16])], vec![(2, [2; 16])]],
         ruling: None,
         clock: 4,
-        open_slot: Some(Hash([3; 32])),
+        copy_check: Some(crate::replica::CopyCheck { life: 3, height: 4 }),
         is_brief: true,
     }
 }

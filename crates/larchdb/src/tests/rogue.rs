@@ -15,7 +15,6 @@ pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Res
     let honest = home(van).commit("").unwrap().unwrap();
     let (session, mut batch) = (van.session().unwrap(), Batch::default());
     let mut held = held(&session, honest).unwrap();
-    let slot = held.commit.slot();
     alter(&session, &mut held).unwrap();
     held.commit.change = Change::digest(&held.change.roots());
     held.commit.ledger = held.ledger.hash();
@@ -29,7 +28,6 @@ pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Res
     tables::INBOX.remove(&mut batch, &honest);
     tables::COMMITS.remove(&mut batch, &honest);
     HeadEdit::store_commit(&mut batch, &held, true);
-    [slot, held.commit.slot()].iter().for_each(|slot| tables::SLOTS.remove(&mut batch, slot));
     session.commit(batch).unwrap();
     held.id
 }
@@ -50,7 +48,7 @@ impl Rogue {
             facts: Default::default(),
             ruling: None,
             clock: 0,
-            open_slot: None,
+            copy_check: None,
             is_brief: false,
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));

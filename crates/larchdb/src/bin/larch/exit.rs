@@ -16,6 +16,11 @@ struct Failure {
     message: String,
 }
 
+/// Nothing went wrong, but work has not got to where it was sent.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Waiting(pub String);
+
 pub fn failure(kind: ErrorKind, message: impl Into<String>) -> anyhow::Error {
     Failure { kind, message: message.into() }.into()
 }
@@ -39,6 +44,7 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let (code, name) = match error.chain().find_map(kind) {
+        None if error.is::<Waiting>() => (11, "waiting"),
         None => (1, "file"),
         Some(ErrorKind::NotFound) => (3, "not_found"),
         Some(ErrorKind::Invalid) => (4, "invalid"),

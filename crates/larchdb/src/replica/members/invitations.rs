@@ -49,6 +49,7 @@ impl Replica {
     /// The same for a member that is to [replace its key](Replica::rekey_from), or whose disk was wiped or destroyed.
     /// This leaves its old key good, so that those of its commits which other vans still carry can reach mainline.
     pub fn invite_keeping_old_key(&self, name: &str, role: Role) -> Result<Invitation> {
+        self.notice_copy_once()?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let invitation = self.identity(&session)?.invite(name, role, (self.environment().random)())?;
         if self.members()?.iter().any(|member| member.name == name && member.role != role && !member.revoked)
@@ -92,6 +93,17 @@ impl Replica {
         })?;
         Ok(issued.ok_or(Refusal::InvitationUnknown)?)
     }
+}
+
+/// Makes every unused invitation lapse, by any clock. Its holder is told to ask for a new one.
+pub fn lapse_unused(session: &Session, batch: &mut Batch) -> Result<()> {
+    for item in INVITATIONS.all(session) {
+        let (id, invited) = item?;
+        if invited.redeemed.is_none() {
+            INVITATIONS.set(batch, &id, &Invited { made: u64::MAX, ..invited });
+        }
+    }
+    Ok(())
 }
 
 /// Voids the unused invitations whose names are `chosen`.

@@ -131,10 +131,9 @@ impl Replica {
     }
 
     /// A restored depot cannot know which invitations were used or cancelled since, so it voids them all.
-    #[expect(dead_code)]
     pub(crate) fn distrust_restored_state(&self, session: &Session, batch: &mut Batch) -> Result<()> {
         if self.is_depot() {
-            super::invitations::void_unused(session, batch, |_| true)?;
+            super::invitations::lapse_unused(session, batch)?;
             RESTORED.set(batch, &(), &self.now());
         }
         Ok(())

@@ -76,7 +76,6 @@ impl HeadEdit<'_> {
     }
 
     /// Folds the saves into a commit in which each one is a join. It is for saves that may be out of date.
-    #[allow(dead_code)]
     pub fn seal_as_joins(&mut self, message: &str) -> Result<Option<CommitId>> {
         if !self.head.has_saves() {
             return Ok(None);

@@ -63,7 +63,6 @@ impl HeadEdit<'_> {
 
     /// Takes back a save that the pending `commit` holds. Where that save was the commit's first to a key, the key
     /// is put back, so the mistake leaves no trace in anyone's conflicts. Returns the rest of the save.
-    #[allow(dead_code)]
     pub fn put_back(&mut self, commit: CommitId, undone: Change) -> Result<Change> {
         self.seal("")?;
         let (version, marks, rest) = self.draft()?.undoing(commit, undone)?;

@@ -91,7 +91,7 @@ impl Replica {
     }
 
     fn rescue_branch(&self, name: &str) -> Result<()> {
-        let mut edit = HeadEdit::begin_adopting(self, name)?;
+        let mut edit = HeadEdit::begin_mending(self, name)?;
         let (session, old) = (edit.session.clone(), edit.head.clone());
         let (sound, spoilt) = sort_commits(&session, &old)?;
         // Another author's commit can be mended from a peer, and others build on a depot's at once.
@@ -135,7 +135,7 @@ impl Replica {
     pub(crate) fn forget_damaged_undo(&self, damaged: &[larch_store::Damage]) -> Result<()> {
         for name in tables::BRANCHES.keys(&self.session()?)? {
             if damaged.iter().any(|damage| undo::is_record_of(&damage.record, &name)) {
-                let mut edit = HeadEdit::begin(self, &name)?;
+                let mut edit = HeadEdit::begin_mending(self, &name)?;
                 undo::forget(&mut edit.batch, &edit.session, &name)?;
                 edit.finish()?;
             }
@@ -170,7 +170,6 @@ fn sort_commits(session: &Session, head: &BranchHead) -> Result<(Vec<CommitId>, 
 
 fn drop_commit(batch: &mut Batch, held: &HeldCommit, is_needed: bool) {
     tables::INBOX.remove(batch, &held.id);
-    tables::SLOTS.remove(batch, &held.commit.slot());
     if !is_needed {
         tables::COMMITS.remove(batch, &held.id);
         tables::BULK.remove(batch, &held.id);

@@ -61,3 +61,50 @@ pub(super) fn require_save(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Form, MOVES, Move};
+    use crate::history::{Change, tables};
+    use crate::replica::{HeadEdit, current};
+    use crate::{Branch, Replica};
+
+    /// Merges as 0.1 did, and gives all the branch's moves the form that they had then.
+    fn merge_as_format_1(replica: &Replica, branch: &Branch, source: &str) {
+        replica.sealed(source).unwrap();
+        let mut edit = HeadEdit::begin(replica, branch.name()).unwrap();
+        let tips = tables::BRANCHES.get(&edit.session, &source.into()).unwrap().unwrap().tips;
+        let before = edit.head.working;
+        edit.join(current(&edit.session).unwrap().mainline, &tips).unwrap();
+        let change = Change { before, after: edit.head.working };
+        edit.note_move(change.before, change.after);
+        edit.finish().unwrap();
+        branch.put("merged", "later").unwrap();
+
+        let mut edit = HeadEdit::begin(replica, branch.name()).unwrap();
+        for item in MOVES.all(&edit.session) {
+            let (place, found) = item.unwrap();
+            MOVES.set(&mut edit.batch, &place, &Move { form: Form::OldWhole, ..found });
+        }
+        edit.finish().unwrap();
+    }
+
+    #[test]
+    fn an_old_save_is_undone_and_an_old_merge_is_not() {
+        for (source, target) in [("t", "main"), ("main", "t"), ("u", "t")] {
+            let dir = tempfile::tempdir().unwrap();
+            let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+            for name in ["t", "u"] {
+                depot.create_branch(name, "main").unwrap();
+            }
+            depot.branch(source).unwrap().put("merged", "theirs").unwrap();
+            depot.integrate().unwrap();
+            let branch = depot.branch(target).unwrap();
+            merge_as_format_1(&depot, &branch, source);
+            depot.gc().unwrap();
+
+            assert_eq!(branch.undo().unwrap().get("merged").unwrap().unwrap(), "theirs");
+            assert!(branch.undo().unwrap_err().to_string().contains("may be a merge"));
+        }
+    }
+}

@@ -114,7 +114,8 @@ fn undo_save(edit: &mut HeadEdit, place: &Place, last: &Move, holder: Option<Com
         edit.head.working = if is_whole_head { last.change.before } else { without(edit, last.change)? };
         return Ok(());
     };
-    edit.head.working = without(edit, last.change)?; // UNDO_SEALED
+    let rest = edit.put_back(commit, last.change)?;
+    edit.head.working = without(edit, rest)?;
     HELD_BY.remove(&mut edit.batch, place);
     place.1.checked_sub(1).map_or(Ok(()), |below| hold_if_free(edit, &(place.0.clone(), below), commit))
 }
@@ -126,7 +127,7 @@ fn without(edit: &HeadEdit, change: Change) -> Result<Version> {
         let batch = batch?;
         let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
         for (update, shown) in batch.iter().zip(edit.head.working.states(session, &keys)?) {
-            if shown? != update.new {
+            if !shown?.reads_like(&update.new) {
                 return Err(Error::Invalid(format!(
                     "the last save cannot be undone, because other work has changed the key \"{}\" since",
                     update.key.escape_ascii()

@@ -11,7 +11,7 @@ use larchdb::{Invitation, Replica};
 
 use super::write::print_save;
 use crate::context::Context;
-use crate::exit::failure;
+use crate::exit::Waiting;
 use crate::exit::invalid;
 use crate::options::read_text;
 use crate::output::{Row, progress, show};
@@ -86,14 +86,13 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
         ));
     }
     if commits_stuck > 0 {
-        return Err(failure(
-            larchdb::ErrorKind::Peer,
+        return Err(Waiting(
             format!(
                 "{} cannot merge yet: {peer} lacks earlier work that this was built on. Nothing is lost, and it merges \
              when a replica with that work syncs; `larch status` on {peer} names what is missing",
                 show::count(commits_stuck as u64, "commit")
             ),
-        ));
+        ).into());
     }
     if commits_waiting > 0 && !context.out.json {
         let waiting = show::count(commits_waiting as u64, "commit");

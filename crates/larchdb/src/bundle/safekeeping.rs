@@ -1,0 +1,115 @@
+//! A depot's own commits, at the end of a bundle that brings their values, for the van to
+//! [keep safe](crate::sync::safekeeping).
+
+use std::io::{Read, Write};
+
+use larch_store::{Batch, Session};
+
+use super::header::Leg;
+use super::stream::{Reader, Writer};
+use crate::encoding::{decode, encode};
+use crate::history::{Commit, HeldCommit, Ledger, Mainline, held, tables};
+use crate::replica::{HeadEdit, commit_if_any, current, retained};
+use crate::sync::safekeeping::{LARGEST_UNREFERRED, references, resolve_references, room_for, worth_keeping};
+use crate::sync::sections::{self, blocks_between};
+use crate::{Replica, Result};
+
+/// The mainlines at the two ends of a bundle's only leg, if both are here.
+fn ends(session: &Session, legs: &[Leg]) -> Result<Option<(Mainline, Mainline)>> {
+    let [leg] = legs else { return Ok(None) };
+    Ok(retained(session, leg.from)?.zip(retained(session, leg.step.claim.to)?))
+}
+
+/// Commits to keep safe, and the mainlines that they refer to.
+#[derive(Default)]
+pub struct Safekept {
+    commits: Vec<HeldCommit>,
+    ends: (Mainline, Mainline),
+}
+
+impl Safekept {
+    pub fn choose(maker: &Replica, session: &Session, legs: &[Leg]) -> Result<Safekept> {
+        let Some((from, to)) = ends(session, legs)?.filter(|_| maker.is_depot()) else {
+            return Ok(Safekept::default());
+        };
+        // A whole mainline has no old values to refer to.
+        let room = if from == Mainline::default() { LARGEST_UNREFERRED } else { room_for(to) };
+        let mut commits = Vec::new();
+        for (id, _) in
+            worth_keeping(session, from.ledger, to.ledger, room, |_, it| Ok(it.author == maker.name()))?
+        {
+            commits.extend(Some(held(session, id)?).filter(|held| !held.commit.bulk));
+        }
+        Ok(Safekept { commits, ends: (from, to) })
+    }
+
+    pub fn write(&self, writer: &mut Writer<impl Write>, session: &Session) -> Result<()> {
+        writer.item(&encode(&(self.commits.len() as u64)))?;
+        for held in &self.commits {
+            writer.item(&encode(&(&held.commit, &held.signature)))?;
+            writer.blocks(blocks_between(session, 0, [self.ends.1.ledger.0], [held.ledger.0]))?;
+            writer.blocks(references(session, self.ends, held)?)?;
+        }
+        Ok(())
+    }
+
+    /// `applied` are the ends of the last leg, unless that was skipped.
+    pub fn read(
+        van: &Replica,
+        reader: &mut Reader<impl Read>,
+        session: &Session,
+        legs: &[Leg],
+        applied: Option<(Mainline, Mainline)>,
+    ) -> Result<Safekept> {
+        let ends = applied.map_or_else(|| ends(session, legs), |ends| Ok(Some(ends)))?;
+        let Some(ends) = ends.filter(|_| !van.is_depot()) else {
+            return skip(reader).map(|()| Safekept::default());
+        };
+        let mut commits = Vec::new();
+        for _ in 0..count(reader)? {
+            let (commit, signature): (Commit, _) = decode(&reader.item()?)?;
+            commit.check(van.fleet(), &signature)?;
+            let ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, ends.1.ledger.0)?);
+            commit.check_ledger(session, ledger, ends.1.ledger)?;
+            let (change, marks) =
+                resolve_references(sections::Reader::new(reader.blocks()), session, ends, &commit)?;
+            commits.push(HeldCommit {
+                id: commit.id(),
+                commit,
+                signature,
+                arrived: van.now(),
+                change,
+                ledger,
+                marks,
+            });
+        }
+        Ok(Safekept { commits, ends })
+    }
+
+    /// Stores those that the van's mainline has merged. The session that they were read with must be alive.
+    pub fn keep(&self, van: &Replica) -> Result<()> {
+        let (session, mut batch) = (van.session()?, Batch::default());
+        let ledger = current(&session)?.mainline.ledger;
+        for held in &self.commits {
+            if ledger.has_merged(&session, held.id)? && !tables::COMMITS.has(&session, &held.id)? {
+                HeadEdit::store_commit(&mut batch, held, false);
+            }
+        }
+        commit_if_any(&session, batch)
+    }
+}
+
+/// How many commits follow. A bundle of format 1 ends with its legs.
+fn count(reader: &mut Reader<impl Read>) -> Result<u64> {
+    if reader.format == 1 { Ok(0) } else { decode(&reader.item()?) }
+}
+
+pub fn skip(reader: &mut Reader<impl Read>) -> Result<()> {
+    for _ in 0..count(reader)? {
+        reader.item()?;
+        for _ledger_then_change in 0..2 {
+            reader.blocks().try_for_each(|block| block.map(drop))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,231 @@
+//! Noticing that this replica is a copy, whose original may have gone on without it.
+//!
+//! The original may have changed the keys of the saves that the copy holds, or put them back. Nothing tells which,
+//! so the copy seals those saves as joins: they replace nothing, and at worst they show as conflicts.
+
+use std::path::Path;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use serde::{Deserialize, Serialize};
+
+use super::save_times::SAVE_TIMES;
+use super::{HeadEdit, Replica, current, held, undo};
+use crate::encoding::digest;
+use crate::history::{BranchHead, CommitId, Summary, Table, plain_record, tables};
+use crate::{Error, Result};
+
+/// A replica of format 1 has none until it is first written.
+const LIFE: Table<(), Life> = Table::new("life");
+/// Branches whose saves were there when the replica was found to be a copy.
+const DOUBTED: Table<String, ()> = Table::new("doubted/");
+plain_record!(Life);
+
+/// A life starts with `init` or `clone`, and again whenever the replica finds that it is a copy.
+#[derive(Clone, Serialize, Deserialize)]
+struct Life {
+    /// Its commits carry this. So one that it did not make exposes a disk image, which has the same place.
+    id: u32,
+    /// `None` in a backup.
+    place: Option<Place>,
+}
+
+/// The inode and birth time of the directory, and of one inside it in case only the contents are replaced.
+type Place = [(u64, Option<(i64, u32)>); 2];
+
+/// Asks a peer whether it knows a commit of this life that is at least this high. The asker has made none.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CopyCheck {
+    pub life: u32,
+    pub height: u32,
+}
+
+impl CopyCheck {
+    /// Bounds what one greeting can make a peer read.
+    const MOST_COMMITS: usize = 100_000;
+
+    pub fn of(session: &Session, head: &BranchHead) -> Result<CopyCheck> {
+        Ok(CopyCheck { life: life(session)?, height: head.mainline.ledger.next_height(session, &head.tips)? })
+    }
+
+    /// A commit that shows `author` to be a copy.
+    pub fn answer(self, session: &Session, author: &str) -> Result<Option<CommitId>> {
+        let inbox = tables::INBOX.keys(session)?.into_iter().rev().take_while(|id| id.height >= self.height);
+        let inbox = inbox.map(|id| Ok((id, held(session, id)?.commit.summary)));
+        let merged = current(session)?.mainline.ledger.commits(session, &[]).rev().take(Self::MOST_COMMITS);
+        for item in inbox.chain(merged) {
+            let (id, summary) = item?;
+            if id.height < self.height {
+                break;
+            }
+            if summary.author == author && summary.life == self.life {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub fn life(session: &Session) -> Result<u32> {
+    Ok(LIFE.get(session, &())?.map_or(0, |life| life.id))
+}
+
+impl Replica {
+    /// Starts the first life. It differs from that of any earlier replica with this name.
+    pub(super) fn begin_life(&self, batch: &mut Batch) -> Result<()> {
+        let id = life_id(digest("larch life", &self.key()).0);
+        LIFE.set(batch, &(), &Life { id, place: Some(self.place()?) });
+        Ok(())
+    }
+
+    fn place(&self) -> Result<Place> {
+        let id = |path: &Path| {
+            let found = self.environment().disk.identity(path).map_err(larch_store::Error::from)?;
+            Ok::<_, Error>((found.inode, found.born))
+        };
+        Ok([id(self.dir())?, id(&self.dir().join("segments"))?])
+    }
+
+    /// [`notice_copy`](Replica::notice_copy), once for each opening, if a quick look gives cause. Only writers call
+    /// it, so reading a copy changes nothing in it.
+    pub(crate) fn notice_copy_once(&self) -> Result<()> {
+        if self.0.has_looked_for_copy.load(Acquire) {
+            return Ok(());
+        }
+        let session = self.session()?;
+        let home =
+            tables::BRANCHES.get(&session, &self.default_branch().into())?.filter(BranchHead::has_saves);
+        let twin =
+            home.map(|home| CopyCheck::of(&session, &home)?.answer(&session, self.name())).transpose()?;
+        if twin.flatten().is_some()
+            || LIFE.get(&session, &())?.and_then(|life| life.place) != Some(self.place()?)
+        {
+            self.notice_copy()?;
+        }
+        self.0.has_looked_for_copy.store(true, Release);
+        Ok(())
+    }
+
+    /// Starts a new life if this replica is in another place than before, or has received a commit of this
+    /// life that it did not make.
+    pub(crate) fn notice_copy(&self) -> Result<()> {
+        loop {
+            match self.despite_full_disk(|| self.try_to_notice_copy()) {
+                // Another thread or process has noticed it first.
+                Err(Error::Store(larch_store::Error::Changed { .. })) => {}
+                looked => return looked,
+            }
+        }
+    }
+
+    fn try_to_notice_copy(&self) -> Result<()> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        // An unfinished clone has no work of its own.
+        let Some(home) = tables::BRANCHES.get(&session, &self.default_branch().into())? else {
+            return Ok(());
+        };
+        let (place, stored) = (Some(self.place()?), LIFE.get(&session, &())?);
+        let mut life = stored.clone().unwrap_or(Life { id: 0, place });
+        let strangers = self.commits_made_elsewhere(&session, &home, life.id)?;
+        if life.place != place || !strangers.is_empty() {
+            tracing::warn!(
+                "this replica is a copy; any saves that it had not committed may become conflicts"
+            );
+            // The default branch has sealed since the two parted, if it has passed all that the other made on it.
+            let height = CopyCheck::of(&session, &home)?.height;
+            let is_passed =
+                |(id, made): &(CommitId, Summary)| id.height < height && made.branch == self.default_branch();
+            let spares_home = life.place == place && strangers.iter().all(is_passed);
+            for item in tables::BRANCHES.all(&session) {
+                let (name, head) = item?;
+                // The original may have sent what they merged.
+                undo::bar_merges(&mut batch, &session, &name)?;
+                if head.has_saves() && !(spares_home && name == self.default_branch()) {
+                    DOUBTED.set(&mut batch, &name, &());
+                }
+            }
+            life = Life { id: life_id((self.environment().random)()), place };
+            self.distrust_restored_state(&session, &mut batch)?;
+        } else if stored.is_some() {
+            return Ok(());
+        }
+        LIFE.expect_unchanged(&mut batch, &session, &())?;
+        LIFE.set(&mut batch, &(), &life);
+        Ok(session.commit(batch)?)
+    }
+
+    /// Commits of this life that are bound for mainline or new in it, and yet never were on the default branch.
+    fn commits_made_elsewhere(
+        &self,
+        session: &Session,
+        home: &BranchHead,
+        life: u32,
+    ) -> Result<Vec<(CommitId, Summary)>> {
+        let (pending, ledger) = (home.pending(session, &[])?, current(session)?.mainline.ledger);
+        let merged = home.mainline.ledger.difference(session, ledger)?.gained;
+        let mut found = Vec::new();
+        for id in merged.into_iter().chain(tables::INBOX.keys(session)?) {
+            if pending.contains(&id) || home.mainline.ledger.lists(session, id)? {
+                continue;
+            }
+            let summary = match ledger.summary(session, id)? {
+                Some(summary) => summary,
+                None => held(session, id)?.commit.summary,
+            };
+            if summary.author == self.name() && summary.life == life {
+                found.push((id, summary));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Seals every branch's saves, and returns the branches. A disk that is full must still be backed up, so
+    /// there it leaves out those that it could not seal, and their saves are as in any other copy.
+    pub(super) fn seal_for_backup(&self) -> Result<Vec<String>> {
+        let mut sealed = Vec::new();
+        let heads: Vec<_> = tables::BRANCHES.all(&self.session()?).try_collect()?;
+        for (name, head) in heads {
+            match head.has_saves().then(|| self.sealed(&name)).transpose() {
+                Ok(_) => sealed.push(name),
+                Err(error) if matches!(error.kind(), crate::ErrorKind::Disk | crate::ErrorKind::NotFound) => {
+                    tracing::warn!(branch = name, %error, "backing up a branch without committing its saves");
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(sealed)
+    }
+
+    /// Makes this fresh copy a backup of the moment when the `sealed` branches were sealed. Any saves that
+    /// they took after it came later than the call for a backup.
+    pub(super) fn finish_backup(&self, sealed: &[String]) -> Result<()> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let heads: Vec<_> = tables::BRANCHES.all(&session).try_collect()?;
+        for (name, head) in heads.into_iter().filter(|(name, head)| head.has_saves() && sealed.contains(name))
+        {
+            tables::BRANCHES.set(&mut batch, &name, &BranchHead { working: head.sealed, ..head });
+            SAVE_TIMES.remove(&mut batch, &name);
+            undo::forget(&mut batch, &session, &name)?;
+        }
+        LIFE.set(&mut batch, &(), &Life { id: life(&session)?, place: None });
+        Ok(session.commit(batch)?)
+    }
+}
+
+impl HeadEdit<'_> {
+    /// Whether the branch's saves must be [sealed as joins](HeadEdit::seal_doubted) before anything else is done.
+    pub(super) fn is_doubted(&self) -> Result<bool> {
+        DOUBTED.has(&self.session, &self.name)
+    }
+
+    pub(super) fn seal_doubted(&mut self) -> Result<()> {
+        self.seal_as_joins("Saves that were found on a copy of the replica")?;
+        DOUBTED.remove(&mut self.batch, &self.name);
+        undo::forget(&mut self.batch, &self.session, &self.name)
+    }
+}
+
+fn life_id(random: [u8; 32]) -> u32 {
+    u32::from_le_bytes(random.first_chunk().copied().unwrap_or_default())
+}

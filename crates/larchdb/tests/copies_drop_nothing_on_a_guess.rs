@@ -1,0 +1,204 @@
+//! A backup holds no loose saves. Any other copy seals those that it holds as joins, which replace nothing.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use larch_store::MemoryDisk;
+use larchdb::bundle::Scope;
+use larchdb::sync::{CloneOptions, clone_over};
+use larchdb::{Environment, Replica, Role};
+use support::*;
+
+fn sides(replica: &Replica, revision: &str, key: &str) -> Vec<String> {
+    let state = replica.snapshot(revision).unwrap().state(key).unwrap();
+    let show = |value: &Option<larchdb::Bytes>| {
+        value.as_ref().map_or("-".into(), |it| it.escape_ascii().to_string())
+    };
+    match state {
+        larchdb::State::Settled(value) => vec![show(&value)],
+        larchdb::State::Conflict(sides) => sides.iter().map(|side| show(&side.value)).collect(),
+    }
+}
+
+fn save_and_sync(fleet: &Fleet, van: &Replica, key: &str, value: Option<&str>) {
+    value.map_or_else(|| home(van).delete(key), |value| home(van).put(key, value)).unwrap();
+    fleet.sync(van);
+}
+
+fn raw_copy(replica: &Replica) -> Replica {
+    let copy = replica.dir().with_extension("copy");
+    copy_dir(replica.dir(), &copy);
+    Replica::open(copy).unwrap()
+}
+
+fn backup(replica: &Replica) -> Replica {
+    let copy = replica.dir().with_extension("backup");
+    replica.back_up(&copy).unwrap();
+    Replica::open(copy).unwrap()
+}
+
+/// Each way to seal the default branch's saves and get them to the depot.
+const DELIVERIES: [fn(&Fleet, &Replica); 3] = [
+    |fleet, van| drop(fleet.sync(van)),
+    |fleet, van| drop((home(van).commit("").unwrap(), fleet.sync(van))),
+    |fleet, van| {
+        let mut bundle = Vec::new();
+        van.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+        fleet.depot.apply_bundle(&bundle[..]).unwrap();
+    },
+];
+
+#[test]
+fn a_save_after_a_restore_counts_though_the_original_once_made_the_same() {
+    for copy in [backup, raw_copy] {
+        let fleet = Fleet::with_keys(1);
+        let van = fleet.van("van-1");
+        let restored = copy(&van);
+        save_and_sync(&fleet, &van, &key(0), Some("B"));
+        save_and_sync(&fleet, &van, &key(0), Some("C"));
+        home(&restored).put("new", "N").unwrap();
+        save_and_sync(&fleet, &restored, &key(0), Some("B"));
+        assert_eq!(sides(&fleet.depot, "main", &key(0)), ["B", "C"]);
+        assert_eq!(sides(&fleet.depot, "main", "new"), ["N"]);
+    }
+}
+
+#[test]
+fn what_the_original_deleted_stays_absent_or_is_a_conflict() {
+    for deliver in DELIVERIES {
+        for (copy, expected) in [(backup as fn(&Replica) -> Replica, &["-"][..]), (raw_copy, &["-", "x"])] {
+            let fleet = Fleet::with_keys(1);
+            let van = fleet.van("van-1");
+            home(&van).put("typo", "x").unwrap();
+            home(&van).put("sent", "x").unwrap();
+            let restored = copy(&van);
+            home(&van).delete("typo").unwrap();
+            fleet.sync(&van);
+            save_and_sync(&fleet, &van, "sent", None);
+            deliver(&fleet, &restored);
+            assert_eq!(["typo", "sent"].map(|key| sides(&fleet.depot, "main", key)), [expected; 2]);
+        }
+    }
+}
+
+#[test]
+fn the_same_goes_for_a_depot_and_for_local_branches() {
+    for (copy, expected) in [(backup as fn(&Replica) -> Replica, &["-"][..]), (raw_copy, &["-", "x"])] {
+        let fleet = Fleet::with_keys(1);
+        let depot = fleet.join("depot-2", Role::Depot);
+        let draft = depot.create_branch("t", "main").unwrap();
+        draft.put("drafted", "x").unwrap();
+        home(&depot).put("typo", "x").unwrap();
+        let restored = copy(&depot);
+        draft.delete("drafted").unwrap();
+        home(&depot).delete("typo").unwrap();
+        home(&depot).merge("t").unwrap();
+        fleet.sync(&depot);
+
+        fleet.sync(&restored);
+        home(&restored).merge("t").unwrap();
+        fleet.sync(&restored);
+        assert_eq!(["typo", "drafted"].map(|key| sides(&fleet.depot, "main", key)), [expected; 2]);
+    }
+}
+
+#[test]
+fn two_copies_in_use_make_no_conflicts_of_their_later_saves() {
+    let fleet = Fleet::with_keys(8);
+    let van = fleet.van("van-1");
+    let copies = [raw_copy(&van), van];
+    for n in 0..8 {
+        save_and_sync(&fleet, &copies[n % 2], &key(n), Some("new"));
+    }
+    assert!((0..8).all(|n| sides(&fleet.depot, "main", &key(n)) == ["new"]));
+}
+
+#[test]
+fn a_move_is_no_copy_and_reading_a_copy_changes_nothing() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    let saved = home(&van).put(key(0), "B").unwrap().origin();
+    assert_eq!(home(&raw_copy(&van)).snapshot().unwrap().origin(), saved);
+    let (old, new) = (van.dir().to_owned(), fleet.dir.path().join("moved"));
+    drop(van);
+    std::fs::rename(old, &new).unwrap();
+    fleet.sync(&Replica::open(new).unwrap());
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["B"]);
+}
+
+#[test]
+fn old_files_in_the_same_directory_are_a_copy() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    home(&van).put("typo", "x").unwrap();
+    let (dir, copy) = (van.dir().to_owned(), raw_copy(&van).dir().to_owned());
+    drop(van);
+    for entry in std::fs::read_dir(&dir).unwrap().map(Result::unwrap) {
+        std::fs::rename(entry.path(), fleet.dir.path().join(entry.file_name())).unwrap();
+    }
+    copy_dir(&copy.join("."), &dir);
+    fleet.sync(&Replica::open(dir).unwrap());
+    assert_eq!(sides(&fleet.depot, "main", "typo"), ["-", "x"]);
+}
+
+/// A member on a disk whose image can be taken, and a way to open that.
+fn imaged(fleet: &Fleet, role: Role) -> (Replica, impl Fn() -> Replica) {
+    let on = |disk: MemoryDisk| Environment { disk: Arc::new(disk), ..Environment::default() };
+    let (disk, dir) = (MemoryDisk::new(), Path::new("/replica"));
+    let invitation = fleet.depot.invite("imaged", role).unwrap();
+    let connect = async |key| Ok(larch_net::dial(&fleet.served.address, &key).await?);
+    let cloning = clone_over(on(disk.clone()), dir, &invitation, CloneOptions::default(), connect);
+    let replica = tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap();
+    (replica, move || Replica::open_in(on(disk.copy()), dir).unwrap())
+}
+
+#[test]
+fn a_peer_exposes_a_disk_image() {
+    for (role, asks_a_van) in [(Role::Van, false), (Role::Van, true), (Role::Depot, false)] {
+        let fleet = Fleet::with_keys(1);
+        let (original, take_image) = imaged(&fleet, role);
+        let neighbour = fleet.van("van-2");
+        original.create_branch("t", "main").unwrap().put("drafted", "x").unwrap();
+        home(&original).put("typo", "x").unwrap();
+        let image = take_image();
+        // The original's next commit is made on another mainline.
+        home(&original).delete("typo").unwrap();
+        save_and_sync(&fleet, &neighbour, "news", Some("N"));
+        fleet.sync(&original);
+        save_and_sync(&fleet, &original, "later", Some("L"));
+        fleet.sync(&neighbour);
+
+        if asks_a_van {
+            image.sync(&serve(&neighbour, &[]).address).unwrap();
+        }
+        fleet.sync(&image);
+        home(&image).merge("t").unwrap();
+        save_and_sync(&fleet, &image, "fresh", Some("F"));
+        assert_eq!(["typo", "drafted"].map(|key| sides(&fleet.depot, "main", key)), [["-", "x"]; 2]);
+        assert_eq!(sides(&fleet.depot, "main", "fresh"), ["F"]);
+    }
+}
+
+#[test]
+fn a_restored_depot_voids_the_invitations_from_before_but_no_later_one() {
+    for copy in [backup, raw_copy] {
+        let fleet = Fleet::with_keys(1);
+        let old = fleet.depot.invite("van-1", Role::Van).unwrap();
+        let restored = copy(&fleet.depot);
+        let new = restored.invite("van-2", Role::Van).unwrap();
+        let served = serve(&Replica::open(restored.dir()).unwrap(), &[]);
+        let join = |name, invitation| {
+            Replica::clone_from(
+                &served.address,
+                fleet.dir.path().join(name),
+                invitation,
+                CloneOptions::default(),
+            )
+        };
+        assert_eq!(join("van-1", &old).unwrap_err().kind(), larchdb::ErrorKind::Refused);
+        join("van-2", &new).unwrap();
+    }
+}
