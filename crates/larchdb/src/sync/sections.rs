@@ -3,12 +3,12 @@
 use std::iter::Peekable;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use larch_delta::Effort;
-
 use larch_tree::{Difference, KeyRange, Nodes, Tree};
 
 use super::conflict_blocks;
-use crate::history::{Ledger, Mainline, MainlineId};
+use crate::history::{Mainline, MainlineId};
 use crate::replica::LARGEST_STEP;
 use crate::{Error, Result};
 
@@ -52,10 +52,13 @@ pub fn step_blocks(
 ) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
     let (from, to, effort) = (old.version, new.version, effort(edits));
     let plain = |number, old, new| Section::between(nodes, old, new).blocks(nodes, number, effort);
-    plain(0, old.ledger.0, new.ledger.0)
-        .chain(plain(1, from.contents, to.contents))
-        .chain(conflict_blocks::blocks(nodes, from, new, effort).map(|block| numbered(2, block)))
-        .chain(plain(3, from.long_sides, to.long_sides))
+    let conflicts = std::iter::once_with(move || {
+        let (conflicts, long_sides) = conflict_blocks::blocks(nodes, from, new, effort)?;
+        let long_sides = Section { base: from.long_sides, changes: Box::new(long_sides) };
+        Ok(conflicts.map(|block| numbered(2, block)).chain(long_sides.blocks(nodes, 3, effort)))
+    });
+    let conflicts = conflicts.flatten_ok().map(|block| block.unwrap_or_else(|error| numbered(2, Err(error))));
+    plain(0, old.ledger.0, new.ledger.0).chain(plain(1, from.contents, to.contents)).chain(conflicts)
 }
 
 /// A bulk load goes by LAN, where the strong codec would be the bottleneck.
@@ -117,20 +120,14 @@ impl<'b> Reader<'b> {
     }
 
     /// Applies a run of a step's blocks to `so_far`, which the blocks before them made of `base`.
-    pub fn apply_part(mut self, nodes: &dyn Nodes, base: Mainline, so_far: Mainline) -> Result<Mainline> {
-        let [ledger, contents, conflicts, long_sides] = so_far.trees();
-        let ledger = self.apply_to(nodes, base.ledger.0, ledger)?;
-        let contents = self.apply_to(nodes, base.version.contents, contents)?;
-        let edits = conflict_blocks::edits(
-            nodes,
-            base.version,
-            contents,
-            Ledger(ledger),
-            self.section().map(|it| Ok(it?)),
-        );
-        let conflicts = conflicts.apply(nodes, edits.map(|edit| Ok(edit?)))?;
-        let long_sides = self.apply_to(nodes, base.version.long_sides, long_sides)?;
-        Ok(Mainline::from_trees([ledger, contents, conflicts, long_sides]))
+    pub fn apply_part(mut self, nodes: &dyn Nodes, base: Mainline, mut so_far: Mainline) -> Result<Mainline> {
+        so_far.ledger.0 = self.apply_to(nodes, base.ledger.0, so_far.ledger.0)?;
+        so_far.version.contents = self.apply_to(nodes, base.version.contents, so_far.version.contents)?;
+        so_far.version =
+            conflict_blocks::apply(nodes, base.version, so_far, self.section().map(|it| Ok(it?)))?;
+        so_far.version.long_sides =
+            self.apply_to(nodes, base.version.long_sides, so_far.version.long_sides)?;
+        Ok(so_far)
     }
 
     /// `base` with the next section applied.

@@ -3,22 +3,28 @@
 //! Most sides are values that the receiver has: the key's value before the step or after it, or a side of its
 //! earlier conflict. So an entry travels as an outline that names those, and its other sides as patches.
 
+mod copies;
 mod outline;
+mod patches;
 #[cfg(test)]
 mod tests;
 mod writers;
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
+use copies::{Contents, Copies, Original};
 use itertools::{Itertools, izip};
 use larch_delta::Effort;
-use larch_tree::{Difference, Edit, KeyRange, MAX_VALUE, MemoryNodes, Nodes, Tree, Value};
-use outline::{Item, Known};
+use larch_tree::{Difference, Edit, Hash, KeyRange, MAX_VALUE, Nodes, Tree, Value};
+use outline::{Item, Known, Sent, Source};
 use serde::{Deserialize, Serialize};
 use writers::Writers;
 
-use crate::encoding::{decode, encode};
+use crate::encoding::{decode, decode_start, encode};
 use crate::history::conflict_entry::{LONGEST_INLINE, sides_in};
-use crate::history::{Ledger, Mainline, Version};
+use crate::history::{Mainline, Version};
 use crate::streams::{BATCH_WEIGHT, batches, map_in_windows};
 use crate::{Error, Result};
 
@@ -28,39 +34,53 @@ const BLOCK_BYTES: usize = 12 << 20;
 /// No honest block makes the receiver hold more.
 const MOST_WEIGHT: usize = 10 * MAX_VALUE;
 
-/// Both parts are deltas of their own, so that a block needs no other.
+/// Its parts are deltas of their own, so that a block needs no other. The sides that are patched against their
+/// conflicts' bases follow as a third part, if there are any. So the blocks that 0.1 stored are still good.
 #[derive(Serialize, Deserialize)]
 struct Block {
     /// Each key's items, as JSON, whose shape the codec learns. A conflict that has ended has none.
     outlines: Vec<Bytes>,
-    /// The sides that are sent, under their numbers.
+    /// The other values that are sent.
     patches: Vec<Bytes>,
 }
 
-/// The blocks that take the conflicts of `old` to those of `new`.
+/// The blocks that take the conflicts of `old` to those of `new`, and the changes to the long sides that must follow.
 pub fn blocks(
     nodes: &dyn Nodes,
     old: Version,
     new: Mainline,
     effort: Effort,
-) -> impl Iterator<Item = Result<Bytes>> {
+) -> Result<(impl Iterator<Item = Result<Bytes>>, impl Iterator<Item = larch_tree::Result<Difference>>)> {
     let weigh = |it: &Difference| {
         let bytes = it.key.len() + it.old.iter().chain(&it.new).map(Bytes::len).sum::<usize>();
         (BATCH_WEIGHT / BLOCK_KEYS).max(bytes * (BATCH_WEIGHT / BLOCK_BYTES))
     };
+    let copies = Arc::new(copies::find(nodes, old, new.version)?);
+    let long_sides = old.long_sides.diff(nodes, new.version.long_sides, KeyRange::ALL).filter_ok({
+        let copies = Arc::clone(&copies);
+        move |change| !change.key[..].try_into().is_ok_and(|name| copies.contains_key(&Hash(name)))
+    });
     let changes = old.conflicts.diff(nodes, new.version.conflicts, KeyRange::ALL).map(|change| Ok(change?));
-    map_in_windows(batches(changes, weigh), move |changes| write(nodes, old, new, changes, effort))
+    let write = move |changes| write(nodes, old, new, changes, &copies, effort);
+    Ok((map_in_windows(batches(changes, weigh), write), long_sides))
 }
 
-/// The edits to the conflicts of `old` that `blocks` hold. `contents` and `ledger` are those after the step.
-pub fn edits(
+/// `so_far`, which has the step's ledger and contents, with `blocks` applied. `old` is from before the step.
+pub fn apply(
     nodes: &dyn Nodes,
     old: Version,
-    contents: Tree,
-    ledger: Ledger,
+    so_far: Mainline,
     blocks: impl Iterator<Item = Result<Bytes>>,
-) -> impl Iterator<Item = Result<Edit>> {
-    map_in_windows(blocks, move |block| read(nodes, old, contents, ledger, decode(&block)?)).flatten_ok()
+) -> Result<Version> {
+    let (Version { contents, conflicts, long_sides }, mut copies) = (so_far.version, Copies::default());
+    let edits =
+        map_in_windows(blocks, move |block| read(nodes, old, so_far, &block)).map_ok(|(edits, more)| {
+            copies.extend(more);
+            edits
+        });
+    let conflicts = conflicts.apply(nodes, edits.flatten_ok().map(|edit| Ok(edit?)))?;
+    let long_sides = copies.make(Contents { nodes, before: old.contents, after: contents }, long_sides)?;
+    Ok(Version { contents, conflicts, long_sides })
 }
 
 fn write(
@@ -68,65 +88,67 @@ fn write(
     old: Version,
     new: Mainline,
     changes: Vec<Difference>,
+    copies: &HashMap<Hash, Original>,
     effort: Effort,
 ) -> Result<Bytes> {
     let keys = changes.iter().map(|change| change.key.clone()).collect_vec();
-    let (mut outlines, mut patches) = (Vec::new(), Vec::new());
-    let mut writers = Writers::new(nodes, new.ledger);
+    let (mut outlines, mut sent, mut writers) =
+        (Vec::new(), Sent::default(), Writers::new(nodes, new.ledger));
     for (known, Difference { key, new, .. }) in
         known_of(nodes, old, new.version.contents, &keys)?.iter().zip(changes)
     {
-        let items = new.map(|entry| known.outline(entry, &mut patches)).unwrap_or_default();
+        let items = new.map(|entry| known.outline(entry, copies, &mut sent)).unwrap_or_default();
         let items: Vec<_> = items.into_iter().map(|item| writers.shorten(item)).try_collect()?;
         let text = serde_json::to_vec(&items).map_err(|error| Error::Malformed(error.to_string()))?;
         outlines.push(Ok(Difference { key, old: None, new: Some(text.into()) }));
     }
-    let (memory, base) = numbered(patches.iter().map(|(reference, _)| reference.clone()))?;
-    let patches = patches.into_iter().zip(0..).map(|((reference, side), number)| {
-        Ok(Difference { key: key_of(number), old: Some(reference), new: Some(side) })
-    });
-    Ok(encode(&Block {
-        outlines: larch_delta::encode(&memory, Tree::EMPTY, outlines.into_iter(), effort).try_collect()?,
-        patches: larch_delta::encode(&memory, base, patches, effort).try_collect()?,
-    }))
+    let block = Block {
+        outlines: larch_delta::encode(nodes, Tree::EMPTY, outlines.into_iter(), effort).try_collect()?,
+        patches: patches::write(sent.patches, effort)?,
+    };
+    Ok(if sent.on_bases.is_empty() {
+        encode(&block)
+    } else {
+        encode(&(block, patches::write(sent.on_bases, effort)?))
+    })
 }
 
-fn read(nodes: &dyn Nodes, old: Version, contents: Tree, ledger: Ledger, block: Block) -> Result<Vec<Edit>> {
+fn read(nodes: &dyn Nodes, old: Version, so_far: Mainline, block: &[u8]) -> Result<(Vec<Edit>, Copies)> {
+    let (block, rest): (Block, _) = decode_start(block)?;
+    let contents = Contents { nodes, before: old.contents, after: so_far.version.contents };
     let (mut room, mut keys, mut outlines) = (Room(MOST_WEIGHT), Vec::new(), Vec::<Vec<Item>>::new());
-    let mut writers = Writers::new(nodes, ledger);
+    let (mut writers, mut copies) = (Writers::new(nodes, so_far.ledger), Copies::default());
     for outline in larch_delta::decode(nodes, Tree::EMPTY, block.outlines.into_iter().map(Ok)) {
         let Difference { key, new, .. } = outline?;
         room.take(new.as_ref().map_or(0, Bytes::len) + 2 * LONGEST_INLINE)?;
         let items: Vec<_> = serde_json::from_slice(&new.unwrap_or_default()).map_err(|_| malformed())?;
-        outlines.push(items.into_iter().map(|item| writers.lengthen(item, &mut room)).try_collect()?);
+        let spell_out = |item| match writers.lengthen(item, &mut room)? {
+            Item::Side(Source::Copy(original), labels) => {
+                Ok(Item::Side(Source::Long(copies.add(contents, original, &key)?), labels))
+            }
+            item => Ok(item),
+        };
+        outlines.push(items.into_iter().map(spell_out).collect::<Result<_>>()?);
         keys.push(key);
     }
-    let known = known_of(nodes, old, contents, &keys)?;
+    let known = known_of(nodes, old, contents.after, &keys)?;
     let references = known.iter().zip(&outlines).flat_map(|(known, items)| {
         items
             .iter()
             .filter_map(|item| if let Item::Side(from, _) = item { known.reference(from) } else { None })
     });
-    // A side that is just its reference is no change, and so is not sent.
-    let mut patched = references.collect_vec();
-    room.take(patched.iter().map(Bytes::len).sum())?;
-    let (memory, base) = numbered(patched.iter().cloned())?;
-    for patch in larch_delta::decode(&memory, base, block.patches.into_iter().map(Ok)) {
-        let Difference { key, new, .. } = patch?;
-        let number = key[..].try_into().ok().map(u32::from_be_bytes);
-        let (slot, side) =
-            number.and_then(|it| patched.get_mut(it as usize)).zip(new).ok_or_else(malformed)?;
-        room.take(side.len())?;
-        *slot = side;
-    }
-    let mut patched = patched.into_iter();
-    let edit = |(key, known, items): (Bytes, Known, Vec<Item>)| {
-        let entry = (!items.is_empty()).then(|| known.entry(items, &mut patched).ok_or_else(malformed));
-        let value = entry.transpose()?;
+    let mut patched = patches::read(references.collect(), block.patches, &mut room)?;
+    let drafts = izip!(known, outlines).map(|(known, items)| known.draft(items, &mut patched));
+    let drafts = drafts.collect::<Option<Vec<_>>>().ok_or_else(malformed)?;
+    let on_bases = if rest.is_empty() { Vec::new() } else { decode(rest)? };
+    let mut patched =
+        patches::read(drafts.iter().flat_map(|draft| draft.references()).collect(), on_bases, &mut room)?;
+    let edit = |(key, draft): (Bytes, outline::Draft)| {
+        let value = draft.finish(&mut patched).ok_or_else(malformed)?;
         room.take(value.as_ref().map_or(0, Bytes::len))?;
         Ok(Edit { key, value })
     };
-    izip!(keys, known, outlines).map(edit).collect()
+    Ok((izip!(keys, drafts).map(edit).collect::<Result<_>>()?, copies))
 }
 
 fn known_of(nodes: &dyn Nodes, old: Version, contents: Tree, keys: &[Bytes]) -> Result<Vec<Known>> {
@@ -143,17 +165,6 @@ fn known_of(nodes: &dyn Nodes, old: Version, contents: Tree, keys: &[Bytes]) -> 
         Ok(Known { before: short(before)?, after: short(after)?, sides })
     };
     izip!(before?, after?, entries?).map(known).collect()
-}
-
-fn numbered(values: impl Iterator<Item = Bytes>) -> Result<(MemoryNodes, Tree)> {
-    let memory = MemoryNodes::new();
-    let entries = values.zip(0..).map(|(value, number)| Ok(Edit::put(key_of(number), value)));
-    let tree = Tree::EMPTY.apply(&memory, entries)?;
-    Ok((memory, tree))
-}
-
-fn key_of(number: u32) -> Bytes {
-    Bytes::copy_from_slice(&number.to_be_bytes())
 }
 
 /// The memory that a block may still take.

@@ -9,9 +9,8 @@ use larch_tree::{KeyRange, Nodes};
 use super::outline::Item;
 use super::{Room, malformed};
 use crate::Result;
+use crate::history::conflict_entry::NOT_AN_AUTHOR;
 use crate::history::{CommitId, Ledger};
-
-const COMMIT_LABEL: char = '@';
 
 /// Places count from the ledger's end, where the night's commits are.
 pub struct Writers<'a> {
@@ -29,7 +28,7 @@ impl<'a> Writers<'a> {
     /// `item` with places for its labels, if those give them back exactly.
     pub fn shorten(&mut self, item: Item) -> Result<Item> {
         let Item::Side(source, labels) = item else { return Ok(item) };
-        let commits = labels.iter().filter_map(|label| label.strip_prefix(COMMIT_LABEL));
+        let commits = labels.iter().filter_map(|label| label.strip_prefix(NOT_AN_AUTHOR));
         let places: Vec<_> = commits.map(|commit| self.place_of(commit)).flatten_ok().try_collect()?;
         let is_exact =
             !places.is_empty() && self.labels(&places, &mut Room(usize::MAX))?.as_ref() == Some(&labels);
@@ -65,7 +64,7 @@ impl<'a> Writers<'a> {
             let Some((id, author)) = &self.commits[&place] else { return Ok(None) };
             room.take(author.len() + 3 * size_of::<String>())?;
             authors.insert(author.clone());
-            commits.push(format!("{COMMIT_LABEL}{}", id.short()));
+            commits.push(format!("{NOT_AN_AUTHOR}{}", id.short()));
         }
         Ok(Some(authors.into_iter().chain(commits).collect()))
     }
