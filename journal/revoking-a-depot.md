@@ -5,7 +5,7 @@ certificates. Then revoking a depot has to do two things that pull apart: leave 
 admitted in place, and stop whoever holds its key from admitting more. There is no consensus and no trusted clock.
 
 This was decided by working through attacks, not by measuring. Each attack is a test in
-`crates/trust/tests/revocation.rs`.
+`crates/trust/tests/revocation.rs` or `disputes.rs`.
 
 | Option | Old vans | A thief's new members | Why not |
 |---|---|---|---|
@@ -21,19 +21,59 @@ depot's certificate for that van's key. So each entry is a hash of the name, the
 the expiry, so that a renewal that the revoker has not seen is covered.
 
 **The thief's revocations.** A stolen depot can also revoke, and could name every other depot. So the list covers
-the depot's earlier revocations too, and its others are void. That is circular when two depots revoke each
-other, and nothing in the two messages shows which is honest.
+the depot's earlier revocations too. That is circular when two depots revoke each other, and nothing in the two
+messages shows which is honest.
 
-| Rule for two that revoke each other | Result |
+0.1 decided by seniority, and worked out every verdict afresh from the set of facts. That was wrong. If the junior depot
+revoked the founder, and a thief with the founder's key then revoked the junior, the founder's word was weighed first and
+voided the other. A van that knew the founder was out took it back in. The test missed this because both depots signed from one roster,
+so the thief's revocation listed the honest one among those that it kept. The same flaw let a stolen van back in when the
+depot that had revoked it was retired by one that had not heard.
+
+Three things are wanted, and no rule has all three:
+
+1. A replica never takes a verdict back.
+2. Verdicts depend on the set of facts, not their order.
+3. What a revoked key signs afterwards has no effect.
+
+Take "A revokes a van" and "B revokes A". Heard in that order, 1 keeps the van out. Heard in the other, 3 keeps it in. So 2 fails.
+
+| Rule | Gives up | Result |
+|---|---|---|
+| Seniority (0.1) | 1 | A stolen founder gets back in |
+| Every revocation always counts | 3 | Simple, and replicas agree. But any depot ever retired can shut out any member, for ever, and in a fleet with no recovery key nothing undoes it |
+| The first to arrive wins | 2 | A thief who strikes first keeps every van that heard him first |
+| **The first to arrive wins, but a revoked depot's answer to its revoker counts too** | 2, and 3 in that one case | Both are out in every order. Replicas can differ only on third parties, and only by shutting one out |
+
+An answer also counts if it breaks the revoker's chain. Without that, a thief would strike through a depot that he had just
+admitted, and the honest answer, aimed at the thief himself, would be ignored. Facts are passed on in the order that they were
+learned, so a new replica reaches its inviter's verdicts.
+
+One more way back in turned up. A thief's new member is out because its chain is broken, but a depot that has not heard renews
+it under a sound chain. So a replica remembers each grant that it has seen fall.
+
+**Rulings** restore 2. A ruling lists the revocations that count and those that do not, and those that count cannot be answered.
+It must cross a link before either end judges the other, since a van that has shut out both depots would never hear it otherwise.
+The first design had the ruling drop any revocation that an earlier one undermined. At a third depot that let one of the
+two rivals back in, chosen by order of arrival. Now only the ruling depot and those that the operator names prevail.
+
+**Where the recovery key goes.** `init` must go on working in scripts.
+
+| Option | Why not |
 |---|---|
-| The first to arrive wins | Replicas disagree for ever |
-| Both always count | Any stolen depot can shut the fleet down |
-| The senior wins | A stolen founder cannot be revoked |
-| **A revocation is void only if a more senior signer has revoked its signer** | A junior thief achieves nothing. A senior one takes its revoker down with it, and stays out |
+| Print it | Scripts throw it away, or log it |
+| Inside the replica | It is stolen with any raw copy |
+| Make it the fleet's founding key | Certificates could not show whether a founder is offline or a 0.1 depot, so replicas would need to pin it anyway |
+| **A private file beside the replica, and a warning until it has gone** | Left there, it can be stolen with the machine. The operator must then name a new key on every replica, as with no key at all |
 
-Seniority comes from the issuer's signature, so a depot cannot improve its own. The last rule gives the same
-roster in all 120 orders of a test's five facts. Its remaining weakness is stated in `docs/trust.md`. A quorum would
-not remove it, because a thief can admit as many depots as it needs votes.
+**Who may give an old fleet a key.** A thief holds all that the operator of that depot holds.
+
+| Option | What a thief does |
+|---|---|
+| The founder | Steals the founder. Or the founder is retired, and nobody may |
+| Any depot, first come | Reaches the vans first, and has the last word for ever |
+| All depots in good standing | Revokes the others first |
+| **All depots, less those that were out before this replica's upgrade** | Can only block it. The operator then names the key on each replica |
 
 **Chains.** Two depots that renew each other would add a link at each renewal. An issuer therefore signs under the
 chain up to its own first grant. After 100 mutual renewals a certificate is under 400 bytes.

@@ -1,5 +1,6 @@
 """What calls return. The native module fills these in by position. Times are in Unix seconds."""
 
+from pathlib import Path
 from typing import Literal, NamedTuple, Self, TypeAlias
 
 Data: TypeAlias = str | bytes | bytearray | memoryview
@@ -100,6 +101,29 @@ class Imported(NamedTuple):
     repeats: int
     skipped: int
     notes: list[str]
+
+
+class Membership(NamedTuple):
+    """How a replica stands in its fleet.
+
+    `shut_out` says why the fleet refuses it, if it does. `barred` maps each revoked member's commit that other
+    work waits for to its author. `warnings` has all that needs an operator, in sentences.
+    """
+
+    shut_out: str | None
+    doubts_clock: bool
+    recovery_key: str | None
+    recovery_key_file: Path | None
+    barred: dict[str, str]
+    warnings: list[str]
+
+
+class Recovered(NamedTuple):
+    """Who is in after `recover`, who was let back in, and who is out only on a revoked depot's word."""
+
+    depots: list[str]
+    reinstated: list[str]
+    still_revoked: list[str]
 
 
 class Member(NamedTuple):

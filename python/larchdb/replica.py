@@ -9,7 +9,7 @@ from typing import TypeAlias
 from . import _native
 from .branch import Branch, revision_name
 from .errors import InvalidError
-from .records import Change, Collected, Data, History, Member, Role, Status, Synced, Verified
+from .records import Change, Collected, Data, History, Member, Membership, Recovered, Role, Status, Synced, Verified
 from .server import Server
 from .snapshot import Snapshot
 from .transaction import refuse_in_transaction
@@ -19,10 +19,13 @@ from .writes import Writes
 StrPath: TypeAlias = str | os.PathLike[str]
 
 
-def init(path: StrPath, name: str = "depot-1") -> "Replica":
-    """Founds a fleet, with a new replica in the directory `path` as its first depot."""
+def init(path: StrPath, name: str = "depot-1", *, recovery_key: StrPath | None = None) -> "Replica":
+    """Founds a fleet, with a new replica in the directory `path` as its first depot.
+
+    The fleet's recovery key goes to the new file `recovery_key`, or to one beside `path`. Keep it on no server.
+    """
     path = Path(path).resolve()
-    return Replica(_native.Replica.init(path, name), path)
+    return Replica(_native.Replica.init(path, name, recovery_key), path)
 
 
 def open(path: StrPath) -> "Replica":
@@ -113,13 +116,52 @@ class Replica:
         """Follows a branch from where it stands, or from a cursor or stamp. A van may watch `main`."""
         return Watch(self._replica, self._name(branch), since)
 
-    def invite(self, name: str, role: Role = "van") -> str:
-        """On a depot, a secret, single-use invitation for `clone`."""
-        return self._writer().invite(name, role)
+    def invite(self, name: str, role: Role = "van", *, rekey: bool = False) -> str:
+        """On a depot, a secret, single-use invitation for `clone`, or for a member's `rekey`."""
+        return self._writer().invite(name, role, rekey)
 
     def revoke(self, name: str) -> None:
         """On a depot, shuts out every replica with this name or key. The word spreads with sync."""
         self._writer().revoke(name)
+
+    def rekey(self, address: str | None = None, invitation: str | None = None) -> None:
+        """Replaces this replica's key, keeping its data and unsent work. It must not be served meanwhile.
+
+        A van, or a revoked depot, needs an invitation for its own name from the depot at `address`.
+        """
+        if address is not None and invitation is not None:
+            self._replica = self._writer().rekey((address, invitation))
+        elif address is None and invitation is None:
+            self._replica = self._writer().rekey(None)
+        else:
+            raise InvalidError("give both an address and an invitation, or neither")
+
+    def create_recovery_key(self, file: StrPath, *, replace: bool = False) -> str:
+        """On a depot, writes a new recovery key's secret to `file`, trusts it, and returns its public half."""
+        return self._writer().create_recovery_key(file, replace)
+
+    def trust_recovery_key(self, key: str, *, replace: bool = False) -> None:
+        """Heeds the recovery key with this public half. Vans follow once every depot has done this."""
+        self._writer().trust_recovery_key(key, replace)
+
+    def recover(self, secret: str, *reinstate: str) -> Recovered:
+        """On a depot, settles who is in the fleet, in favour of this depot and the members to `reinstate`.
+
+        `secret` is the text of the recovery key's file.
+        """
+        return self._writer().recover(secret, list(reinstate))
+
+    def accept(self, *commits: str) -> int:
+        """On a depot, lets revoked members' commits merge after all. Returns how many commits merged."""
+        return self._writer().accept(list(commits))
+
+    def write_off(self, *commits: str) -> int:
+        """On a depot, stops waiting for lost or barred commits. Returns how many commits merged."""
+        return self._writer().write_off(list(commits))
+
+    def membership(self) -> Membership:
+        """How this replica stands in its fleet."""
+        return self._replica.membership()
 
     def members(self) -> tuple[Member, ...]:
         """The fleet's replicas. A depot knows them all; a van knows the depots and the revoked."""

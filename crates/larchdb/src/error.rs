@@ -135,7 +135,11 @@ impl Error {
             | Error::MainlineBehind(_) => ErrorKind::NotFound,
             Error::Exists { .. } | Error::Invalid(_) => ErrorKind::Invalid,
             Error::Refused(
-                Refusal::BadName { .. } | Refusal::NameTaken { .. } | Refusal::InvitationDamaged,
+                Refusal::NotARecoveryKey
+                | Refusal::NotAPublicKey
+                | Refusal::BadName { .. }
+                | Refusal::NameTaken { .. }
+                | Refusal::InvitationDamaged,
             ) => ErrorKind::Invalid,
             Error::Refused(_) => ErrorKind::Refused,
             Error::Peer(_) | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,

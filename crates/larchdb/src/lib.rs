@@ -43,12 +43,12 @@ pub use error::{Error, ErrorKind, Result};
 pub use history::{CommitId, MAX_MESSAGE, MainlineId, Side, State, Summary, Tally, Update};
 pub use larch_store::{Collected, OnProgress, Progress, Salvaged, Stage, Usage};
 pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE};
-pub use larch_trust::{FleetId, Invitation, Refusal, Role};
+pub use larch_trust::{FleetId, Invitation, PublicKey, RecoveryKey, Refusal, Role, without_secrets};
 pub use proof::{Proof, Proven};
 pub use replica::{
-    Ahead, Arrival, Branch, Changed, Choice, CommitView, Conflict, Cursor, Holder, Integrated, KeyHistory,
-    KeyWrite, Lent, LocalWork, LogEntry, Member, Origin, Replica, Settings, Snapshot, Status, Transaction,
-    Verified, Waiting, Watch, Writes,
+    Ahead, Arrival, Barred, Branch, Changed, Choice, CommitView, Conflict, Cursor, Holder, Integrated,
+    KeyHistory, KeyWrite, Lent, LocalWork, LogEntry, Member, Membership, Origin, Recovered, Replica,
+    Settings, Snapshot, Status, Transaction, Verified, Waiting, Watch, Writes,
 };
 
 // Tests that need private parts, to forge what a peer sends. They share the other tests' fleet.

@@ -3,9 +3,8 @@
 
 mod support;
 
-use larch_trust::RecoveryKey;
 use larchdb::bundle::{Bundle, Scope};
-use larchdb::{Environment, Error, Refusal, Replica, Role};
+use larchdb::{Environment, Error, RecoveryKey, Refusal, Replica, Role};
 use support::*;
 
 fn is_revoked(result: larchdb::Result<impl Sized>) -> bool {

@@ -23,7 +23,7 @@ pub type Result<T> = std::result::Result<T, Failure>;
 pub struct Failure(PyErr);
 
 pub fn invalid(message: impl Display) -> Failure {
-    Failure(InvalidError::new_err(message.to_string()))
+    Failure(InvalidError::new_err(larchdb::without_secrets(&message.to_string())))
 }
 
 impl From<larchdb::Error> for Failure {
@@ -45,7 +45,7 @@ impl From<larchdb::Error> for Failure {
             }
             _ => "",
         };
-        Failure(raise(format!("{error}{advice}")))
+        Failure(raise(larchdb::without_secrets(&format!("{error}{advice}"))))
     }
 }
 

@@ -61,8 +61,11 @@ impl Replica {
 #[pymethods]
 impl Replica {
     #[staticmethod]
-    fn init(py: Python, dir: PathBuf, name: String) -> Result<Replica> {
-        Replica::make(py, move || larchdb::Replica::init(dir, &name))
+    fn init(py: Python, dir: PathBuf, name: String, recovery_key: Option<PathBuf>) -> Result<Replica> {
+        Replica::make(py, move || match recovery_key {
+            Some(file) => larchdb::Replica::init_with_recovery_key(dir, &name, file),
+            None => larchdb::Replica::init(dir, &name),
+        })
     }
 
     #[staticmethod]
@@ -147,14 +150,63 @@ impl Replica {
         Ok(Watch(Unforked::new(Mutex::new(watch))))
     }
 
-    fn invite(&self, py: Python, name: String, role: &str) -> Result<String> {
+    fn invite(&self, py: Python, name: String, role: &str, rekey: bool) -> Result<String> {
         let role = [Role::Van, Role::Depot].into_iter().find(|it| it.to_string() == role);
         let role = role.ok_or_else(|| invalid("a role is 'van' or 'depot'"))?;
-        self.run(py, move |replica| Ok(replica.invite(&name, role)?.to_string()))
+        let invite = if rekey { larchdb::Replica::invite_keeping_old_key } else { larchdb::Replica::invite };
+        self.run(py, move |replica| Ok(invite(&replica, &name, role)?.to_string()))
     }
 
     fn revoke(&self, py: Python, name: String) -> Result<()> {
         self.run(py, move |replica| replica.revoke(&name))
+    }
+
+    fn rekey(&self, py: Python, through: Option<(String, String)>) -> Result<Replica> {
+        let replica = self.0.get()?.clone();
+        let Some((address, invitation)) = through else { return Replica::make(py, move || replica.rekey()) };
+        let invitation = parse(&invitation)?;
+        Replica::make(py, move || replica.rekey_from(&address, &invitation))
+    }
+
+    fn create_recovery_key(&self, py: Python, file: PathBuf, replace: bool) -> Result<String> {
+        self.run(py, move |replica| Ok(replica.create_recovery_key(file, replace)?.to_string()))
+    }
+
+    fn trust_recovery_key(&self, py: Python, key: &str, replace: bool) -> Result<()> {
+        let key = parse(key)?;
+        self.run(py, move |replica| replica.trust_recovery_key(key, replace))
+    }
+
+    fn recover<'py>(
+        &self,
+        py: Python<'py>,
+        secret: &str,
+        reinstate: Vec<String>,
+    ) -> Result<Bound<'py, PyAny>> {
+        let key = parse(secret)?;
+        let larchdb::Recovered { depots, reinstated, still_revoked } = self.run(py, move |replica| {
+            replica.recover(&key, &Vec::from_iter(reinstate.iter().map(String::as_str)))
+        })?;
+        Ok(py.import("larchdb.records")?.call_method1("Recovered", (depots, reinstated, still_revoked))?)
+    }
+
+    fn accept(&self, py: Python, commits: Vec<String>) -> Result<usize> {
+        let commits = commits.iter().map(|id| parse(id)).collect::<Result<Vec<_>>>()?;
+        self.run(py, move |replica| Ok(replica.accept(&commits)?.commits))
+    }
+
+    fn write_off(&self, py: Python, commits: Vec<String>) -> Result<usize> {
+        let commits = commits.iter().map(|id| parse(id)).collect::<Result<Vec<_>>>()?;
+        self.run(py, move |replica| Ok(replica.write_off(&commits)?.commits))
+    }
+
+    fn membership<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        let it = self.read(py, larchdb::Replica::membership)?;
+        let key = it.recovery_key.map(|key| key.to_string());
+        let barred = it.barred.into_iter().map(|it| (it.id.to_string(), it.author));
+        let barred = std::collections::BTreeMap::from_iter(barred);
+        let fields = (it.shut_out, it.doubts_clock, key, it.recovery_key_file, barred, it.warnings);
+        Ok(py.import("larchdb.records")?.call_method1("Membership", fields)?)
     }
 
     fn members<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {

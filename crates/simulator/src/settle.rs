@@ -109,10 +109,13 @@ impl World {
             needed.extend(inbox.iter().chain(machine.known.commits.iter()));
             needed.extend(status.waiting.iter().flat_map(|waiting| &waiting.needs));
         }
-        owed.extend(&needed);
+        // A revoked member's commit is owed only once it has been merged, since it may yet be barred.
+        let is_merged = |id| self.survivors().any(|(_, it, _)| it.known.commits.contains(id));
+        owed.extend(needed.iter().filter(|id| !self.is_by_revoked(id) || is_merged(*id)));
         if unsettled.as_ref().is_some_and(|reason| !reason.ends_with("syncing")) {
             self.sync_idle_vans();
             if self.progressed.elapsed() > OPERATOR_AFTER {
+                self.accept_barred();
                 self.write_off_lost(needed);
             }
         }
@@ -130,7 +133,25 @@ impl World {
         }
     }
 
-    /// All that an operator may do: write off the commits that a depot waits for and that no survivor holds.
+    /// An operator accepts a revoked member's commit that other work waits for, if a survivor can supply it.
+    fn accept_barred(&mut self) {
+        let Some(depot) = self.any_working_depot() else { return };
+        let Some(replica) = self.machines[depot].replica.clone() else { return };
+        let accept = || -> Checked {
+            let barred = replica.membership()?.barred.into_iter().map(|it| it.id);
+            let barred = barred.filter(|id| self.survivors().any(|(.., it)| holds(it, *id))).collect_vec();
+            if !barred.is_empty() {
+                trace::speak_as(replica.name());
+                trace::note("operator: accepts barred commits", format_args!("{barred:?}"));
+                replica.accept(&barred)?;
+            }
+            Ok(())
+        };
+        let accepted = accept();
+        self.judge(depot, accepted);
+    }
+
+    /// All else that an operator may do: write off the commits that a depot waits for and that no survivor holds.
     fn write_off_lost(&mut self, mut needed: BTreeSet<CommitId>) {
         needed.retain(|id| self.survivors().all(|(.., replica)| !holds(replica, *id)));
         let Some(depot) = self.any_working_depot().filter(|_| !needed.is_empty()) else { return };

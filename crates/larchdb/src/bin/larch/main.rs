@@ -54,7 +54,7 @@ struct Global {
 }
 
 fn main() -> ExitCode {
-    let Arguments { global, command } = Arguments::parse();
+    let Arguments { global, command } = Arguments::try_parse().unwrap_or_else(|error| wrong_usage(&error));
     // The usual limit of 1,024 files is less than a large replica's segments, or a depot's vans. Where it
     // cannot be raised, the store keeps fewer open.
     let files = getrlimit(Resource::Nofile);
@@ -64,4 +64,14 @@ fn main() -> ExitCode {
     let outcome = command.run(&mut context);
     let flushed = context.out.flush();
     outcome.and(flushed).map_or_else(|error| exit::report(&error, json), |()| ExitCode::SUCCESS)
+}
+
+/// Prints help, or an error in the arguments. That may quote a secret, which only our own printing cuts out.
+fn wrong_usage(error: &clap::Error) -> ! {
+    let message = error.to_string();
+    if larchdb::without_secrets(&message) == message {
+        error.exit()
+    }
+    message.lines().for_each(|line| output::to_stderr(line.as_bytes()));
+    std::process::exit(error.exit_code())
 }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use self::turns::Turns;
 use super::PeerWrites;
-use super::{CloneOptions, Event, Node, Observer, Synced, clone_over};
+use super::{CloneOptions, Event, Node, Observer, Synced, clone_over, rekey_over};
 use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
@@ -167,6 +167,14 @@ impl Replica {
     ) -> Result<Replica> {
         let connect = async |key: SecretKey| dial_patiently(address, &key).await;
         block_on(clone_over(Environment::default(), &absolute(dir)?, invitation, options, connect))
+    }
+
+    /// Gives this replica a new key, through the depot that made `invitation` for its name, retires the old key, and
+    /// syncs. Everything else stays, and unsent work still merges, even if the old key has expired or been revoked.
+    /// It must not be served meanwhile. If it fails, it can be run again.
+    pub fn rekey_from(&self, address: &str, invitation: &Invitation) -> Result<Replica> {
+        self.require_no_transaction("replace the key")?;
+        block_on(rekey_over(self, invitation, async |key: SecretKey| dial_patiently(address, &key).await))
     }
 }
 

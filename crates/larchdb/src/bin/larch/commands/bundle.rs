@@ -1,7 +1,8 @@
 //! `bundle`: sync by file.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -73,7 +74,13 @@ fn create(context: &mut Context, Create { file, reply_to, since, whole, commits 
         _ => Scope::Commits,
     };
     let bar = progress::bar("Writing", progress::BYTES_SO_FAR, 0);
-    let bundle = write_whole(&file, |out| Ok(replica.write_bundle(&scope, bar.wrap_write(out))?));
+    let bundle = write_whole(&file, |out| {
+        // It holds the fleet's data, unencrypted. A pipe is left alone, and a stick's file system may have no modes.
+        if out.metadata()?.is_file() {
+            _ = out.set_permissions(Permissions::from_mode(0o600));
+        }
+        Ok(replica.write_bundle(&scope, bar.wrap_write(out))?)
+    });
     drop(bar);
     let bundle = bundle.with_context(|| format!("{} was not written", file.display()))?;
     context.out.emit(|| row(&bundle), || format!("Wrote {}, with {}", file.display(), contents(&bundle)))?;
@@ -107,7 +114,9 @@ fn apply(context: &mut Context, file: &Path) -> Result<()> {
     let branch = replica.default_branch();
     print_save(context, &done, row, branch, &replica.snapshot(branch)?)?;
     if commits_refused > 0 {
-        context.out.note(format_args!("left out {} by revoked vans", show::count(commits_refused, "commit")));
+        context
+            .out
+            .note(format_args!("left out {} by revoked members", show::count(commits_refused, "commit")));
     }
     Ok(())
 }

@@ -1,14 +1,32 @@
-//! The fleet and its members: `init`, `invite`, `members` and `revoke`.
+//! The fleet and its members: `init`, `invite`, `members`, `revoke`, `rekey` and `accept`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::Result;
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use larchdb::{Member, Replica, Role};
+use larchdb::{CommitId, Member, Refusal, Replica, Role};
 
 use crate::context::Context;
-use crate::output::{OneLine, Row, show};
+use crate::exit::invalid;
+use crate::options::read_text;
+use crate::output::{OneLine, Row, progress, show};
+
+const LONGEST_SECRET: usize = 64 << 10;
+
+/// Reads the file that holds `what`: an invitation or a recovery key.
+pub fn read_secret<T: FromStr<Err = Refusal>>(path: &Path, what: &str) -> Result<T> {
+    if path.to_str().is_some_and(|text| text.parse::<T>().is_ok()) {
+        return Err(invalid(format!(
+            "that is the {what} itself, and other users can read a command's arguments; give the name of a file \
+             that holds it, or - for standard input"
+        )));
+    }
+    read_text(path, what, LONGEST_SECRET)?
+        .parse()
+        .map_err(|error| invalid(format!("{}: {error}", path.display())))
+}
 
 #[derive(Args)]
 pub struct Init {
@@ -17,37 +35,61 @@ pub struct Init {
     /// The depot's name in the fleet
     #[arg(long, default_value = "depot-1")]
     name: String,
+    /// A new file for the fleet's recovery key, best on a removable disk [default: beside DIR]
+    #[arg(long, value_name = "FILE")]
+    recovery_key: Option<PathBuf>,
 }
 
-pub fn init(context: &mut Context, Init { dir, name }: Init) -> Result<()> {
-    let replica = Replica::init(context.new_dir(dir), &name)?;
+pub fn init(context: &mut Context, Init { dir, name, recovery_key }: Init) -> Result<()> {
+    let replica = match recovery_key {
+        Some(file) => Replica::init_with_recovery_key(context.new_dir(dir), &name, file)?,
+        None => Replica::init(context.new_dir(dir), &name)?,
+    };
+    let membership = replica.membership()?;
+    let file = membership.recovery_key_file.map(|path| path.display().to_string());
     let text = || format!("Founded fleet {}, with {name} in {}", replica.fleet(), replica.dir().display());
-    context.out.emit(|| show::replica_row(&replica), text)
+    context.out.emit(|| show::replica_row(&replica).with("recovery_key_file", &file), text)?;
+    if !context.out.json {
+        membership.warnings.iter().for_each(|warning| context.out.note(warning));
+    }
+    Ok(())
 }
 
 #[derive(Args)]
 pub struct Invite {
     /// The new replica's name. To replace a lost replica, revoke it and invite its name again
     name: String,
-    /// What it will be
-    #[arg(long, default_value = "van", value_parser = PossibleValuesParser::new(["van", "depot"]).map(|name| role(&name)))]
-    role: Role,
+    /// What it will be [default: van, or with --rekey what it is]
+    #[arg(long, value_parser = PossibleValuesParser::new(["van", "depot"]).map(|name| role(&name)))]
+    role: Option<Role>,
     /// Replace a replica whose disk was wiped or destroyed, and still take its commits that other vans carry
     #[arg(long)]
     keep_old_key: bool,
+    /// Let a member replace its key in place, with `larch rekey`
+    #[arg(long)]
+    rekey: bool,
 }
 
 fn role(name: &str) -> Role {
     if name == "depot" { Role::Depot } else { Role::Van }
 }
 
-pub fn invite(context: &mut Context, Invite { name, role, keep_old_key }: Invite) -> Result<()> {
-    let invite = if keep_old_key { Replica::invite_keeping_old_key } else { Replica::invite };
+pub fn invite(context: &mut Context, Invite { name, role, keep_old_key, rekey }: Invite) -> Result<()> {
+    let members = if rekey { context.replica()?.members()? } else { Vec::new() };
+    let present = members.iter().filter(|it| it.name == name).min_by_key(|it| it.revoked).map(|it| it.role);
+    if rekey && present.is_none() {
+        return Err(larchdb::Error::NotFound { kind: "member", name }.into());
+    }
+    let role = role.or(present).unwrap_or(Role::Van);
+    let invite = if keep_old_key || rekey { Replica::invite_keeping_old_key } else { Replica::invite };
     let invitation = invite(&context.replica()?, &name, role)?;
     let row = || Row::new().with("name", &name).text("role", role).text("invitation", &invitation);
     context.out.emit(row, || &invitation)?;
     if context.out.is_terminal && !context.out.json {
-        context.out.note("keep this secret. Save it in a file, for `larch clone ADDRESS DIR --invite FILE`");
+        let command = if rekey { "rekey ADDRESS" } else { "clone ADDRESS DIR" };
+        context
+            .out
+            .note(format_args!("keep this secret. Save it in a file, for `larch {command} --invite FILE`"));
     }
     Ok(())
 }
@@ -78,4 +120,43 @@ pub fn revoke(context: &mut Context, Revoke { member }: Revoke) -> Result<()> {
     context.replica()?.revoke(&member)?;
     let text = || format!("Revoked {member}. The other replicas learn of it as they sync");
     context.out.emit(|| Row::new().with("revoked", &member), text)
+}
+
+#[derive(Args)]
+pub struct Rekey {
+    /// The host:port of the depot that made the invitation. A depot in good standing needs none
+    #[arg(value_parser = crate::options::address, requires = "invite")]
+    address: Option<String>,
+    /// The file that `larch invite NAME --rekey` printed, or - for standard input
+    #[arg(long, value_name = "FILE", requires = "address")]
+    invite: Option<PathBuf>,
+}
+
+pub fn rekey(context: &mut Context, Rekey { address, invite }: Rekey) -> Result<()> {
+    let replica = context.replica()?;
+    let replica = match address.zip(invite) {
+        Some((address, invite)) => {
+            let invitation = read_secret(&invite, "invitation")?;
+            progress::busy("Replacing the key", || replica.rekey_from(&address, &invitation))?
+        }
+        None => replica.rekey()?,
+    };
+    let text = || format!("{} has a new key, and its old one is retired. Make a new backup", replica.name());
+    context.out.emit(|| show::replica_row(&replica), text)
+}
+
+#[derive(Args)]
+pub struct Accept {
+    /// Their full ids, as `larch status` prints them
+    #[arg(required = true)]
+    commits: Vec<CommitId>,
+}
+
+pub fn accept(context: &mut Context, Accept { commits }: Accept) -> Result<()> {
+    let merged = context.replica()?.accept(&commits)?.commits;
+    let [accepted, merged_now] = [commits.len(), merged].map(|count| show::count(count as u64, "commit"));
+    let text = || {
+        format!("Accepted {accepted}, and merged {merged_now}. Any that is not here merges when it arrives")
+    };
+    context.out.emit(|| Row::new().with("accepted", commits.len()).with("commits", merged), text)
 }

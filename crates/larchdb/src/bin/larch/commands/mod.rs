@@ -9,6 +9,7 @@ mod fleet;
 mod history;
 mod proofs;
 mod read;
+mod recovery;
 mod serve;
 mod status;
 mod sync;
@@ -91,6 +92,14 @@ pub enum Command {
     Members,
     /// On a depot: shut a replica out of the fleet
     Revoke(fleet::Revoke),
+    /// On a depot: let a revoked member's commit merge after all
+    Accept(fleet::Accept),
+    /// Replace this replica's key, keeping all its data and unsent work
+    Rekey(fleet::Rekey),
+    /// Print, make or trust the fleet's recovery key
+    Recovery(recovery::Recovery),
+    /// On a depot: settle who is in the fleet, with the recovery key
+    Recover(recovery::Recover),
     /// Print a proof of a key's value, or of its absence
     Prove(proofs::Prove),
     /// Check a proof against a root, with no replica
@@ -148,6 +157,10 @@ impl Command {
             Command::Invite(it) => fleet::invite(context, it),
             Command::Members => fleet::members(context),
             Command::Revoke(it) => fleet::revoke(context, it),
+            Command::Accept(it) => fleet::accept(context, it),
+            Command::Rekey(it) => fleet::rekey(context, it),
+            Command::Recovery(it) => recovery::recovery(context, it),
+            Command::Recover(it) => recovery::recover(context, it),
             Command::Prove(it) => proofs::prove(context, it),
             Command::CheckProof(it) => proofs::check(context, it),
             Command::Settings(it) => upkeep::settings(context, it),

@@ -6,17 +6,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Args;
 use indicatif::DecimalBytes;
+use larchdb::Replica;
 use larchdb::sync::{CloneOptions, Event, Observer, Synced};
-use larchdb::{Invitation, Replica};
 
 use super::write::print_save;
 use crate::context::Context;
 use crate::exit::Waiting;
-use crate::exit::invalid;
-use crate::options::read_text;
 use crate::output::{Row, progress, show};
-
-const LONGEST_INVITATION: usize = 64 << 10;
 
 #[derive(Args)]
 pub struct Join {
@@ -34,8 +30,7 @@ pub struct Join {
 }
 
 pub fn clone(context: &mut Context, Join { address, dir, invite, seed }: Join) -> Result<()> {
-    let invitation = read_text(&invite, "invitation", LONGEST_INVITATION)?.parse::<Invitation>();
-    let invitation = invitation.map_err(|error| invalid(format!("{}: {error}", invite.display())))?;
+    let invitation = super::fleet::read_secret(&invite, "invitation")?;
     let options = CloneOptions { seed, observer: Some(showing_progress("Cloning")) };
     let replica = Replica::clone_from(&address, context.new_dir(dir), &invitation, options)?;
     let done = format!("Joined as {}, in {}", replica.name(), replica.dir().display());

@@ -64,5 +64,6 @@ impl Output {
 
 /// Writes one line. If that fails, there is nowhere left to say so.
 pub fn to_stderr(line: &[u8]) {
-    _ = Guarded::always(io::stderr()).write_all(&[line, b"\n"].concat());
+    let line = larchdb::without_secrets(&String::from_utf8_lossy(line));
+    _ = Guarded::always(io::stderr()).write_all(&[line.as_bytes(), b"\n"].concat());
 }

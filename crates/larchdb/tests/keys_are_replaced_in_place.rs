@@ -1,0 +1,121 @@
+//! A member gets a new key, for whatever reason, and loses nothing.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::sync::Arc;
+
+use larchdb::bundle::Scope;
+use larchdb::sync::Node;
+use larchdb::{Environment, Error, Refusal, Replica, Role};
+use support::*;
+
+const YEAR: u64 = 365 * 24 * 60 * 60;
+
+fn years_on(replica: &Replica, years: u64) -> Replica {
+    let clock = Environment::default().clock;
+    let environment =
+        Environment { clock: Arc::new(move || clock() + years * YEAR), ..Environment::default() };
+    Replica::open_in(environment, replica.dir()).unwrap()
+}
+
+fn problems(replica: &Replica) -> Vec<&'static str> {
+    Node::brief(replica, Arc::new(drop)).unwrap().health().unwrap().problems()
+}
+
+#[test]
+fn a_van_keeps_its_unsent_work_drafts_and_tags_and_its_old_key_is_out() {
+    for is_revoked_first in [false, true] {
+        let fleet = Fleet::with_keys(10);
+        let van = fleet.van("van-1");
+        home(&van).put(key(1), "sealed").unwrap();
+        home(&van).commit("").unwrap();
+        van.tag("before", van.default_branch()).unwrap();
+        van.create_branch("draft", van.default_branch()).unwrap();
+        van.branch("draft").unwrap().put(key(2), "draft").unwrap();
+        van.branch("draft").unwrap().commit("").unwrap();
+        let copy = van.back_up(fleet.dir.path().join("copy")).unwrap();
+        home(&van).put(key(3), "saved").unwrap();
+        if is_revoked_first {
+            fleet.depot.revoke("van-1").unwrap();
+            assert!(van.sync(&fleet.served.address).unwrap_err().to_string().contains("larch rekey"));
+            assert!(van.membership().unwrap().shut_out.is_some());
+            assert_eq!(problems(&van), ["shut_out"]);
+        }
+
+        let invitation = fleet.depot.invite_keeping_old_key("van-1", Role::Van).unwrap();
+        van.rekey_from(&fleet.served.address, &invitation).unwrap();
+        let van = van.rekey_from(&fleet.served.address, &invitation).unwrap();
+        home(&van).merge("draft").unwrap();
+        fleet.sync(&van);
+        let merged = [1, 2, 3].map(|n| text(&main_of(&fleet.depot), &key(n)).unwrap());
+        assert_eq!(merged, ["sealed", "draft", "saved"]);
+        assert_eq!(text(&van.snapshot("before").unwrap(), &key(1)).unwrap(), "sealed");
+        assert!(van.membership().unwrap().shut_out.is_none() && problems(&van).is_empty());
+
+        // What the old key signs from now on gets in neither by itself nor through the van that has its name.
+        home(&copy).put(key(4), "thief").unwrap();
+        assert!(matches!(copy.sync(&fleet.served.address), Err(Error::Refused(Refusal::Revoked { .. }))));
+        let mut file = Vec::new();
+        copy.write_bundle(&Scope::Commits, &mut file).unwrap();
+        assert!(van.apply_bundle(&file[..]).is_err());
+    }
+}
+
+#[test]
+fn a_depot_replaces_its_own_key_and_keeps_its_members() {
+    let fleet = Fleet::with_keys(10);
+    let (van, second) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));
+    assert!(fleet.depot.rekey().unwrap_err().to_string().contains("being served"));
+    let Fleet { depot, served, dir } = fleet;
+    drop(served);
+    let copy = depot.back_up(dir.path().join("copy")).unwrap();
+    home(&depot).put(key(1), "unmerged").unwrap();
+    home(&depot).commit("").unwrap();
+
+    let depot = depot.rekey().unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    for replica in [&van, &second, &fleet.van("van-2")] {
+        fleet.sync(replica);
+        second.integrate().unwrap();
+        assert_eq!(text(&main_of(replica), &key(1)).unwrap(), "unmerged");
+    }
+    assert!(matches!(van.sync(&serve(&copy, &[]).address), Err(Error::Refused(Refusal::Revoked { .. }))));
+}
+
+#[test]
+fn an_expired_van_follows_the_errors_advice() {
+    let fleet = Fleet::with_keys(10);
+    let van = fleet.van("van-1");
+    home(&van).put(key(1), "six years old").unwrap();
+    home(&van).commit("").unwrap();
+    let Fleet { depot, served, dir } = fleet;
+    drop(served);
+    let (depot, van) = (years_on(&depot, 6), years_on(&van, 6));
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+
+    let advice = van.sync(&fleet.served.address).unwrap_err().to_string();
+    assert!(advice.contains("has expired") && advice.contains("larch invite van-1 --rekey"), "{advice}");
+    let invitation = fleet.depot.invite_keeping_old_key("van-1", Role::Van).unwrap();
+    van.rekey_from(&fleet.served.address, &invitation).unwrap();
+    assert_eq!(text(&main_of(&fleet.depot), &key(1)).unwrap(), "six years old");
+
+    drop(fleet.served);
+    assert_eq!(problems(&fleet.depot), ["clock"]);
+    assert!(problems(&fleet.depot.rekey().unwrap()).is_empty());
+}
+
+#[test]
+fn a_depot_whose_clock_is_in_2099_serves_its_vans_says_so_and_leaves_no_trace() {
+    let fleet = Fleet::with_keys(10);
+    let (van, members) = (fleet.van("van-1"), fleet.depot.members().unwrap());
+    drop(fleet.served);
+    let wrong = years_on(&fleet.depot, 72);
+    home(&van).put(key(1), "still taken").unwrap();
+    van.sync(&serve(&wrong, &[]).address).unwrap();
+
+    assert_eq!(text(&main_of(&wrong), &key(1)).unwrap(), "still taken");
+    assert_eq!(problems(&wrong), ["clock"]);
+    assert_eq!(fleet.depot.members().unwrap(), members);
+    assert!(problems(&fleet.depot).is_empty());
+}
