@@ -25,6 +25,7 @@ mod summary;
 mod taking_back;
 mod version;
 mod view;
+mod window;
 mod writes;
 
 pub use branch::BranchHead;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use larch_tree::Hash;
 
 use super::contest::Contest;
-use super::settle::Act;
+use super::settle::{Act, may_be_object};
 use super::{CommitId, Mark, Sight, State, Update};
 use crate::{Error, Result};
 
@@ -66,9 +66,15 @@ impl<'a> KeyReader<'a> {
     }
 
     fn shrink_from(&self, state: State, source: impl Fn(Bytes) -> Source) -> State {
+        let is_kept = |value: &Bytes| {
+            (value.len() <= LONGEST_KEPT || self.keeps_objects && may_be_object(value))
+                && !value.starts_with(PREFIX)
+        };
+        if state.values().chain(&state.base()).flatten().all(is_kept) {
+            return state;
+        }
         state.map_values(|value| {
-            let is_object = self.keeps_objects && value.trim_ascii_start().starts_with(b"{");
-            if (value.len() <= LONGEST_KEPT || is_object) && !value.starts_with(PREFIX) {
+            if is_kept(&value) {
                 return value;
             }
             let short = stand_in(&value);

@@ -1,26 +1,24 @@
-//! How a depot settles a key. It takes the key's writes from the newest down, for as long as older ones can
-//! matter. Where it stops depends only on the set of commits, so depots agree whatever the order of their steps,
-//! and even if a commit lies about what it had seen.
+//! How a depot settles the keys of a step. A write that nothing contests stands as it is. Any other key is replayed
+//! from a [`Window`] of its writes, which the index supplies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use itertools::Itertools;
 use larch_tree::Hash;
 
 use super::contest::Contest;
 use super::reader::KeyReader;
-use super::settle::{Act, Case, Kind};
-use super::sight::{Answers, Listing};
-use super::{CommitId, HeldCommit, Ledger, Sight, State, Writers, format_1};
+use super::sight::Answers;
+use super::window::Window;
+use super::{CommitId, HeldCommit, Ledger, Sight, State, Writers};
 use crate::Result;
 
 /// What the keys of one step share.
 pub struct Replay<'a> {
-    sight: &'a Sight<'a>,
+    pub sight: &'a Sight<'a>,
     /// Mainline's ledger before the step.
-    merged: Ledger,
+    pub merged: Ledger,
     /// The step's commits, and those whose writers each contest has from the start.
     searched: BTreeSet<CommitId>,
     /// The step's commits that cannot be taken at their word, since something under them is lost.
@@ -71,7 +69,7 @@ impl<'a> Replay<'a> {
     }
 
     /// The writers of each key that `ledger` lacks, apart from those that its contest has. There may be others too.
-    fn unseen_by(&self, ledger: Ledger, sorted_keys: &[Bytes]) -> Result<Vec<Vec<CommitId>>> {
+    pub fn unseen_by(&self, ledger: Ledger, sorted_keys: &[Bytes]) -> Result<Vec<Vec<CommitId>>> {
         let writers = self.beyond.get_or(ledger.hash(), || {
             let unseen = ledger.difference(self.sight.session, self.merged)?.gained.into_iter();
             Ok(Arc::new(Writers::indexed(
@@ -83,238 +81,7 @@ impl<'a> Replay<'a> {
     }
 }
 
-fn is_on_lost_work(sight: &Sight, held: &HeldCommit) -> Result<bool> {
+/// Whether `held` was made on a pending commit that is written off, so that its old states prove nothing.
+pub fn is_on_lost_work(sight: &Sight, held: &HeldCommit) -> Result<bool> {
     Ok(!held.commit.is_format_1() && sight.has_lost_ancestor(held)?)
-}
-
-/// The newest writes to one key.
-struct Window<'a> {
-    replay: &'a Replay<'a>,
-    sight: &'a Sight<'a>,
-    reader: &'a KeyReader<'a>,
-    inside: BTreeSet<CommitId>,
-    /// The writers found so far that are not inside.
-    outside: BTreeSet<CommitId>,
-    /// The ledgers whose unseen writers have all been found, and those whose unseen writers are all inside.
-    searched: BTreeSet<Hash>,
-    covered: BTreeSet<Hash>,
-    /// The writes inside that are not buried.
-    acts: BTreeMap<CommitId, Act>,
-    withdrawn: BTreeSet<CommitId>,
-    /// The ledgers under standing writes that replaced a whole value straight from mainline. Their branches
-    /// showed exactly what those ledgers held, so every write in them is *buried*: replaced, and no longer needed.
-    burying: BTreeMap<Hash, Ledger>,
-}
-
-impl<'a> Window<'a> {
-    fn new(replay: &'a Replay<'a>, contest: &Contest, reader: &'a KeyReader<'a>) -> Result<Window<'a>> {
-        let mut window = Window {
-            replay,
-            sight: replay.sight,
-            reader,
-            inside: BTreeSet::new(),
-            outside: contest.writes.iter().map(|write| write.commit).collect(),
-            searched: BTreeSet::new(),
-            covered: BTreeSet::new(),
-            acts: BTreeMap::new(),
-            withdrawn: BTreeSet::new(),
-            burying: BTreeMap::new(),
-        };
-        window.add_outside(contest.earlier.clone())?;
-        Ok(window)
-    }
-
-    fn settle(mut self) -> Result<State> {
-        if let Some(state) = self.settle_as_format_1()? {
-            return Ok(state);
-        }
-        self.take_newest(1)?;
-        if let Ok(only) = self.acts.values().exactly_one()
-            && only.is_plain()
-            && !is_on_lost_work(self.sight, &*self.sight.commit(only.id)?)?
-        {
-            return Ok(only.new.clone());
-        }
-        let (mut wanted, mut start) = (1, None);
-        loop {
-            if self.burying.is_empty() && start.is_none() {
-                // The oldest write inside was made on all those outside, so its old state stands for them.
-                if let Some(state) = self.settle_from_oldest()? {
-                    return Ok(state);
-                }
-                self.search(Ledger::default())?;
-                start = self.outside.is_empty().then_some(State::Settled(None));
-                self.take_newest(wanted)?;
-                wanted *= 2;
-            } else {
-                return Ok(self.verdict(start.as_ref())?.0);
-            }
-        }
-    }
-
-    /// `None` if the writes before the oldest one are needed after all.
-    fn settle_from_oldest(&self) -> Result<Option<State>> {
-        let Some(oldest) = self.acts.values().next() else { return Ok(None) };
-        let is_sound_start = oldest.is_plain()
-            && !self.withdrawn.contains(&oldest.id)
-            && !oldest.old.is_conflict()
-            && !is_on_lost_work(self.sight, &*self.sight.commit(oldest.id)?)?;
-        let verdict = is_sound_start.then(|| self.verdict(Some(&oldest.old))).transpose()?;
-        Ok(verdict.and_then(|(state, has_nameless_side)| (!has_nameless_side).then_some(state)))
-    }
-
-    fn verdict(&self, start: Option<&State>) -> Result<(State, bool)> {
-        let acts = if self.do_buried_writes_matter()? {
-            self.inside.iter().map(|&id| self.act(id)).try_collect()?
-        } else {
-            self.acts.values().cloned().collect_vec()
-        };
-        let verdict = Case::new(self.sight, start, &acts).settle(|id| !self.acts.contains_key(&id))?;
-        Ok((verdict.state.with_base(self.base(&verdict.writers)?), verdict.has_nameless_side))
-    }
-
-    /// They can decide whether a put-back counts. And they can have replaced a write that was written off at the
-    /// time of their burial, or that lay under one.
-    fn do_buried_writes_matter(&self) -> Result<bool> {
-        for &buried in self.inside.iter().filter(|id| !self.acts.contains_key(id)) {
-            for &lower in self.acts.keys().take_while(|id| id.height < buried.height) {
-                if self.sight.saw(buried, lower)? {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(self.acts.values().any(|act| act.kind == Kind::PutBack))
-    }
-
-    /// Where the sides of those `writers` parted: the old value of the first write that one of them had not seen.
-    fn base(&self, writers: &BTreeSet<CommitId>) -> Result<Option<Option<Bytes>>> {
-        for &id in self.inside.iter().filter(|_| !writers.is_empty()) {
-            let seen = writers
-                .iter()
-                .filter(|&&it| it != id || writers.len() == 1)
-                .map(|&it| self.sight.saw(it, id));
-            if seen.process_results(|mut seen| seen.contains(&false))?
-                && let act = self.act(id)?
-                && act.kind != Kind::Withdraw
-            {
-                return Ok(act.old.base());
-            }
-        }
-        Ok(None)
-    }
-
-    /// `None` unless 0.1 made all the writes that no other has seen.
-    fn settle_as_format_1(&mut self) -> Result<Option<State>> {
-        let is_old = |id: &CommitId| self.sight.commit(*id).map(|held| held.commit.is_format_1());
-        if !self.outside.last().map_or(Ok(false), is_old)? {
-            return Ok(None);
-        }
-        let latest = self.sight.latest(self.outside.iter().copied())?;
-        if !latest.iter().map(is_old).process_results(|mut all| all.all(|is_old| is_old))? {
-            return Ok(None);
-        }
-        let (sight, acts) =
-            (self.sight, latest.iter().map(|&id| self.act(id)).try_collect::<_, Vec<_>, _>()?);
-        if let ([only], 1) = (&acts[..], self.outside.len()) {
-            return Ok(Some(only.new.clone()));
-        }
-        let writes = || {
-            latest.iter().try_for_each(|&id| self.search(sight.commit(id)?.ledger))?;
-            self.outside.iter().map(|&id| self.act(id)).collect()
-        };
-        format_1::settle(sight, &acts, writes).map(Some)
-    }
-
-    /// Takes in the newest `count` writers, and then all that those depend on.
-    fn take_newest(&mut self, count: usize) -> Result<()> {
-        let mut waiting = self.take(self.outside.iter().rev().take(count).copied().collect());
-        while let Some(id) = waiting.pop_last() {
-            let held = self.sight.commit(id)?;
-            let is_buried = self.is_buried(id)?;
-            if is_buried && held.marks.is_empty() {
-                continue;
-            }
-            let act = self.act(id)?;
-            if is_buried && act.kind != Kind::PutBack {
-                continue;
-            }
-            if self.covered.insert(held.ledger.hash()) {
-                self.search(held.ledger)?;
-                let mut unseen = Vec::new();
-                for &other in &self.outside {
-                    unseen.extend(
-                        (self.sight.listing(held.ledger, other)? != Listing::Merged).then_some(other),
-                    );
-                }
-                waiting.append(&mut self.take(unseen));
-            }
-            if !act.targets.is_empty() {
-                self.search(Ledger::default())?;
-                waiting.append(&mut self.take(act.targets.clone()));
-                self.withdrawn.extend(act.targets.iter().filter(|target| target.height < id.height));
-            }
-            if self.buries(&held, &act)? {
-                self.burying.insert(held.ledger.hash(), held.ledger);
-            }
-            self.acts.insert(id, act);
-        }
-        // A withdrawal reaches its target ahead of the writes in between, which may bury it.
-        for (id, act) in std::mem::take(&mut self.acts) {
-            if act.kind == Kind::PutBack || !self.is_buried(id)? {
-                self.acts.insert(id, act);
-            }
-        }
-        Ok(())
-    }
-
-    /// Moves those of `commits` that are outside to the inside.
-    fn take(&mut self, mut commits: Vec<CommitId>) -> BTreeSet<CommitId> {
-        commits.retain(|id| self.outside.remove(id));
-        self.inside.extend(&commits);
-        commits.into_iter().collect()
-    }
-
-    fn is_buried(&self, id: CommitId) -> Result<bool> {
-        let listings = self.burying.values().map(|ledger| self.sight.listing(*ledger, id));
-        listings.process_results(|mut all| all.contains(&Listing::Merged))
-    }
-
-    fn buries(&self, held: &HeldCommit, act: &Act) -> Result<bool> {
-        if !act.is_plain() || act.is_by_field || self.withdrawn.contains(&act.id) {
-            return Ok(false);
-        }
-        if held.commit.parents.is_empty() {
-            return Ok(true);
-        }
-        // Over a pending write to the key, the branch showed only its best guess at mainline's sides.
-        let pending = self.inside.range(..act.id).rev().map(|&other| self.sight.descends_from(held, other));
-        Ok(!self.sight.has_lost_ancestor(held)? && !pending.process_results(|mut all| all.contains(&true))?)
-    }
-
-    /// Finds all the writers that `ledger` lacks.
-    fn search(&mut self, ledger: Ledger) -> Result<()> {
-        if self.searched.contains(&ledger.hash()) || self.searched.contains(&Ledger::default().hash()) {
-            return Ok(());
-        }
-        self.learn(ledger, self.replay.unseen_by(ledger, std::slice::from_ref(self.reader.key))?.concat())
-    }
-
-    fn learn(&mut self, ledger: Ledger, unseen: Vec<CommitId>) -> Result<()> {
-        self.searched.insert(ledger.hash());
-        self.add_outside(unseen)
-    }
-
-    /// A run of the index can also hold a commit that mainline has since written off.
-    fn add_outside(&mut self, writers: Vec<CommitId>) -> Result<()> {
-        for id in writers {
-            if !self.inside.contains(&id) && self.sight.listing(self.replay.merged, id)? == Listing::Merged {
-                self.outside.insert(id);
-            }
-        }
-        Ok(())
-    }
-
-    fn act(&self, id: CommitId) -> Result<Act> {
-        self.acts.get(&id).map_or_else(|| self.reader.act(id), |act| Ok(act.clone()))
-    }
 }

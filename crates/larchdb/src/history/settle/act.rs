@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use larch_tree::Hash;
 
-use super::fields::is_object;
+use super::fields::may_be_object;
 use crate::history::{CommitId, HeldCommit, Mark, Side, State, Update};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +43,10 @@ impl Act {
         act.is_by_field = held.commit.merges_fields
             && act.kind == Kind::Put
             && !act.new.is_conflict()
-            && [&act.old, &act.new].iter().flat_map(|it| it.values()).all(is_object);
+            && [&act.old, &act.new]
+                .iter()
+                .flat_map(|it| it.values())
+                .all(|it| it.as_deref().is_some_and(may_be_object));
         act
     }
 

@@ -44,19 +44,22 @@ struct Field {
 pub struct Fields {
     list: Vec<Field>,
     texts: HashMap<Bytes, usize>,
+    /// Every crew that resolves a conflict was shown the same sides, so each is cut only once.
+    cut: HashMap<Option<Bytes>, Parts>,
 }
 
 /// Fields by name, each with its place in the order of first appearance.
 #[derive(Default)]
 struct Shape(Option<HashMap<String, (usize, Shape)>>);
 
-pub fn is_object(value: &Option<Bytes>) -> bool {
-    value.as_ref().is_some_and(|text| Object::parse(text).is_ok())
+/// Whether `text` is a JSON object, or else no JSON at all.
+pub fn may_be_object(text: &[u8]) -> bool {
+    text.trim_ascii_start().starts_with(b"{")
 }
 
 /// The members of `text`, if it is an object.
 fn members(text: &Bytes) -> Option<Vec<(String, Bytes)>> {
-    let Object(members) = text.trim_ascii_start().starts_with(b"{").then(|| Object::parse(text).ok())??;
+    let Object(members) = may_be_object(text).then(|| Object::parse(text).ok())??;
     let in_order = members.into_iter().sorted_by_key(|(_, value)| value.get().as_ptr());
     Some(in_order.map(|(name, value)| (name.into_owned(), text.slice_ref(value.get().as_bytes()))).collect())
 }
@@ -91,7 +94,7 @@ impl Fields {
         let (mut shape, mut list) = (Shape::default(), Vec::new());
         values.flatten().unique().for_each(|text| shape.add(text, 0));
         shape.list(String::new(), &mut list);
-        Fields { list, texts: HashMap::new() }
+        Fields { list, texts: HashMap::new(), cut: HashMap::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -117,6 +120,9 @@ impl Fields {
 
     /// `value` must be one of those that the fields were taken from.
     pub fn split(&mut self, value: &Option<Bytes>) -> Parts {
+        if let Some(known) = self.cut.get(value) {
+            return known.clone();
+        }
         let mut parts = vec![Part::Outside; self.len()];
         for (field, text, is_object) in self.texts_of(value) {
             let next = self.texts.len();
@@ -126,6 +132,7 @@ impl Fields {
                 Some(text) => Part::Text(*self.texts.entry(text).or_insert(next)),
             };
         }
+        self.cut.insert(value.clone(), parts.clone());
         parts
     }
 

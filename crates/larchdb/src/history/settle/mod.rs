@@ -9,6 +9,7 @@ mod sides;
 use std::collections::BTreeSet;
 
 pub use act::{Act, Kind};
+pub use fields::may_be_object;
 use fields::{Fields, Parts};
 use itertools::Itertools;
 use replacing::Judge;
