@@ -119,6 +119,17 @@ fn a_cell_is_read_as_the_type_and_spelling_of_its_field() {
 }
 
 #[test]
+fn a_cell_that_a_spreadsheet_cut_short_never_cuts_its_value() {
+    let text = "a".repeat(70_000);
+    let stored = record(&format!("\"{text}\""));
+    assert_eq!(lay(&stored, &table(&text[..32_767])).unwrap(), stored);
+    assert!(lay(&stored, &table(&format!("b{}", &text[..65_534]))).unwrap_err().contains("cut \"x\" short"));
+    let line = format!("[{}[0,0]]", "[1.5,2.5],".repeat(7000));
+    let (stored, cell) = (feature("", "LineString", &line), format!(r#"{{"coordinates":{line}"#));
+    assert_eq!(lay(&stored, &table(&cell[..65_535]).replace("k,x", "k,geometry")).unwrap(), stored);
+}
+
+#[test]
 fn a_field_goes_only_if_the_file_has_its_column() {
     let stored = r#"{"k":1,"x":1,"y":2}"#;
     assert_eq!(lay(stored, "k,x\n1,5\n").unwrap(), r#"{"k":1,"x":5,"y":2}"#);

@@ -6,7 +6,7 @@ use super::{Agreement, Overlay, Shape, value};
 use crate::crs;
 use crate::json::{Fields, Record, text_of};
 use crate::key::id_of;
-use crate::spelling::{self, Kind, geometry};
+use crate::spelling::{self, Kind, geometry, sheet};
 
 pub(super) struct Laying<'a> {
     pub overlay: &'a Overlay,
@@ -175,6 +175,7 @@ impl Laying<'_> {
         if !self.overlay.has_column("geometry") {
             members.remove("geometry");
         }
+        let had = old.and_then(|old| old.member("geometry")).unwrap_or("null");
         let (mut fields, mut outlines) = (Fields::new(), Vec::new());
         for (name, json) in row.fields {
             let is_member = || old.and_then(|old| old.member(&name)).or(self.shape.member(&name)).is_some();
@@ -183,7 +184,10 @@ impl Laying<'_> {
                 _ if is_stored(&name) => _ = fields.insert(name, json),
                 _ if self.is_added_by_a_program(&name, &json, old.is_some()) => {}
                 _ if is_feature && (is_wkt(&name) || (!has_crs && name == "geometry")) => {
-                    outlines.push(value::geometry(&name, &json)?);
+                    // A spreadsheet cuts a long geometry short.
+                    let is_as_stored = text_of(&json)
+                        .is_ok_and(|cell| sheet::is_cut_short(&cell, had) && had.starts_with(&*cell));
+                    outlines.push(if is_as_stored { had.into() } else { value::geometry(&name, &json)? });
                 }
                 _ if is_feature && (!has_crs || name == "id") && is_member() => {
                     _ = members.insert(name, json)
@@ -193,7 +197,6 @@ impl Laying<'_> {
         }
         // Of several copies of the geometry, the one that differs is the one that was edited.
         outlines.extend(members.remove("geometry").map(Cow::into_owned));
-        let had = old.and_then(|old| old.member("geometry")).unwrap_or("null");
         let is_only = outlines.len() == 1;
         let outline = outlines
             .into_iter()

@@ -4,7 +4,7 @@ use serde_json::value::RawValue;
 
 use crate::error::excerpt;
 use crate::json::{Object, quoted, text_of, write_value};
-use crate::spelling::{Kind, date, gdal_list, items, number, python, truth, wkt};
+use crate::spelling::{Kind, date, gdal_list, items, number, python, sheet, truth, wkt};
 
 /// A table's cell takes the type that it `had`, or else its `column`'s.
 pub(super) fn from_cell(
@@ -14,6 +14,9 @@ pub(super) fn from_cell(
     column: Option<&str>,
 ) -> Result<String, String> {
     let cell = text_of(json).map_err(|error| error.to_string())?;
+    if had.and_then(|had| text_of(had).ok()).is_some_and(|had| sheet::is_cut_short(&cell, &had)) {
+        return Err(format!("a spreadsheet has cut {name:?} short. Edit so long a value in another program"));
+    }
     let mut examples = [had, column].into_iter().flatten().filter(|json| *json != "null").peekable();
     let Some(&first) = examples.peek() else { return Ok(json.into()) };
     examples.find_map(|example| read(&cell, example)).ok_or_else(|| {

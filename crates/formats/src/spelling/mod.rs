@@ -53,6 +53,7 @@ fn is_same_at(new: &str, old: &str, untyped: bool, depth: usize) -> bool {
     let (Ok(new_text), Ok(old_text)) = (text_of(new), text_of(old)) else { return false };
     let (new_text, old_text) = (&new_text[..], &old_text[..]);
     match (Kind::of(new), Kind::of(old)) {
+        _ if untyped && sheet::is_cut_short(new_text, old_text) => old_text.starts_with(new_text),
         (None, _) | (_, None) => untyped && new_text.is_empty() && old_text.is_empty(),
         (Some(kind), Some(Kind::Text)) => {
             let may_be_typed = untyped || kind != Kind::Text;

@@ -67,6 +67,14 @@ pub(crate) fn may_become(old: &str, new: &str) -> bool {
     (printed == value.to_string() || is_scientific(new)) && number::is_same(new, &old)
 }
 
+/// Whether `cell` has just as many characters as Excel or LibreOffice keeps, and the `stored` text has more.
+pub(crate) fn is_cut_short(cell: &str, stored: &str) -> bool {
+    const LONGEST_CELLS: [usize; 2] = [32_767, 65_535];
+    stored.len() > cell.len()
+        && cell.len() >= LONGEST_CELLS[0]
+        && LONGEST_CELLS.contains(&cell.encode_utf16().count())
+}
+
 /// As in `2.67E-15`.
 pub(crate) fn is_scientific(text: &str) -> bool {
     text.split_once(['e', 'E']).is_some_and(|(mantissa, exponent)| {
