@@ -102,14 +102,14 @@ class Branch:
         self,
         path: StrPath,
         key: str | None,
-        replace: bool,
+        saving: tuple[bool, _Keys, bool, bool, bool, bool],
         keep: str | None,
         skip_missing: bool,
         format: str | None,
         encoding: str | None,
         totals: str | None,
         as_text: bool,
-    ) -> tuple[int, int, int, list[str]]: ...
+    ) -> tuple[tuple[int, int, int, list[str]], tuple[int, int, int, int, int, int], list[bytes]]: ...
     def begin(self) -> tuple[Transaction, Snapshot]: ...
     def resolve(self, keys: _Keys, chosen: int | str | None) -> int: ...
     def commit(self, message: str) -> str | None: ...

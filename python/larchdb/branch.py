@@ -75,22 +75,36 @@ class Branch(Version, Writable):
         *,
         key: str | None = None,
         replace: bool = False,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+        force: bool = False,
+        dry_run: bool = False,
+        overwrite: bool = False,
+        keep_newer: bool = False,
+        resolve: bool = False,
         keep: Literal["first", "last"] | None = None,
         skip_missing: bool = False,
-        format: Literal["jsonl", "csv", "geojson"] | None = None,
+        format: Literal["jsonl", "csv", "geojson", "geojsonl"] | None = None,
         encoding: str | None = None,
         totals: Literal["skip", "keep"] | None = None,
         as_text: bool = False,
     ) -> Imported:
-        """Saves a JSON Lines, CSV or GeoJSON file, as `larch import` does.
+        """Saves the edits in a JSON Lines, CSV or GeoJSON file, as `larch import` does.
 
         `key` names the field that identifies each record. Repeated ids are refused unless `keep` chooses
-        among them, and missing ids unless `skip_missing`. `replace` deletes the keys that the file lacks.
-        A CSV's row of totals is refused unless `totals` chooses. Its cells take the types of the stored
-        records unless `as_text`.
+        among them, and missing ids unless `skip_missing`. A CSV's row of totals is refused unless `totals`
+        chooses. Each record is laid over the stored one, unless `as_text`.
+
+        `replace` deletes the keys that the file lacks, in the range of `prefix`, `start` and `stop`. It needs
+        `force` to delete most of them. An old export undoes no later work, unless `overwrite`. If it could be
+        either of two exports it is refused, unless `keep_newer`. An edit of a key in conflict joins the
+        conflict, unless `resolve`. With `dry_run` nothing is saved.
         """
-        options = (key, replace, keep, skip_missing, format, encoding, totals, as_text)
-        return Imported(*self._writer().import_file(path, *options))
+        saving = (replace, (prefix, start, stop), force, dry_run, overwrite, keep_newer)
+        options = (key, saving, keep, skip_missing, format, encoding, totals, as_text)
+        read, counts, joined_keys = self._writer(resolve).import_file(path, *options)
+        return Imported(*read, *counts, joined_keys)
 
     def expecting(self, stamp: str) -> "Branch":
         """The same branch, whose saves raise `HeadMovedError` unless it still has this `stamp`.

@@ -95,12 +95,23 @@ class History(NamedTuple):
 
 
 class Imported(NamedTuple):
-    """The rows saved from a file, those passed over, and what was done to the file to read it."""
+    """What an import read from its file, and what became of the records.
+
+    `stale` counts the records in which work since the file's export was kept. `joined` counts those whose
+    edit became one side of a conflict, and `joined_keys` has the first thousand of them.
+    """
 
     rows: int
     repeats: int
     skipped: int
     notes: list[str]
+    added: int
+    changed: int
+    deleted: int
+    unchanged: int
+    stale: int
+    joined: int
+    joined_keys: list[bytes]
 
 
 class Membership(NamedTuple):
@@ -139,8 +150,8 @@ class Member(NamedTuple):
 class Synced(NamedTuple):
     """What one sync did. `commits_waiting` are here but not yet in mainline.
 
-    `commits_stuck` are those of them that a depot was given and cannot merge until it gets work that they were
-    built on. `write_off_tags` keep mainlines from which a write-off took values.
+    `commits_stuck` are those of them that a depot was given and cannot merge until it gets work that they
+    were built on. `write_off_tags` keep mainlines from which a write-off took values.
     """
 
     peer: str
@@ -157,9 +168,9 @@ class Status(NamedTuple):
     """How a replica stands.
 
     `conflicts` and `uncommitted_edits` are those of the default branch. `inbox` holds the commits bound for
-    mainline, and `waiting` the ids of those that a depot cannot merge yet. On a van, `held_by` names a replica that
-    has taken each of them, and `commits_behind` is how much longer a peer's mainline was. `local_work` counts the
-    edits that only a local branch or tag holds.
+    mainline, and `waiting` the ids of those that a depot cannot merge yet. On a van, `held_by` names a
+    replica that has taken each of them, and `commits_behind` is how much longer a peer's mainline was.
+    `local_work` counts the edits that only a local branch or tag holds.
     """
 
     mainline_root: str

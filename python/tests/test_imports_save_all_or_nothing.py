@@ -1,7 +1,7 @@
 from pathlib import Path
 
 import pytest
-from larchdb import Branch, InvalidError
+from larchdb import Branch, InvalidError, Replica
 
 
 def test_repeated_ids_are_refused_unless_one_is_chosen(main: Branch, tmp_path: Path) -> None:
@@ -24,3 +24,28 @@ def test_an_empty_or_missing_file_replaces_nothing(main: Branch, tmp_path: Path)
     with pytest.raises(InvalidError, match="no rows"):
         main.import_file(file, replace=True)
     assert list(main) == [b"old"]
+
+
+def test_replacing_keeps_to_its_range_and_can_be_tried_first(main: Branch, tmp_path: Path) -> None:
+    main.update({key: f'{{"area":1.50,"lot":"{key}"}}' for key in ["a1", "a2", "a3", "b1", "b2", "b3"]})
+    before, file = dict(main), tmp_path / "lots.csv"
+    file.write_text("lot,area\na1,1.5\na2,2\na4,3\n")
+    with pytest.raises(InvalidError, match="4 of 6"):
+        main.import_file(file, key="lot", replace=True)
+    tried = main.import_file(file, key="lot", replace=True, prefix="a", dry_run=True)
+    assert (tried.added, tried.changed, tried.deleted, tried.unchanged) == (1, 1, 1, 1)
+    assert main == before
+    assert main.import_file(file, key="lot", replace=True, prefix="a") == tried
+    assert list(main) == [b"a1", b"a2", b"a4", b"b1", b"b2", b"b3"]
+
+
+def test_an_edited_row_joins_its_conflict_unless_it_resolves(depot: Replica, tmp_path: Path) -> None:
+    main, file = depot.branch(), tmp_path / "rows.jsonl"
+    depot.create_branch("rival")["k"] = "theirs"
+    main["k"] = "ours"
+    main.merge("rival")
+    file.write_text('{"key": "k", "value": "third"}')
+    assert main.import_file(file).joined_keys == [b"k"]
+    assert [len(conflict.sides) for conflict in main.conflicts()] == [3]
+    main.import_file(file, resolve=True)
+    assert not list(main.conflicts())

@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::path::PathBuf;
 
 use larch_formats::{Format, Keep, ReadOptions, Sorter};
+use larchdb::files::{Counts, IfStale, ImportOptions};
 use larchdb::{Choice, Edit};
 use pyo3::prelude::*;
 
@@ -17,6 +18,11 @@ use crate::transaction::Transaction;
 use crate::waiting::{Abandoned, interruptibly, is_main_thread};
 
 const EDITS_BETWEEN_PAUSES: usize = 4096;
+
+/// `replace` with its range, `force`, `dry_run`, `overwrite` and `keep_newer`.
+type Saving = (bool, Keys, bool, bool, bool, bool);
+/// The fields of Python's `Imported`: what was read, the counts, and the keys that joined conflicts.
+type Report = ((u64, u64, u64, Vec<String>), (u64, u64, u64, u64, u64, u64), Vec<Vec<u8>>);
 
 #[pyclass(frozen, module = "larchdb._native")]
 pub struct Branch {
@@ -102,14 +108,14 @@ impl Branch {
         py: Python,
         path: PathBuf,
         key: Option<String>,
-        replace: bool,
+        saving: Saving,
         keep: Option<&str>,
         skip_missing: bool,
         format: Option<&str>,
         encoding: Option<String>,
         totals: Option<&str>,
         as_text: bool,
-    ) -> Result<(u64, u64, u64, Vec<String>)> {
+    ) -> Result<Report> {
         let keep = match keep {
             None => None,
             Some("first") => Some(Keep::First),
@@ -119,6 +125,14 @@ impl Branch {
         let format = format.map(parse).transpose()?.or(Format::of_path(&path));
         let totals = totals.map(str::parse).transpose()?;
         let options = ReadOptions { format, key, keep, skip_missing, encoding, totals, as_text };
+        let (replace, range, force, dry_run, overwrite, keep_newer) = saving;
+        let how = ImportOptions {
+            replace: ImportOptions::range_to_replace(replace, range.0)?,
+            force,
+            if_stale: IfStale::from_flags(overwrite, keep_newer)?,
+            dry_run,
+            name: path.file_name().map(|name| name.to_string_lossy().into()),
+        };
         let (branch, dir) = (self.branch.get()?.clone(), self.dir.clone());
         interruptibly(py, move |abandoned| {
             let named =
@@ -128,8 +142,13 @@ impl Branch {
                 &options,
                 &dir,
             )?;
-            let done = branch.import_file(read, replace, || abandoned.check())?;
-            Ok((done.rows, done.repeats, done.skipped, done.notes))
+            let done = branch.import_with(read, &how, || abandoned.check())?;
+            let Counts { added, changed, deleted, unchanged, stale, joined } = done.counts;
+            let (read, keys) = (
+                (done.rows, done.repeats, done.skipped, done.notes),
+                done.joined.iter().map(|key| key.to_vec()),
+            );
+            Ok((read, (added, changed, deleted, unchanged, stale, joined), keys.collect()))
         })
     }
 
