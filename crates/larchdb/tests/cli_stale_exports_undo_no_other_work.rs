@@ -170,7 +170,7 @@ fn replacing_stays_in_its_range_and_deletes_most_of_it_only_when_forced() {
 
 #[test]
 fn an_export_keeps_the_values_that_changed_and_not_the_version() {
-    let stored_bytes = |exports: bool| {
+    let stored_bytes = |keeping: &str| {
         let larch = Scratch::with_depot();
         let rows = |step: usize, night: &str| {
             let value = |key: usize| {
@@ -183,23 +183,23 @@ fn an_export_keeps_the_values_that_changed_and_not_the_version() {
                 .map(|key| format!("{{\"key\":\"{key:05}\",\"value\":\"{}\"}}\n", value(key)))
                 .collect::<String>()
         };
-        larch.write("all", rows(1, "first"));
-        larch.write("night", rows(20, "second"));
-        larch.ok("import all");
         larch.ok("settings --version-days 0");
-        if exports {
-            larch.ok("export -o all.jsonl");
+        for (step, night) in [(1, "base"), (20, "first"), (20, "second")] {
+            if night == "second" {
+                larch.ok(keeping);
+            }
+            larch.write("night", rows(step, night));
+            larch.ok("import night");
+            larch.ok("commit");
         }
-        larch.ok("import night");
-        larch.ok("commit");
         larch.ok("gc");
         let segments = std::fs::read_dir(larch.path("depot/segments")).unwrap();
         let bytes: u64 = segments.map(|file| file.unwrap().metadata().unwrap().len()).sum();
-        if exports {
+        if keeping.starts_with("export") {
             assert_eq!(import(&larch, "all.jsonl"), [0, 0, 0, 40_000, 2000, 0]);
         }
         bytes
     };
-    let (without, with) = (stored_bytes(false), stored_bytes(true));
-    assert!(with < without + without / 5, "{with} against {without}");
+    let [nothing, export, tag] = ["root", "export -o all.jsonl", "tag kept"].map(stored_bytes);
+    assert!(tag > nothing && export < nothing + (tag - nothing) / 4, "{nothing}, {export} and {tag}");
 }

@@ -2,13 +2,12 @@
 
 use std::io::Write;
 
-use itertools::Itertools;
-use larch_formats::{Entry, LeftOut, Sorter, Source, WriteOptions};
+use larch_formats::{LeftOut, Sorter, WriteOptions};
 use larch_store::Batch;
-use larch_tree::{Edit, KeyRange};
+use larch_tree::Edit;
 
 use super::baseline::Baseline;
-use super::{ExportOptions, Exported, NAMED_KEYS, layouts};
+use super::{ExportOptions, Exported, NAMED_KEYS, Selection, layouts};
 use crate::history::tables;
 use crate::{Replica, Result, Snapshot, names};
 
@@ -37,7 +36,8 @@ impl Replica {
     ) -> Result<Exported> {
         let (from, range) = (self.snapshot(revision)?, &options.range);
         let has_conflicts = from.conflicts(range.clone()).next().transpose()?.is_some();
-        let source = Selection { snapshot: &from, range, has_conflicts, progress };
+        let mut source = Selection::new(&from, range.clone());
+        (source.has_conflicts, source.progress) = (has_conflicts, &progress);
         let (mut absent, mut left_out, mut left_out_count) = (Sorter::new(self.dir()), Vec::new(), 0);
         let leave_out = |entry: LeftOut| {
             left_out_count += 1;
@@ -71,31 +71,5 @@ impl Replica {
             Baseline::of_export(version.contents, options.range.clone(), branch, options.name.clone());
         baseline.with(session, absent.finish()?)?.store(&self.session()?, &mut batch)?;
         Ok(session.commit(batch).map(drop)?)
-    }
-}
-
-struct Selection<'a, F> {
-    snapshot: &'a Snapshot,
-    range: &'a KeyRange,
-    has_conflicts: bool,
-    progress: F,
-}
-
-impl<F: Fn(u64) + Sync> Source for Selection<'_, F> {
-    fn parts(&self, keys: u64) -> impl Iterator<Item = larch_tree::Result<KeyRange>> {
-        let parts = std::iter::once(self.snapshot.split(self.range.clone(), keys)).flatten_ok();
-        parts.map(|part| Ok(part??)).inspect(move |_| (self.progress)(keys))
-    }
-
-    fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {
-        self.snapshot.range(range).map(|entry| Ok(entry?))
-    }
-
-    fn has_conflicts(&self) -> bool {
-        self.has_conflicts
-    }
-
-    fn is_in_conflict(&self, key: &[u8]) -> larch_tree::Result<bool> {
-        Ok(self.snapshot.version().conflicts.get_unloaded(self.snapshot.nodes(), key)?.is_some())
     }
 }

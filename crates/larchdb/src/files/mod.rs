@@ -9,6 +9,7 @@ mod outcome;
 mod recognise;
 mod respelt_ids;
 mod rows;
+mod selection;
 mod tally;
 
 use std::fmt;
@@ -17,6 +18,7 @@ pub(crate) use baseline::{forget_move, trim};
 use bytes::Bytes;
 pub use larch_formats::{Error as FileError, Format, Import, Keep, LeftOut, ReadOptions, Totals, read};
 use larch_tree::KeyRange;
+pub use selection::Selection;
 
 #[cfg(doc)]
 use crate::Branch;

@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::fit::{Merged, Overlay, Shape, merge};
+use larch_formats::fit::{Merged, Overlay, Shape, is_respellable_id, merge};
 use larch_store::Session;
 use larch_tree::KeyRange;
 
@@ -31,6 +31,8 @@ pub struct Outcome {
     pub is_doubtful: bool,
     /// The file's own edit, with the position of the baseline that it was made on.
     pub own_edit: Option<(usize, Option<Bytes>)>,
+    /// It is a stored record whose id a spreadsheet would respell.
+    pub has_respellable_id: bool,
     /// The stored key of which this new one may be a respelling.
     pub respelt_from: Option<Bytes>,
 }
@@ -122,6 +124,7 @@ impl Judge<'_> {
             is_stale,
             is_doubtful,
             own_edit: origin.filter(|_| edited != base).map(|at| (at, edited)),
+            has_respellable_id: by_field && current.is_some() && is_respellable_id(key),
             respelt_from: if is_new {
                 respelt_ids::source_of(self.session, self.version.contents, key)?
             } else {

@@ -43,8 +43,8 @@ pub struct RespeltIds {
 }
 
 impl RespeltIds {
-    pub fn note_stored(&mut self, key: &[u8]) {
-        if self.in_file.len() < MOST_REMEMBERED && fit::is_respellable_id(key) {
+    pub fn note_in_file(&mut self, key: &[u8]) {
+        if self.in_file.len() < MOST_REMEMBERED {
             self.in_file.insert(key.into());
         }
     }

@@ -31,7 +31,7 @@ pub struct Tally<'a> {
     /// The file's edits, by the baseline that they were made on.
     pub own_edits: BTreeMap<usize, Sorter>,
     first_key: Option<Bytes>,
-    last_key: Bytes,
+    last_key: Vec<u8>,
     /// How many keys go only because the file lacks them.
     lacking: u64,
     stale: Vec<Bytes>,
@@ -57,7 +57,7 @@ impl<'a> Tally<'a> {
             notes,
             own_edits: BTreeMap::new(),
             first_key: None,
-            last_key: Bytes::new(),
+            last_key: Vec::new(),
             lacking: 0,
             stale: Vec::new(),
             doubtful: Vec::new(),
@@ -65,15 +65,15 @@ impl<'a> Tally<'a> {
         }
     }
 
-    fn note_row(&mut self, key: &Bytes) {
+    fn note_row(&mut self, key: &[u8]) {
         self.rows += 1;
         self.first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
-        self.last_key = key.clone();
+        key.clone_into(&mut self.last_key);
     }
 
     /// The file's lowest and highest keys.
     pub fn span(&self) -> Option<(Bytes, Bytes)> {
-        Some((self.first_key.clone()?, self.last_key.clone()))
+        Some((self.first_key.clone()?, self.last_key.clone().into()))
     }
 
     /// A row for an empty branch, where nothing needs looking up.
@@ -91,8 +91,8 @@ impl<'a> Tally<'a> {
         if is_in_file {
             self.note_row(&key);
         }
-        if is_in_file && outcome.was_present {
-            self.ids.note_stored(&key);
+        if is_in_file && outcome.has_respellable_id {
+            self.ids.note_in_file(&key);
         }
         if let Some(source) = outcome.respelt_from {
             self.ids.suspect(&key, source)?;

@@ -6,7 +6,6 @@ mod exit;
 mod memory;
 mod options;
 mod output;
-mod selection;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

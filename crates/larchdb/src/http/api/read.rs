@@ -1,16 +1,16 @@
 //! Ranges and whole versions.
 
 use hyper::StatusCode;
-use itertools::Itertools;
-use larch_formats::{Entry, Source, fold_parts};
+use larch_formats::fold_parts;
 
 use super::read_from;
+use crate::Snapshot;
+use crate::files::Selection;
 use crate::http::call::Call;
 use crate::http::lines::{Lines, Writer};
 use crate::http::problem::Outcome;
 use crate::http::reply;
 use crate::rows::{Row, entry_row, status_row, version_row};
-use crate::{KeyRange, Snapshot};
 
 /// Fewer keys than this are not worth waking other cores for.
 const LEAST_PARALLEL_KEYS: u64 = 20_000;
@@ -39,7 +39,7 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
             sent = out.text(text);
             if sent.is_ok() { Ok(()) } else { Err(std::io::Error::other("the answer was given up").into()) }
         };
-        let folded = fold_parts(&Selection(version, range), line, send);
+        let folded = fold_parts(&Selection::new(version, range), line, send);
         return sent.and(folded.map(drop).map_err(Into::into));
     }
     let mut cursor = version.cursor(range, reverse);
@@ -48,18 +48,6 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
         out.row(entry_row(entry.key, has_values.then_some(entry.value), entry.in_conflict))?;
     }
     Ok(())
-}
-
-struct Selection<'a>(&'a Snapshot, KeyRange);
-
-impl Source for Selection<'_> {
-    fn parts(&self, keys: u64) -> impl Iterator<Item = larch_tree::Result<KeyRange>> {
-        std::iter::once(self.0.split(self.1.clone(), keys)).flatten_ok().map(|part| Ok(part??))
-    }
-
-    fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {
-        self.0.range(range).map(|entry| Ok(entry?))
-    }
 }
 
 pub fn count(call: &mut Call) -> Outcome {

@@ -4,15 +4,14 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::Args;
-use indicatif::ProgressBar;
 use larch_formats::fold_parts;
+use larchdb::files::Selection;
 use larchdb::{ErrorKind, State};
 
 use crate::context::Context;
 use crate::exit::{failure, from_formats};
 use crate::options::{Key, Range, Revision};
 use crate::output::{OneLine, Row, show};
-use crate::selection::Selection;
 
 #[derive(Args)]
 pub struct Get {
@@ -71,7 +70,7 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let (json, out) = (context.out.json, context.out.raw());
     // With no place to stop and no conflicts to keep step with, every core can take a part.
     if !scan.reverse && scan.limit.is_none() && snapshot.conflicts(range.clone()).next().is_none() {
-        let source = Selection { snapshot: snapshot.clone(), range, progress: ProgressBar::hidden() };
+        let source = Selection::new(&snapshot, range);
         let line =
             |text: &mut Vec<u8>, key: &[u8], value: &[u8]| Ok(scan.line(text, json, key, value, false)?);
         return fold_parts(&source, line, |text| Ok(out.write_all(&text)?)).map(drop).map_err(from_formats);

@@ -1,0 +1,42 @@
+//! A range of one version, as the writers of files read it.
+
+use itertools::Itertools;
+use larch_formats::{Entry, Source};
+use larch_tree::KeyRange;
+
+use crate::Snapshot;
+
+/// A range of one version, which all cores can read at once through [`larch_formats::fold_parts`].
+pub struct Selection<'a> {
+    snapshot: &'a Snapshot,
+    range: KeyRange,
+    pub(super) has_conflicts: bool,
+    /// It is told how many more keys have been read.
+    pub(super) progress: &'a (dyn Fn(u64) + Sync),
+}
+
+impl<'a> Selection<'a> {
+    /// The entries in `range`, with none marked as provisional.
+    pub fn new(snapshot: &'a Snapshot, range: KeyRange) -> Selection<'a> {
+        Selection { snapshot, range, has_conflicts: false, progress: &|_| () }
+    }
+}
+
+impl Source for Selection<'_> {
+    fn parts(&self, keys: u64) -> impl Iterator<Item = larch_tree::Result<KeyRange>> {
+        let parts = std::iter::once(self.snapshot.split(self.range.clone(), keys)).flatten_ok();
+        parts.map(|part| Ok(part??)).inspect(move |_| (self.progress)(keys))
+    }
+
+    fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {
+        self.snapshot.range(range).map(|entry| Ok(entry?))
+    }
+
+    fn has_conflicts(&self) -> bool {
+        self.has_conflicts
+    }
+
+    fn is_in_conflict(&self, key: &[u8]) -> larch_tree::Result<bool> {
+        Ok(self.snapshot.version().conflicts.get_unloaded(self.snapshot.nodes(), key)?.is_some())
+    }
+}
