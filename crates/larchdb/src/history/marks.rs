@@ -8,7 +8,7 @@ use super::CommitId;
 use crate::Result;
 use crate::encoding::{decode, encode};
 
-/// An ordinary write has no mark, and so costs nothing for them.
+/// What a commit says of a key besides its change. An ordinary write has no mark, and so costs nothing for them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Mark {
     /// The new value is one more side, and replaces nothing.
@@ -21,22 +21,31 @@ pub enum Mark {
 
 impl Mark {
     /// Every depot reads a mark that makes no sense as a join, which can lose nothing.
-    pub fn read(bytes: &[u8]) -> Mark {
+    pub(crate) fn read(bytes: &[u8]) -> Mark {
         decode(bytes).unwrap_or(Mark::Join)
     }
 
-    pub fn of(nodes: &dyn Nodes, marks: Tree, key: &[u8]) -> Result<Option<Mark>> {
+    pub(crate) fn of(nodes: &dyn Nodes, marks: Tree, key: &[u8]) -> Result<Option<Mark>> {
         Ok(marks.get(nodes, key)?.map(|mark| Mark::read(&mark)))
     }
 
     /// `marks` with more, whose keys ascend.
-    pub fn add(
+    pub(crate) fn add(
         nodes: &dyn Nodes,
         marks: Tree,
         more: impl IntoIterator<Item = (Bytes, Mark)>,
     ) -> Result<Tree> {
         let edit = |(key, mark)| Ok(Edit { key, value: Some(encode(&mark)) });
         Ok(marks.apply(nodes, more.into_iter().map(edit))?)
+    }
+
+    /// The word for it.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Mark::Join => "join",
+            Mark::Withdraw(_) => "withdraw",
+            Mark::PutBack(_) => "put_back",
+        }
     }
 
     /// The commits whose writes it withdraws.

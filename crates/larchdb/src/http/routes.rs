@@ -117,6 +117,16 @@ const VANS: &[Parameter] = &[
     parameter("skip", Number, "Leave out this many"),
 ];
 const AFTER_COMMIT: Parameter = parameter("after", Text, "The last commit of the page before, in full");
+const MARKS: Parameter = parameter(
+    "marks",
+    Flag,
+    "In place of the change, list the keys whose writes it withdrew or whose conflicts it joined",
+);
+const ORIGINS: Parameter = parameter(
+    "origins",
+    Flag,
+    "Also give the value from which the sides parted, and the commits that wrote them",
+);
 const AUTHOR: Parameter = parameter("author", Text, "Only the commits of this replica");
 const MESSAGE: Parameter = parameter("message", Text, "What the work was");
 const SOURCE: Parameter = parameter("revision", RequiredText, "The branch, tag, commit or mainline to merge");
@@ -149,7 +159,7 @@ pub const ROUTES: &[Route] = &[
         .is("diff", "Update", "List the keys that differ between two versions"),
     route("GET", "/v1/watch", Stream(watch::watch), &[WATCH, RANGE])
         .is("watch", "WatchLine", "Follow a branch's changes as they happen"),
-    route("GET", "/v1/conflicts", Stream(changes::conflicts), &[VERSION, RANGE, &[LIMIT]])
+    route("GET", "/v1/conflicts", Stream(changes::conflicts), &[VERSION, RANGE, &[ORIGINS, LIMIT]])
         .is("conflicts", "Conflict", "List open conflicts, with their sides and authors"),
     route("POST", "/v1/resolve", Whole(changes::resolve), &[RESOLVE, RANGE])
         .is("resolve", "Resolved", "Settle the conflicts of a key, a range or all, by side, author or provisional value"),
@@ -167,7 +177,7 @@ pub const ROUTES: &[Route] = &[
         .is("integrate", "Integrated", "On a depot: merge the crews' commits into main now"),
     route("GET", "/v1/log", Stream(history::log), &[VERSION, &[AUTHOR, AFTER_COMMIT, LIMIT]])
         .is("log", "Commit", "List commits, newest first"),
-    route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, LIMIT], RANGE])
+    route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, MARKS, LIMIT], RANGE])
         .is("show", "ShowLine", "Give a commit, and then what it changed"),
     route("GET", "/v1/history", Stream(history::of_key), &[&[KEY], VERSION, &[AFTER_COMMIT, LIMIT]])
         .is("history", "History", "List the commits that wrote a key, newest first"),

@@ -1,5 +1,6 @@
 //! Reading history.
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::KeyRange;
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::arrivals::{Arrival, Order};
 use super::revision::find_commit;
 use super::{Replica, Snapshot, current};
-use crate::history::{Change, CommitId, HeldCommit, Ledger, MainlineId, Summary, Update, held, tables};
+use crate::history::{Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Summary, Update, held, tables};
 use crate::{Error, Result};
 
 /// One commit in a log.
@@ -60,9 +61,20 @@ impl CommitView {
         Ok(before.diff(&self.session, after, range))
     }
 
+    /// The keys in `range` that it did not simply write, ascending: it joined their conflicts, or withdrew other
+    /// commits' writes. Such a key need not be among the [`updates`](CommitView::updates), if it reads as before.
+    pub fn marks(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<(Bytes, Mark)>> + Send> {
+        let marks = self.held()?.marks.range(&self.session, range);
+        Ok(marks.map(|entry| Ok(entry.map(|(key, mark)| (key, Mark::read(&mark)))?)))
+    }
+
     pub(super) fn change(&self) -> Result<Change> {
+        Ok(self.held()?.change)
+    }
+
+    fn held(&self) -> Result<&HeldCommit> {
         let missing = || Error::NotRetained(format!("the change of commit {}", self.entry.id.short()));
-        self.held.as_ref().map(|held| held.change).ok_or_else(missing)
+        self.held.as_ref().ok_or_else(missing)
     }
 }
 

@@ -163,6 +163,11 @@ pub fn entry_row(key: &[u8], value: Option<&[u8]>, in_conflict: bool) -> Row {
     marked(row, in_conflict)
 }
 
+/// A key whose conflict a commit joined, or whose earlier writes it withdrew.
+pub fn mark_row(key: &[u8], mark: &crate::Mark) -> Row {
+    Row::new().bytes("key", key).with("mark", mark.name()).texts("commits", mark.targets())
+}
+
 /// An open conflict.
 pub fn conflict_row(conflict: &Conflict) -> Row {
     sides_row(Row::new().bytes("key", &conflict.key), &conflict.sides)

@@ -8,7 +8,7 @@ use crate::http::call::Call;
 use crate::http::lines::Lines;
 use crate::http::problem::{Outcome, Problem};
 use crate::http::reply;
-use crate::rows::{Row, commit_row, conflict_row, update_row};
+use crate::rows::{Row, commit_row, conflict_row, conflict_row_with_origins, mark_row, update_row};
 use crate::{Choice, KeyRange};
 
 pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
@@ -27,6 +27,10 @@ pub fn show(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let commit = call.replica().show(call.query.required("commit")?)?;
     lines.whole(|out| {
         out.row(commit_row(&commit.entry))?;
+        if call.query.flag("marks") {
+            let marks = commit.marks(call.query.range())?.take(call.query.limit());
+            return out.rows(marks.map_ok(|(key, mark)| mark_row(&key, &mark)));
+        }
         out.rows(
             commit
                 .updates(call.query.range())?
@@ -39,9 +43,8 @@ pub fn show(call: &Call, lines: &mut Lines) -> Outcome<()> {
 pub fn conflicts(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let version = call.snapshot()?;
     lines.come_from(&version);
-    lines.rows(|| {
-        version.conflicts(call.query.range()).take(call.query.limit()).map_ok(|it| conflict_row(&it))
-    })
+    let row = if call.query.flag("origins") { conflict_row_with_origins } else { conflict_row };
+    lines.rows(|| version.conflicts(call.query.range()).take(call.query.limit()).map_ok(|it| row(&it)))
 }
 
 pub fn resolve(call: &mut Call) -> Outcome {

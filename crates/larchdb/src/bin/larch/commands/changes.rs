@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::exit::failure;
 use crate::options::{Range, Revision};
 use crate::output::show::{self, Change};
-use crate::output::{Output, Row, to_stderr};
+use crate::output::{OneLine, Output, Row, to_stderr};
 
 #[derive(Args)]
 pub struct Listing {
@@ -107,11 +107,14 @@ pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<(
 pub struct Show {
     /// A commit as `larch log` names it, or a branch or tag for its newest [default: the branch being worked on]
     commit: Option<String>,
+    /// In place of the change, list the keys whose writes it withdrew or whose conflicts it joined
+    #[arg(long, conflicts_with = "summary")]
+    marks: bool,
     #[command(flatten)]
     listing: Listing,
 }
 
-pub fn show(context: &mut Context, Show { commit, listing }: Show) -> Result<()> {
+pub fn show(context: &mut Context, Show { commit, marks, listing }: Show) -> Result<()> {
     let (replica, name) = (context.replica()?, context.revision_name(&Revision { revision: commit })?);
     let view = match replica.show(&name) {
         Err(larchdb::Error::NotFound { .. }) => {
@@ -124,6 +127,19 @@ pub fn show(context: &mut Context, Show { commit, listing }: Show) -> Result<()>
         found => found?,
     };
     context.out.emit(|| show::commit_row(&view.entry), || show::commit(&view.entry))?;
+    let mut marked = view.marks(listing.range.keys()?)?;
+    if marks {
+        return marked.try_for_each(|item| {
+            let (key, mark) = item?;
+            let commits = mark.targets().iter().map(|id| format!(" {}", id.short())).join("");
+            context.out.emit(
+                || show::mark_row(&key, &mark),
+                || format!("{}\t{}{commits}", OneLine(&key), mark.name()),
+            )
+        });
+    } else if !context.out.json && marked.next().is_some() {
+        context.out.note("this commit withdraws writes or joins conflicts; --marks lists those keys");
+    }
     listing.print(&mut context.out, |_| Row::new(), view.updates(listing.range.keys()?)?).map(drop)
 }
 

@@ -67,7 +67,7 @@ pub enum Command {
     Tag(branches::Name),
     /// Merge a version into the branch. Keys that both changed differently become conflicts
     Merge(branches::Merge),
-    /// Save the opposite of a commit's change
+    /// Withdraw a commit's writes, for good
     Revert(branches::Pick),
     /// Save a commit's change on this branch
     CherryPick(branches::Pick),
@@ -102,7 +102,7 @@ pub enum Command {
     Recover(recovery::Recover),
     /// Print a proof of a key's value, or of its absence
     Prove(proofs::Prove),
-    /// Check a proof against a root, with no replica
+    /// Check a proof against a stamp or a root, with no replica
     CheckProof(proofs::Check),
     /// Print or change how long history is kept, and how values merge
     Settings(upkeep::Settings),
