@@ -50,9 +50,33 @@ A conflict now costs about what its losing edit would have. Wire ratios, one run
 | 1 | 3,168 | 0.126 | 0.097 | 0.095 | 0.093 |
 | 2 | 5,805 | 0.129 | 0.095 | 0.117 | 0.091 |
 
+## Bases and commits
+
+Format 2 adds a base value to each conflict, and a commit to each side. Three things keep that cheap:
+
+- A commit's id is noise, so a side's commits go as places in the step's ledger, which arrives first. That replaces the authors too.
+- When the two writes fall in different steps, the van has lost the base and must be sent it. The losing side is then a
+  patch against the base, which is one edit away, where the key's value is two.
+- A base over 4 KiB would have been a third whole value. The van now copies any long value that is the key's own before
+  or after the step, so it is sent at most the two that it was sent before, and one if both writes are in the step.
+
+Twenty vans each changed two fields in 1,000 of 100,000 JSON records of 110 bytes. The figures are the bytes of the bundle
+that takes another van over those commits, one run each. With two steps, that van already had the first ten commits.
+
+| Case | 0.1 | Places only (the parent of 8274058) | All three (8274058) |
+|---|--:|--:|--:|
+| One step, no conflicts | 66,336 | | 66,601 |
+| One step, 100 conflicts | 66,726 | | 66,977 |
+| One step, 5,000 conflicts | 73,730 | 73,956 | 73,826 |
+| Two steps, no conflicts | 34,344 | | 34,604 |
+| Two steps, 5,000 conflicts | 49,234 | 60,589 | 59,265 |
+
+An edit costs what it did, and each commit's summary 13 to 26 bytes more. A conflict within one step costs what it did. Across
+two it adds 4.9 bytes to an edit's 3.4, where it added 3.0. Patching against the base was expected to win back half of that, and won
+a ninth. It stays because it should also serve each later side of a hot key, which was not measured. The rest is the base
+itself, which a codec with two references could piece together from the sides.
+
 ## What it does not help
 
-- Sides over 4 KiB live in a tree of their own, under hashes, and still travel whole.
-- When the two writes fall in different steps, the van no longer has the value that both started from. The later one is a
-  patch against the earlier, which also has to undo that one's edit.
+- A side over 4 KiB that the van does not have still travels whole.
 - A step with a handful of tiny conflicts is larger, since two models start cold: 391 bytes against 341 in the stored test fleet.

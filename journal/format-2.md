@@ -46,3 +46,19 @@ New stores run the steps too, on nothing. The alternative was to write the count
 Saves that 0.1 had not sealed become a commit of format 2. Sealing them as format 1 during the upgrade would have kept one
 more id in the stored fleet's texts, but it would take those saves out of the crew's next commit, would write to a
 backup's history on a mere read, and would keep 0.1's way of sealing in the code.
+
+## Checked against the 0.1 program
+
+- Forty random fleets of two depots and four vans were made and worked by 0.1, with conflicts, merges by field, bundles,
+  unsent commits, local branches and an unused invitation. Each was upgraded in a random order while crews worked on both
+  sides of the gap. Every replica read the same just before and after its upgrade, and every fleet converged with no write lost.
+- In forty more, a 0.1 depot and two upgraded ones merged the same commits of 0.1, with undo, reverts and merges among
+  them, from different starting points and in different orders. All three always reached the same mainline id.
+
+The first `larch root` after an upgrade, and the second, in milliseconds (medians of five, warm, on a busy machine):
+
+| Depot | First | Second |
+|---|--:|--:|
+| 1,000 keys | 10 | 5 |
+| 5 million keys | 10 | 6 |
+| 1,000 keys, 3,000 mainlines kept | 111 | 13 |
