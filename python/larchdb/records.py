@@ -59,6 +59,14 @@ class Change(NamedTuple):
     new: bytes | None
 
 
+class Mark(NamedTuple):
+    """A key whose conflict a commit joined, or for which it withdrew the writes of `commits`."""
+
+    key: bytes
+    mark: Literal["join", "withdraw", "put_back"]
+    commits: tuple[str, ...]
+
+
 class Commit(NamedTuple):
     """A commit in a log. `edits` counts the keys that it changed, `added` and `deleted` among them.
 

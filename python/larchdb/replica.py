@@ -9,7 +9,20 @@ from typing import TypeAlias
 from . import _native
 from .branch import Branch, revision_name
 from .errors import InvalidError
-from .records import Change, Collected, Data, History, Member, Membership, Recovered, Role, Status, Synced, Verified
+from .records import (
+    Change,
+    Collected,
+    Data,
+    History,
+    Mark,
+    Member,
+    Membership,
+    Recovered,
+    Role,
+    Status,
+    Synced,
+    Verified,
+)
 from .server import Server
 from .snapshot import Snapshot
 from .transaction import refuse_in_transaction
@@ -111,6 +124,12 @@ class Replica:
     ) -> Iterator[Change]:
         """What a commit did, ascending."""
         return chain.from_iterable(self._replica.changes(commit, (prefix, start, stop)))
+
+    def marks(
+        self, commit: str, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
+    ) -> Iterator[Mark]:
+        """The keys whose writes a commit withdrew, or whose conflicts it joined, ascending."""
+        return chain.from_iterable(self._replica.marks(commit, (prefix, start, stop)))
 
     def watch(self, branch: str | Branch | None = None, since: str | None = None) -> Watch:
         """Follows a branch from where it stands, or from a cursor or stamp. A van may watch `main`."""

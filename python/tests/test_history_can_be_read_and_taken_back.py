@@ -23,6 +23,7 @@ def test_commits_are_listed_reverted_and_picked(depot: Replica, main: Branch) ->
     assert list(depot.changes(second, "b")) == [(b"b", None, b"3")]
     assert side.cherry_pick(second) == main
     assert main.revert(second) == depot.snapshot("v1") == {b"a": b"1"}
+    assert list(depot.marks(next(main.log()).id, "b")) == [(b"b", "withdraw", (second,))]
     assert (depot.branches(), depot.tags()) == (["main", "side"], ["v1"])
     depot.delete_tag("v1")
     depot.delete_branch("side")

@@ -5,6 +5,7 @@ mod arguments;
 mod branch;
 mod errors;
 mod fork;
+mod marks;
 mod records;
 mod replica;
 mod scan;

@@ -142,6 +142,10 @@ impl Replica {
         })
     }
 
+    fn marks(&self, py: Python, commit: &str, keys: Keys) -> Result<Stream> {
+        Stream::new(self.read(py, |replica| replica.show(commit))?, |view| Ok(Box::new(view.marks(keys.0)?)))
+    }
+
     fn watch(&self, py: Python, branch: String, since: Option<String>) -> Result<Watch> {
         let watch = self.run(py, move |replica| match since {
             Some(since) => replica.watch_since(&branch, &since),
