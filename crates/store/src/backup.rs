@@ -25,7 +25,7 @@ impl Store {
                 if !copy_live(&self.core, directory, id, live)? {
                     return Err(log.directory.corrupt(
                         &id.name(),
-                        "a node fails its checksum; `larch verify --repair-from` mends it",
+                        "a node fails its checksum, and `larch verify --repair-from` may mend it",
                     ));
                 }
             }

@@ -63,7 +63,8 @@ impl Reserve {
         // In a small store, one segment may hold all the garbage and all the data.
         let is_small = size < least + u64::from(self.options.log_bytes / 2);
         let wanted = (size + u64::from(added / if is_small { 2 } else { 4 })).clamp(least, most);
-        if size < wanted {
+        // `cp` copies the reserve as a hole.
+        if size < wanted || file.has_holes()? {
             if !file.try_lock(Lock::Shared)? {
                 return Err(Error::Full);
             }
@@ -81,7 +82,7 @@ impl Reserve {
     pub fn lend(&self, bytes: u32) -> Result<()> {
         let file = self.directory.open(RESERVE, Access::Create)?;
         let left = file.size()?.checked_sub(bytes.into()).filter(|left| *left >= self.least() / 2);
-        Ok(file.set_len(left.ok_or(Error::Full)?)?)
+        shrink(&*file, left.ok_or(Error::Full)?)
     }
 
     /// Does what a process must do to open the store, with a little of this room if there is no other.
@@ -102,6 +103,14 @@ impl Reserve {
     }
 }
 
+/// Btrfs frees an extent only when all of it goes, so cutting the end off would free nothing.
+fn shrink(file: &dyn DiskFile, kept: u64) -> Result<()> {
+    file.set_len(0)?;
+    // If another program was quicker, the next writer reports it.
+    let _ = file.allocate(kept);
+    Ok(())
+}
+
 pub(crate) struct Released {
     file: Arc<dyn DiskFile>,
     size: u64,
@@ -110,7 +119,7 @@ pub(crate) struct Released {
 impl Released {
     fn down_to(file: Arc<dyn DiskFile>, kept: u64) -> Result<Released> {
         let size = file.size()?;
-        file.set_len(kept.min(size))?;
+        shrink(&*file, kept.min(size))?;
         Ok(Released { file, size })
     }
 }

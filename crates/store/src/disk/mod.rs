@@ -141,6 +141,11 @@ pub trait DiskFile: Send + Sync {
         self.set_len(len.max(self.size()?))
     }
 
+    /// Whether it takes less room than its length.
+    fn has_holes(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// How many names the file has.
     fn links(&self) -> io::Result<u64> {
         Ok(1)

@@ -88,6 +88,11 @@ impl MemoryDisk {
         self.machine.state.lock().capacity = bytes;
     }
 
+    /// From now on no file can be opened for writing, as on a file system that is mounted read-only.
+    pub fn make_read_only(&self) {
+        self.machine.state.lock().is_read_only = true;
+    }
+
     /// The total size of all files, counting hard links once.
     pub fn used_bytes(&self) -> u64 {
         self.machine.state.lock().used_bytes()
@@ -155,6 +160,9 @@ impl Disk for MemoryDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         let mut state = self.state()?;
         let file = match (state.find(path), access) {
+            _ if state.is_read_only && access != Access::Read => {
+                return Err(ErrorKind::ReadOnlyFilesystem.into());
+            }
             (Ok(_), Access::CreateNew) => return Err(ErrorKind::AlreadyExists.into()),
             (Err(_), Access::Create | Access::CreateNew) => {
                 let file = state.new_id();

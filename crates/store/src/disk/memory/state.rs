@@ -45,6 +45,7 @@ pub(super) struct State {
     pub fail_at: Option<u64>,
     pub power_off_at: Option<u64>,
     pub capacity: Option<u64>,
+    pub is_read_only: bool,
 }
 
 fn apply(names: &mut BTreeMap<PathBuf, Inode>, renaming: &Renaming) {

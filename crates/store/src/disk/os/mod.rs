@@ -156,6 +156,10 @@ impl DiskFile for OsFile {
         }
     }
 
+    fn has_holes(&self) -> io::Result<bool> {
+        self.0.metadata().map(|file| file.blocks() * 512 < file.len())
+    }
+
     fn links(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.nlink())
     }
@@ -216,9 +220,8 @@ impl DiskFile for OsFile {
 
     fn share(&self, page: u64) -> io::Result<Box<dyn SharedWords>> {
         // A power cut can leave the length without the blocks, and touching a hole on a full disk is a signal.
-        let file = self.0.metadata()?;
-        if file.blocks() * 512 < file.len() {
-            self.allocate(file.len())?;
+        if self.has_holes()? {
+            self.allocate(self.size()?)?;
         }
         let map = MmapOptions::new().offset(page * PAGE).len(PAGE as usize).map_raw(&self.0)?;
         // So is touching a block that a snapshot shares. This makes it an error, from Linux 5.14 on.

@@ -118,7 +118,10 @@ pub fn import(context: &mut Context, import: Import) -> Result<()> {
     let read =
         larch_formats::read(input, &options, replica.dir()).map_err(from_formats).with_context(failed)?;
     let count = progress::counter(progress::bar("Saving", progress::KEYS, read.rows));
-    let imported = branch.import_with(read, &how, count).with_context(failed)?;
+    let imported = match branch.import_with(read, &how, count) {
+        Err(error) if error.is_outcome_unknown() => return Err(error.into()),
+        imported => imported.with_context(failed)?,
+    };
 
     imported.notes.iter().for_each(|note| context.out.note(note));
     let mut done = format!(
