@@ -71,7 +71,7 @@ that takes another van over those commits, one run each. With two steps, that va
 | Two steps, no conflicts | 34,344 | | 34,604 |
 | Two steps, 5,000 conflicts | 49,234 | 60,589 | 59,265 |
 
-An edit costs what it did, and each commit's summary 13 to 26 bytes more. A conflict within one step costs what it did. Across
+An edit costs what it did: the bundle is about 260 bytes larger, for ten commits as for twenty. A conflict within one step costs what it did. Across
 two it adds 4.9 bytes to an edit's 3.4, where it added 3.0. Patching against the base was expected to win back half of that, and won
 a ninth. It stays because it should also serve each later side of a hot key, which was not measured. The rest is the base
 itself, which a codec with two references could piece together from the sides.
