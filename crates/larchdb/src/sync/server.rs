@@ -31,7 +31,7 @@ impl Drop for Server {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.running.take() {
             drop(stop);
-            // Once it has started, only a panic can end it, and that has been printed.
+            // If it has ended already, the failure has been reported or the panic printed.
             _ = thread.join();
         }
     }

@@ -132,7 +132,11 @@ impl Node {
             tokio::time::sleep(CHECK_FILES_EVERY).await;
             let checked = self.work(|node| node.replica.store().check_log()).await;
             match (std::mem::replace(&mut was_sound, checked.is_ok()), checked) {
-                (_, Err(error @ larch_store::Error::Corrupt { .. })) => return Err(error.into()),
+                (_, Err(error @ larch_store::Error::Corrupt { .. })) => {
+                    let error = error.into();
+                    self.report_failure("checking its files", &error);
+                    return Err(error);
+                }
                 (true, Err(error)) => self.report_failure("checking its files", &error.into()),
                 _ => {}
             }
