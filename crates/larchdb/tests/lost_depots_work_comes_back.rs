@@ -41,6 +41,35 @@ fn a_depots_own_writes_come_back_from_a_van_that_saw_them() {
 }
 
 #[test]
+fn they_come_back_through_any_van_and_after_the_lost_depot_is_retired() {
+    for is_retired in [false, true] {
+        let fleet = Fleet::with_keys(3);
+        let (keeper, relayed) = (fleet.van("van-1"), fleet.van("van-2"));
+        let second = fleet.join("depot-2", Role::Depot);
+        home(&fleet.depot).put(key(1), "office").unwrap();
+        fleet.sync(&keeper);
+        relayed.sync(&serve(&keeper, &[]).address).unwrap();
+        home(&relayed).put(key(2), "crew").unwrap();
+        if is_retired {
+            second.revoke("depot-1").unwrap();
+        }
+
+        let served = serve(&second, &[]);
+        assert_eq!(relayed.sync(&served.address).unwrap().commits_stuck, 1);
+        keeper.sync(&served.address).unwrap();
+        // Only an operator can tell a lost depot's commit from a stolen one's.
+        let barred = second.membership().unwrap().barred;
+        assert_eq!(barred.len(), usize::from(is_retired));
+        if is_retired {
+            second.accept(&[barred[0].id]).unwrap();
+            keeper.sync(&served.address).unwrap();
+        }
+        assert_eq!(relayed.sync(&served.address).unwrap().commits_stuck, 0);
+        assert_eq!([1, 2].map(|n| text(&main_of(&second), &key(n)).unwrap()), ["office", "crew"]);
+    }
+}
+
+#[test]
 fn bundles_do_the_same() {
     for (is_whole, edits) in [(true, 3), (false, 2000)] {
         let fleet = Fleet::with_keys(15_000);
