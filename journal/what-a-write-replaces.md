@@ -55,7 +55,7 @@ empty for an ordinary commit.
 
 A save that leaves its key in conflict is a join with no mark, so an unsealed join needs nothing beyond the working version, and
 `undo` needs nothing new. Put-backs are found at sealing, by looking up the saved keys in each pending commit. That makes a seal cost
-about 9 µs for each pending commit: 14 ms with 1,500 of them. A filter of former states would remove it, and was not built.
+about 9 µs for each pending commit: 14 ms with 1,500 of them, and 100 ms with 6,000 on a busier machine. A filter of former states would remove it, and was not built.
 
 ## A conflict's base and commits
 
@@ -67,7 +67,8 @@ the set of commits. The value before the step would have been free, but it diffe
 
 0.1 kept a set of ancestors for each pending commit, which is 18 million ids for a line of 6,000. Commits are now numbered along their
 line, and a set is a list of runs: one, for a plain line. With 1,500 pending commits that write each key twice, the whole run peaked at
-49 MB, as it does with two.
+49 MB, and with 6,000 at 199 MB. Both include the store, which is in memory and never collected. Moving the 6,000 onto a new mainline
+took 0.5 s, and merging them 1.3 s. Making them took most of 400 s, under a load of up to 190, because of the search for put-backs.
 
 ## What went wrong
 
