@@ -184,7 +184,6 @@ fn clear(table: Table<Place, impl Stored>, batch: &mut Batch, session: &Session,
 }
 
 /// The versions that the branch has had and that its log still holds whole.
-#[allow(dead_code)]
 pub fn whole_versions(session: &Session, branch: &str) -> Result<Vec<Version>> {
     let whole =
         MOVES.starting_with(session, &prefix(branch)).filter_ok(|(_, it)| it.form.trimmed().is_some());
