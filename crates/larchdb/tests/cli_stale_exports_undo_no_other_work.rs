@@ -155,6 +155,32 @@ fn a_file_that_could_come_from_two_exports_is_told_by_its_name_or_refused() {
 }
 
 #[test]
+fn a_later_dump_or_export_of_everything_is_not_taken_for_the_districts_file() {
+    let larch = parcels();
+    larch.ok("export --prefix a -o work.csv");
+    for id in ["a1", "a2"] {
+        larch.ok(&format!("put {id} {}", lot(id, "Omar", "orchard")));
+    }
+    larch.ok("export --prefix a");
+    larch.ok("export -o report.csv");
+    edit(&larch, "work.csv", "saved.csv", &[("a2,Ines", "a2,Wen")]);
+    assert_eq!(import(&larch, "saved.csv --key lot"), [0, 1, 0, 3, 1, 1]);
+}
+
+#[test]
+fn an_export_whose_old_values_were_let_go_is_refused() {
+    let larch = Scratch::with_depot();
+    let rows = |value| String::from_iter((0..260_000).map(|key| format!("{key},{value}\n")));
+    larch.write("old.csv", format!("key,value\n{}", rows("old")));
+    larch.write("new.csv", format!("key,value\n{}", rows("new")));
+    for line in ["import old.csv", "export -o work.csv", "import new.csv", "gc"] {
+        larch.ok(line);
+    }
+    larch.fails(4, "import work.csv", "Export again");
+    assert_eq!(import(&larch, "work.csv --overwrite"), [0, 260_000, 0, 0, 0, 0]);
+}
+
+#[test]
 fn replacing_stays_in_its_range_and_deletes_most_of_it_only_when_forced() {
     let larch = parcels();
     let root = larch.ok("root");

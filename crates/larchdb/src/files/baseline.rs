@@ -9,10 +9,12 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_formats::Format;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
+use super::ExportOptions;
 use crate::encoding::digest;
 use crate::history::{Stored, Table, tables};
 use crate::replica::{HeadEdit, Replica, commit_if_any};
@@ -36,6 +38,10 @@ pub struct Baseline {
     /// The branch whose imports it applies to, or all of them.
     branch: Option<String>,
     range: (Bound<Bytes>, Bound<Bytes>),
+    /// How many keys were exported.
+    pub keys: u64,
+    /// They were written as JSON Lines rows, which no program turns into a table or a map.
+    pub is_dump: bool,
     /// Equal for baselines that were made from one version.
     pub shown: Hash,
     pub import: Option<Returned>,
@@ -62,14 +68,20 @@ impl Stored for Baseline {
 }
 
 impl Baseline {
-    pub fn of_export(
-        version: Tree,
-        range: KeyRange,
-        branch: Option<String>,
-        name: Option<String>,
-    ) -> Baseline {
-        let (range, shown, overrides) = ((range.start, range.end), version.hash(), Tree::default());
-        Baseline { number: 0, name, branch, range, shown, import: None, is_lost: false, version, overrides }
+    pub fn of_export(version: Tree, keys: u64, branch: Option<String>, options: ExportOptions) -> Baseline {
+        Baseline {
+            number: 0,
+            name: options.name,
+            branch,
+            range: (options.range.start, options.range.end),
+            keys,
+            is_dump: options.format == Format::JsonLines,
+            shown: version.hash(),
+            import: None,
+            is_lost: false,
+            version,
+            overrides: Tree::default(),
+        }
     }
 
     /// This baseline as it stands for a file that `edit` is about to save.
@@ -120,7 +132,7 @@ impl Baseline {
         same_kind.skip(MOST_BASELINES - 1).for_each(|(id, _)| BASELINES.remove(batch, id));
         let id = digest(
             "larch baseline id",
-            &(&self.name, &self.branch, &self.range, self.shown, self.overrides.hash()),
+            &(&self.name, &self.branch, &self.range, self.is_dump, self.shown, self.overrides.hash()),
         );
         BASELINES.set(batch, &id, &self);
         Ok(())

@@ -47,7 +47,8 @@ impl Replica {
         let how = WriteOptions { format: options.format, layout: layouts::find(from.nodes(), range)? };
         let keys = larch_formats::write(&how, &source, out, leave_out)?;
         // A replica on a full or read-only disk must still give up its data.
-        let failure = if keys > 0 { self.note_export(&from, revision, options, absent).err() } else { None };
+        let failure =
+            if keys > 0 { self.note_export(&from, revision, options, keys, absent).err() } else { None };
         let notes = Vec::from_iter(failure.map(|error| {
             format!(
                 "the export could not be noted, so importing this file would undo any later work: {error}"
@@ -61,14 +62,14 @@ impl Replica {
         from: &Snapshot,
         revision: &str,
         options: &ExportOptions,
+        keys: u64,
         absent: Sorter,
     ) -> Result<()> {
         let (session, version, mut batch) = (from.nodes(), from.version(), Batch::default());
         // A local branch's export is new work to any other branch.
         let is_local = !names::is_shared(revision) && tables::BRANCHES.has(session, &revision.into())?;
         let branch = is_local.then(|| revision.into());
-        let baseline =
-            Baseline::of_export(version.contents, options.range.clone(), branch, options.name.clone());
+        let baseline = Baseline::of_export(version.contents, keys, branch, options.clone());
         baseline.with(session, absent.finish()?)?.store(&self.session()?, &mut batch)?;
         Ok(session.commit(batch).map(drop)?)
     }

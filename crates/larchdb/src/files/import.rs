@@ -88,7 +88,7 @@ impl Branch {
         let mut judge = Judge { session, version, overlay, origins: ranked, name, is_edition, shape };
         let returned = ranked
             .iter()
-            .map(|origin| origin.returned(edit, self.name(), options.name.clone()))
+            .map(|origin| origin.baseline.returned(edit, self.name(), options.name.clone()))
             .collect_vec();
         (tally.resolves, tally.has_marks) = (edit.resolves, file.has_marks);
 
@@ -174,7 +174,7 @@ impl Branch {
         }
         let mut origins = recogniser.finish(options.name.as_deref());
         if options.if_stale == IfStale::Overwrite {
-            origins.ranked.iter_mut().for_each(|origin| origin.catch_up(contents));
+            origins.ranked.iter_mut().for_each(|origin| origin.baseline.catch_up(contents));
         }
         Ok((again.finish()?, origins))
     }

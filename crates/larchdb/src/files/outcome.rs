@@ -9,6 +9,7 @@ use larch_store::Session;
 use larch_tree::KeyRange;
 
 use super::baseline::Baseline;
+use super::recognise::Origin;
 use super::respelt_ids;
 use super::rows::{Row, in_parts, keys_of};
 use crate::Result;
@@ -42,7 +43,7 @@ pub struct Judge<'a> {
     pub version: Version,
     pub overlay: Option<&'a Overlay>,
     /// The likeliest first.
-    pub origins: &'a [Baseline],
+    pub origins: &'a [Origin],
     pub name: Option<&'a str>,
     pub is_edition: bool,
     pub shape: Shape,
@@ -92,8 +93,9 @@ impl Judge<'_> {
 
     fn outcome(&self, Row { edit, .. }: &Row, current: Option<Bytes>) -> Result<Outcome> {
         let (key, by_field) = (&edit.key, self.overlay.is_some());
-        let origin = self.origins.iter().position(|origin| origin.range().contains(key));
-        let base = origin.map_or(Ok(current.clone()), |at| self.origins[at].get(self.session, key))?;
+        let origin = self.origins.iter().position(|origin| origin.baseline.range().contains(key));
+        let base =
+            origin.map_or(Ok(current.clone()), |at| self.origins[at].baseline.get(self.session, key))?;
         let edited = match self.overlay.zip(edit.value.as_ref()) {
             Some((overlay, row)) => Some(overlay.lay(
                 key,
@@ -134,13 +136,15 @@ impl Judge<'_> {
         })
     }
 
-    /// The later baselines that the file could have come from as well. None can if only `origin` has its name.
-    fn rivals(&self, origin: &Baseline, key: &[u8]) -> impl Iterator<Item = &Baseline> {
-        let is_named = |baseline: &Baseline| self.name.is_some() && baseline.name.as_deref() == self.name;
-        self.origins.iter().filter(move |other| {
-            other.number > origin.number
-                && other.range().contains(key)
-                && (is_named(other) || (other.import.is_none() && !is_named(origin)))
-        })
+    /// The later baselines that the file could have come from as well, going by its name and its likeness.
+    fn rivals(&self, origin: &Origin, key: &[u8]) -> impl Iterator<Item = &Baseline> {
+        let is_named = |origin: &Origin| self.name.is_some() && origin.baseline.name.as_deref() == self.name;
+        let is_rival = move |other: &&Origin| {
+            let is_as_likely = !is_named(origin) && other.is_like_the_file >= origin.is_like_the_file;
+            other.baseline.number > origin.baseline.number
+                && other.baseline.range().contains(key)
+                && (is_named(other) || (other.baseline.import.is_none() && is_as_likely))
+        };
+        self.origins.iter().filter(is_rival).map(|other| &other.baseline)
     }
 }

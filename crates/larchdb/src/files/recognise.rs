@@ -36,10 +36,18 @@ pub struct Recogniser<'a> {
     fits: Vec<Fit>,
 }
 
+/// A baseline that a file may have come from.
+pub struct Origin {
+    pub baseline: Baseline,
+    /// It has the file's kind of format, and the file has most of its keys. A nightly dump fits any file in its
+    /// values, but is not like it.
+    pub is_like_the_file: bool,
+}
+
 /// The baselines that a file may have come from, the likeliest first.
 #[derive(Default)]
 pub struct Origins {
-    pub ranked: Vec<Baseline>,
+    pub ranked: Vec<Origin>,
     /// Most of the file's records differ from the likeliest.
     pub is_rewritten: bool,
 }
@@ -101,6 +109,9 @@ impl<'a> Recogniser<'a> {
     /// The likeliest origin is the one that explains the file with the fewest edits.
     pub fn finish(self, name: Option<&str>) -> Origins {
         let is_named = |baseline: &Baseline| name.is_some() && baseline.name.as_deref() == name;
+        let is_like = |baseline: &Baseline, fit: &Fit| {
+            2 * fit.rows >= baseline.keys && !(baseline.is_dump && self.overlay.is_some())
+        };
         let mut fitting: Vec<_> = self.baselines.iter().zip(&self.fits).collect();
         fitting.retain(|(baseline, Fit { fields, rows, .. })| {
             (*rows > 0 && is_named(baseline))
@@ -111,10 +122,14 @@ impl<'a> Recogniser<'a> {
             let has_its_name = baseline.import.is_none() && is_named(baseline) && fit.cost <= 0;
             let cost = fit.cost - if has_its_name { MOST_RETYPED as i64 } else { 0 };
             let cost = if self.has_moved_on(baseline, name) { i64::MAX } else { cost };
-            (cost, Reverse(baseline.number))
+            (cost, !is_like(baseline, fit), Reverse(baseline.number))
         });
         let is_rewritten = fitting.first().is_some_and(|(_, fit)| 2 * fit.edited_rows > fit.rows);
-        Origins { ranked: fitting.into_iter().map(|(baseline, _)| baseline.clone()).collect(), is_rewritten }
+        let origin = |(baseline, fit): (&Baseline, &Fit)| Origin {
+            baseline: baseline.clone(),
+            is_like_the_file: is_like(baseline, fit),
+        };
+        Origins { ranked: fitting.into_iter().map(origin).collect(), is_rewritten }
     }
 
     /// Whether edits of `old` have been imported, and the file is a later state of that work: it has the name that
