@@ -125,8 +125,8 @@ class Imported(NamedTuple):
 class Membership(NamedTuple):
     """How a replica stands in its fleet.
 
-    `shut_out` says why the fleet refuses it, if it does. `barred` maps each revoked member's commit that other
-    work waits for to its author. `warnings` has all that needs an operator, in sentences.
+    `shut_out` says why the fleet refuses it, if it does. `barred` maps each revoked member's commit that
+    other work waits for to its author. `warnings` has all that needs an operator, in sentences.
     """
 
     shut_out: str | None

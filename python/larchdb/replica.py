@@ -35,7 +35,8 @@ StrPath: TypeAlias = str | os.PathLike[str]
 def init(path: StrPath, name: str = "depot-1", *, recovery_key: StrPath | None = None) -> "Replica":
     """Founds a fleet, with a new replica in the directory `path` as its first depot.
 
-    The fleet's recovery key goes to the new file `recovery_key`, or to one beside `path`. Keep it on no server.
+    The fleet's recovery key goes to the new file `recovery_key`, or to one beside `path`.
+    Keep it on no server.
     """
     path = Path(path).resolve()
     return Replica(_native.Replica.init(path, name, recovery_key), path)
@@ -156,7 +157,7 @@ class Replica:
             raise InvalidError("give both an address and an invitation, or neither")
 
     def create_recovery_key(self, file: StrPath, *, replace: bool = False) -> str:
-        """On a depot, writes a new recovery key's secret to `file`, trusts it, and returns its public half."""
+        """On a depot, writes a new recovery key to `file`, trusts it, and returns its public half."""
         return self._writer().create_recovery_key(file, replace)
 
     def trust_recovery_key(self, key: str, *, replace: bool = False) -> None:

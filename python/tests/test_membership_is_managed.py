@@ -2,9 +2,8 @@
 
 from pathlib import Path
 
-import pytest
-
 import larchdb
+import pytest
 
 
 def test_a_revoked_van_takes_a_new_key_and_keeps_its_work(tmp_path: Path) -> None:

@@ -111,6 +111,50 @@ fn a_restored_depot_does_not_honour_an_invitation_again() {
 }
 
 #[test]
+fn a_restored_depot_voids_its_invitations_and_says_what_it_may_have_missed() {
+    for is_raw in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let path = |name| fleet.dir.path().join(name);
+        let cancelled = fleet.depot.invite("van-1", Role::Van).unwrap();
+        if is_raw {
+            copy_dir(fleet.depot.dir(), &path("copy"));
+        } else {
+            fleet.depot.back_up(path("copy")).unwrap();
+        }
+        fleet.depot.revoke("van-1").unwrap();
+
+        let restored = Replica::open(path("copy")).unwrap();
+        let warns = |it: &Replica| it.membership().unwrap().warnings.concat().contains("missed revocations");
+        assert!(warns(&restored) && !warns(&fleet.depot));
+        let (fresh, served) = (restored.invite("van-2", Role::Van).unwrap(), serve(&restored, &[]));
+        let clone = |name, it| Replica::clone_from(&served.address, path(name), it, CloneOptions::default());
+        assert_eq!(refusal(clone("van-1", &cancelled)), Refusal::InvitationLapsed);
+        clone("van-2", &fresh).unwrap();
+    }
+}
+
+#[test]
+fn an_invitation_lapses_once_another_depot_has_given_its_name_away() {
+    let fleet = Fleet::with_keys(1);
+    let second = fleet.join("depot-2", Role::Depot);
+    let (spare, at_second) = (second.invite("van-1", Role::Van).unwrap(), serve(&second, &[]));
+    fleet.van("van-1");
+    fleet.sync(&second);
+    let dir = fleet.dir.path().join("stranger");
+    let cloned = Replica::clone_from(&at_second.address, dir, &spare, CloneOptions::default());
+    assert_eq!(refusal(cloned), Refusal::InvitationLapsed);
+}
+
+#[test]
+fn a_fleet_of_format_1_gets_a_recovery_key() {
+    let frozen::Thawed { depot, van, dir } = frozen::thaw();
+    let key = depot.create_recovery_key(dir.path().join("key"), false).unwrap();
+    assert_eq!(van.membership().unwrap().recovery_key, None);
+    van.sync(&serve(&depot, &[]).address).unwrap();
+    assert_eq!(van.membership().unwrap().recovery_key, Some(key));
+}
+
+#[test]
 fn an_invitation_lapses_after_a_month() {
     let fleet = Fleet::with_keys(1);
     let long_ago = larchdb::Environment { clock: std::sync::Arc::new(|| 1 << 30), ..Default::default() };

@@ -87,6 +87,12 @@ impl Replica {
         Ok([id(self.dir())?, id(&self.dir().join("segments"))?])
     }
 
+    /// Whether this is a copy that nothing has written to yet.
+    pub(super) fn is_fresh_copy(&self, session: &Session) -> Result<bool> {
+        let place = Some(self.place()?);
+        Ok(LIFE.get(session, &())?.is_some_and(|life| life.place != place))
+    }
+
     /// [`notice_copy`](Replica::notice_copy), once for each opening, if a quick look gives cause. Only writers call
     /// it, so reading a copy changes nothing in it.
     pub(crate) fn notice_copy_once(&self) -> Result<()> {

@@ -189,7 +189,7 @@ impl Replica {
     /// Commits every branch's saves, and copies this replica into `dir`, which must be new or empty, while work
     /// goes on. The copy is verified. It has this replica's key: it is for taking this one's place, not for
     /// running beside it.
-    pub fn back_up(&self, dir: impl AsRef<Path>) -> Result<Replica> {
+    pub fn back_up_anywhere(&self, dir: impl AsRef<Path>) -> Result<Replica> {
         let sealed = self.seal_for_backup()?;
         let store = self.0.store.back_up(dir.as_ref())?;
         let verified = store.verify();

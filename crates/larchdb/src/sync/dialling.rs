@@ -35,10 +35,10 @@ impl Node {
     {
         let mut pause = FIRST_REDIAL;
         loop {
-            let (mut next, mut were_all_refused) = (0, true);
+            let (mut next, mut refusals) = (0, 0);
             let mut note_end = |ended: Error| {
                 tracing::debug!(%ended, "link ended");
-                were_all_refused &= matches!(ended, Error::Refused(_) | Error::Invalid(_));
+                refusals += usize::from(matches!(ended, Error::Refused(_) | Error::Invalid(_)));
             };
             let mut last_dialled = Instant::now();
             while let Some(opened) = self.open_any(next..count, &dial, &mut note_end).await {
@@ -50,7 +50,8 @@ impl Node {
             }
             // Jitter keeps a fleet that lost its depot at one instant from redialling in step.
             let jitter = 0.5 + f64::from((self.replica.environment().random)()[0]) / 256.0;
-            let wait = if were_all_refused { REDIAL_AFTER_REFUSAL } else { pause };
+            // A revoked depot may have won the race to answer, while the others were never heard out.
+            let wait = if refusals >= count { REDIAL_AFTER_REFUSAL } else { pause };
             sleep_until(last_dialled + wait.mul_f64(jitter)).await;
             pause = LAST_REDIAL.min(pause * 2);
         }

@@ -1,5 +1,6 @@
 //! How a replica stands in its fleet, and what its operator should do about it.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use larch_store::{Batch, Session};
@@ -59,15 +60,24 @@ impl Replica {
                     .into(),
             );
         }
-        if RESTORED
-            .get(&session, &())?
-            .is_some_and(|at| self.now().abs_diff(at) < days(DOUBT_ROSTER_FOR_DAYS))
+        let is_recent = |at: u64| self.now().abs_diff(at) < days(DOUBT_ROSTER_FOR_DAYS);
+        if RESTORED.get(&session, &())?.is_some_and(is_recent)
+            || self.is_depot() && self.is_fresh_copy(&session)?
         {
             warnings.push(
                 "This depot was restored from a copy. Its unused invitations are void, and it may have missed \
                  revocations and new members. Sync it with another depot, or check `larch members` and revoke again"
                     .into(),
             );
+        }
+        if super::private_files::is_readable_by_others(&self.dir().join("head"))
+            && self.dir().metadata().is_ok_and(|about| about.permissions().mode() & 0o011 != 0)
+        {
+            warnings.push(format!(
+                "Other users can read this replica's secret key. Run `chmod -R go= {}`, or move it to a file system \
+                 that has modes",
+                self.dir().display()
+            ));
         }
         warnings.extend(barred.iter().map(|Barred { id, author }| {
             format!(

@@ -4,6 +4,7 @@ mod authors;
 mod expiry;
 mod invitations;
 mod membership;
+mod private_files;
 mod recovery;
 mod rekey;
 

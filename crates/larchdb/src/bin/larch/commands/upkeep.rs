@@ -79,11 +79,16 @@ pub fn gc(context: &mut Context) -> Result<()> {
 pub struct Backup {
     /// A new or empty directory. The copy holds this replica's secret key
     dir: PathBuf,
+    /// Copy even onto a file system, such as exFAT, that lets other users read that key
+    #[arg(long)]
+    expose_key: bool,
 }
 
-pub fn backup(context: &mut Context, Backup { dir }: Backup) -> Result<()> {
+pub fn backup(context: &mut Context, Backup { dir, expose_key }: Backup) -> Result<()> {
     let replica = context.replica()?;
-    let copy = progress::busy("Copying", || replica.back_up(&dir))?;
+    let copy = progress::busy("Copying", || {
+        if expose_key { replica.back_up_anywhere(&dir) } else { replica.back_up(&dir) }
+    })?;
     let (branch, done) = (copy.default_branch(), format!("Backed up to {}", dir.display()));
     print_save(context, &done, show::replica_row(&copy), branch, &copy.snapshot(branch)?)
 }

@@ -1,0 +1,37 @@
+//! Keeping a replica's secret key from other users of the machine.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use larch_store::Access;
+
+use crate::{Error, Replica, Result};
+
+impl Replica {
+    /// [`back_up_anywhere`](Replica::back_up_anywhere), but it refuses a file system such as exFAT or NTFS that would
+    /// let other users read the copy's secret key.
+    pub fn back_up(&self, dir: impl AsRef<Path>) -> Result<Replica> {
+        let (disk, dir) = (&self.environment().disk, dir.as_ref());
+        disk.create_dir_all(dir)?;
+        if disk.list(dir)?.is_empty() {
+            // Only a real file tells: such file systems take any mode, and report the one that they were mounted with.
+            let probe = dir.join("mode-probe");
+            drop(disk.open(&probe, Access::CreateNew)?);
+            let is_exposed = is_readable_by_others(&probe);
+            disk.remove(&probe)?;
+            if is_exposed {
+                return Err(Error::Invalid(format!(
+                    "the file system of {} would let other users read this replica's secret key; mount it with \
+                     `-o umask=077`, use another, or give --expose-key if nobody else can reach it",
+                    dir.display()
+                )));
+            }
+        }
+        self.back_up_anywhere(dir)
+    }
+}
+
+/// False for a file on a simulated disk, which nobody else can see.
+pub fn is_readable_by_others(file: &Path) -> bool {
+    file.metadata().is_ok_and(|about| about.permissions().mode() & 0o044 != 0)
+}
