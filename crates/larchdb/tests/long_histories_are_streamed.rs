@@ -50,7 +50,7 @@ fn writes_that_lie_far_apart_are_found_in_order_and_a_reader_can_stop_or_go_on()
     assert_eq!(hashes(main.writes("rare", Some(newest.entry.id)).unwrap()), rare[1..]);
     let busy = hashes(van.writes_from(address, "busy").unwrap());
     assert_eq!((busy.len(), &busy), (420, &hashes(main.writes("busy", None).unwrap())));
-    assert_eq!(main_of(&van).history("busy").unwrap().commits_not_here, 424);
+    assert_eq!(main_of(&fleet.van("van-2")).history("busy").unwrap().commits_not_here, 424);
 }
 
 #[test]
