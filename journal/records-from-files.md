@@ -10,7 +10,7 @@ every value would differ, and a re-import would cost the whole data set on every
 
 | Question | Options | Choice, and why |
 |---|---|---|
-| Order of members | the file's; by name | By name. Otherwise moving a column rewrites every value. The price is that an export does not give back the file's column order. |
+| Order of members | the file's; by name | By name. Otherwise moving a column rewrites every value. The file's order is kept beside the data, so only the replica that imported it gives it back. |
 | Numbers | through `f64`; as written | As written. A 19-digit id does not survive `f64`, and the stored bytes would depend on a library's float printer. The price is that `1.50` and `1.5` differ. |
 | CSV cells | guess types; all strings | Strings. A guess makes `007` a string and `7` a number in one column, and `1.234` means two things in two countries. |
 | Delimiter | count candidates; ask; use the key | The user has already named the key field, so the delimiter is the one under which a row shows that name. The same search finds the header below a title, and nothing is guessed from statistics. |

@@ -1,5 +1,8 @@
 # Tables and types
 
+This was the first rule, for CSV alone. [Telling edits from respellings](telling-edits-from-respellings.md) widens it to every
+format, to files of new rows, and to `007` turned into `7`.
+
 ## The problem
 
 A crew exports parcels as CSV, corrects three cells in a spreadsheet and imports the file. A table has only text, so all
