@@ -10,7 +10,6 @@ use anyhow::{Context as _, Result};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::ProgressBar;
-use larchdb::KeyRange;
 use larchdb::files::{ExportOptions, Exported, Format, IfStale, ImportOptions, Keep, ReadOptions, Totals};
 
 use super::write::print_save;
@@ -82,16 +81,8 @@ fn file_name(path: &Path) -> Option<String> {
 
 impl Import {
     fn how_to_save(&self) -> Result<ImportOptions> {
-        let range = self.range.keys()?;
-        if !self.replace && range != KeyRange::ALL {
-            return Err(invalid("--prefix, --from and --to say where --replace may delete, so they need it"));
-        }
-        let if_stale = match (self.overwrite, self.keep_newer) {
-            (true, _) => IfStale::Overwrite,
-            (_, true) => IfStale::Merge,
-            _ => IfStale::MergeIfSure,
-        };
-        let (replace, name) = (self.replace.then_some(range), file_name(&self.file));
+        let replace = ImportOptions::range_to_replace(self.replace, self.range.keys()?)?;
+        let (if_stale, name) = (IfStale::from_flags(self.overwrite, self.keep_newer)?, file_name(&self.file));
         Ok(ImportOptions { replace, force: self.force, if_stale, dry_run: self.dry_run, name })
     }
 }
