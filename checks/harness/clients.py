@@ -129,7 +129,9 @@ class CommandLine(Client):
             words = ["delete", row["key"]] if row.get("delete") else ["put", row["key"], row["value"]]
             outcome, answer = self._run(branch, *words, "--resolve", *condition)
         else:
-            outcome, answer = self._run(branch, "import", "-", "--resolve", "--overwrite", *condition, data=lines)
+            outcome, answer = self._run(
+                branch, "import", "-", "--resolve", "--overwrite", *condition, data=lines
+            )
         return outcome, _last(answer)
 
 

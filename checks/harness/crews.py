@@ -51,13 +51,15 @@ class Crews:
             case ["restore"]:
                 replica.restore(self._spares.pop(replica))
             case ["row", key, value]:
-                replica.must(*on_branch, "import", "-", data=json.dumps({"key": key, "value": value}).encode())
+                replica.must(
+                    *on_branch, "import", "-", data=json.dumps({"key": key, "value": value}).encode()
+                )
             case ["refuses", *command]:
                 outcome, _ = replica.execute([*on_branch, *command])
                 self.stage.record.claim(f"{place} refuses {command}", outcome, among=["conflict", "invalid"])
             case ["commit"]:
                 made = replica.must(*on_branch, "commit")
-                self.commit = made[0].get("commit") if made else None
+                self.commit = next((row["commit"] for row in made if row.get("commit")), "")
             case _:
                 replica.must(*on_branch, verb, *arguments)
 

@@ -16,7 +16,10 @@ HISTORIES = [
     ("B|C", f"{CONFLICT}; v3 refuses put K D; v3 refuses delete K"),
     ("B|C|D", f"{CONFLICT}; v3 row K D"),
     ("D", f"{CONFLICT}; v3 put K D --resolve"),
-    ("C|D", f"{CONFLICT}; v1 put K B --resolve; v2 put K C --resolve; v2 sync; v1 load; v1 put K D --resolve"),
+    (
+        "C|D",
+        f"{CONFLICT}; v1 put K B --resolve; v2 put K C --resolve; v2 sync; v1 load; v1 put K D --resolve",
+    ),
     ("B", "v2 put K B; v2 send v1; v1 merge crew/van-2; v1 undo"),
     ("B", "v1 branch t; v1/t put K B; v1 merge t; v1 undo; v1 merge t; v1 branch -d t"),
     ("A", "v1 branch t; v1/t put K B; v1 merge t; v1 undo; v1 branch -d t"),
@@ -106,7 +109,9 @@ class Mix:
             case 6:
                 self.write(van, f"{van} backup; {put}; {van} sync; {van} restore")
             case 7:
-                self.copied.add(self.write(van, f"{van} commit; {put}; {van} image; {van} sync; {van} restore"))
+                self.copied.add(
+                    self.write(van, f"{van} commit; {put}; {van} image; {van} sync; {van} restore")
+                )
                 self.play(f"{van} commit")
             case 8:
                 self.play(f"{van} sync; {other} load; {van} send {other}; {other} merge crew/van-{van[1]}")

@@ -203,7 +203,7 @@ class Collected(NamedTuple):
 
 
 class Verified(NamedTuple):
-    """How many sound nodes were read, their size uncompressed, and how many nodes are damaged."""
+    """How many sound nodes were read, their size uncompressed, and how many nodes or deltas are damaged."""
 
     nodes: int
     bytes: int
