@@ -80,6 +80,7 @@ impl Replica {
     }
 
     fn place(&self) -> Result<Place> {
+        self.store().check_in_place()?;
         let id = |path: &Path| {
             let found = self.environment().disk.identity(path).map_err(larch_store::Error::from)?;
             Ok::<_, Error>((found.inode, found.born))

@@ -99,8 +99,8 @@ impl Node {
 
     /// How this node is faring. It is cheap enough to ask often.
     pub fn health(&self) -> Result<Health> {
-        let is_disk_full = self.lacks_room_for(0)?;
         self.replica.store().check_in_place()?;
+        let is_disk_full = self.lacks_room_for(0)?;
         let has_stuck_work = self.has_stuck_work()?;
         let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
         let troubles = self.troubles.lock();
