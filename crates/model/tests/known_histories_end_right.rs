@@ -23,3 +23,52 @@ fn only_a_write_that_says_so_settles_a_conflict() {
     ends("k=B|C", "v1 put k B; d1 put k C; v1 sync d1; v1 put k D");
     ends("k=D", "v1 put k B; d1 put k C; v1 sync d1; v1 set k D");
 }
+
+#[test]
+fn a_side_that_the_branch_never_showed_survives() {
+    let opposite = "v1 put k B; v2 put k C; v1 sync d1; v2 sync d1; v1 sync d1; v1 keep k 0; v2 keep k 1";
+    ends("k=C|D", &format!("{opposite}; v2 sync d1; v1 load d1; v1 set k D"));
+    ends("k=A|C", "v1 put k B; v1 commit; d1 put k -; d1 commit; d1 put k A; v1 get d1; v1 put k C");
+}
+
+#[test]
+fn rows_and_picks_join_a_conflict() {
+    ends("k=B|C|D", "v1 put k B; d1 put k C; v1 sync d1; v1 import k D");
+    ends("k=-|A|B", "v1 put k -; d1 put k B; d1 pick 0");
+}
+
+#[test]
+fn fields_merge_through_relays_and_disputes() {
+    ends("k=Byq", "fields; v2 put k .y.; v2 sync d1; v1 put k B..; v1 meet v2; v1 put k ..q");
+    ends("k=Byp|Cyp", "fields; v1 put k B..; v2 put k C..; v3 put k .y.");
+    ends("k=Cxq", "fields; v1 put k B..; v1 sync d1; v2 put k .y.; v2 sync d1; d1 fields off; d1 put k Cxq");
+}
+
+#[test]
+fn work_that_is_taken_back_leaves_no_side() {
+    ends("k=B", "v1 put k B; v2 put k C; v2 sync d1; d1 revert 0");
+    ends("k=Ayp", "fields; d1 put k B..; d1 commit; d1 put k .y.; d1 commit; d1 revert 1");
+    ends("k=B", "v1 put k C; v1 commit; v1 put k A; v2 put k B");
+    ends("k=B", "v1 put k B; d1 put k B; v1 load d1; v1 undo");
+}
+
+#[test]
+fn undoing_a_merge_erases_nothing() {
+    ends("k=B", "v2 put k B; v1 meet v2; v1 adopt v2; v1 undo");
+    ends("k=B", "v1 fork; d1 put k B; v1 sync d1; v1/t merge main; v1/t undo; v1 merge t");
+    ends("k=B", "v1/t put k B; v1 merge t; v1 undo; v1 merge t");
+}
+
+#[test]
+fn old_disks_drop_nothing_and_bring_nothing_back_unreported() {
+    ends("k=B|C", "v1 backup; v1 put k B; v1 sync d1; v1 put k C; v1 sync d1; v1 restore; v1 put k B");
+    ends("j=-", "v1 put j A; v1 backup; v1 put j -; v1 put k B; v1 sync d1; v1 restore");
+    ends("j=-|A", "v1 put j A; v1 image; v1 put j -; v1 put k B; v1 sync d1; v1 restore");
+    ends("k=-", "v1 put k B; v1 backup; v1 sync d1; v1 put k -; v1 sync d1; v1 restore; v1 commit");
+    ends("k=B", "d1 backup; d1 put k B; v1 sync d1; d1 restore");
+}
+
+#[test]
+fn a_commit_that_turns_up_after_its_write_off_stays_replaced() {
+    ends("k=D", "d2 put k B; v1 load d2; v1 put k C; v1 send d1; d1 write-off; d1 set k D");
+}

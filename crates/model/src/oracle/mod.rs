@@ -173,7 +173,9 @@ impl Oracle {
         on_mainline: Option<&Sides>,
     ) -> Result<(), Violation> {
         let verdict = self.with_entries(key, |entries| match on_mainline {
-            _ if self.is_touched(key, &sight.pending) => verdict::of_branch(entries, sight, found),
+            _ if self.is_touched(key, &sight.pending) => {
+                verdict::of_branch(entries, sight, found, on_mainline)
+            }
             Some(held) => {
                 Fault::WrongView.unless(found == held, || format!("{found}, and mainline has {held}"))
             }

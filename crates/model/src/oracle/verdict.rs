@@ -26,7 +26,7 @@ pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Check
     if found.is_conflict() && case.has_holes() { Ok(()) } else { allow_only(found, &claims) }
 }
 
-pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides) -> Checked {
+pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: Option<&Sides>) -> Checked {
     let case = Case::new(entries, among(entries, |id| sight.holds(id)));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
     let is_own = |(at, _): &&Claim| {
@@ -37,9 +37,10 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides) -> Checked {
         .iter()
         .try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter().filter(is_own)))?;
     // Only a depot can work out a withdrawal, or tell which fields of mainline's value anybody changed.
+    let is_settled = on_mainline.is_some_and(|held| !held.is_conflict());
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
-    let is_plain =
-        case.gone.may.is_empty() && (case.fields().start == WHOLE || pending.all(Entry::edits_fields));
+    let is_plain = case.gone.may.is_empty()
+        && (case.fields().start == WHOLE || (is_settled && pending.all(Entry::edits_fields)));
     if is_plain && !case.has_holes() { allow_only(found, &claims) } else { Ok(()) }
 }
 

@@ -1,0 +1,63 @@
+//! The oracle alone, given deeds and then right and wrong results. One that passed everything would prove nothing.
+
+use larch_model::oracle::{Commits, Deed, Grain, Intent, Occasion, Oracle, Sight};
+use larch_model::{Fault, Sides, Value};
+use larchdb::{CommitId, Hash};
+
+fn commit(number: u8) -> CommitId {
+    CommitId { height: number.into(), hash: Hash([number; 32]) }
+}
+
+fn sides(text: &str) -> Sides {
+    Sides(text.split_terminator('|').map(|word| Value::spelled(word, &Value::Absent)).collect())
+}
+
+/// Commits 1, 2 and so on. Each has the commits that it had seen, its intent, what was shown and what was written.
+#[track_caller]
+fn judge(grain: Grain, deeds: &[(&[u8], Intent, &str, &str)], right: &str, wrong: &[(&str, Fault)]) {
+    let (mut oracle, mut all) = (Oracle::default(), Commits::new());
+    for (number, (saw, intent, shown, written)) in (1..).zip(deeds) {
+        let sight = Sight { merged: saw.iter().copied().map(commit).collect(), ..Sight::default() };
+        let deed =
+            Deed { key: "k".into(), intent: intent.clone(), shown: sides(shown), written: sides(written) };
+        oracle.record(Occasion { commit: commit(number), author: "v1", sight: &sight, grain }, deed, None);
+        all.insert(commit(number));
+    }
+    assert_eq!(oracle.judge_mainline(&all, b"k", &sides(right)), Ok(()));
+    for (found, fault) in wrong {
+        let verdict = oracle.judge_mainline(&all, b"k", &sides(found));
+        assert_eq!(verdict.map_err(|it| it.fault), Err(*fault), "{found}");
+    }
+}
+
+#[test]
+fn a_write_replaces_only_what_was_shown() {
+    let deeds =
+        [(&[][..], Intent::Put, "-", "A"), (&[1], Intent::Put, "A", "B"), (&[1], Intent::Put, "A", "C")];
+    judge(Grain::Whole, &deeds, "B|C", &[("C", Fault::Lost), ("A|B|C", Fault::FalseConflict)]);
+}
+
+#[test]
+fn a_join_replaces_nothing() {
+    let deeds = [(&[][..], Intent::Put, "-", "A"), (&[1], Intent::Join, "A", "B")];
+    judge(Grain::Whole, &deeds, "A|B", &[("B", Fault::Lost), ("A", Fault::Lost)]);
+}
+
+#[test]
+fn a_reverted_write_holds_nothing_and_replaces_nothing() {
+    let revert = Intent::Revert(commit(2));
+    let deeds = [(&[][..], Intent::Put, "-", "A"), (&[1], Intent::Put, "A", "B"), (&[1, 2], revert, "B", "")];
+    judge(Grain::Whole, &deeds, "A", &[("B", Fault::Lost), ("A|B", Fault::FalseConflict)]);
+}
+
+#[test]
+fn fields_are_judged_apart() {
+    let deeds = [
+        (&[][..], Intent::Put, "-", "Axp"),
+        (&[1], Intent::Put, "Axp", "Bxp"),
+        (&[1], Intent::Put, "Axp", "Ayp"),
+    ];
+    let wrong = [("Bxp", Fault::Lost), ("Byq", Fault::Lost), ("Ayp|Bxp", Fault::FalseConflict)];
+    judge(Grain::Fields, &deeds, "Byp", &wrong);
+    judge(Grain::Whole, &deeds, "Ayp|Bxp", &[("Byp", Fault::Lost)]);
+}
