@@ -28,6 +28,7 @@ ERRORS = {
     8: "damaged",
     9: "disk",
     10: "conflict",
+    11: "waiting",
 }
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("LARCH_")}
 # Unbuffered, Python drops the rest of a long line when a pause interrupts the write.

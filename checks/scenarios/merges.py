@@ -1,6 +1,7 @@
 """Depots that are cut off take the same crews' work in different orders, against a model of latest writes.
 
-Values recur and keys are deleted, so keys change and change back.
+Values recur and keys are deleted, so keys change and change back. A van takes a new mainline only when that
+has all its work, so its branch shows every latest write that it has seen.
 """
 
 from dataclasses import dataclass, field
@@ -19,12 +20,21 @@ DAYS = 4
 class Commit:
     author: str
     rows: dict[str, str | None]
+    shown: dict[str, set[str | None]] = field(repr=False)
     seen: frozenset["Commit"] = field(repr=False)
 
 
 def latest_writes(commits: set[Commit], key: str) -> set[str | None]:
     writes = [commit for commit in commits if key in commit.rows]
     return {write.rows[key] for write in writes if not any(write in other.seen for other in writes)} or {None}
+
+
+def _put_back(unsent: list[Commit], key: str, value: str | None) -> bool:
+    """Withdraws the crew's last writes to the key, if this value is what stood before them."""
+    starts = [at for at, commit in enumerate(unsent) if key in commit.rows and commit.shown[key] == {value}]
+    for commit in unsent[starts[-1] :] if starts else []:
+        commit.rows.pop(key, None)
+    return bool(starts)
 
 
 def _sides(replica: Replica) -> dict[str, set[str | None]]:
@@ -49,18 +59,21 @@ def run(stage: Stage) -> None:
     vans = [stage.join(founder, f"van-{number}") for number in range(1, 6)]
     for_each(Replica.serve, depots)
     held: dict[Replica, set[Commit]] = {replica: set() for replica in depots + vans}
+    unsent: dict[Replica, list[Commit]] = {replica: [] for replica in held}
 
     def work(van: Replica) -> None:
-        before = {row["key"]: stamp_of(row) for row in van.must("scan")}
         rows = {key: chance.choice(VALUES) for key in chance.sample(KEYS, 8)}
         CommandLine(van).save(rows)
         van.must("commit")
-        # An imported row that repeats what a read gives is no edit, even if that value is provisional.
-        changed = {key: value for key, value in rows.items() if before.get(key) != value}
-        held[van].add(Commit(van.name, changed, frozenset(held[van])))
+        shown = {key: latest_writes(held[van], key) for key in rows}
+        changed = {key: value for key, value in rows.items() if shown[key] != {value}}
+        writes = {key: value for key, value in changed.items() if not _put_back(unsent[van], key, value)}
+        unsent[van].append(Commit(van.name, writes, shown, frozenset(held[van])))
+        held[van].add(unsent[van][-1])
 
     def exchange(replica: Replica, depot: Replica) -> None:
         stage.record.claim("a sync succeeds", stage.sync(replica, depot).outcome, equals="ok")
+        unsent[replica].clear()
         held[depot] |= held[replica]
         held[replica] |= held[depot]
         for each in (replica, depot):

@@ -47,22 +47,38 @@ def _the_only_depot_takes_its_vans_work_back(stage: Stage, depot: Replica, vans:
     depot.restore(copy)
     depot.serve()
     for van in vans * 2:
+        # The first van's work may wait for the second's.
+        stage.record.note("excuse", van.name, errors=["waiting"])
         stage.sync(van, depot)
     stage.record.claim(
         "the depot has the vans' work again", depot.must("root"), equals=vans[-1].must("root", "main")
     )
 
 
-def _a_lost_commit_is_written_off(stage: Stage, depot: Replica, van: Replica) -> None:
+def _a_van_returns_the_depots_own_write(stage: Stage, depot: Replica, van: Replica) -> None:
     copy = depot.copy()
     depot.serve()
     CommandLine(depot).save({"only-the-depot-wrote-this": "newer work"})
     _sync(stage, van, depot)
     depot.restore(copy)
     depot.serve()
+    _sync(stage, van, depot)
+    returned = CommandLine(depot).get("only-the-depot-wrote-this")
+    stage.record.claim("a van keeps what only one depot has", returned.got["value"], equals="newer work")
+
+
+def _a_lost_commit_is_written_off(stage: Stage, depot: Replica, van: Replica, author: Replica) -> None:
+    copies = {replica: replica.copy() for replica in (depot, author)}
+    depot.serve()
+    CommandLine(author).save({"two-lost-disks-had-this": "newer work"})
+    _sync(stage, author, depot)
+    _sync(stage, van, depot)
+    for replica, copy in copies.items():
+        replica.restore(copy)
+    depot.serve()
     _save(van, "on-a-lost-commit")
-    stage.sync(van, depot)
-    kept = CommandLine(van).get("only-the-depot-wrote-this")
+    stage.record.claim("work that waits is not called done", stage.sync(van, depot).outcome, equals="waiting")
+    kept = CommandLine(van).get("two-lost-disks-had-this")
     stage.record.claim("an old depot takes nothing from a van", kept.got["value"], equals="newer work")
     lost = [commit for waiting in depot.must("status")[0]["waiting"] for commit in waiting["needs"]]
     stage.record.claim("`status` shows the lost commit", len(lost), equals=1)
@@ -100,7 +116,8 @@ def run(stage: Stage) -> None:
     vans = [stage.join(depot, f"van-{number}") for number in (1, 2)]
     _a_van_keeps_both_timelines(stage, depot, vans[0])
     _the_only_depot_takes_its_vans_work_back(stage, depot, vans)
-    _a_lost_commit_is_written_off(stage, depot, vans[0])
+    _a_van_returns_the_depots_own_write(stage, depot, vans[0])
+    _a_lost_commit_is_written_off(stage, depot, *vans)
     other = stage.join(depot, "depot-2")
     _an_old_depot_admits_no_stranger(stage, depot, other)
     for replica in [*vans, other] * 2:

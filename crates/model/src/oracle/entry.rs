@@ -180,7 +180,7 @@ impl Entry {
             Intent::Put => (is_taken_back || self.grain == Grain::Either, is_taken_back),
             Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, true),
             Intent::Join | Intent::Copied(_) => (true, true),
-            Intent::JoinAgain | Intent::Unknown(_) => (true, false),
+            Intent::Unknown(_) => (true, false),
         };
         if !is_written {
             return FieldWrite::default();

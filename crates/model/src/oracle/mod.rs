@@ -49,8 +49,6 @@ pub enum Intent {
     Put,
     /// The value is to be one more side.
     Join,
-    /// It was a side already, so the command may have done nothing.
-    JoinAgain,
     /// A put that was not yet sealed when the disk was copied, as the copy has it. The flag is raised
     /// if the crew at the original changes its mind before sealing.
     Copied(Rc<Cell<bool>>),
@@ -147,9 +145,7 @@ impl Oracle {
             let known = entry::among(entries, |id| sight.holds(id));
             let gone = entry::taken_back(entries, &known).may;
             for (at, entry) in entries.iter().enumerate().filter(|(_, it)| it.commit == Some(commit)) {
-                if !entry.takes_back.may.is_empty()
-                    || matches!(entry.deed.intent, Intent::JoinAgain | Intent::Unknown(_))
-                {
+                if !entry.takes_back.may.is_empty() || matches!(entry.deed.intent, Intent::Unknown(_)) {
                     return false;
                 }
                 stands |= !gone.contains(&at);
@@ -188,7 +184,6 @@ impl Oracle {
     pub fn judge_unsealed(&self, deeds: &[Deed], sight: &Sight) -> Result<(), Violation> {
         deeds.iter().try_for_each(|deed| {
             let is_idle = match deed.intent {
-                Intent::JoinAgain => true,
                 Intent::Revert(commit) | Intent::Undo(commit) => !self.can_be_reverted(commit, sight),
                 _ => false,
             };

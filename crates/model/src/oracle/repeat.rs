@@ -21,12 +21,10 @@ pub fn repeat(
     let has_arrived = |field| change.written.field(field).0.is_subset(&found.field(field).0);
     Fault::Lost.unless(fields.clone().filter(is_changed).all(has_arrived), detail)?;
 
-    let (intent, written) = if found == shown {
-        if !shown.is_conflict() {
-            return Ok(None);
-        }
-        (Intent::JoinAgain, change.written.clone())
-    } else if found.0.is_superset(&shown.0) {
+    if found == shown {
+        return Ok(None);
+    }
+    let (intent, written) = if found.0.is_superset(&shown.0) {
         (Intent::Join, Sides(&found.0 - &shown.0))
     } else {
         Fault::SettledUnasked.unless(!shown.is_conflict(), detail)?;
