@@ -124,7 +124,8 @@ impl Fleet {
         let names = self.machines.keys().cloned().collect_vec();
         let (depots, vans): (Vec<_>, Vec<_>) = names.iter().partition(|name| self.machines[*name].is_depot());
         self.wake(LATE_DEPOT)?;
-        let mut owed = Commits::new();
+        let entrusted = self.machines.values().flat_map(|machine| &machine.entrusted);
+        let mut owed: Commits = entrusted.filter(|id| !self.witness.has_spread(id)).copied().collect();
         let mut behind = names.clone();
         for round in 0..MOST_ROUNDS {
             for van in vans.iter().filter(|van| behind.contains(van)) {

@@ -13,6 +13,7 @@ use larchdb::{CommitId, Environment, Error, Hash, Replica, Result, Role};
 use tokio::io::duplex;
 
 use crate::notebook::Notebooks;
+use crate::oracle::Commits;
 
 const DIR: &str = "/replica";
 const EPOCH: u64 = 1_800_000_000;
@@ -56,11 +57,14 @@ pub struct Machine {
     pub notebooks: Notebooks,
     pub spare: Option<(Image, Notebooks)>,
     pub has_collected: bool,
+    /// On a van: depots' own commits, which it learned from their authors.
+    pub entrusted: Commits,
 }
 
 impl Machine {
     fn new(replica: Replica, disk: MemoryDisk, key: PublicKey) -> Machine {
-        Machine { replica, disk, key, notebooks: Notebooks::new(), spare: None, has_collected: false }
+        let (notebooks, entrusted) = Default::default();
+        Machine { replica, disk, key, notebooks, spare: None, has_collected: false, entrusted }
     }
 
     pub fn found(name: &str, clock: &Clock) -> Result<Machine> {

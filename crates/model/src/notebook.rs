@@ -82,6 +82,10 @@ impl Notebook {
         KEYS.map(|key| (key, self.shows(key).clone())).into()
     }
 
+    pub fn has_copied_saves(&self) -> bool {
+        self.saves.values().any(|save| save.is_copied)
+    }
+
     pub fn save(&mut self, key: &'static str, written: Sides) {
         let save = Save { written, is_copied: false, is_disowned: Rc::default() };
         if let Some(earlier) = self.saves.insert(key, save) {

@@ -20,6 +20,8 @@ pub struct Witness {
     /// Those that a default branch has held, and that no undo has taken off it again.
     pub offered: Commits,
     pub written_off: Commits,
+    /// The commits that each depot has ever merged, on any of its disks.
+    merged_at: BTreeMap<String, Commits>,
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
 }
 
@@ -90,7 +92,12 @@ impl Witness {
 
     /// Judges the machine's mainline and branches. Every commit that they hold must have been noted.
     pub fn judge(&mut self, machine: &Machine) -> Checked {
-        self.judge_mainline(&mainline_of(machine)?)?;
+        let mainline = mainline_of(machine)?;
+        self.judge_mainline(&mainline)?;
+        if machine.is_depot() {
+            let (merged, _) = &self.mainlines[&mainline.origin().mainline];
+            self.merged_at.entry(machine.replica.name().into()).or_default().extend(merged);
+        }
         for (name, notebook) in &machine.notebooks {
             let mainline = self.mainlines.get(&notebook.origin.mainline);
             for (key, found) in &notebook.sealed {
@@ -120,6 +127,11 @@ impl Witness {
         }
         self.mainlines.insert(id, (commits, contents));
         Ok(())
+    }
+
+    /// Whether a second depot has ever had the commit.
+    pub fn has_spread(&self, commit: &CommitId) -> bool {
+        self.merged_at.values().filter(|merged| merged.contains(commit)).count() > 1
     }
 
     pub fn judge_contents(&self, commits: &Commits, contents: &Contents) -> Checked {

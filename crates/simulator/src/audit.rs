@@ -21,6 +21,8 @@ pub struct Known {
     pub branches: BTreeMap<String, BranchModel>,
     /// Whether the disk was restored, and so may seal saves as joins.
     pub is_copy: bool,
+    /// Whether it was restored from copied files, and no crew has written to it since.
+    pub is_unused_copy: bool,
     /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
     pub last_read: BTreeMap<String, (Origin, Hash)>,
 }

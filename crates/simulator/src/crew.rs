@@ -78,6 +78,7 @@ impl World {
         name: &str,
         task: Task,
     ) -> larchdb::Result<Option<String>> {
+        self.seal_if_copy(index)?;
         let branch = replica.branch(name)?;
         let known = &self.machines[index].known.branches;
         let is_suitable =
@@ -164,7 +165,19 @@ impl World {
         Edit { key: key.into(), value }
     }
 
+    /// A copy seals the saves that it came with at its first write. Doing that apart keeps the next write plain.
+    fn seal_if_copy(&mut self, index: usize) -> larchdb::Result<()> {
+        let machine = &mut self.machines[index];
+        if let Some(replica) = machine.replica.as_ref().filter(|_| machine.known.is_unused_copy) {
+            replica.branch(replica.default_branch())?.commit("")?;
+            machine.known.is_unused_copy = false;
+            self.audit(index);
+        }
+        Ok(())
+    }
+
     pub fn save(&mut self, index: usize, name: &str, edits: Vec<Edit>) -> larchdb::Result<String> {
+        self.seal_if_copy(index)?;
         if !self.audit(index) {
             return Ok(String::new());
         }

@@ -222,8 +222,10 @@ impl World {
         self.has_lost_a_depot |= role == Role::Depot;
         self.kill(index);
         // An image of the whole disk looks like the original to the replica, and copied files do not.
-        let disk = if self.one_in(2) { copy.copy() } else { copy.raw_copy() };
-        (self.machines[index].disk, self.machines[index].known) = (disk, Known { is_copy: true, ..known });
+        let is_unused_copy = self.one_in(2) || known.is_unused_copy;
+        let disk = if is_unused_copy { copy.raw_copy() } else { copy.copy() };
+        (self.machines[index].disk, self.machines[index].known) =
+            (disk, Known { is_copy: true, is_unused_copy, ..known });
     }
 
     /// Ends every fault but wrong clocks. Links that are up stay up, with whatever state they are in.

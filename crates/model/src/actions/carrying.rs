@@ -1,7 +1,8 @@
 //! Steps that carry work between machines, by link or by bundle.
 
-use larchdb::Replica;
+use crate::witness::sight_of;
 use larchdb::bundle::Scope;
+use larchdb::{Replica, Role};
 
 use super::Scene;
 use super::scene::unless_refused;
@@ -15,9 +16,15 @@ fn ends(scene: &Scene) -> Option<[Replica; 2]> {
 
 /// Both ways, over a link.
 pub fn sync(scene: &mut Scene) -> Checked<bool> {
+    let Some([near, far]) = ends(scene) else { return Ok(false) };
     let machines = &scene.fleet.machines;
-    let synced = ends(scene).map(|_| machines[scene.name].sync(&machines[scene.peer]));
-    Ok(synced.transpose()?.is_some())
+    let known = scene.fleet.witness.mainline(&machines[scene.name])?.0.clone();
+    machines[scene.name].sync(&machines[scene.peer])?;
+    if (near.role(), far.role()) == (Role::Van, Role::Depot) {
+        let written = sight_of(&near.snapshot("main")?, far.name(), far.default_branch())?.1;
+        scene.machine().entrusted.extend(&written - &known);
+    }
+    Ok(true)
 }
 
 /// The peer is given a bundle of the commits that mainline lacks. Nothing comes back.

@@ -36,6 +36,12 @@ impl<'f, 's> Scene<'f, 's> {
         if !scene.fleet.machines[name].notebooks.contains_key(&scene.branch) {
             super::branches::fork(&mut scene)?;
         }
+        // A raw copy seals the saves that it came with at its first write, which may then meet a conflict.
+        if step.action.place == Slot::Branch
+            && scene.machine().notebooks.values().any(Notebook::has_copied_saves)
+        {
+            scene.seal_errand(Vec::new())?;
+        }
         Ok(Some(scene))
     }
 

@@ -1,0 +1,73 @@
+# A model of what crews did and saw
+
+## The problem
+
+0.1 lost acknowledged writes while 100,000 simulator seeds passed. The simulator's model read each commit's change from
+the product, and applied the product's own rule to it: a write replaces all that it had seen. It took the results of undo,
+revert and resolve as the crew's intent. So it agreed with every loss that the rule itself caused.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Write the new rules a second time, and compare | Exact | It shares the rules' mistakes. That is how 0.1 passed. |
+| Write every value only once, and track what each write was shown | Exact, and 30 lines long | It cannot have recurring values, put-backs or equal writes, where most losses were. `checks/` uses it for real processes. |
+| **Bounds: what each write may have replaced, and what it must** | Knows only what crews asked and were shown | Accepts more than one result in a few cases, which `docs/model.md` lists |
+
+The third was built. The simulator now uses the same oracle, and has no rule of its own.
+
+The model has its own driver and no faults, since a simulator seed spends most of its time on links and timers. A history copies a
+fleet that was founded once, and opens only the machines that it names.
+
+## What it finds in 0.1
+
+Run against `cd4d6d8`, with a plain put in place of a resolving one, before motifs were added (so seeds now mean other histories).
+Each search had the basic steps and one or two themes. Most were told to shrink only one kind of fault, since the first row is
+so common that it hides the rest. With the basic steps alone, 92 of 1,000 histories went wrong.
+
+| Fault of 0.1 | Themes | Found by history | Shrunk to |
+|---|---|--:|---|
+| Putting a value back makes a false conflict | none | 2 | `d1 set k C; d1 commit; v2 set k B; d1 set k A` |
+| A backup holds unsealed saves, which come back | `backups` | 3 | `v1 set k B; v1 backup` |
+| A revert makes a false conflict | `revert` | 13 | `v2 set j C; v2 load d1; v2 revert 0; v1 set j B` |
+| A plain put settles a conflict | `puts` | 14 | `v2 set k -; v2 sync d1; v4 put k D; v4 load d1; v4 put k A` |
+| A van shows a conflict between different fields | `fields` | 14 | `fields; v4 set k .y.; v4 sync d1; v1 set k B..; v1 load d1` |
+| An imported row settles a conflict | `joins` | 27 | `v1 set j D; d1 set j A; v2 load d1; v1 get v2; v1 import j A` |
+| Undoing a merge keeps its commits | `undo`, `branches` | 39 | `v1/t set j B; v1 merge t; v1 undo` |
+| A side lacks an undisputed field | `fields` | 55 | `fields; v3 set k Byp; v2 set k C..` |
+| A put drops a side that it never showed | `puts` | 196 | nine steps; with opposite resolutions, in history 798 |
+| A save is dropped because a copy made an equal one | `twins` | 431 | `v1 twin; v1+ set k C; v1 set k C` |
+| A raw copy brings back what its crew had changed | `images` | 583 | `v2 set j B; v2 image; v2 set j C; v2 restore` |
+
+A revert after another crew's edit of another field was flagged when played by hand. The searches that were printed did not reach it.
+The check that vans keep a depot's only copy of a write was added later, and was not run on 0.1.
+Guards, watches, HTTP and damaged disks are outside the model.
+
+## What it found in the new rules
+
+The first version of the new rules passed its own tests. Within 20,000 histories the model found these:
+
+- Reverting a record's creation brought it back as a side, if whole writes had replaced it and a write by field followed.
+- A commit that turned up after its write-off came back, though another write had seen and replaced it.
+- A join folded into an unsealed save, or was sealed as a put-back, and its side was lost.
+- A cherry-pick of a join brought the provisional value, and not the side that the join had added.
+
+## Wrong guesses
+
+- **Judging mainline is enough.** It missed a van that shows a conflict between two fields: the crew resolves it, and then
+  the loss is the crew's own word. Branches are judged too.
+- **Random steps meet often enough.** Only 84 of 8,660 write-offs had anything to write off. Weaving a few fixed sequences
+  among the random steps raised that to 857 of 2,953, and the late commit's fault from 1 history in 8,000 to about 1 in 100.
+- **A backup's saves can be told from their values.** The oracle needs to know whether the original changed its mind, so a
+  copied save shares a flag with the original's.
+
+## Where the oracle gave way
+
+Each of these was reported as a fault, and was then judged to be right by the design.
+
+| Result | Why it is right |
+|---|---|
+| A van shows `Ayp\|Bxp` where mainline will have `Ayp\|Byp` | A van does not know which fields of mainline's value anybody changed. Mainline is still held to the exact sides. |
+| An edit of one field on a written-off commit keeps that commit's other fields | The lost write was acknowledged, had replaced what it showed, and was never withdrawn. |
+| After merging by field is switched off, two whole values clash and stay whole | Sides carry undisputed fields only where the fleet merges by field. |
+| Reverting a commit leaves its put-backs alone, and undoing a put-back writes afresh | A withdrawal is final. |
