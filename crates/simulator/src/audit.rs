@@ -7,7 +7,7 @@ use itertools::Either::{Left, Right};
 use itertools::Itertools;
 use larch_model::Value;
 use larch_model::oracle::Sight;
-use larchdb::{CommitId, Hash, KeyRange, MainlineId, Origin, Replica, Role, Snapshot};
+use larchdb::{CommitId, Hash, KeyRange, MainlineId, Mark, Origin, Replica, Role, Snapshot};
 
 use crate::model::{BranchModel, Change, Commits, Contents, History, Seen};
 use crate::violation::Checked;
@@ -135,11 +135,20 @@ pub fn holds(replica: &Replica, id: CommitId) -> bool {
     replica.show(&id.to_string()).is_ok_and(|commit| commit.base().is_some())
 }
 
-/// The keys whose values a commit changed.
+/// The keys whose values a commit changed. A join leaves the old sides beside its own.
 fn change_of(replica: &Replica, id: CommitId) -> Checked<Change> {
     let commit = replica.show(&id.to_string())?;
     let updates = commit.updates(KeyRange::ALL)?.map_ok(|it| (it.key, ((&it.old).into(), (&it.new).into())));
-    Ok(updates.filter_ok(|(_, (old, new))| old != new).try_collect()?)
+    let mut change: Change = updates.try_collect()?;
+    for marked in commit.marks(KeyRange::ALL)? {
+        if let (key, Mark::Join) = marked?
+            && let Some((old, new)) = change.get_mut(&key)
+        {
+            new.0.extend(old.0.iter().cloned());
+        }
+    }
+    change.retain(|_, (old, new)| old != new);
+    Ok(change)
 }
 
 pub fn contents_of(snapshot: &Snapshot) -> Checked<Contents> {
