@@ -128,6 +128,8 @@ impl Fleet {
         let mut owed: Commits = entrusted.filter(|id| !self.witness.has_spread(id)).copied().collect();
         let mut behind = names.clone();
         for round in 0..MOST_ROUNDS {
+            // A van waits a while before it reports a mainline that no depot has.
+            self.clock.tick(3600);
             for van in vans.iter().filter(|van| behind.contains(van)) {
                 self.say(&format!("{van} sync d1"))?;
             }

@@ -89,7 +89,7 @@ impl Known {
             for id in own.map(|entry| entry.id).filter(is_new).sorted() {
                 made.push((id, change_of(replica, id)?));
             }
-            branch.check_sealing(history, replica.name(), self.is_copy, made)?;
+            branch.check_sealing(history, replica.name(), self.is_copy, made, &commits)?;
         }
         Ok(Some(Seen { origin, sight: Sight { merged, pending }, commits, contents }))
     }

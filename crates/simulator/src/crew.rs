@@ -78,7 +78,7 @@ impl World {
         name: &str,
         task: Task,
     ) -> larchdb::Result<Option<String>> {
-        self.seal_if_copy(index)?;
+        self.seal_if_copy(index, name)?;
         let branch = replica.branch(name)?;
         let known = &self.machines[index].known.branches;
         let is_suitable =
@@ -165,19 +165,20 @@ impl World {
         Edit { key: key.into(), value }
     }
 
-    /// A copy seals the saves that it came with at its first write. Doing that apart keeps the next write plain.
-    fn seal_if_copy(&mut self, index: usize) -> larchdb::Result<()> {
-        let machine = &mut self.machines[index];
-        if let Some(replica) = machine.replica.as_ref().filter(|_| machine.known.is_unused_copy) {
-            replica.branch(replica.default_branch())?.commit("")?;
-            machine.known.is_unused_copy = false;
+    /// A copy seals the saves that it came with at a branch's next write. Doing that apart keeps the write plain.
+    fn seal_if_copy(&mut self, index: usize, name: &str) -> larchdb::Result<()> {
+        let Machine { replica: Some(replica), known, .. } = &mut self.machines[index] else { return Ok(()) };
+        let is_home = name == replica.default_branch();
+        if known.is_unused_copy || (known.is_copy && !is_home) {
+            replica.branch(name)?.commit("")?;
+            known.is_unused_copy &= !is_home;
             self.audit(index);
         }
         Ok(())
     }
 
     pub fn save(&mut self, index: usize, name: &str, edits: Vec<Edit>) -> larchdb::Result<String> {
-        self.seal_if_copy(index)?;
+        self.seal_if_copy(index, name)?;
         if !self.audit(index) {
             return Ok(String::new());
         }

@@ -99,10 +99,24 @@ impl BranchModel {
         author: &str,
         is_copy: bool,
         made: Vec<(CommitId, Change)>,
+        now: &Commits,
     ) -> Checked {
+        // An image of a disk that seals the same saves as its original makes the very same commit.
+        let is_repeat = |id: &CommitId| {
+            let Some(commit) = history.commits.get(id) else { return false };
+            let written = history
+                .oracle
+                .writes_of(*id)
+                .map(|it| (it.key.clone(), (it.shown.clone(), it.written.clone())));
+            let written: Change = written.collect();
+            commit.author == author
+                && commit.saw == self.sealed.commits
+                && self.candidates().any(|saves| difference(&self.sealed.contents, saves) == written)
+        };
+        let has_repeated = is_copy && now.difference(&self.sealed.commits).any(is_repeat);
         let (mut sight, mut saw) = (self.sealed.sight.clone(), self.sealed.commits.clone());
         let mut shown = self.sealed.contents.clone();
-        if made.is_empty() && self.unpredicted().next().is_none() {
+        if made.is_empty() && !has_repeated && self.unpredicted().next().is_none() {
             self.deeds_of_saves(&Change::new(), is_copy)?;
             history.oracle.judge_unsealed(&self.errand, &sight)?;
         }
@@ -113,7 +127,7 @@ impl BranchModel {
                 _ if self.unpredicted().next().is_some() => {
                     self.unknown_deeds(history, &sight, &shown, &change)
                 }
-                0 => self.deeds_of_saves(&change, is_copy)?,
+                0 if !(has_repeated && change.is_empty()) => self.deeds_of_saves(&change, is_copy)?,
                 _ => Check::SavesSurvive
                     .require(change.is_empty(), || describe(&change))
                     .map(|()| Vec::new())?,
@@ -148,6 +162,8 @@ impl BranchModel {
                 let (old, new) = sealed.get(&key).map_or((&shown, &shown), |(old, new)| (old, new));
                 let is_join = is_copy && new.0 == &shown.0 | &written.0;
                 let intent = if *new == written { Intent::Put } else { is_join.then_some(Intent::Join)? };
+                // Only a command that failed, and was not predicted, leaves a conflict among the saves.
+                let intent = if written.is_conflict() { Intent::Unknown(None) } else { intent };
                 (*old == shown).then_some(())?;
                 Some(Deed { key, intent, shown, written })
             };
