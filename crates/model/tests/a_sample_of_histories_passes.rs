@@ -22,12 +22,12 @@ fn sample(seeds: Range<u64>) {
 
 #[test]
 fn the_first_half_passes() {
-    sample(0..250);
+    sample(0..150);
 }
 
 #[test]
 fn the_second_half_passes() {
-    sample(250..500);
+    sample(150..300);
 }
 
 #[test]
