@@ -71,3 +71,4 @@ Each of these was reported as a fault, and was then judged to be right by the de
 | An edit of one field on a written-off commit keeps that commit's other fields | The lost write was acknowledged, had replaced what it showed, and was never withdrawn. |
 | After merging by field is switched off, two whole values clash and stay whole | Sides carry undisputed fields only where the fleet merges by field. |
 | Reverting a commit leaves its put-backs alone, and undoing a put-back writes afresh | A withdrawal is final. |
+| A cherry-pick of an undo that reopened a conflict brings only the sides that the undo added | Its other side is what the commit started from, and so is no part of its change. |

@@ -18,7 +18,10 @@ pub fn repeat(
     };
     let mut fields = if by_field { 0..FIELDS } else { FIELDS..FIELDS + 1 };
     let is_changed = |field: &usize| change.shown.field(*field) != change.written.field(*field);
-    let has_arrived = |field| change.written.field(field).0.is_subset(&found.field(field).0);
+    // A change that reopened a conflict wrote only the sides that it added.
+    let added = Sides(&change.written.0 - &change.shown.0);
+    let wanted = if change.written.is_conflict() { &added } else { &change.written };
+    let has_arrived = |field| wanted.field(field).0.is_subset(&found.field(field).0);
     Fault::Lost.unless(fields.clone().filter(is_changed).all(has_arrived), detail)?;
 
     if found == shown {
