@@ -5,6 +5,7 @@ A write with no answer may take effect at any later time, or never. If a read sa
 that read ended. If none did, it is a *ghost*, and can only explain why a swap was refused.
 """
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -41,12 +42,15 @@ def _requests(events: list[Event]) -> tuple[list[Request], list[Event]]:
         if read.answered:
             first_read[read.got["value"]] = min(read.end, first_read.get(read.got["value"], read.end))
             requests.append(Request(read, read.end, "read", read.got["value"]))
+    first_saved = min((save.end for save in of_kind(events, "save") if save.ok), default=math.inf)
     for save in of_kind(events, "save"):
         value = save.sent["rows"][_key(save)]
         action, expected = ("swap", save.sent["saw"][-1]) if "saw" in save.sent else ("write", None)
         if save.outcome == "head_moved":
-            # On a default branch, other keys move the root too.
-            if action == "swap" and (save.sent["guard"] == "key" or save.sent["branch"]):
+            # On a default branch, other keys move the root too. So do the saves that a restored copy came
+            # with, which its first write seals as joins.
+            is_alone = save.sent["branch"] and (save.life == 0 or save.start > first_saved)
+            if action == "swap" and (save.sent["guard"] == "key" or is_alone):
                 requests.append(Request(save, save.end, "refusal", expected))
         elif save.ok:
             requests.append(Request(save, save.end, action, expected, value))
