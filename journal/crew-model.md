@@ -45,12 +45,19 @@ Guards, watches, HTTP and damaged disks are outside the model.
 
 ## What it found in the new rules
 
-The first version of the new rules passed its own tests. Within 20,000 histories the model found these:
+The first version of the new rules passed its own tests. Within 25,000 histories the model found these:
 
 - Reverting a record's creation brought it back as a side, if whole writes had replaced it and a write by field followed.
 - A commit that turned up after its write-off came back, though another write had seen and replaced it.
 - A join folded into an unsealed save, or was sealed as a put-back, and its side was lost.
 - A cherry-pick of a join brought the provisional value, and not the side that the join had added.
+
+With those mended, seeds 0 to 29,999 at `0abb3ad` found one more loss. An edit of one field, made while the record's creation
+was written off, is dropped once the late creation and the edit in between are both reverted:
+
+```text
+fields; d2 set j B..; v1 load d2; v1 set j Byp; v1 send d1; d1 write-off; v1 set j .._; d1 set j .x.; v1 sync d1; v1 revert 2; d1 revert 0; d1 revert 3
+```
 
 ## Wrong guesses
 
