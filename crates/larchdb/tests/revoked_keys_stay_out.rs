@@ -69,6 +69,23 @@ fn a_stolen_founder_that_strikes_back_stays_out_and_the_recovery_key_settles_it(
 }
 
 #[test]
+fn a_van_on_a_thiefs_mainline_says_so_at_its_first_sync_though_it_has_saved_nothing() {
+    let fleet = Fleet::with_keys(10);
+    let (thief, van) = (fleet.join("d2", Role::Depot), fleet.van("v1"));
+    fleet.sync(&thief);
+    fleet.depot.revoke("d2").unwrap();
+    home(&thief).put(key(1), "thief").unwrap();
+    van.sync(&serve(&thief, &[]).address).unwrap();
+    assert_eq!(on_main(&van), ["thief", "value 2"]);
+
+    home(&fleet.depot).put(key(2), "honest").unwrap();
+    assert_eq!(fleet.sync(&van).commits_stuck, 1);
+    fleet.depot.write_off(&fleet.depot.status().unwrap().waiting[0].needs).unwrap();
+    assert_eq!(fleet.sync(&van).commits_stuck, 0);
+    assert_eq!(on_main(&van), ["value 1", "honest"]);
+}
+
+#[test]
 fn a_depot_that_was_struck_first_must_revoke_the_thief_before_it_rules() {
     let fleet = Fleet::with_keys(1);
     let (thief, van) = (fleet.join("d2", Role::Depot), fleet.van("v1"));

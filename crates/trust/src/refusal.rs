@@ -50,8 +50,8 @@ pub enum Refusal {
     )]
     NameTaken { name: String },
     #[error(
-        "the invitation has lapsed: it is over 30 days old, or a replica has joined under its name since; \
-         ask a depot for a new one"
+        "the invitation has lapsed: it is over 30 days old, a replica has joined under its name since, \
+         or its depot has been restored from a backup; ask a depot for a new one"
     )]
     InvitationLapsed,
     #[error(

@@ -125,10 +125,21 @@ impl Node {
         let stranded_on = |view: &View| self.is_stranded(view).then_some(view.mainline);
         let mainline = self.until(None, stranded_on).await;
         let freed = || self.until(None, |view| (stranded_on(view) != Some(mainline)).then_some(()));
-        if timeout(STRANDED_AFTER, freed()).await.is_err() && self.write(Node::commit_on_mainline).await? {
-            freed().await;
+        let mut tried_at = None;
+        loop {
+            // No depot catches up with one that is revoked, so there is then nothing to wait for.
+            let is_disowned = self
+                .until(None, |view| (!view.is_published() && tried_at != Some(view.sequence)).then_some(()));
+            tokio::select! { biased;
+                () = freed() => return Ok(()),
+                _ = timeout(STRANDED_AFTER, is_disowned) => {}
+            }
+            tried_at = Some(self.view().sequence);
+            if self.write(Node::commit_on_mainline).await? {
+                freed().await;
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// The same in a one-off sync, which goes by the age of the mainline. True if there is a commit to send.
@@ -138,7 +149,8 @@ impl Node {
         }
         self.write(|node| {
             let age = current(&node.replica.session()?)?.arrived.abs_diff(node.replica.now());
-            Ok(age >= STRANDED_AFTER.as_secs() && node.commit_on_mainline()?)
+            Ok((age >= STRANDED_AFTER.as_secs() || !node.view().is_published())
+                && node.commit_on_mainline()?)
         })
         .await
     }
