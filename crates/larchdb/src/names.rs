@@ -32,9 +32,10 @@ pub fn is_like_an_id(name: &str) -> bool {
     hash_digits(name).is_some_and(|digits| digits.len() >= 12 && digits.contains(char::is_alphabetic))
 }
 
-/// Whether it has enough digits that a match with an id would be no accident, as one of `2027` might be.
+/// Whether a match with an id would be no accident, as that of a short date or word, like `2027` or `cafe`, might be.
 pub fn could_be_an_id(name: &str) -> bool {
-    hash_digits(name).is_some_and(|digits| digits.len() >= 7)
+    let is_mixed = name.contains(char::is_alphabetic) && name.contains(char::is_numeric);
+    hash_digits(name).is_some_and(|digits| digits.len() >= 7 || is_mixed)
 }
 
 fn hash_digits(name: &str) -> Option<&str> {
