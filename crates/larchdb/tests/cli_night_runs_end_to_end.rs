@@ -118,6 +118,7 @@ fn damage_is_reported_and_mended_from_a_peer() {
     let larch = Scratch::with_depot();
     let row = |i: u64| format!("{i},{}\n", i.wrapping_mul(0x9e37_79b9_7f4a_7c15));
     larch.write("rows.csv", format!("key,value\n{}", String::from_iter((0..300_000).map(row))));
+    larch.ok("backup empty");
     larch.ok("import rows.csv");
     let (_server, address) = larch.serve("depot");
     larch.add_van("van-1", &address);
@@ -125,6 +126,8 @@ fn damage_is_reported_and_mended_from_a_peer() {
     damage::damage_nodes(&larch.path("van-1"));
     larch.fails(8, "-C van-1 verify", "--repair-from");
     larch.fails(8, "-C van-1 export", "damaged");
+    let (_empty, lacking) = larch.serve("empty");
+    larch.fails(8, &format!("-C van-1 verify --repair-from {lacking}"), "that peer does not have it");
     larch.ok(&format!("-C van-1 verify --repair-from {address}"));
     assert!(larch.ok("-C van-1 export") == larch.ok("export"));
 }

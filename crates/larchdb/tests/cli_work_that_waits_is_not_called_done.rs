@@ -6,6 +6,24 @@ mod cli_support;
 use cli_support::Scratch;
 
 #[test]
+fn a_van_with_no_work_is_told_that_it_cannot_follow_its_depot() {
+    let larch = Scratch::with_depot();
+    let (server, address) = larch.serve("depot");
+    larch.ok("backup restored");
+    larch.ok("put k office");
+    larch.add_van("van", &address);
+    assert_eq!(larch.exits(0, &format!("-C van sync {address}")).1, "");
+    drop(server);
+
+    larch.ok("-C restored put j later");
+    let (_server, address) = larch.serve("restored");
+    let told = larch.command(&format!("-C van sync {address}")).output().unwrap();
+    // After a minute on that mainline the van reports it, and waits.
+    let note = String::from_utf8(told.stderr).unwrap();
+    assert!(note.contains("has another mainline") || told.status.code() == Some(11), "{note}");
+}
+
+#[test]
 fn until_the_lost_commit_is_written_off() {
     let larch = Scratch::with_depot();
     let (server, address) = larch.serve("depot");

@@ -83,8 +83,8 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
     if commits_stuck > 0 {
         return Err(Waiting(
             format!(
-                "{} cannot merge yet: {peer} lacks earlier work that this was built on. Nothing is lost, and it merges \
-             when a replica with that work syncs; `larch status` on {peer} names what is missing",
+                "{} cannot merge yet: this was built on work that {peer} lacks, or that a revoked member made. Nothing is \
+             lost; `larch status` on {peer} names that work, and says how to end the wait",
                 show::count(commits_stuck as u64, "commit")
             ),
         ).into());
@@ -92,6 +92,10 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
     if commits_waiting > 0 && !context.out.json {
         let waiting = show::count(commits_waiting as u64, "commit");
         context.out.note(format_args!("mainline still lacks {waiting}; `larch status` lists them"));
+    } else if !is_same_mainline && !context.out.json {
+        context.out.note(format_args!(
+            "{peer} has another mainline than this replica; sync with a depot again later"
+        ));
     }
     Ok(())
 }

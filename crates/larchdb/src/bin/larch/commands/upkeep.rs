@@ -127,6 +127,9 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
         (0, _) => {
             "stored deltas were damaged. They have been set aside and no data is lost, but check the disk"
         }
+        _ if repair_from.is_some() => {
+            "stored data is damaged, and that peer does not have it. Try another, or restore this replica from a backup"
+        }
         _ => "stored data is damaged. `larch verify --repair-from ADDRESS` mends it from a peer that has it",
     };
     Err(failure(ErrorKind::Damaged, advice))
