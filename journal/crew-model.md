@@ -79,3 +79,4 @@ Each of these was reported as a fault, and was then judged to be right by the de
 | After merging by field is switched off, two whole values clash and stay whole | Sides carry undisputed fields only where the fleet merges by field. |
 | Reverting a commit leaves its put-backs alone, and undoing a put-back writes afresh | A withdrawal is final. |
 | A cherry-pick of an undo that reopened a conflict brings only the sides that the undo added | Its other side is what the commit started from, and so is no part of its change. |
+| A write conflicts with its own crew's earlier one, while a commit between them on another key is written off | Only the lost commit named the earlier one as its parent. The side is reported, and goes when that commit turns up. |

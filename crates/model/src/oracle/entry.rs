@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use larchdb::CommitId;
 
-use super::{Deed, Grain, Intent, Occasion};
+use super::{Commits, Deed, Grain, Intent, Occasion};
 use crate::value::FIELDS;
 use crate::{Sides, Value};
 
@@ -47,6 +47,8 @@ pub struct Entry {
     /// The entries that the branch held, and those of them that its mainline lacked.
     pub knew: Positions,
     pending: Positions,
+    /// The pending commits through which it knew them, whatever keys those wrote.
+    pub chain: Commits,
     pub takes_back: Bounds<usize>,
     pub fields: [FieldWrite; FIELDS + 1],
 }
@@ -68,6 +70,7 @@ impl Entry {
             grain: Grain::Whole,
             knew: Positions::new(),
             pending: Positions::new(),
+            chain: Commits::new(),
             takes_back: Bounds::default(),
             fields: Default::default(),
         }
@@ -81,6 +84,7 @@ impl Entry {
             grain: if has_record { occasion.grain } else { Grain::Whole },
             knew: among(earlier, |id| occasion.sight.holds(id)),
             pending: &among(earlier, |id| occasion.sight.pending.contains(id)) - &[0].into(),
+            chain: occasion.sight.pending.clone(),
             ..Entry::bare(deed)
         };
         let gone = taken_back(earlier, &entry.knew);

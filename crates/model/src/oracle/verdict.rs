@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Itertools;
+use larchdb::CommitId;
 
 use super::entry::{Bounds, Claim, Entry, Positions, WHOLE, among, taken_back};
 use super::{Commits, Intent, Sight};
@@ -17,17 +18,19 @@ struct Case<'a> {
     /// Entries that are written off, though one that is present had seen them. They may still count through it.
     missing: Positions,
     gone: Bounds<usize>,
+    /// Whether a write-off hides who built on what.
+    has_holes: bool,
 }
 
 pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Checked {
-    let case = Case::new(entries, among(entries, |id| commits.contains(id)));
+    let case = Case::new(entries, |id| commits.contains(id));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
     claims.iter().try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter()))?;
-    if found.is_conflict() && case.has_holes() { Ok(()) } else { allow_only(found, &claims) }
+    if found.is_conflict() && case.has_holes { Ok(()) } else { allow_only(found, &claims) }
 }
 
 pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: Option<&Sides>) -> Checked {
-    let case = Case::new(entries, among(entries, |id| sight.holds(id)));
+    let case = Case::new(entries, |id| sight.holds(id));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
     let is_own = |(at, _): &&Claim| {
         entries[*at].commit.is_some_and(|id| sight.pending.contains(&id))
@@ -41,7 +44,7 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
     let is_plain = case.gone.may.is_empty()
         && (case.fields().start == WHOLE || (is_settled && pending.all(Entry::edits_fields)));
-    if is_plain && !case.has_holes() { allow_only(found, &claims) } else { Ok(()) }
+    if is_plain && !case.has_holes { allow_only(found, &claims) } else { Ok(()) }
 }
 
 fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)]) -> Checked {
@@ -68,15 +71,13 @@ fn require_all<'a>(found: &Sides, field: usize, needed: impl Iterator<Item = &'a
 }
 
 impl<'a> Case<'a> {
-    fn new(entries: &'a [Entry], present: Positions) -> Case<'a> {
-        let missing = &present.iter().flat_map(|&at| &entries[at].knew).copied().collect() - &present;
+    fn new(entries: &'a [Entry], holds: impl Fn(&CommitId) -> bool) -> Case<'a> {
+        let present = among(entries, &holds);
+        let missing: Positions =
+            &present.iter().flat_map(|&at| &entries[at].knew).copied().collect() - &present;
         let may = taken_back(entries, &(&present | &missing)).may;
-        Case { entries, gone: Bounds { may, ..taken_back(entries, &present) }, present, missing }
-    }
-
-    /// A write-off hides who built on what.
-    fn has_holes(&self) -> bool {
-        !self.missing.is_empty()
+        let has_holes = !missing.is_empty() || !present.iter().flat_map(|&at| &entries[at].chain).all(holds);
+        Case { entries, gone: Bounds { may, ..taken_back(entries, &present) }, present, missing, has_holes }
     }
 
     fn fields(&self) -> Range<usize> {
@@ -145,7 +146,7 @@ impl<'a> Case<'a> {
                 && self.present.contains(&at)
                 && !self.gone.may.contains(&at)
                 && (may_take.is_empty()
-                    || (!self.has_holes() && is_contested(&standing.must, |it| &it.must, takes)));
+                    || (!self.has_holes && is_contested(&standing.must, |it| &it.must, takes)));
             let may_count = kept.may.contains(&at)
                 || (!self.gone.must.contains(&at)
                     && (takes.is_empty() || is_contested(&standing.may, |it| &it.may, may_take)));
