@@ -5,7 +5,7 @@ mod story;
 mod support;
 
 use larchdb::{Edit, ErrorKind};
-use story::Story;
+use story::{KEY, Story};
 use support::{home, main_of, text};
 
 #[test]
@@ -78,8 +78,61 @@ fn a_commit_that_was_only_cherry_picked_is_reverted_by_value() {
     draft.put("k", "C").unwrap();
     story.commits.insert("draft".into(), draft.commit("").unwrap().unwrap().short());
     let error = home(&story.replica("d")).revert(&story.commits["draft"]).unwrap_err();
-    assert!(error.to_string().starts_with("nothing of commit"), "{error}");
+    assert!(error.to_string().contains("is not on main"), "{error}");
     story.then("d pick draft; d shows C; d revert draft").ends_as("B");
+
+    // Once the key has moved on, the value from before the pick must not come back as a side.
+    story.then("d pick draft; d put D");
+    assert_eq!(
+        home(&story.replica("d")).revert(&story.commits["draft"]).unwrap_err().kind(),
+        ErrorKind::Invalid
+    );
+    story.ends_as("D");
+}
+
+#[test]
+fn reverting_a_days_work_leaves_its_put_back_standing_and_says_so() {
+    let mut story = Story::whole("v1 put B; v1 send; d put C");
+    let crew = home(&story.replica("v1"));
+    crew.save([Edit::put("other", "wrong"), Edit::put(KEY, "A")]).unwrap();
+    let day = crew.commit("").unwrap().unwrap().short();
+    let reverted = crew.revert(&day).unwrap();
+    assert_eq!(text(&reverted, "other"), None);
+    let message = reverted.log().unwrap().next().unwrap().unwrap().summary.message;
+    assert_eq!(message, format!("Revert {day}, except for what it put back"));
+    story.then("v1 shows A").ends_as("A|C");
+}
+
+#[test]
+fn undoing_a_put_back_writes_the_value_afresh() {
+    Story::whole("v1 put B; v1 put A; v1 undo; v1 shows B; v2 put C").ends_as("B|C");
+}
+
+#[test]
+fn a_put_back_is_found_under_any_number_of_pending_commits() {
+    let mut story = Story::whole("v1 sync; v2 sync");
+    let (crew, other) = (home(&story.replica("v1")), home(&story.replica("v2")));
+    let (small, large) = (|n: usize| format!("lot/{n}"), |n: usize| format!("road/{n}"));
+    crew.save((0..3000).map(|n| Edit::put(large(n), "wrong"))).unwrap();
+    for n in 0..70 {
+        crew.commit("").unwrap();
+        crew.put(small(n), "wrong").unwrap();
+    }
+    crew.commit("").unwrap();
+    let mut keys = vec![small(0), small(40), small(69), large(7)];
+    for key in &keys {
+        crew.delete(key).unwrap();
+        crew.commit("").unwrap();
+    }
+    // Mainline moves under the pending commits, which stay pending.
+    story.then("d put B; v1 get");
+    keys.extend([small(1), large(8)]);
+    keys[4..].iter().for_each(|key| drop(crew.delete(key).unwrap()));
+    other.save(keys.iter().map(|key| Edit::put(key.clone(), "right"))).unwrap();
+    story.ends_as("B");
+    let main = main_of(&story.fleet.depot);
+    assert!(keys.iter().all(|key| text(&main, key).as_deref() == Some("right")));
+    assert_eq!(main.conflict_count(), 0);
 }
 
 #[test]

@@ -57,7 +57,7 @@ impl BranchHead {
     }
 
     pub(super) fn pending_in(&self, sight: &Sight) -> Result<BTreeSet<CommitId>> {
-        beyond(sight, self.mainline, &self.tips)
+        beyond(sight, self.mainline, &self.tips, &[])
     }
 
     /// Folds the saves into a commit, which the caller must store along with the head.
@@ -103,9 +103,9 @@ impl BranchHead {
     ) -> Result<BranchHead> {
         debug_assert!(!self.has_saves());
         let sight = Sight::new(session, fresh).within(mainline.ledger);
-        let pending = beyond(&sight, mainline, &[&self.tips, tips].concat())?;
+        let pending = beyond(&sight, mainline, &[&self.tips, tips].concat(), &[])?;
         let (version, applied) = if mainline == self.mainline {
-            (self.sealed, beyond(&sight, mainline, &self.tips)?)
+            (self.sealed, beyond(&sight, mainline, &self.tips, &[])?)
         } else {
             (mainline.version, BTreeSet::new())
         };
@@ -123,11 +123,16 @@ impl BranchHead {
     }
 }
 
-/// `tips` and their ancestors, less those in `mainline`.
-fn beyond(sight: &Sight, mainline: Mainline, tips: &[CommitId]) -> Result<BTreeSet<CommitId>> {
+/// `tips` and their ancestors, less those in `mainline`. The walk also stops at `known`.
+pub(super) fn beyond(
+    sight: &Sight,
+    mainline: Mainline,
+    tips: &[CommitId],
+    known: &[CommitId],
+) -> Result<BTreeSet<CommitId>> {
     let (mut found, mut frontier) = (BTreeSet::new(), tips.to_vec());
     while let Some(id) = frontier.pop() {
-        if !found.contains(&id) && !mainline.ledger.lists(sight.session, id)? {
+        if !found.contains(&id) && !known.contains(&id) && !mainline.ledger.lists(sight.session, id)? {
             found.insert(id);
             frontier.extend(&sight.commit(id)?.commit.parents);
         }

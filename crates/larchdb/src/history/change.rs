@@ -115,10 +115,6 @@ impl Change {
         Ok(touched)
     }
 
-    pub fn reversed(self) -> Change {
-        Change { before: self.after, after: self.before }
-    }
-
     pub fn roots(&self) -> [[Hash; 3]; 2] {
         [self.before.roots(), self.after.roots()]
     }

@@ -1,6 +1,6 @@
 //! The marks with which a branch takes writes back, and what it shows once it has.
 
-use std::collections::BTreeSet;
+use std::cell::OnceCell;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
@@ -9,62 +9,75 @@ use larch_tree::{KeyRange, Tree};
 
 use super::reader::KeyReader;
 use super::settle::{Act, Kind};
-use super::{BranchHead, Change, CommitId, HeldCommit, Mark, Sight, State, Update, Version, Writers, view};
+use super::{
+    BranchHead, Change, CommitId, FormerStates, HeldCommit, Mark, Sight, State, Update, Version, Writers,
+    view,
+};
+use crate::Result;
 use crate::streams::{batches, join};
-use crate::{Error, Result};
 
 /// A branch's pending commits, on which `author` is about to make one more.
 pub struct Draft<'a> {
     sight: Sight<'a>,
     head: &'a BranchHead,
     author: &'a str,
-    pending: BTreeSet<CommitId>,
-    writers: Writers,
+    /// Among all the pending commits. Few seals need them.
+    writers: OnceCell<Writers>,
 }
 
 impl<'a> Draft<'a> {
     /// `fresh` are commits that `session` does not hold yet.
-    pub fn new(
-        session: &'a Session,
-        fresh: &[HeldCommit],
-        head: &'a BranchHead,
-        author: &'a str,
-    ) -> Result<Self> {
+    pub fn new(session: &'a Session, fresh: &[HeldCommit], head: &'a BranchHead, author: &'a str) -> Self {
         let sight = Sight::new(session, fresh).within(head.mainline.ledger);
-        let pending = head.pending_in(&sight)?;
-        let writers = Writers::direct(&sight, pending.clone())?;
-        Ok(Draft { sight, head, author, pending, writers })
+        Draft { sight, head, author, writers: OnceCell::new() }
     }
 
     /// Marks each save that returns a key to its state from before the crew's last pending writes, if withdrawing
-    /// those writes makes the branch show that state.
-    pub fn put_backs(&self) -> Result<Tree> {
+    /// those writes makes the branch show that state. Also brings `former` up to date.
+    pub fn put_backs(&self, former: FormerStates) -> Result<(Tree, FormerStates)> {
         let (nodes, mut marks) = (self.sight.session, Tree::EMPTY);
-        if self.pending.is_empty() {
-            return Ok(marks);
+        let (former, rest) = former.updated(&self.sight, self.head)?;
+        if self.head.tips.is_empty() {
+            return Ok((marks, former));
         }
+        let rest = Writers::direct(&self.sight, rest)?;
         let saves = Change { before: self.head.sealed, after: self.head.working };
         for batch in batches(saves.updates(nodes), Update::weight) {
-            let batch = batch?;
-            let writers = self.writers_of(batch.iter().map(|update| &update.key))?;
-            let found =
-                batch.into_iter().zip(writers).map(|(update, writers)| self.put_back(update, &writers));
-            marks = Mark::add(nodes, marks, found.flatten_ok().collect::<Result<Vec<_>>>()?)?;
+            let (batch, mut returning) = (batch?, Vec::new());
+            let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
+            for (update, writers) in batch.into_iter().zip(rest.of(&self.sight, &keys)?) {
+                // A save that leaves a conflict is a join, even if the key has had those sides before.
+                if !update.new.is_conflict()
+                    && (former.may_hold(&update.key, &update.new)
+                        || self.is_as_before(&update.key, &writers)?)
+                {
+                    returning.push(update);
+                }
+            }
+            if !returning.is_empty() {
+                let writers = self.writers_of(returning.iter().map(|update| &update.key))?;
+                let found = returning
+                    .into_iter()
+                    .zip(writers)
+                    .map(|(update, writers)| self.put_back(update, &writers));
+                marks = Mark::add(nodes, marks, found.flatten_ok().collect::<Result<Vec<_>>>()?)?;
+            }
         }
-        Ok(marks)
+        Ok((marks, former))
+    }
+
+    /// Whether the saves leave `key` as one of its `writers` found it. No large value is read.
+    fn is_as_before(&self, key: &Bytes, writers: &[CommitId]) -> Result<bool> {
+        for &writer in writers {
+            let since = Change { before: self.sight.commit(writer)?.change.before, after: self.head.working };
+            if since.touches(self.sight.session, std::slice::from_ref(key))? == [false] {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn put_back(&self, update: Update, writers: &[CommitId]) -> Result<Option<(Bytes, Mark)>> {
-        // Nearly every save is ruled out here, before any value is read.
-        let mut has_been_so = false;
-        for &writer in writers {
-            let since = Change { before: self.sight.commit(writer)?.change.before, after: self.head.working };
-            has_been_so |= since.touches(self.sight.session, std::slice::from_ref(&update.key))? == [false];
-        }
-        // A save that leaves a conflict is a join, even if the key has had those sides before.
-        if !has_been_so || update.new.is_conflict() {
-            return Ok(None);
-        }
         let reader = KeyReader::new(&self.sight, &update.key);
         let (acts, saved) = (acts(&reader, writers)?, reader.shrink(update.new));
         for first in self.own(&acts).rev().filter(|act| act.is_plain() && act.old.reads_like(&saved)) {
@@ -110,7 +123,7 @@ impl<'a> Draft<'a> {
 
     /// The version and the marks of a commit that withdraws the writes of `target`.
     pub fn withdrawing(&self, target: &HeldCommit) -> Result<(Version, Tree)> {
-        let (nodes, name) = (self.sight.session, target.id.short());
+        let nodes = self.sight.session;
         let marked = target.marks.range(nodes, KeyRange::ALL).map(|entry| Ok(entry?));
         let keys = join(target.change.updates(nodes), marked, |update, (key, _)| update.key.cmp(key));
         let keys = keys.filter_map_ok(|found| match found {
@@ -128,11 +141,6 @@ impl<'a> Draft<'a> {
             });
             version = version.apply(nodes, states)?;
             marks = Mark::add(nodes, marks, batch.into_iter().map(|key| (key, mark.clone())))?;
-        }
-        if marks.is_empty() && !target.marks.is_empty() {
-            return Err(Error::Invalid(format!(
-                "commit {name} only takes other work back, and that is final; to restore the work, cherry-pick it"
-            )));
         }
         Ok((version, marks))
     }
@@ -155,7 +163,14 @@ impl<'a> Draft<'a> {
     }
 
     fn writers_of<'k>(&self, sorted_keys: impl Iterator<Item = &'k Bytes>) -> Result<Vec<Vec<CommitId>>> {
-        self.writers.of(&self.sight, &sorted_keys.cloned().collect_vec())
+        let writers = match self.writers.get() {
+            Some(writers) => writers,
+            None => {
+                let writers = Writers::direct(&self.sight, self.head.pending_in(&self.sight)?)?;
+                self.writers.get_or_init(|| writers)
+            }
+        };
+        writers.of(&self.sight, &sorted_keys.cloned().collect_vec())
     }
 
     /// The crew's own acts that gave the key a value.

@@ -8,8 +8,8 @@ use larch_tree::Tree;
 use super::save_times::{SAVE_TIMES, SaveTimes};
 use super::{Policy, Replica, Snapshot, undo};
 use crate::history::{
-    BranchHead, Change, CommitId, Draft, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version,
-    tables,
+    BranchHead, Change, CommitId, Draft, FORMER_STATES, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline,
+    Summary, Version, tables,
 };
 use crate::{Error, Result};
 
@@ -121,11 +121,17 @@ impl<'a> HeadEdit<'a> {
 
     /// Makes a commit even if it changes nothing.
     pub fn commit(&mut self, message: &str, writes_off: Vec<CommitId>) -> Result<CommitId> {
-        let put_backs = self.draft()?.put_backs()?;
+        let stored = FORMER_STATES.get(&self.session, &self.name)?.unwrap_or_default();
+        let (put_backs, former) = self.draft().put_backs(stored.clone())?;
+        match former {
+            _ if former == stored => {}
+            _ if former.is_empty() => FORMER_STATES.remove(&mut self.batch, &self.name),
+            _ => FORMER_STATES.set(&mut self.batch, &self.name, &former),
+        }
         self.commit_marked(message, writes_off, put_backs)
     }
 
-    pub(super) fn draft(&self) -> Result<Draft<'_>> {
+    pub(super) fn draft(&self) -> Draft<'_> {
         Draft::new(&self.session, &self.fresh, &self.head, self.replica.name())
     }
 

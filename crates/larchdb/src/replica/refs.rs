@@ -4,7 +4,7 @@ use larch_store::{Batch, Session};
 
 use super::revision::{find_commit, find_mainline};
 use super::{Branch, HeadEdit, Replica, Snapshot, undo};
-use crate::history::{BranchHead, Table, tables};
+use crate::history::{BranchHead, FORMER_STATES, Table, tables};
 use crate::{Error, Result, names};
 
 impl Replica {
@@ -41,6 +41,7 @@ impl Replica {
         let mut edit = HeadEdit::begin(self, name)?;
         edit.seal("")?;
         tables::BRANCHES.remove(&mut edit.batch, &name.into());
+        FORMER_STATES.remove(&mut edit.batch, &name.into());
         undo::forget(&mut edit.batch, &edit.session, name)?;
         edit.session.commit(std::mem::take(&mut edit.batch))?;
         Ok(Snapshot::new(edit.session, edit.head))

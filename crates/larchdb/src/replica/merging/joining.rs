@@ -19,7 +19,7 @@ impl Branch {
 }
 
 impl HeadEdit<'_> {
-    pub(super) fn pick(&mut self, change: Change) -> Result<()> {
+    fn pick(&mut self, change: Change) -> Result<()> {
         let (ours, nodes) = (self.head.working, &self.session);
         let pick = |(Update { key, old, new }, state): (Update, Result<State>)| {
             let state = state?;
@@ -80,7 +80,7 @@ impl HeadEdit<'_> {
         if !self.head.has_saves() {
             return Ok(None);
         }
-        let marks = self.draft()?.joins()?;
+        let marks = self.draft().joins()?;
         self.commit_marked(message, Vec::new(), marks).map(Some)
     }
 }

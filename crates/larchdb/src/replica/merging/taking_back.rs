@@ -1,6 +1,9 @@
 //! Taking work back, by withdrawing the writes that made it.
 
-use crate::history::{Change, CommitId, tables};
+use itertools::Itertools;
+use larch_tree::KeyRange;
+
+use crate::history::{Change, CommitId, HeldCommit, Mark, Update, tables};
 use crate::replica::{Branch, HeadEdit, Snapshot, current, undo};
 use crate::{Error, Result, names};
 
@@ -9,8 +12,11 @@ impl Branch {
     /// them, and later writes stay. On a van the result is provisional until a depot has merged it.
     ///
     /// A withdrawal is final, and [`undo`](Branch::undo) stops at it. [`cherry_pick`](Branch::cherry_pick)
-    /// brings the work back. A commit that is not part of this branch, such as one that was cherry-picked, has
-    /// no writes here to withdraw, so its opposite is cherry-picked instead.
+    /// brings the work back. So a commit that only takes work back is refused, and in any other commit the keys
+    /// that it [put back](crate::CommitView::marks) stay as they are.
+    ///
+    /// A commit that is not part of this branch has no writes here to withdraw. If it was cherry-picked, and all
+    /// of its keys are still as it left them, their old values are saved. Otherwise it is refused.
     ///
     /// ```
     /// # let dir = tempfile::tempdir()?;
@@ -44,28 +50,56 @@ impl HeadEdit<'_> {
         }
         let is_merged = self.head.mainline.ledger.has_merged(&self.session, target.id)?;
         if !is_merged && !self.pending()?.contains(&target.id) {
-            let before = self.head.working;
-            self.pick(target.change.reversed())?;
-            let absent =
-                || Error::Invalid(format!("nothing of commit {} is on {}", target.id.short(), self.name));
-            return if self.head.working == before { Err(absent()) } else { Ok(()) };
+            return self.unpick(&target);
         }
         self.seal("")?;
-        let (version, marks) = self.draft()?.withdrawing(&target)?;
-        if marks.is_empty() {
+        let (version, marks) = self.draft().withdrawing(&target)?;
+        let name = target.id.short();
+        if marks.is_empty() && target.marks.is_empty() {
             return Ok(());
+        } else if marks.is_empty() {
+            return Err(Error::Invalid(format!(
+                "commit {name} only takes other work back, and that is final; to restore the work, cherry-pick it"
+            )));
         }
+        let is_partial = target
+            .marks
+            .range(&self.session, KeyRange::ALL)
+            .process_results(|mut marks| marks.any(|(_, mark)| !Mark::read(&mark).targets().is_empty()))?;
+        let message =
+            format!("Revert {name}{}", if is_partial { ", except for what it put back" } else { "" });
         self.check_sides(self.head.working, version, true)?;
         self.head.working = version;
-        self.commit_marked(&format!("Revert {}", target.id.short()), Vec::new(), marks)?;
+        self.commit_marked(&message, Vec::new(), marks)?;
         undo::forget(&mut self.batch, &self.session, &self.name)
+    }
+
+    /// Saves the opposite of a commit that is not on the branch. A key that has changed since could only join a
+    /// conflict, which would bring back a value that was replaced.
+    fn unpick(&mut self, target: &HeldCommit) -> Result<()> {
+        let (ours, nodes) = (self.head.working, &self.session);
+        let refusal = || {
+            Error::Invalid(format!(
+                "commit {} is not on {}; if it was cherry-picked, revert the commit that holds the pick",
+                target.id.short(),
+                self.name
+            ))
+        };
+        if !target.marks.is_empty() || !target.change.is_plain() {
+            return Err(refusal());
+        }
+        let states = target.change.updates(nodes).map(|update| {
+            let Update { key, old, new } = update?;
+            if ours.state(nodes, &key)? == new { Ok((key, old)) } else { Err(refusal()) }
+        });
+        self.overwrite(ours.apply(nodes, states)?)
     }
 
     /// Takes back a save that the pending `commit` holds. Where that save was the commit's first to a key, the key
     /// is put back, so the mistake leaves no trace in anyone's conflicts. Returns the rest of the save.
     pub fn put_back(&mut self, commit: CommitId, undone: Change) -> Result<Change> {
         self.seal("")?;
-        let (version, marks, rest) = self.draft()?.undoing(commit, undone)?;
+        let (version, marks, rest) = self.draft().undoing(commit, undone)?;
         if !marks.is_empty() {
             self.head.working = version;
             self.commit_marked("", Vec::new(), marks)?;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Args;
 use itertools::Itertools;
-use larchdb::Snapshot;
+use larchdb::{KeyRange, Snapshot};
 
 use super::write::print_save;
 use crate::context::Context;
@@ -96,7 +96,16 @@ pub struct Pick {
 pub fn revert(context: &mut Context, Pick { commit, expect }: Pick) -> Result<()> {
     let branch = context.branch(&expect)?;
     let saved = progress::busy("Reverting", || branch.revert(&commit))?;
-    print_save(context, &format!("Reverted {commit}"), Row::new(), branch.name(), &saved)
+    print_save(context, &format!("Reverted {commit}"), Row::new(), branch.name(), &saved)?;
+    let reverted = context.replica()?.show(&commit)?;
+    let marks = reverted.marks(KeyRange::ALL)?;
+    let kept = marks.process_results(|marks| marks.filter(|(_, mark)| !mark.targets().is_empty()).count())?;
+    if kept > 0 {
+        context.out.note(format_args!(
+            "{commit} also put keys back ({kept}), and that is final; `larch show {commit}` names the commits to cherry-pick for those"
+        ));
+    }
+    Ok(())
 }
 
 pub fn cherry_pick(context: &mut Context, Pick { commit, expect }: Pick) -> Result<()> {
