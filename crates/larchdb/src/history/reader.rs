@@ -5,11 +5,12 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use larch_tree::Hash;
+use itertools::Either;
+use larch_tree::{Hash, Value};
 
 use super::contest::Contest;
 use super::settle::{Act, may_be_object};
-use super::{CommitId, Mark, Sight, State, Update};
+use super::{CommitId, Mark, Sight, State, Update, Version};
 use crate::{Error, Result};
 
 const LONGEST_KEPT: usize = 64 << 10;
@@ -24,6 +25,8 @@ pub struct KeyReader<'a> {
     /// Whether JSON objects may have to be cut into fields.
     pub keeps_objects: bool,
     sources: RefCell<HashMap<Bytes, Source>>,
+    /// By their entries, or the hashes of large ones. The crews that resolve a conflict all record it, and it is decoded once.
+    conflicts: RefCell<HashMap<Either<Bytes, Hash>, State>>,
 }
 
 #[derive(Clone)]
@@ -34,7 +37,8 @@ enum Source {
 
 impl<'a> KeyReader<'a> {
     pub fn new(sight: &'a Sight<'a>, key: &'a Bytes) -> KeyReader<'a> {
-        KeyReader { sight, key, contest: None, keeps_objects: true, sources: RefCell::default() }
+        let (sources, conflicts) = Default::default();
+        KeyReader { sight, key, contest: None, keeps_objects: true, sources, conflicts }
     }
 
     pub fn of(sight: &'a Sight<'a>, contest: &'a Contest) -> KeyReader<'a> {
@@ -44,20 +48,39 @@ impl<'a> KeyReader<'a> {
     /// What `writer` did to the key.
     pub fn act(&self, writer: CommitId) -> Result<Act> {
         let held = self.sight.commit(writer)?;
-        let (update, mark) = match self.contest.and_then(|contest| contest.unmarked_update_by(writer)) {
-            Some(update) => (Some(update.clone()), None),
-            None => (self.update(writer)?, Mark::of(self.sight.session, held.marks, self.key)?),
+        let (old, new, mark) = match self.contest.and_then(|contest| contest.unmarked_update_by(writer)) {
+            Some(Update { old, new, .. }) => {
+                (self.shrink_by(writer, old.clone()), self.shrink_by(writer, new.clone()), None)
+            }
+            None => (
+                self.state_in(writer, held.change.before)?,
+                self.state_in(writer, held.change.after)?,
+                Mark::of(self.sight.session, held.marks, self.key)?,
+            ),
         };
-        let shrink = |state| self.shrink_from(state, |_| Source::Commit(writer));
-        let update =
-            update.map(|Update { key, old, new }| Update { key, old: shrink(old), new: shrink(new) });
-        Ok(Act::new(&held, update, mark))
+        Ok(Act::new(&held, (old != new).then(|| Update { key: self.key.clone(), old, new }), mark))
     }
 
-    fn update(&self, writer: CommitId) -> Result<Option<Update>> {
-        let (change, key) = (self.sight.commit(writer)?.change, self.key.clone());
-        let [old, new] = [change.before, change.after].map(|version| version.state(self.sight.session, &key));
-        Ok(Some(Update { old: old?, new: new?, key }).filter(|update| update.old != update.new))
+    /// The key's state in a `version` of `writer`'s change.
+    fn state_in(&self, writer: CommitId, version: Version) -> Result<State> {
+        let nodes = self.sight.session;
+        let Some(entry) = version.conflicts.get_unloaded(nodes, self.key)? else {
+            return Ok(self.shrink_by(writer, State::Settled(version.contents.get(nodes, self.key)?)));
+        };
+        let name = match &entry {
+            Value::Small(bytes) => Either::Left(bytes.clone()),
+            Value::Large(link) => Either::Right(link.hash),
+        };
+        if let Some(known) = self.conflicts.borrow().get(&name) {
+            return Ok(known.clone());
+        }
+        let state = self.shrink_by(writer, version.conflict(nodes, &entry.load(nodes)?)?);
+        self.conflicts.borrow_mut().insert(name, state.clone());
+        Ok(state)
+    }
+
+    fn shrink_by(&self, writer: CommitId, state: State) -> State {
+        self.shrink_from(state, |_| Source::Commit(writer))
     }
 
     /// `state` as it compares with those of [`act`](KeyReader::act).
@@ -100,7 +123,8 @@ impl<'a> KeyReader<'a> {
             Source::Memory(value) => return Ok(value),
             Source::Commit(writer) => writer,
         };
-        let Update { old, new, .. } = self.update(writer)?.ok_or_else(lost)?;
+        let (change, nodes) = (self.sight.commit(writer)?.change, self.sight.session);
+        let (old, new) = (change.before.state(nodes, self.key)?, change.after.state(nodes, self.key)?);
         let bases = [new.base(), old.base()];
         let mut values = new.values().chain(old.values()).chain(bases.iter().flatten()).flatten();
         values.find(|value| stand_in(value) == short).cloned().ok_or_else(lost)

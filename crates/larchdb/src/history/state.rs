@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Either;
@@ -29,10 +30,26 @@ impl Side {
 /// A conflict: two or more sides with distinct values, in ascending order with absence first. It reads as a
 /// slice of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PlainSides", into = "PlainSides")]
 pub struct Sides {
-    sides: Box<[Side]>,
+    /// Shared, since every crew that resolves a conflict records all of its sides.
+    sides: Arc<Vec<Side>>,
     /// Boxed, so that the states of ordinary keys stay small.
     base: Option<Box<Option<Bytes>>>,
+}
+
+type PlainSides = (Vec<Side>, Option<Box<Option<Bytes>>>);
+
+impl From<PlainSides> for Sides {
+    fn from((sides, base): PlainSides) -> Sides {
+        Sides { sides: sides.into(), base }
+    }
+}
+
+impl From<Sides> for PlainSides {
+    fn from(Sides { sides, base }: Sides) -> PlainSides {
+        (Arc::unwrap_or_clone(sides), base)
+    }
 }
 
 impl Sides {
@@ -55,7 +72,7 @@ impl IntoIterator for Sides {
     type IntoIter = std::vec::IntoIter<Side>;
 
     fn into_iter(self) -> Self::IntoIter {
-        self.sides.into_vec().into_iter()
+        Arc::unwrap_or_clone(self.sides).into_iter()
     }
 }
 
@@ -111,7 +128,10 @@ impl State {
     }
 
     pub(crate) fn holds(&self, value: &Option<Bytes>) -> bool {
-        self.values().any(|own| own == value)
+        match self {
+            State::Settled(own) => own == value,
+            State::Conflict(sides) => sides.binary_search_by(|side| side.value.cmp(value)).is_ok(),
+        }
     }
 
     /// Whether the two have the same values, whoever wrote them.
@@ -148,8 +168,8 @@ impl State {
     pub(crate) fn map_values(self, mut map: impl FnMut(Bytes) -> Bytes) -> State {
         match self {
             State::Settled(value) => State::Settled(value.map(map)),
-            State::Conflict(Sides { sides, base }) => {
-                let base = base.map(|value| value.map(&mut map));
+            State::Conflict(sides) => {
+                let base = sides.base().map(|value| value.clone().map(&mut map));
                 let sides = sides.into_iter().map(|side| Side { value: side.value.map(&mut map), ..side });
                 State::from_sides(sides).with_base(base)
             }

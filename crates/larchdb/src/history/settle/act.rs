@@ -89,6 +89,11 @@ impl Act {
         }
     }
 
+    /// True only if the two have the same [`shown`](Act::shown) values.
+    pub(super) fn was_shown_the_same(&self, other: &Act) -> bool {
+        !self.adds_sides() && !other.adds_sides() && self.old == other.old
+    }
+
     /// The values that its branch showed, and that it does away with.
     pub(super) fn shown(&self) -> Vec<Option<Bytes>> {
         let is_kept = |value: &Option<Bytes>| self.adds_sides() && self.new.holds(value);

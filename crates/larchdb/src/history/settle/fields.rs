@@ -136,6 +136,13 @@ impl Fields {
         parts
     }
 
+    /// For each field, the parts that `values` have there.
+    pub fn distinct_parts(&mut self, values: &[Option<Bytes>]) -> Vec<Vec<Part>> {
+        let all = values.iter().map(|value| self.split(value)).collect_vec();
+        let at = |field: usize| all.iter().map(|parts| parts[field]).sorted_unstable().dedup().collect();
+        (0..self.len()).map(at).collect()
+    }
+
     /// Each field that is not outside `value`, with its text, and whether that is an object.
     fn texts_of(&self, value: &Option<Bytes>) -> Vec<(usize, Option<Bytes>, bool)> {
         let (mut found, mut next) = (Vec::new(), vec![(0, value.clone())]);

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 pub use act::{Act, Kind};
 pub use fields::may_be_object;
-use fields::{Fields, Parts};
+use fields::{Fields, Part, Parts};
 use itertools::Itertools;
 use replacing::Judge;
 
@@ -34,8 +34,11 @@ pub struct Case<'a> {
     fields: Fields,
     /// Those of the starting state come first.
     claims: Vec<Claim>,
-    /// For each act, the values that it says it replaces.
-    shown: Vec<Vec<Parts>>,
+    /// What acts say that they replace: the distinct parts at each field. Acts that were shown the same conflict
+    /// share an item, so that a key which many crews resolve does not cost the square of their number.
+    displays: Vec<Vec<Vec<Part>>>,
+    /// For each act, its item in `displays`.
+    display_of: Vec<usize>,
 }
 
 /// What the rules make of a [`Case`].
@@ -52,19 +55,26 @@ impl<'a> Case<'a> {
     pub fn new(sight: &'a Sight<'a>, start: Option<&State>, acts: &'a [Act]) -> Case<'a> {
         let start = start.map(|state| state.sides(None)).unwrap_or_default();
         let written = acts.iter().map(Act::written).collect_vec();
-        let shown = acts.iter().map(Act::shown).collect_vec();
+        let (mut shown, mut display_of) = (Vec::new(), Vec::new());
+        for alike in acts.chunk_by(Act::was_shown_the_same) {
+            display_of.extend(alike.iter().map(|_| shown.len()));
+            shown.push(alike[0].shown());
+        }
         let mut fields = if acts.iter().any(|act| act.is_by_field) {
             let sides = written.iter().flatten().chain(&start).map(|side| &side.value);
             Fields::of(sides.chain(shown.iter().flatten()))
         } else {
             Fields::whole()
         };
-        let shown = shown.iter().map(|all| all.iter().map(|it| fields.split(it)).collect_vec()).collect_vec();
         let count = fields.len();
+        let displays = shown.iter().map(|values| fields.distinct_parts(values)).collect_vec();
         let mut claim = |act: Option<usize>, side: Side| {
             let parts = fields.split(&side.value);
             let covers = match act.filter(|&act| acts[act].is_by_field) {
-                Some(act) => (0..count).map(|it| shown[act].iter().any(|old| old[it] != parts[it])).collect(),
+                Some(act) => {
+                    let shown = displays[display_of[act]].iter().zip(&parts);
+                    shown.map(|(old, new)| old.iter().any(|old| old != new)).collect()
+                }
                 None => vec![true; count],
             };
             Claim { act, side, parts, covers }
@@ -73,7 +83,7 @@ impl<'a> Case<'a> {
         for (act, sides) in written.into_iter().enumerate() {
             claims.extend(sides.into_iter().map(|side| claim(Some(act), side)));
         }
-        Case { sight, acts, fields, claims, shown }
+        Case { sight, acts, fields, claims, displays, display_of }
     }
 
     /// Takes a withdrawn act out of the starting state, which already includes it. A branch must do this by
@@ -131,7 +141,7 @@ impl<'a> Case<'a> {
     /// Whether the act put an object at `field` where there was none.
     fn creates(&self, act: usize, field: usize) -> bool {
         self.acts[act].kind == Kind::Put
-            && self.shown[act].iter().any(|old| !old[field].is_object())
+            && self.displays[self.display_of[act]][field].iter().any(|old| !old.is_object())
             && self.claims[self.claims_of(Some(act))].iter().all(|new| new.parts[field].is_object())
     }
 

@@ -67,13 +67,16 @@ impl<'a> Judge<'a> {
     fn replaced_by(&self, field: usize, is_chosen: impl Fn(usize) -> Result<bool>) -> Result<Vec<bool>> {
         let case = self.case;
         let mut is_replaced = vec![false; case.claims.len()];
-        // The writes that replace things, by the part that they were shown. Those of 0.1 are under `None`.
-        let mut active: HashMap<Option<Part>, Vec<usize>> = HashMap::new();
+        // The writes that replace things, by what they were shown, and which of those displays have each part.
+        let mut active = vec![Vec::new(); case.displays.len()];
+        let mut showing: HashMap<Part, Vec<usize>> = HashMap::new();
+        let mut of_format_1 = Vec::new();
         for act in (0..case.acts.len()).rev().filter(|&act| case.covers(act, field)) {
             let mut is_inherited = false;
             for claim in case.claims_of(Some(act)) {
-                let rivals = [Some(case.claims[claim].parts[field]), None].map(|part| active.get(&part));
-                for &later in rivals.into_iter().flatten().flat_map(|all| all.iter().rev()) {
+                let displays = showing.get(&case.claims[claim].parts[field]).into_iter().flatten().rev();
+                let rivals = displays.map(|&display| &active[display]).chain([&of_format_1]);
+                for &later in rivals.flat_map(|all: &Vec<usize>| all.iter().rev()) {
                     if case.saw(later, act)? {
                         is_replaced[claim] = true;
                         // Nothing is replaced by way of a write that was known to be withdrawn.
@@ -85,15 +88,18 @@ impl<'a> Judge<'a> {
                 }
             }
             if case.acts[act].kind == Kind::Put && (is_inherited || is_chosen(act)?) {
-                let shown = case.shown[act].iter().map(|parts| Some(parts[field]));
-                for part in shown.chain(case.acts[act].is_format_1.then_some(None)) {
-                    let rivals = active.entry(part).or_default();
-                    rivals.extend((rivals.last() != Some(&act)).then_some(act));
+                let display = case.display_of[act];
+                if active[display].is_empty() {
+                    for &part in &case.displays[display][field] {
+                        showing.entry(part).or_default().push(display);
+                    }
                 }
+                active[display].push(act);
+                of_format_1.extend(case.acts[act].is_format_1.then_some(act));
             }
         }
         for claim in case.claims_of(None) {
-            is_replaced[claim] = active.contains_key(&Some(case.claims[claim].parts[field]));
+            is_replaced[claim] = showing.contains_key(&case.claims[claim].parts[field]);
         }
         Ok(is_replaced)
     }
