@@ -72,3 +72,9 @@ fn old_disks_drop_nothing_and_bring_nothing_back_unreported() {
 fn a_commit_that_turns_up_after_its_write_off_stays_replaced() {
     ends("k=D", "d2 put k B; v1 load d2; v1 put k C; v1 send d1; d1 write-off; d1 set k D");
 }
+
+#[test]
+fn an_edit_outlives_a_creation_that_was_written_off_and_then_reverted() {
+    let late = "fields; d2 set j B..; v1 load d2; v1 set j Byp; v1 send d1; d1 write-off; v1 set j .._";
+    ends("j=-|Bxp", &format!("{late}; d1 set j .x.; v1 sync d1; v1 revert 2; d1 revert 0; d1 revert 3"));
+}
