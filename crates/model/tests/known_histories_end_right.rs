@@ -78,3 +78,8 @@ fn an_edit_outlives_a_creation_that_was_written_off_and_then_reverted() {
     let late = "fields; d2 set j B..; v1 load d2; v1 set j Byp; v1 send d1; d1 write-off; v1 set j .._";
     ends("j=-|Bxp", &format!("{late}; d1 set j .x.; v1 sync d1; v1 revert 2; d1 revert 0; d1 revert 3"));
 }
+
+#[test]
+fn a_new_branch_inherits_no_undo_from_a_deleted_one_of_its_name() {
+    ends("j=-", "v1/t set j B; v1 fork; v1/t set j B; v1/t undo; v1 merge t");
+}

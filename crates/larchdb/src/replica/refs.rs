@@ -3,6 +3,7 @@
 use larch_store::{Batch, Session};
 
 use super::revision::{find_commit, find_mainline};
+use super::save_times::SAVE_TIMES;
 use super::{Branch, HeadEdit, Replica, Snapshot, undo};
 use crate::history::{BranchHead, FORMER_STATES, Table, tables};
 use crate::{Error, Result, names};
@@ -42,7 +43,8 @@ impl Replica {
         edit.seal("")?;
         tables::BRANCHES.remove(&mut edit.batch, &name.into());
         FORMER_STATES.remove(&mut edit.batch, &name.into());
-        undo::forget(&mut edit.batch, &edit.session, name)?;
+        SAVE_TIMES.remove(&mut edit.batch, &name.into());
+        undo::forget_after_seal(&mut edit)?;
         edit.session.commit(std::mem::take(&mut edit.batch))?;
         Ok(Snapshot::new(edit.session, edit.head))
     }

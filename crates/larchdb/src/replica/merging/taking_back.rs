@@ -71,7 +71,7 @@ impl HeadEdit<'_> {
         self.check_sides(self.head.working, version, true)?;
         self.head.working = version;
         self.commit_marked(&message, Vec::new(), marks)?;
-        undo::forget(&mut self.batch, &self.session, &self.name)
+        undo::forget_after_seal(self)
     }
 
     /// Saves the opposite of a commit that is not on the branch. A key that has changed since could only join a

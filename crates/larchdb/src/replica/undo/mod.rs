@@ -176,6 +176,12 @@ pub fn forget(batch: &mut Batch, session: &Session, branch: &str) -> Result<()> 
     bar_merges(batch, session, branch)
 }
 
+/// [`forget`] for an edit that may have sealed, since its session does not list what that noted.
+pub fn forget_after_seal(edit: &mut HeadEdit) -> Result<()> {
+    HELD_BY.remove(&mut edit.batch, &(edit.name.clone(), edit.head.moves.wrapping_sub(1)));
+    forget(&mut edit.batch, &edit.session, &edit.name)
+}
+
 fn clear(table: Table<Place, impl Stored>, batch: &mut Batch, session: &Session, branch: &str) -> Result<()> {
     for item in table.starting_with(session, &prefix(branch)) {
         table.remove(batch, &item?.0);
