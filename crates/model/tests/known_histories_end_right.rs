@@ -76,7 +76,7 @@ fn a_commit_that_turns_up_after_its_write_off_stays_replaced() {
 #[test]
 fn an_edit_outlives_a_creation_that_was_written_off_and_then_reverted() {
     let late = "fields; d2 set j B..; v1 load d2; v1 set j Byp; v1 send d1; d1 write-off; v1 set j .._";
-    ends("j=-|Bxp", &format!("{late}; d1 set j .x.; v1 sync d1; v1 revert 2; d1 revert 0; d1 revert 3"));
+    ends("j=Bxp", &format!("{late}; d1 set j .x.; v1 sync d1; v1 revert 2; d1 revert 0; d1 revert 3"));
 }
 
 #[test]

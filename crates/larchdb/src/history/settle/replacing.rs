@@ -133,13 +133,13 @@ impl<'a> Judge<'a> {
     }
 
     /// An edit to one field needs the rest of its object, so a withdrawn creation stays while such an edit stands.
+    /// The edit may rest on it by way of other writes, and not have seen it, if it was written off at the time.
     fn creation_stays(&self, act: usize, object: usize, viewer: Viewer) -> Result<bool> {
         if let Some(&known) = self.staying.borrow().get(&(act, object, viewer)) {
             return Ok(known);
         }
         let is_builder = |other: usize| {
             Ok(self.knows(viewer, other)?
-                && self.case.saw(other, act)?
                 && !self.is_withdrawn(other, viewer)?
                 && !self.is_void(act, object, Some(other))?)
         };

@@ -18,7 +18,6 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
     };
     let joined: BTreeSet<usize> = cells[0].iter().copied().filter(is_joined).collect();
     cells.iter_mut().for_each(|cell| cell.retain(|claim| !joined.contains(claim)));
-    claim_missing_objects(case, &mut cells);
 
     let found = cells.iter().enumerate().map(|(field, cell)| {
         cell.iter().map(|&claim| case.claims[claim].parts[field]).sorted().dedup().collect_vec()
@@ -52,22 +51,6 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
         writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),
         has_nameless_side: acts.clone().any(|act| act.is_none()),
         state,
-    }
-}
-
-/// An edit can be alone in its field and yet have no object around it, as when it was made on a creation that was
-/// written off and is now withdrawn. It then claims the object too, and so stays as a side.
-fn claim_missing_objects(case: &Case, cells: &mut [Vec<usize>]) {
-    let part = |claim: usize, field: usize| case.claims[claim].parts[field];
-    for outer in (0..cells.len()).rev() {
-        if !cells[outer].iter().any(|&claim| part(claim, outer).is_object()) {
-            for inner in case.fields.inside(outer) {
-                if cells[inner].iter().all(|&claim| part(claim, inner) != Part::Outside) {
-                    let stranded = cells[inner].clone();
-                    cells[outer].extend(stranded);
-                }
-            }
-        }
     }
 }
 
