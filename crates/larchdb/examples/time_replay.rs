@@ -51,6 +51,30 @@ fn hot_key(crews: usize, nights: usize, by_field: bool) -> Result {
     time(&format!("{name}: reverting that commit"), || main.revert(&last)).map(drop)
 }
 
+/// Two crews edit their own fields of one record in turn, and each is always one write behind the other.
+fn overlapping_edits(count: usize) -> Result {
+    let depot = depot()?;
+    let main = depot.branch("main")?;
+    depot.set_merges_fields(true)?;
+    main.put("hot", r#"{"0":0,"1":0}"#)?;
+    depot.integrate()?;
+    for number in 1..=count {
+        let branch = depot.create_branch(&format!("crew-{number}"), "main")?;
+        let mut record: serde_json::Value =
+            serde_json::from_slice(&branch.snapshot()?.get("hot")?.ok_or("the record is gone")?)?;
+        record[(number % 2).to_string()] = number.into();
+        branch.put("hot", record.to_string())?;
+        let earlier = format!("crew-{}", number - 1);
+        if number == count {
+            time("the last of the overlapping edits", || main.merge(&earlier))?;
+        } else if number > 1 {
+            main.merge(&earlier)?;
+            depot.delete_branch(&earlier)?;
+        }
+    }
+    Ok(())
+}
+
 /// Each key is written twice, and then mainline moves.
 fn pending_commits(count: usize) -> Result {
     let depot = depot()?;
@@ -77,5 +101,6 @@ fn main() -> Result {
     };
     hot_key(crews, nights, false)?;
     hot_key(crews, nights, true)?;
+    overlapping_edits(crews * nights)?;
     pending_commits(pending)
 }
