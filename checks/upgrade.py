@@ -103,7 +103,7 @@ class History:
             return {"key": key, "delete": True}
         if draw < 0.12:
             return {"key": key, "value": pick("ABC") * pick([1, 1, 1, 5000, 70_000])}
-        record = json.loads(shown) if shown.startswith("{") else {"owner": "A", "site": {"use": "x"}}
+        record: Json = json.loads(shown) if shown.startswith("{") else {"owner": "A", "site": {"use": "x"}}
         holder, field = pick([(record, "owner"), (record, "note"), *((record["site"], it) for it in "ab")])
         if draw < 0.2:
             holder.pop(field, None)
@@ -127,7 +127,9 @@ class History:
     def take_back(self) -> None:
         who, verb = self.anyone(), self.rng.choice(["revert", "cherry-pick"])
         if log := self.fleet.run(who, "log", "-n", 5):
-            self.tally[verb] += len(self.fleet.run(who, verb, self.rng.choice(log)["commit"], may_refuse=True))
+            self.tally[verb] += len(
+                self.fleet.run(who, verb, self.rng.choice(log)["commit"], may_refuse=True)
+            )
 
     def send(self) -> None:
         self.bundles.append(self.bundle(self.rng.choice(VANS), "--commits"))
