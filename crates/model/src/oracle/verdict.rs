@@ -100,7 +100,14 @@ impl<'a> Case<'a> {
         for &at in self.gone.may.intersection(&self.present).filter(|&&at| self.entries[at].creates()) {
             let heirs = |among: &'_ Positions| {
                 let all = among.iter().map(|&it| &self.entries[it]);
-                all.filter(|heir| heir.knew.contains(&at) && !heir.deed.written.0.is_empty()).collect_vec()
+                // If the creation was written off, an heir may know only the writes that were built on it.
+                let inherits = |heir: &Entry| {
+                    heir.fields[..WHOLE].iter().any(|it| it.replaces.may.iter().any(|(by, _)| *by == at))
+                };
+                all.filter(|heir| {
+                    (heir.knew.contains(&at) || inherits(heir)) && !heir.deed.written.0.is_empty()
+                })
+                .collect_vec()
             };
             let rests_on_it = |heir: &&Entry| {
                 heir.may_be_by_field()
