@@ -54,8 +54,36 @@ the change. A state would have leaked into every reader. A list cannot say that 
 empty for an ordinary commit.
 
 A save that leaves its key in conflict is a join with no mark, so an unsealed join needs nothing beyond the working version, and
-`undo` needs nothing new. Put-backs are found at sealing, by looking up the saved keys in each pending commit. That makes a seal cost
-about 9 µs for each pending commit: 14 ms with 1,500 of them, and 100 ms with 6,000 on a busier machine. A filter of former states would remove it, and was not built.
+`undo` needs nothing new.
+
+Put-backs are found at sealing. The first version looked up the saved keys in each pending commit, at about 9 µs a commit, so making
+6,000 in a row took most of 400 s. A branch now keeps a fingerprint of each state that its pending commits replaced, and searches them only
+for a save that matches one. The whole of `time_replay 1 1 6000` takes 2.7 s of CPU, and the last seal 0.1 ms, as in 0.1, whose
+run takes 70 s. A real put-back still reads every pending commit.
+
+The fingerprints are one plain record, of 4 bytes an edit. A cache in memory would not have helped the command line. A tree would not be
+rewritten whole, but no peer could repair it. The record is tied to a ledger and to commit ids, so a stale one cannot mislead.
+
+## Four cases at the edge of the rules
+
+The rules were first written as a small program with an oracle, on one key and flat fields. The product differed from it in four cases.
+Each was then put into that program and run on 12,000 random histories, with no failure. But its oracle accepts either result in all four, so the
+choice rests on the examples.
+
+| Case | The small program | Chosen |
+|---|---|---|
+| Reverting a commit that has writes and a put-back | Withdraws the put-back too. If it was a side, `A\|C` becomes `C`, and the mistake does not return | The put-back stands, since withdrawal is final. The revert's message and the command say so. Refusing the whole commit would let one key protect a bad day's work |
+| Undoing a sealed put-back, after `put B; commit; put A; commit` | Withdraws it, and the key still reads `A`: the undo does nothing | A plain write of `B`, as a cherry-pick would be |
+| A write of `C` on a mainline commit that wrote `B` and is written off | `A\|C` until that commit turns up, and then `C` | `C` at once. The branch showed exactly its mainline, so `A` had been replaced |
+| Reverting a commit that is not on the branch | Cannot be asked | Cherry-picking its opposite was **wrong**: where the key had moved on, the value from before the commit came back as a side. It is now refused, unless every key is as the commit left it. 0.1's `cherry-pick X; revert X` still works |
+
+The third has a price by field, which the small program never meets. An edit on a written-off creation is an edit of one field, and
+not the resolution of a conflict, so it needs that creation. See the last item under "What went wrong".
+
+## Commits of 0.1
+
+`python -m checks.upgrade` found no difference from 0.1's program in 60 histories: 1,452 commits, 118 write-offs, 259 resolutions and
+4,631 comparisons of mainline ids.
 
 ## A conflict's base and commits
 
@@ -68,7 +96,7 @@ the set of commits. The value before the step would have been free, but it diffe
 0.1 kept a set of ancestors for each pending commit, which is 18 million ids for a line of 6,000. Commits are now numbered along their
 line, and a set is a list of runs: one, for a plain line. With 1,500 pending commits that write each key twice, the whole run peaked at
 49 MB, and with 6,000 at 199 MB. Both include the store, which is in memory and never collected. Moving the 6,000 onto a new mainline
-took 0.5 s, and merging them 1.3 s. Making them took most of 400 s, under a load of up to 190, because of the search for put-backs.
+took 0.5 s, and merging them 1.3 s.
 
 ## What went wrong
 
@@ -84,3 +112,6 @@ took 0.5 s, and merging them 1.3 s. Making them took most of 400 s, under a load
   100 crews did not finish ten nights in a minute. A standing resolution writes every field in dispute, so its old state is a sound start.
 - **A van of 0.1 did not merge fields under its pending commits.** Doing so for those old commits changed what a stored branch
   reads, and the format 1 fixtures noticed. Keys with only such commits keep the old view.
+- **A withdrawn creation stayed only under an edit that had seen it.** An edit made while the creation was written off rests on it by way of
+  other writes. Once those and the creation were reverted, the edit had no record around it, and was lost. The crew model met this once in about 25,000
+  histories. The first fix made it a side against the key's absence, which nobody had deleted. Now any edit that replaces a part of the creation, at any remove, keeps it.
