@@ -179,10 +179,11 @@ impl Entry {
         let (shown, values) = (self.deed.shown.field(field), self.deed.written.field(field));
         let is_taken_back =
             self.takes_back.may.iter().any(|&at| !earlier[at].fields[field].values.0.is_empty());
+        let is_surely_taken_back = self.takes_back.may.iter().any(|&at| earlier[at].fields[field].is_certain);
         let (is_written, is_certain) = match self.deed.intent {
             Intent::Put if shown != values || self.grain == Grain::Whole => (true, true),
-            Intent::Put => (is_taken_back || self.grain == Grain::Either, is_taken_back),
-            Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, true),
+            Intent::Put => (is_taken_back || self.grain == Grain::Either, is_surely_taken_back),
+            Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, is_surely_taken_back),
             Intent::Join | Intent::Copied(_) => (true, true),
             Intent::Unknown(_) => (true, false),
         };
