@@ -52,12 +52,17 @@ The first version of the new rules passed its own tests. Within 25,000 histories
 - A join folded into an unsealed save, or was sealed as a put-back, and its side was lost.
 - A cherry-pick of a join brought the provisional value, and not the side that the join had added.
 
-With those mended, seeds 0 to 29,999 at `0abb3ad` found one more loss. An edit of one field, made while the record's creation
-was written off, is dropped once the late creation and the edit in between are both reverted:
+With those mended, seeds 0 to 99,999 at `7be3ae9` took 582 s on 24 threads of a busy 32-core machine, in the test profile.
+**19 went wrong.** `larch-model --replay SEED` shows each.
 
-```text
-fields; d2 set j B..; v1 load d2; v1 set j Byp; v1 send d1; d1 write-off; v1 set j .._; d1 set j .x.; v1 sync d1; v1 revert 2; d1 revert 0; d1 revert 3
-```
+| Seeds | What happened |
+|---|---|
+| 32122 and nine more | A branch that is deleted and made again inherits the old one's undo, so undoing a save seals it. |
+| 21123 | A loss. An edit of one field, made while the record's creation was written off, is dropped once the late creation and the edit in between are both reverted. |
+| 95873 | A put-back that turns up after its write-off is not a side, though a write replaced its target without seeing it. |
+| 54180, 82751 | False conflicts by field: after a write-off, and after a join. |
+| 49073, 86329 | A revert of a commit that is written off leaves that commit's field inside a later record. |
+| 61535, 79667, 93692 | The oracle's own mistakes. It required a field that may never have been written, and forgot that a written-off creation stays too. |
 
 ## Wrong guesses
 

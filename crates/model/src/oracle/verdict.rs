@@ -97,7 +97,7 @@ impl<'a> Case<'a> {
     /// Creations that were taken back, but stay because an edit of single fields rests on them.
     fn foundations(&self, standing: &Bounds<usize>) -> Bounds<usize> {
         let mut kept = Bounds::default();
-        for &at in self.gone.may.intersection(&self.present).filter(|&&at| self.entries[at].creates()) {
+        for &at in self.gone.may.iter().filter(|&&at| self.entries[at].creates()) {
             let heirs = |among: &'_ Positions| {
                 let all = among.iter().map(|&it| &self.entries[it]);
                 // If the creation was written off, an heir may know only the writes that were built on it.
