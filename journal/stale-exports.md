@@ -49,6 +49,25 @@ taken, because a conflict for every second edit of a record would be worse.
 A file that no export explains is saved as it is. Without that test, any feed of rows would have made conflicts with a dump
 that somebody took last month.
 
+## On another replica
+
+A baseline stays where it was made. An export from a depot, imported on a van, still undid every edit since, with exit 0.
+The options were weighed, and only the last two built. None was timed.
+
+| Option | Verdict |
+|---|---|
+| Send each export's record round the fleet | It names a mainline that a van drops in two days, and old values or fingerprints would add to every night. |
+| A mark in the file | Lost in conversion, as above. And it too names a version that may be gone. |
+| Look for the row's values in the key's history | Chosen. It keeps nothing new, and an earlier value goes into the same three-way merge as a baseline's. |
+| Ask when history has a gap | Chosen for what is left. The price is that a new edition on a van with such a gap needs `--overwrite`. |
+
+History shows that a value is old, but not that the file is, since people do put values back. So the import is refused, where a
+baseline would merge. Lists of edits put values back all the time, so history is read only for a file that repeats stored
+rows. That also keeps the search out of a first import and a fleet's day. A replica with no other member skips it.
+
+Dating the file by its newest unchanged row would ask less often. But after one import the file's own edit is that row, and
+a second import would undo the rest. So each commit is judged apart.
+
 ## Wrong guesses
 
 - That an import could move the export's own baseline on. Two copies of one export, edited apart, then undid each other. The

@@ -7,6 +7,7 @@ use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 
 use super::baseline::Baseline;
+use super::foreign::Foreign;
 use super::outcome::Judge;
 use super::recognise::{Origins, Recogniser};
 use super::rows::{Row, batches};
@@ -86,6 +87,7 @@ impl Branch {
         let is_edition = options.replace.is_some() && (origins.ranked.is_empty() || origins.is_rewritten);
         let (ranked, shape) = (&origins.ranked[..], Shape::default());
         let mut judge = Judge { session, version, overlay, origins: ranked, name, is_edition, shape };
+        let mut foreign = Foreign::suspect(self, &edit.head, &origins, options)?;
         let returned = ranked
             .iter()
             .map(|origin| origin.baseline.returned(edit, self.name(), options.name.clone()))
@@ -103,7 +105,10 @@ impl Branch {
         } else {
             let writes = batches(rows).map(|batch| {
                 let batch = batch?;
-                let outcomes = judge.judge(&batch)?;
+                let mut outcomes = judge.judge(&batch)?;
+                if let Some(foreign) = &mut foreign {
+                    foreign.review(&judge, &batch, &mut outcomes)?;
+                }
                 let writes = batch.into_iter().zip(outcomes).map(|(row, outcome)| tally.add(row, outcome));
                 writes.flatten_ok().collect::<Result<Vec<_>>>()
             });

@@ -3,9 +3,11 @@
 
 mod baseline;
 mod export;
+mod foreign;
 mod import;
 mod layouts;
 mod outcome;
+mod past;
 mod recognise;
 mod respelt_ids;
 mod rows;
@@ -58,7 +60,7 @@ impl ImportOptions {
 /// What to do with a file that was exported before other work was saved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum IfStale {
-    /// Save only the file's own edits. Refuse it if an old value could be an edit of a later export.
+    /// Save only the file's own edits. Refuse it if an old value could be an edit, as in another replica's export.
     #[default]
     MergeIfSure,
     /// Save only the file's own edits, and never take an old value for one.

@@ -30,6 +30,10 @@ pub struct Outcome {
     pub is_stale: bool,
     /// A later export showed that work, so the file may be that export with the old value typed back.
     pub is_doubtful: bool,
+    /// The row has a value that its key had earlier, and no export of this replica accounts for that.
+    pub goes_back: bool,
+    /// It overwrites a record whose earlier values are not all known here.
+    pub is_unchecked: bool,
     /// The file's own edit, with the position of the baseline that it was made on.
     pub own_edit: Option<(usize, Option<Bytes>)>,
     /// It is a stored record whose id a spreadsheet would respell.
@@ -60,7 +64,7 @@ impl Judge<'_> {
             let values = self.version.contents.get_many_unloaded(self.session, &keys_of(part))?;
             let current =
                 values.into_iter().map(|value| value.map(|value| value.load(self.session)).transpose());
-            part.iter().zip(current).map(|(row, current)| self.outcome(row, current?)).collect()
+            part.iter().zip(current).map(|(row, current)| self.outcome(row, current?, None)).collect()
         };
         Ok(in_parts::<Vec<_>>(batch, judge_part)?.into_iter().flatten().collect())
     }
@@ -91,11 +95,20 @@ impl Judge<'_> {
         Ok(shape)
     }
 
-    fn outcome(&self, Row { edit, .. }: &Row, current: Option<Bytes>) -> Result<Outcome> {
+    /// With `earlier`, the row is taken for an edit of that value, whatever the origins show.
+    pub fn outcome(
+        &self,
+        Row { edit, .. }: &Row,
+        current: Option<Bytes>,
+        earlier: Option<Option<Bytes>>,
+    ) -> Result<Outcome> {
         let (key, by_field) = (&edit.key, self.overlay.is_some());
         let origin = self.origins.iter().position(|origin| origin.baseline.range().contains(key));
-        let base =
-            origin.map_or(Ok(current.clone()), |at| self.origins[at].baseline.get(self.session, key))?;
+        let origin = origin.filter(|_| earlier.is_none());
+        let base = match origin {
+            Some(at) => self.origins[at].baseline.get(self.session, key)?,
+            None => earlier.unwrap_or_else(|| current.clone()),
+        };
         let edited = match self.overlay.zip(edit.value.as_ref()) {
             Some((overlay, row)) => Some(overlay.lay(
                 key,
@@ -125,6 +138,8 @@ impl Judge<'_> {
             clashes,
             is_stale,
             is_doubtful,
+            goes_back: false,
+            is_unchecked: false,
             own_edit: origin.filter(|_| edited != base).map(|at| (at, edited)),
             has_respellable_id: by_field && current.is_some() && is_respellable_id(key),
             respelt_from: if is_new {

@@ -36,6 +36,10 @@ pub struct Tally<'a> {
     lacking: u64,
     stale: Vec<Bytes>,
     doubtful: Vec<Bytes>,
+    /// How many rows go back to an earlier value, and the first few.
+    going_back: (u64, Vec<Bytes>),
+    /// The same for rows that may do so.
+    unchecked: (u64, Vec<Bytes>),
     ids: RespeltIds,
 }
 
@@ -61,6 +65,8 @@ impl<'a> Tally<'a> {
             lacking: 0,
             stale: Vec::new(),
             doubtful: Vec::new(),
+            going_back: Default::default(),
+            unchecked: Default::default(),
             ids: RespeltIds::default(),
         }
     }
@@ -103,6 +109,14 @@ impl<'a> Tally<'a> {
         }
         if outcome.is_doubtful {
             remember(&mut self.doubtful, &key, MOST_RETYPED as usize + 1);
+        }
+        for (applies, (count, keys)) in
+            [(outcome.goes_back, &mut self.going_back), (outcome.is_unchecked, &mut self.unchecked)]
+        {
+            if applies {
+                *count += 1;
+                remember(keys, &key, EXAMPLES);
+            }
         }
         if let Some((at, value)) = outcome.own_edit {
             let sorter = self.own_edits.entry(at).or_insert_with(|| Sorter::new(self.spill_dir));
@@ -156,6 +170,7 @@ impl<'a> Tally<'a> {
                 some_of(&self.doubtful, doubtful)
             )));
         }
+        self.refuse_foreign(options)?;
         if let Some(covered) = covered.filter(|covered| self.lacking > (covered / 2).max(1) && !options.force)
         {
             let problem = format!(
@@ -163,10 +178,7 @@ impl<'a> Tally<'a> {
                  range with --prefix, --from or --to. If they should go, add --force",
                 self.lacking
             );
-            if !options.dry_run {
-                return Err(Error::Invalid(problem));
-            }
-            self.notes.push(format!("this import will be refused: {problem}"));
+            self.refuse(problem, options)?;
         }
         if self.counts.stale > 0 {
             self.notes.push(format!(
@@ -178,6 +190,34 @@ impl<'a> Tally<'a> {
             let keys = some_of(&self.joined, self.counts.joined);
             self.notes.push(format!("the file's edit is one side of a conflict on {keys}"));
         }
+        Ok(())
+    }
+
+    fn refuse_foreign(&mut self, options: &ImportOptions) -> Result<()> {
+        let problem = match (&self.unchecked, &self.going_back) {
+            // A copy that differs in one record is a file with one edit.
+            ((count @ 2.., keys), _) => format!(
+                "the file may be an old export of another replica, and this one keeps too little history to tell its \
+                 edits from old values. It would overwrite {count} records: {}. Import it where it was exported, or \
+                 on a depot. If all that differs is meant, add --overwrite",
+                some_of(keys, *count)
+            ),
+            (_, (count @ 1.., keys)) if options.if_stale == IfStale::MergeIfSure => format!(
+                "the file looks like an old export: it would undo later work on {count} of its keys: {}. Keep that \
+                 work and save the file's other edits with --keep-newer. If the old values are meant, add --overwrite",
+                some_of(keys, *count)
+            ),
+            _ => return Ok(()),
+        };
+        self.refuse(problem, options)
+    }
+
+    /// A dry run goes on, to show what the import would do.
+    fn refuse(&mut self, problem: String, options: &ImportOptions) -> Result<()> {
+        if !options.dry_run {
+            return Err(Error::Invalid(problem));
+        }
+        self.notes.push(format!("this import will be refused: {problem}"));
         Ok(())
     }
 
