@@ -57,6 +57,19 @@ It must cross a link before either end judges the other, since a van that has sh
 The first design had the ruling drop any revocation that an earlier one undermined. At a third depot that let one of the
 two rivals back in, chosen by order of arrival. Now only the ruling depot and those that the operator names prevail.
 
+**When replicas differ on a third party.** At first only a depot that heard the revocation late said so. The one that refused the
+member said nothing, and there `revoke` did nothing either, since the member was out already. Both can tell from the same facts that
+the signer is out and its revocation not kept, so both now report it, and either remedy works at either.
+
+**Rulings met replaced keys, and came early.** Two more ways back in were found, one by reading and one by the simulator.
+
+- A thief revokes a member, and the member replaces its key. The old key's retirement is unheeded, since its signer is out. A ruling
+  then undid both, and the old key was good again. A ruling now upholds any retirement that nothing upheld undermines.
+- A ruling named only the depots that were out. It crosses a link ahead of the facts, so a van revoked by the ruling depot was
+  back in wherever it had been out on a voided word, until the facts followed. A ruling now names every key that is out, at 32 bytes each.
+
+The simulator's first rule, that a ruling lets in only the thief's victims, was wrong: it also restores whoever those victims admitted meanwhile.
+
 **Where the recovery key goes.** `init` must go on working in scripts.
 
 | Option | Why not |

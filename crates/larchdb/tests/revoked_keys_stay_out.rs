@@ -86,6 +86,34 @@ fn a_van_on_a_thiefs_mainline_says_so_at_its_first_sync_though_it_has_saved_noth
 }
 
 #[test]
+fn depots_that_disagree_about_a_van_both_say_so_and_share_its_work_until_one_revokes_it_again() {
+    let fleet = Fleet::with_keys(10);
+    let (retired, early, van) =
+        (fleet.join("d2", Role::Depot), fleet.join("d3", Role::Depot), fleet.van("v1"));
+    fleet.sync(&retired);
+    retired.revoke("v1").unwrap();
+    early.apply_bundle(&bundle(&retired, Scope::Commits)[..]).unwrap();
+    fleet.depot.revoke("d2").unwrap();
+    home(&van).put(key(1), "disputed").unwrap();
+    fleet.sync(&van);
+    fleet.sync(&early);
+    assert_eq!([out(&early), out(&fleet.depot)], [vec!["d2", "v1"], vec!["d2"]]);
+    early.integrate().unwrap();
+    assert_eq!(on_main(&early), ["disputed", "value 2"]);
+
+    let complaints = |depot: &Replica| {
+        let health = larchdb::sync::Node::brief(depot, std::sync::Arc::new(drop)).unwrap().health().unwrap();
+        let warnings = depot.membership().unwrap().warnings;
+        (health.problems().contains(&"disputed"), warnings.iter().any(|it| it.contains("disagree about v1")))
+    };
+    assert_eq!([&early, &fleet.depot].map(complaints), [(true, true); 2]);
+    early.revoke("v1").unwrap();
+    fleet.sync(&early);
+    assert_eq!([out(&early), out(&fleet.depot)], [["d2", "v1"]; 2]);
+    assert_eq!([&early, &fleet.depot].map(complaints), [(false, false); 2]);
+}
+
+#[test]
 fn a_depot_that_was_struck_first_must_revoke_the_thief_before_it_rules() {
     let fleet = Fleet::with_keys(1);
     let (thief, van) = (fleet.join("d2", Role::Depot), fleet.van("v1"));
@@ -165,6 +193,7 @@ fn a_revoked_commit_waits_with_its_descendants_until_an_operator_decides() {
         assert_eq!(on_main(&van), [if accepts { "thief" } else { "value 1" }, "honest"]);
         assert_eq!(home(&van).snapshot().unwrap().root(), main_of(&fleet.depot).root());
         assert!(fleet.depot.membership().unwrap().barred.is_empty());
+        assert!(van.status().unwrap().inbox.is_empty());
     }
 }
 

@@ -37,10 +37,15 @@ impl Revocation {
         &self.by
     }
 
+    /// Whether a key revoked itself, as it does when it is replaced.
+    pub fn is_retirement(&self) -> bool {
+        self.who == self.by
+    }
+
     pub(crate) fn check(&self, fleet: FleetId) -> Result<(), Refusal> {
         self.by.check(fleet)?;
         // Any member may retire its own key.
-        if self.who != self.by || !self.kept.is_empty() {
+        if !self.is_retirement() || !self.kept.is_empty() {
             self.by.require_depot()?;
         }
         self.who.check(fleet)?;

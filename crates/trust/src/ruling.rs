@@ -20,7 +20,7 @@ pub struct Ruling {
 pub(crate) struct Decision {
     pub fleet: FleetId,
     pub number: u64,
-    /// The depots that are out. Whatever they sign is void unless it is kept.
+    /// The keys that are out, even where their revocations have yet to come. What they sign is void unless it is kept.
     pub revoked: BTreeSet<PublicKey>,
     /// The grants that stay good, and the revocations that count and cannot be answered.
     pub kept: BTreeSet<Mark>,

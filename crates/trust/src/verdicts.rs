@@ -20,7 +20,7 @@ pub struct Verdicts {
     /// By the key that they revoke.
     in_force: BTreeMap<PublicKey, Vec<Marked>>,
     /// Those that came after their signer was shut out.
-    pub unheeded: Vec<Marked>,
+    unheeded: Vec<Marked>,
     /// Grants that fell with their depot, and why. A depot that had not heard cannot bring one back by renewing it.
     stranded: BTreeMap<Mark, Refusal>,
 }
@@ -68,6 +68,18 @@ impl Verdicts {
     /// Whether its signer is shut out by something that does not keep it.
     pub fn is_undermined(&self, revocation: &Marked) -> bool {
         self.against(revocation).next().is_some() || self.check_chain(revocation.1.by()).is_err()
+    }
+
+    /// Whether it is undermined, and nothing firmer shuts its member out.
+    pub fn is_disputed(&self, revocation: &Marked) -> bool {
+        let is_firm = |it: &Marked| it.1.is_retirement() || self.is_upheld(it) || !self.is_undermined(it);
+        let who = revocation.1.who();
+        !is_firm(revocation)
+            && !self.is_overruled(revocation)
+            && !self.in_force.values().flatten().any(|it| it.1.shuts_out(who) && is_firm(it))
+            && !self
+                .decision()
+                .is_some_and(|it| it.revoked.contains(&who.key()) || it.broken_link(who).is_some())
     }
 
     /// Remembers the grants, among one key's `certificates`, for which no chain is left.

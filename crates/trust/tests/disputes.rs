@@ -109,7 +109,53 @@ fn a_revocation_outlives_its_depot_though_the_revoker_had_not_heard_of_it() {
     assert_eq!(fleet.out(&fleet.hear([&of_van, &of_depot])), ["d1", "v1"].into());
     let late = fleet.hear([&of_depot, &of_van]);
     assert_eq!(fleet.out(&late), ["d1"].into());
-    assert_eq!(late.unheeded().map(|it| it.who().name()).collect_vec(), ["v1"]);
+}
+
+#[test]
+fn replicas_that_may_disagree_all_say_so_until_either_remedy_makes_them_agree() {
+    let fleet = Fleet::new();
+    let disputed = |roster: &Roster| roster.disputed().map(|it| it.who().name()).join(" ");
+    for third in ["v1", "d3"] {
+        let facts = [fleet.revocation("d1", third), fleet.revocation("d2", "d1")];
+        let rosters = [fleet.hear(&facts), fleet.hear(facts.iter().rev())];
+        assert_eq!(rosters.each_ref().map(disputed), [third; 2]);
+        for at in &rosters {
+            let again = fleet.get("d2").revoke(&fleet.get(third).certificate, at).unwrap();
+            for (remedy, out) in [(again, vec!["d1", third]), (fleet.ruling("d2", at, &[third]), vec!["d1"])]
+            {
+                for mut roster in rosters.clone() {
+                    roster.learn(remedy.clone()).unwrap();
+                    assert_eq!(fleet.out(&roster), out.iter().copied().collect());
+                    assert_eq!(disputed(&roster), "");
+                }
+            }
+        }
+    }
+    let of_van = fleet.revocation("d1", "v1");
+    let informed = fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear([&of_van])).unwrap();
+    assert_eq!(disputed(&fleet.hear([&informed, &of_van])), "");
+}
+
+#[test]
+fn a_ruling_that_comes_before_the_revocations_it_upholds_lets_no_van_back_in() {
+    let fleet = Fleet::new();
+    let at_d2 = fleet.hear(&[fleet.revocation("d2", "v1"), fleet.revocation("d2", "d1")]);
+    let roster = fleet.hear(&[fleet.revocation("d1", "v1"), fleet.ruling("d2", &at_d2, &[])]);
+    assert_eq!(fleet.out(&roster), ["d1", "v1"].into());
+}
+
+#[test]
+fn a_ruling_that_undoes_a_thiefs_revocation_leaves_a_replaced_key_out() {
+    let fleet = Fleet::new();
+    for member in ["v1", "d3"] {
+        let retirement = fleet.get(member).retire(&fleet.known);
+        let facts = [fleet.revocation("d1", member), retirement, fleet.revocation("d2", "d1")];
+        for order in facts.iter().permutations(3) {
+            let mut roster = fleet.hear(order);
+            roster.learn(fleet.ruling("d2", &roster, &[])).unwrap();
+            assert_eq!(fleet.out(&roster), ["d1", member].into());
+        }
+    }
 }
 
 #[test]

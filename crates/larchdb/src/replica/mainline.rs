@@ -178,13 +178,15 @@ impl Replica {
         Order::read(session)?.record(session, batch, old, std::slice::from_ref(new))?;
         // A commit that was given up for lost goes round again if it is here after all.
         let (old, mut lost) = (current(session)?.mainline, None);
-        for id in old.ledger.difference(session, new.mainline.ledger)?.written_off {
+        let written_off = old.ledger.difference(session, new.mainline.ledger)?.written_off;
+        for &id in &written_off {
             if tables::COMMITS.has(session, &id)? {
                 tables::INBOX.set(batch, &id, &());
             } else {
                 lost = Some(id);
             }
         }
+        self.drop_barred_write_offs(session, batch, &written_off, new.mainline.ledger)?;
         // If it is not, the old mainline may be the last place that has its values.
         if let Some(id) = lost {
             let tag = format!("{WRITE_OFF_TAG}{}", id.short());

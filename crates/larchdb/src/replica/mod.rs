@@ -210,7 +210,8 @@ impl Replica {
         self.role() == Role::Depot
     }
 
-    pub(crate) fn key(&self) -> larch_trust::PublicKey {
+    /// The public half of this replica's own key, as [`members`](Replica::members) lists it.
+    pub fn key(&self) -> larch_trust::PublicKey {
         self.0.identity.certificate.key()
     }
 

@@ -46,6 +46,8 @@ pub struct Health {
     pub has_stuck_work: bool,
     /// Whether the fleet refuses this replica, because it is revoked or its certificate has expired.
     pub is_shut_out: bool,
+    /// Whether this is a depot that knows of a member on which replicas may disagree, as its revoker is revoked too.
+    pub has_dispute: bool,
     /// Whether this is a depot whose clock seems to be years out.
     pub doubts_clock: bool,
 }
@@ -58,7 +60,8 @@ impl TaskFailures {
 }
 
 impl Health {
-    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out` and `clock` that apply. None means healthy.
+    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed` and `clock` that apply.
+    /// None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
         let all = [
@@ -67,6 +70,7 @@ impl Health {
             ("disk_full", self.is_disk_full),
             ("waiting", self.has_stuck_work),
             ("shut_out", self.is_shut_out),
+            ("disputed", self.has_dispute),
             ("clock", self.doubts_clock),
         ];
         all.into_iter().filter_map(|(name, applies)| applies.then_some(name)).collect()
@@ -103,6 +107,7 @@ impl Node {
         let is_disk_full = self.lacks_room_for(0)?;
         let has_stuck_work = self.has_stuck_work()?;
         let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
+        let has_dispute = self.replica.is_depot() && self.view().roster.disputed().next().is_some();
         let troubles = self.troubles.lock();
         Ok(Health {
             failures: troubles.by_task.values().cloned().collect(),
@@ -110,6 +115,7 @@ impl Node {
             is_disk_full,
             has_stuck_work,
             is_shut_out: shut_out.is_some(),
+            has_dispute,
             doubts_clock,
         })
     }

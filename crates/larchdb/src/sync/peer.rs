@@ -1,6 +1,6 @@
 //! What is known of one connected peer.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,7 +55,7 @@ pub struct PeerState {
     /// Commits that this van offered and that are now here, which it has yet to be told.
     pub taken: Vec<CommitId>,
     /// Commits that it offered and that were barred.
-    pub withheld: BTreeSet<CommitId>,
+    pub withheld: BTreeMap<CommitId, Certificate>,
     /// Commits that it seeks for the depots.
     pub sought: BTreeSet<CommitId>,
     pub is_behind: bool,

@@ -59,7 +59,7 @@ impl Node {
             // A van that carried a revoked van's commit has done nothing wrong itself.
             // Nor has one that knows of a twin only from its mainline.
             let is_only_listed = matches!(error, Error::MissingChange(_)) && peer.state().twin == Some(id);
-            if !is_only_listed && !peer.state().withheld.contains(&id) {
+            if !is_only_listed && !peer.state().withheld.contains_key(&id) {
                 self.update_peer(peer, |state| state.failure = Some(error.into()));
             }
             if is_final || self.is_brief {
@@ -219,24 +219,27 @@ impl Node {
 
     /// A van carries a barred commit that a depot seeks, since the depot's operator may have accepted it.
     async fn check_author(&self, peer: &Peer, commit: &Commit) -> Result<()> {
-        let (id, commit) = (commit.id(), commit.clone());
+        let (id, author, commit) = (commit.id(), commit.certificate.clone(), commit.clone());
         if !self.replica.is_depot() && self.is_sought(id) && commit.summary.author != self.replica.name() {
             return Ok(());
         }
         let admitted = self.work(move |node| node.replica.admit_commit(id, &commit)).await;
         if matches!(admitted, Err(Error::Refused(_))) {
-            self.update_peer(peer, |state| state.withheld.insert(id));
+            self.update_peer(peer, |state| state.withheld.insert(id, author));
         }
         admitted
     }
 
-    /// A peer offers a commit only once, so a barred one is asked for again when it has been accepted.
+    /// A peer offers a commit only once, so a barred one is asked for again when it has been accepted or adopted,
+    /// or its author is back in.
     pub(super) async fn pull_once_accepted(&self, peer: &Peer) -> Result<()> {
         let withheld = peer.until(|| Some(peer.state().withheld.clone()).filter(|it| !it.is_empty())).await;
         sleep(LOOK_FOR_ACCEPTED_EVERY).await;
-        for id in withheld {
-            if self.work(move |node| node.replica.is_accepted(&node.replica.session()?, id)).await? {
-                self.update_peer(peer, |state| state.withheld.remove(&id) && state.wanted.insert(id));
+        for (id, author) in withheld {
+            if self.view().roster.check_author(&author, &id.hash.0).is_ok()
+                || self.work(move |node| node.replica.is_accepted(&node.replica.session()?, id)).await?
+            {
+                self.update_peer(peer, |state| state.withheld.remove(&id).map(|_| state.wanted.insert(id)));
             }
         }
         Ok(())

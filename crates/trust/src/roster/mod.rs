@@ -168,10 +168,10 @@ impl Roster {
         self.revocations.iter().filter(|it| self.verdicts.is_in_force(it)).map(|it| &it.1)
     }
 
-    /// Revocations of members in good standing that came after their signers were shut out. They count on any
-    /// replica that heard them sooner.
-    pub fn unheeded(&self) -> impl Iterator<Item = &Revocation> {
-        self.verdicts.unheeded.iter().map(|it| &it.1).filter(|it| self.standing(it.who()).is_ok())
+    /// Revocations on which replicas may disagree, because their signers are out too. Each counts only where it
+    /// came first, or as an answer. A ruling ends that, and so does a revocation by a depot in good standing.
+    pub fn disputed(&self) -> impl Iterator<Item = &Revocation> {
+        self.revocations.iter().filter(|it| self.verdicts.is_disputed(it)).map(|it| &it.1)
     }
 
     /// Checks that a peer which proved the key `proven` is, or once was, the member that `certificate` names.

@@ -97,6 +97,17 @@ impl Roster {
                 self.verdicts.is_upheld(it) || (self.verdicts.is_in_force(it) && !theirs.is_undermined(it));
             theirs.is_in_force(it) || (stands && !is_spared(it))
         });
+        let mut after = Verdicts::default();
+        upheld.iter().for_each(|it| after.enforce((*it).clone()));
+        // A key that was replaced stays out, though it retired while a revocation that is now undone was in force.
+        let (retirements, quashed): (Vec<_>, Vec<_>) = quashed.into_iter().partition(|it| {
+            it.1.is_retirement()
+                && !is_spared(it)
+                && !self.verdicts.is_overruled(it)
+                && !after.is_undermined(it)
+        });
+        retirements.iter().for_each(|it| after.enforce((*it).clone()));
+        let upheld = [upheld, retirements].concat();
 
         let mut decision = self.verdicts.decision().cloned().unwrap_or_else(|| Decision {
             fleet: self.fleet,
@@ -108,16 +119,13 @@ impl Roster {
         // The time lets a depot that was restored from before the last ruling still make a later one.
         decision.number = decision.number.saturating_add(1).max(now);
         decision.revoked.retain(|key| !is_favoured(*key));
-        let mut after = Verdicts::default();
-        upheld.iter().for_each(|it| after.enforce((*it).clone()));
         let known = self.facts().filter_map(Fact::subject).chain([depot]);
         let sound = known.filter(|it| after.check_chain(it).is_ok() && decision.broken_link(it).is_none());
         let grants: Vec<_> = sound.flat_map(Certificate::chain).map(|(_, grant)| grant.mark()).collect();
         decision.kept.extend(grants.into_iter().chain(upheld.iter().map(|it| it.0)));
         decision.quashed.extend(quashed.iter().map(|it| it.0));
         decision.kept = &decision.kept - &decision.quashed;
-        let depots: BTreeSet<_> = self.every_depot().collect();
-        decision.revoked.extend(upheld.iter().map(|it| it.1.who().key()).filter(|key| depots.contains(key)));
+        decision.revoked.extend(upheld.iter().map(|it| it.1.who().key()));
         Ok(Fact::Ruled(decision.sign(recovery)))
     }
 }

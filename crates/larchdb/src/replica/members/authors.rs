@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use larch_store::{Batch, Session};
 use larch_trust::{PublicKey, Refusal, Roster};
 
-use crate::history::{Commit, CommitId, HeldCommit, Inbox, Table, held, plain_record, tables};
+use crate::history::{Commit, CommitId, HeldCommit, Inbox, Ledger, Table, held, plain_record, tables};
 use crate::replica::{commit_if_any, current};
 use crate::{Error, Integrated, Replica, Result};
 
@@ -84,11 +84,21 @@ impl Replica {
         id: CommitId,
         commit: &Commit,
     ) -> Result<Option<Refusal>> {
+        let Some(refusal) = self.bar_unmerged(session, roster, id, commit)? else { return Ok(None) };
+        Ok((!current(session)?.mainline.ledger.has_merged(session, id)?).then_some(refusal))
+    }
+
+    fn bar_unmerged(
+        &self,
+        session: &Session,
+        roster: &Roster,
+        id: CommitId,
+        commit: &Commit,
+    ) -> Result<Option<Refusal>> {
         let Err(refusal) = roster.check_author(&commit.certificate, &id.hash.0) else { return Ok(None) };
         // A replica that is shut out keeps its own work, for when it is let back in.
         let is_own = commit.certificate.key() == self.identity(session)?.certificate.key();
-        let is_merged = current(session)?.mainline.ledger.has_merged(session, id)?;
-        Ok((!is_own && !is_merged && !self.is_accepted(session, id)?).then_some(refusal))
+        Ok((!is_own && !self.is_accepted(session, id)?).then_some(refusal))
     }
 
     /// Refuses a commit that has just come, by link or bundle, if it is barred. A depot remembers that.
@@ -134,6 +144,27 @@ impl Replica {
             Err(Error::Store(larch_store::Error::Changed { .. })) => self.sift_inbox(),
             result => result,
         }
+    }
+
+    /// Nothing waits for a barred commit once it is written off, so a van stops offering it.
+    pub(crate) fn drop_barred_write_offs(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        newly_written_off: &[CommitId],
+        new: Ledger,
+    ) -> Result<()> {
+        let roster = self.roster(session)?;
+        for id in tables::INBOX.keys(session)?.into_iter().chain(newly_written_off.iter().copied()) {
+            if new.has_written_off(session, id)?
+                && let Some(HeldCommit { commit, .. }) = tables::COMMITS.get(session, &id)?
+                && self.bar_unmerged(session, &roster, id, &commit)?.is_some()
+            {
+                tables::INBOX.remove(batch, &id);
+                BARRED.set(batch, &id, &Author(commit.summary.author));
+            }
+        }
+        Ok(())
     }
 
     /// `step` less its barred commits and their descendants. Every merge passes through here.

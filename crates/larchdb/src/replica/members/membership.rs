@@ -86,11 +86,13 @@ impl Replica {
             )
         }));
         if self.is_depot() {
-            warnings.extend(roster.unheeded().map(|it| {
-                let (by, who) = (it.by().name(), it.who().name());
+            warnings.extend(roster.disputed().map(|it| {
+                let (by, who, key) = (it.by().name(), it.who().name(), it.who().key());
+                let here = if roster.is_revoked(&key) { "out" } else { "in" };
                 format!(
-                    "{by} revoked {who}, but was itself out when that word came, so it counts only where it came \
-                     sooner. `larch revoke {who}` makes it count everywhere, and `larch recover` nowhere"
+                    "{by} revoked {who}, but is itself revoked, so replicas may disagree about {who}, which is {here} \
+                     here. `larch revoke {key}` shuts it out everywhere, and `larch recover FILE --reinstate {key}` \
+                     lets it in"
                 )
             }));
             if roster.recovery_key().is_none() {

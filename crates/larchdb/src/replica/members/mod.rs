@@ -105,7 +105,11 @@ impl Replica {
             }
             let own = identity.certificate.key();
             let others = named.iter().filter(|key| **key != own).filter_map(|key| roster.member(key));
-            let standing = Vec::from_iter(others.filter(|member| !member.revoked));
+            // One that is out only on a revoked depot's word may be in elsewhere.
+            let is_disputed =
+                |key| !roster.is_revoked(&own) && roster.disputed().any(|it| it.who().key() == key);
+            let standing =
+                Vec::from_iter(others.filter(|it| !it.revoked || is_disputed(it.certificate.key())));
             if standing.is_empty() && named.contains(&own) {
                 let advice = "do it at another depot, or replace its key with `larch rekey`";
                 return Err(Error::Invalid(format!("a depot cannot revoke itself; {advice}")));

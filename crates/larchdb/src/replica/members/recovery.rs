@@ -148,7 +148,7 @@ impl Replica {
         let after = self.roster(&self.session()?)?;
         let reinstated = after.members().filter(|it| !it.revoked && before.is_revoked(&it.certificate.key()));
         let on_their_word =
-            after.in_force().filter(|it| it.by() != it.who() && after.standing(it.by()).is_err());
+            after.in_force().filter(|it| !it.is_retirement() && after.standing(it.by()).is_err());
         Ok(Recovered {
             depots: sorted_names(after.depots()),
             reinstated: sorted_names(reinstated.map(|it| it.certificate)),
