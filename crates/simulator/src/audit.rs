@@ -7,6 +7,7 @@ use itertools::Either::{Left, Right};
 use itertools::Itertools;
 use larch_model::Value;
 use larch_model::oracle::Sight;
+use larch_trust::PublicKey;
 use larchdb::{CommitId, Hash, KeyRange, MainlineId, Mark, Origin, Replica, Role, Snapshot};
 
 use crate::model::{BranchModel, Change, Commits, Contents, History, Seen};
@@ -18,6 +19,7 @@ use crate::{Check, trace};
 pub struct Known {
     pub mainline: Option<MainlineId>,
     pub commits: Commits,
+    pub revoked: BTreeSet<PublicKey>,
     pub branches: BTreeMap<String, BranchModel>,
     /// Whether the disk was restored, and so may seal saves as joins.
     pub is_copy: bool,

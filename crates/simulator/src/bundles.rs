@@ -162,7 +162,8 @@ impl World {
 
     /// Whether somebody may have been shut out, or a certificate may seem to have lapsed.
     fn may_refuse_members(&self) -> bool {
-        self.machines.iter().any(|it| it.has_left || it.role == Role::Depot && it.has_wrong_clock())
+        self.has_changed_keys
+            || self.machines.iter().any(|it| it.has_left || it.role == Role::Depot && it.has_wrong_clock())
     }
 
     /// Runs a command, perhaps into a fault of the disk. `None` if the machine is down.

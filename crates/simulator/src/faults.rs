@@ -37,6 +37,9 @@ pub enum Fault {
     EmptyDisk,
     Revoke,
     Retire,
+    Rekey,
+    Feud,
+    LoseHead,
     HastyWriteOff,
 }
 
@@ -106,6 +109,9 @@ impl World {
             }
             Fault::Revoke => self.revoke(Role::Van)?,
             Fault::Retire => self.revoke(Role::Depot)?,
+            Fault::Rekey => self.rekey()?,
+            Fault::Feud => self.feud()?,
+            Fault::LoseHead => self.lose_head(index)?,
         }
         Some(())
     }

@@ -12,11 +12,16 @@ mod errands;
 mod faults;
 mod jobs;
 #[cfg(test)]
+mod key_lessons;
+mod keys;
+#[cfg(test)]
 mod lessons;
 mod links;
 mod machine;
 mod membership;
 mod model;
+mod revoked;
+mod salvage;
 mod scenario;
 mod settle;
 mod trace;

@@ -118,6 +118,8 @@ impl World {
         self.end_turn(index, "recovering");
         let Some(node) = node.filter(|_| self.machines[index].is_on) else { return };
         let Some(link) = self.dial(index, self.machines[index].key, to) else { return };
+        let is_barred =
+            [(index, to), (to, index)].iter().any(|&(at, of)| self.has_shut_out(at, self.machines[of].key));
         let (world, machine) = (self.shared(), &mut self.machines[index]);
         machine.syncing_since = Some(Instant::now());
         let sealed = machine.known.branches.get(node.replica().default_branch());
@@ -127,6 +129,11 @@ impl World {
             let synced = node.exchange(link).await;
             let world = &mut *world.borrow_mut();
             world.machines[index].syncing_since = None;
+            let is_refused = !is_barred || synced.is_err();
+            world.judge(
+                index,
+                Check::RevokedStayOut.require(is_refused, || "a revoked key has synced".into()),
+            );
             match synced {
                 Ok(_) if wire.is_some_and(|wire| wire.is_altered() || wire.is_broken()) => {}
                 Ok(synced) => world.check_delivery(index, to, &sealed, &synced),

@@ -1,5 +1,6 @@
 //! One machine: its disk, its clock, its processes, and how they start and die.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -13,6 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::audit::Known;
+use crate::revoked::revoked_keys;
 use crate::violation::{Checked, Problem};
 use crate::wire::Break;
 use crate::world::World;
@@ -32,6 +34,10 @@ pub struct Machine {
     pub disk: MemoryDisk,
     pub clock_error: Arc<AtomicI64>,
     pub key: PublicKey,
+    /// Every key that it has run with, on any disk.
+    pub all_keys: BTreeSet<PublicKey>,
+    /// Whether it runs that command, and nothing else.
+    pub is_rekeying: bool,
     /// Whether its clone has finished.
     pub is_member: bool,
     /// With the depot that made it.
@@ -68,6 +74,8 @@ impl Machine {
             disk: MemoryDisk::new(),
             clock_error: Arc::default(),
             key: PublicKey([0; 32]),
+            all_keys: BTreeSet::new(),
+            is_rekeying: false,
             is_member: false,
             invitation: None,
             has_left: false,
@@ -89,7 +97,7 @@ impl Machine {
     }
 
     pub fn is_running(&self) -> bool {
-        self.replica.is_some() && self.paused_until <= Instant::now()
+        self.replica.is_some() && !self.is_rekeying && self.paused_until <= Instant::now()
     }
 
     pub fn has_wrong_clock(&self) -> bool {
@@ -151,6 +159,8 @@ impl World {
         let machine = &mut self.machines[index];
         (machine.is_member, machine.invitation, machine.replica) = (true, None, Some(replica.clone()));
         machine.known.last_read.clear();
+        machine.key = replica.key();
+        machine.all_keys.insert(machine.key);
         if machine.serves {
             self.serve(index, &replica)?;
         }
@@ -176,7 +186,7 @@ impl World {
         machine.processes.drain(..).for_each(|process| process.kill());
         machine.tasks.drain(..).for_each(|task| task.abort());
         (machine.is_on, machine.replica, machine.node) = (false, None, None);
-        (machine.syncing_since, machine.failing_operation) = (None, None);
+        (machine.syncing_since, machine.failing_operation, machine.is_rekeying) = (None, None, false);
         machine.paused_until = Instant::now();
         self.connections_of(index).for_each(|connection| connection.wire.cut(how));
     }
@@ -204,7 +214,11 @@ impl World {
         // A failed audit may have recorded half of what it read, so it works on a copy if it can fail.
         let before = machine.is_ailing.then(|| machine.known.clone());
         machine.audited_syncs = machine.disk.syncs();
-        let audited = machine.known.audit(&replica, index, &mut self.history);
+        let earlier = machine.known.commits.clone();
+        let audited = revoked_keys(&replica).and_then(|revoked| {
+            let has_moved = self.machines[index].known.audit(&replica, index, &mut self.history)?;
+            self.audit_revoked(index, revoked, &earlier).map(|()| has_moved)
+        });
         let has_moved = self.judge(index, audited);
         match (has_moved, before) {
             (Some(true), _) => self.progressed = Instant::now(),

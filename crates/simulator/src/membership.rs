@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use larch_store::MemoryDisk;
-use larch_trust::{PublicKey, SecretKey};
+use larch_trust::SecretKey;
 use larchdb::sync::{CloneOptions, clone_over};
-use larchdb::{Error, Hash, Invitation, Refusal, Replica, Role};
+use larchdb::{Error, Invitation, Refusal, Replica, Role};
 use tokio::time::sleep;
 
 use crate::audit::Known;
@@ -23,11 +23,7 @@ impl World {
         let index = self.add_machine(Role::Depot);
         self.machines[index].is_on = true;
         let founded = Replica::init_in(self.new_process(index), Path::new(DIR), &self.machines[index].name);
-        let started = founded.and_then(|replica| {
-            self.machines[index].key =
-                PublicKey(replica.members()?[0].key.parse::<Hash>().expect("keys are 32 bytes").0);
-            self.start_replica(index, replica)
-        });
+        let started = founded.and_then(|replica| self.start_replica(index, replica));
         self.judge(index, started.map_err(Problem::from));
     }
 
@@ -78,7 +74,7 @@ impl World {
         trace::note("clone: fails", error);
         let may_strike = |fault| self.plan.faults.contains(&fault);
         let is_void = match error {
-            Error::Refused(_) if self.has_lost_a_depot => true,
+            Error::Refused(_) if self.has_lost_a_depot || self.has_changed_keys => true,
             // The depot may hear only after inviting that the machine's earlier disk had joined.
             Error::Refused(Refusal::InvitationLapsed) => {
                 may_strike(Fault::Clock) || may_strike(Fault::EmptyDisk)
@@ -115,19 +111,28 @@ impl World {
 
     /// Revokes a van or retires a depot.
     pub fn revoke(&mut self, role: Role) -> Option<()> {
+        let (depot, index) = self.revoker_and_revoked(role)?;
+        self.revoke_at(depot, index)
+    }
+
+    /// A working depot, and a member that it knows enough of to revoke.
+    pub fn revoker_and_revoked(&mut self, role: Role) -> Option<(usize, usize)> {
         let depot = self.any_working_depot()?;
         let index =
             self.any(|it| it.role == role && it.is_member && !it.has_left).filter(|&it| it != depot)?;
         // Retiring a depot also shuts out those that it admitted in secret, so the operator waits for word of all.
         let members = self.machines[depot].replica.as_ref()?.members().ok()?;
-        let is_known =
-            |it: &Machine| it.is_member && members.iter().any(|member| member.key == it.key.to_string());
+        let is_known = |it: &Machine| {
+            it.is_member
+                && it.replica.is_some()
+                && !it.is_rekeying
+                && members.iter().any(|member| member.key == it.key.to_string())
+        };
         let is_ready = match role {
             Role::Depot => self.machines.iter().all(is_known),
             Role::Van => is_known(&self.machines[index]),
         };
-        is_ready.then_some(())?;
-        self.revoke_at(depot, index)
+        is_ready.then_some((depot, index))
     }
 
     pub fn revoke_at(&mut self, depot: usize, index: usize) -> Option<()> {

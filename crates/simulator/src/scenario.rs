@@ -35,7 +35,7 @@ const TASKS: [(Task, usize); 15] = [
     (Task::Integrate, 3),
     (Task::Collect, 4),
 ];
-const FAULTS: [(Fault, usize); 16] = [
+const FAULTS: [(Fault, usize); 19] = [
     (Fault::Cut, 3),
     (Fault::Alter, 1),
     (Fault::Split, 3),
@@ -51,6 +51,9 @@ const FAULTS: [(Fault, usize); 16] = [
     (Fault::EmptyDisk, 1),
     (Fault::Revoke, 1),
     (Fault::Retire, 1),
+    (Fault::Rekey, 3),
+    (Fault::Feud, 3),
+    (Fault::LoseHead, 1),
     (Fault::HastyWriteOff, 3),
 ];
 
@@ -148,6 +151,7 @@ impl World {
             (true, true) => Grain::Either,
         };
         self.found();
+        self.make_recovery_key();
         if let Some(founder) = self.machines[0].replica.as_ref().filter(|_| self.plan.merges_fields) {
             self.judge(0, founder.set_merges_fields(true).map_err(Problem::from));
         }

@@ -84,6 +84,9 @@ impl World {
     /// Says what is still unsettled, and helps as far as an operator would. Adds to `owed` the commits that
     /// survivors hold for mainline.
     fn look(&mut self, owed: &mut BTreeSet<CommitId>) -> Option<String> {
+        if self.progressed.elapsed() > OPERATOR_AFTER {
+            self.let_back_in();
+        }
         if let Some(machine) = self.machines.iter().find(|it| !it.has_left && !it.is_running()) {
             return Some(format!("{} is not running", machine.name));
         }
@@ -137,12 +140,13 @@ impl World {
     fn accept_barred(&mut self) {
         let Some(depot) = self.any_working_depot() else { return };
         let Some(replica) = self.machines[depot].replica.clone() else { return };
-        let accept = || -> Checked {
+        let mut accept = || -> Checked {
             let barred = replica.membership()?.barred.into_iter().map(|it| it.id);
             let barred = barred.filter(|id| self.survivors().any(|(.., it)| holds(it, *id))).collect_vec();
             if !barred.is_empty() {
                 trace::speak_as(replica.name());
                 trace::note("operator: accepts barred commits", format_args!("{barred:?}"));
+                self.accepted.extend(&barred);
                 replica.accept(&barred)?;
             }
             Ok(())

@@ -21,6 +21,8 @@ pub enum Check {
     SyncDelivers,
     /// A bundle brings its maker's commits, a fresh reply fits, and one that is refused changes nothing.
     BundlesDeliver,
+    /// A key that a replica knows to be revoked has no power there, unless a ruling names it.
+    RevokedStayOut,
     /// Once the faults end, everyone reaches one mainline that holds all surviving work.
     Converges,
     /// After that nothing is written, sent or retried, and no task ever spins.

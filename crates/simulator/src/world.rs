@@ -1,14 +1,16 @@
 //! The whole simulated fleet, and the tasks that run on its machines.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
+use larch_trust::PublicKey;
 use larch_workload::Random;
-use larchdb::Role;
+use larchdb::{CommitId, RecoveryKey, Role};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -40,6 +42,17 @@ pub struct World {
     pub has_faults: bool,
     /// Whether a depot has been restored, emptied or retired.
     pub has_lost_a_depot: bool,
+    /// Whether a key has been replaced, or revoked by a thief. A survivor may then be refused for a while.
+    pub has_changed_keys: bool,
+    pub recovery_key: Option<RecoveryKey>,
+    /// The keys that a thief revoked.
+    pub struck: BTreeSet<PublicKey>,
+    /// The keys that each ruling left out at its depot. It may let in any other.
+    pub rulings: Vec<BTreeSet<PublicKey>>,
+    /// Whether a thief has struck since the last ruling.
+    pub owes_ruling: bool,
+    /// The barred commits that the operator has let in.
+    pub accepted: BTreeSet<CommitId>,
     turns: (Instant, u32),
 }
 
@@ -60,6 +73,12 @@ impl World {
                 split_until: now,
                 has_faults: false,
                 has_lost_a_depot: false,
+                has_changed_keys: false,
+                recovery_key: None,
+                struck: BTreeSet::new(),
+                rulings: Vec::new(),
+                owes_ruling: false,
+                accepted: BTreeSet::new(),
                 turns: (now, 0),
             })
         })
