@@ -27,7 +27,7 @@ impl Host {
             ensure!(self.has_joined(van), "{van} has no copy yet: run `prepare` first");
             let larch = self.larch(van);
             if !rows.is_empty() {
-                larch.import([Ok(rows)]).await?;
+                larch.save_day(rows).await?;
                 // One commit for each day lets a mainline's count of commits say whether it is whole.
                 if night < self.scenario().first_night(van) {
                     larch.run(["commit"]).await?;

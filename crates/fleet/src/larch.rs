@@ -40,6 +40,12 @@ impl Larch {
     pub async fn import(&self, rows: impl IntoIterator<Item = Result<Vec<u8>>>) -> Result<()> {
         finish(self.command(["import", "-"]), rows).await.map(drop)
     }
+
+    /// Saves a crew's rows, which settle any conflicts on their keys. Larch 0.1 has no flag for that, and always does.
+    pub async fn save_day(&self, rows: Vec<u8>) -> Result<()> {
+        let resolve = self.run(["import", "--help"]).await?.contains("--resolve").then_some("--resolve");
+        finish(self.command(["import", "-"].into_iter().chain(resolve)), [Ok(rows)]).await.map(drop)
+    }
 }
 
 async fn finish(
