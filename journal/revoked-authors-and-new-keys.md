@@ -20,6 +20,12 @@ would for a lost commit, and the existing write-off frees them. Every merge chec
 arrive after the commit. Taking a commit out of the inbox at first made a carrier's sync fail, if it had just offered that commit.
 A replica now still hands over a commit that it has barred, and the peer judges it.
 
+A peer offers a commit once, so a barred one was asked for again only when an operator accepted it. A ruling or an adoption lets it
+in as well, and now has it fetched over a link that stays up.
+
+**A van on a thief's mainline** said nothing for a minute, the time that a van gives slow depots to catch up. With a minute's pause after
+refusing the thief, the simulator's fleet stalled. No depot catches up with a revoked one, so the van now reports that mainline at once.
+
 **A new key** must not strand the commits that the old one signed.
 
 | Option | Why not |

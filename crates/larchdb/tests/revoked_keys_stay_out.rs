@@ -234,3 +234,14 @@ fn a_commit_that_was_waiting_already_is_barred_by_the_revocation() {
     assert_eq!(on_main(&fleet.depot), ["value 1", "honest"]);
     assert!(fleet.depot.status().unwrap().inbox.is_empty());
 }
+
+#[test]
+fn a_barred_commit_comes_over_a_standing_link_once_its_author_is_reinstated() {
+    let fleet = Fleet::with_keys(10);
+    let van = built_on_stolen_work(&fleet);
+    fleet.depot.revoke("stolen").unwrap();
+    let _linked = serve(&van, &[&fleet.served.address]);
+    eventually("a commit is barred", || !fleet.depot.membership().unwrap().barred.is_empty());
+    fleet.depot.recover(&recovery_key(&fleet.depot), &["stolen"]).unwrap();
+    eventually("both commits merge", || on_main(&fleet.depot) == ["thief", "honest"]);
+}

@@ -35,6 +35,9 @@ impl World {
         let changes = Vec::from_iter(self.history.oracle.writes_of(commit).cloned());
         let pick = || branch.cherry_pick(&commit.to_string());
         if changes.iter().any(|it| matches!(it.intent, Intent::Unknown(_))) {
+            // A pick that joins seals earlier saves first, and one audit cannot follow both that and its save.
+            branch.commit("")?;
+            self.audit(index);
             return self.unpredicted(index, branch.name(), None, || pick().and_then(|_| branch.commit("")));
         }
         let by_field = self.plan.merges_fields;
