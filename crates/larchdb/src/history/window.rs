@@ -27,6 +27,9 @@ pub struct Window<'a> {
     /// The ledgers whose unseen writers have all been found, and those whose unseen writers are all inside.
     searched: BTreeSet<Hash>,
     covered: BTreeSet<Hash>,
+    last_covered: Option<Ledger>,
+    /// How many commits the searches have spanned, in all.
+    spanned: u64,
     /// The writes inside that are not buried.
     acts: BTreeMap<CommitId, Act>,
     withdrawn: BTreeSet<CommitId>,
@@ -45,6 +48,8 @@ impl<'a> Window<'a> {
             outside: contest.writes.iter().map(|write| write.commit).collect(),
             searched: BTreeSet::new(),
             covered: BTreeSet::new(),
+            last_covered: None,
+            spanned: 0,
             acts: BTreeMap::new(),
             withdrawn: BTreeSet::new(),
             burying: BTreeMap::new(),
@@ -167,14 +172,7 @@ impl<'a> Window<'a> {
                 continue;
             }
             if self.covered.insert(held.ledger.hash()) {
-                self.search(held.ledger)?;
-                let mut unseen = Vec::new();
-                for &other in &self.outside {
-                    unseen.extend(
-                        (self.sight.listing(held.ledger, other)? != Listing::Merged).then_some(other),
-                    );
-                }
-                waiting.append(&mut self.take(unseen));
+                waiting.append(&mut self.take_unseen_by(held.ledger)?);
             }
             if !act.targets.is_empty() {
                 self.search(Ledger::default())?;
@@ -193,6 +191,23 @@ impl<'a> Window<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Moves the writers that `ledger` lacks to the inside.
+    fn take_unseen_by(&mut self, ledger: Ledger) -> Result<BTreeSet<CommitId>> {
+        self.search(ledger)?;
+        // The last ledger has all that are outside, so a long window need only look at how each differs from it.
+        let is_near = |last: &Ledger| last.len().abs_diff(ledger.len()) < self.outside.len() as u64;
+        let candidates = match self.last_covered.filter(is_near) {
+            Some(last) => ledger.difference(self.sight.session, last)?.gained,
+            None => self.outside.iter().copied().collect(),
+        };
+        self.last_covered = Some(ledger);
+        let mut unseen = Vec::new();
+        for other in candidates.into_iter().filter(|id| self.outside.contains(id)) {
+            unseen.extend((self.sight.listing(ledger, other)? != Listing::Merged).then_some(other));
+        }
+        Ok(self.take(unseen))
     }
 
     /// Moves those of `commits` that are outside to the inside.
@@ -224,6 +239,9 @@ impl<'a> Window<'a> {
         if self.searched.contains(&ledger.hash()) || self.searched.contains(&Ledger::default().hash()) {
             return Ok(());
         }
+        // Each search starts from the newest commit. Once they have cost as much as a full one, that ends them.
+        self.spanned += self.replay.merged.len().saturating_sub(ledger.len());
+        let ledger = if self.spanned > self.replay.merged.len() { Ledger::default() } else { ledger };
         self.learn(ledger, self.replay.unseen_by(ledger, std::slice::from_ref(self.reader.key))?.concat())
     }
 
