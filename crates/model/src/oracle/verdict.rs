@@ -143,11 +143,14 @@ impl<'a> Case<'a> {
         for &at in self.present.union(&self.missing) {
             let (entry, write) = (&self.entries[at], &self.entries[at].fields[field]);
             // A put-back is a side only if somebody replaced what it took back without having seen it.
-            let is_contested =
-                |by: &Positions, pick: fn(&Bounds<Claim>) -> &BTreeSet<Claim>, taken: &Positions| {
-                    let unaware = by.iter().filter(|&&it| !self.entries[it].knew.contains(&at));
-                    unaware.flat_map(|it| pick(replaces(it))).any(|(target, _)| taken.contains(target))
-                };
+            let is_contested = |by: &Positions,
+                                pick: fn(&Bounds<Claim>) -> &BTreeSet<Claim>,
+                                taken: &Positions| {
+                let unaware = by.iter().filter(|&&it| !self.entries[it].knew.contains(&at));
+                // Following a mainline that hid a write is not building on it.
+                let mut built_on = unaware.flat_map(|it| pick(replaces(it)).intersection(&replaces(it).may));
+                built_on.any(|(target, _)| taken.contains(target))
+            };
             let Bounds { may: may_take, must: takes } = &entry.takes_back;
             let must_count = write.is_certain
                 && self.present.contains(&at)
