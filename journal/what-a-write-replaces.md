@@ -31,20 +31,30 @@ van had caught up with. A hot JSON key in a fleet that never has such a night re
 
 ## Measurements
 
-`time_replay CREWS NIGHTS PENDING`, in `crates/larchdb/examples`, with the store in memory. These are single runs of an optimised
-development build, on 32 cores under a load of about 60, so read them as orders of magnitude. Every crew writes one key every night,
-resolving the last night's conflict in its own way. The time is that of `merge` for the night's last commit, which includes the
-branch's own view.
+`time_replay CREWS NIGHTS PENDING`, in `crates/larchdb/examples`, keeps the store in memory. These are single runs on 32 cores under a
+load of 80 to 200, so read times on the clock as orders of magnitude. 0.1 is a release build, and the others are optimised development builds.
 
-| Crews | Night | Whole values | Reverting that commit | By field | Reverting |
-|--:|--:|--:|--:|--:|--:|
-| 40 | 1 | 1.0 ms | | 1.5 ms | |
-| 40 | 10 | 10 ms | 28 ms | 28 ms | 63 ms |
-| 200 | 1 | 7.3 ms | | 7.1 ms | |
-| 200 | 2 | 207 ms | 246 ms | 429 ms | 377 ms |
+**A hot key.** Every crew writes one key every night, resolving the last night's conflict in its own way. Each write's old state then
+has a side for every crew. The first version decoded and cut each of those afresh. Now equal old states are decoded once, and share one
+entry in the rules. Crews that saw different conflicts still cost the square of their number, as in 0.1.
 
-From the second night the cost is the square of the crews, because each write's old state has a side for every crew. At that rate
-800 crews would take a few seconds a step; that was not run.
+| | 0.1 | First version | Now |
+|---|--:|--:|--:|
+| 200 crews, 2 nights: CPU for the whole run | 6.5 s | 22.6 s | 4.2 s |
+| 800 crews: merging the second night's last commit, whole values | 230 ms | | 56 ms |
+| The same by field | | | 53 ms |
+
+**Edits that always overlap.** Two crews edit their own fields of one record, each one write behind the other, so the window never
+closes. The last merge took 0.9 s after 500 edits, because each ledger in the window searched the index anew. With one search it takes
+11 ms, and 23 ms after 1,000. It still grows with the record's history, where 0.1 takes 0.2 ms.
+
+A bound is possible: the newest write's old state could stand for its ledger, in the fields that no unseen write touches. That needs
+sight to be transitive, and a write-off breaks that. A test for it would change its answer when the lost commit turned up, on keys that
+are not settled afresh, so depots could differ. It was not built.
+
+**Ordinary commits.** `bundle apply` released 40 waiting commits of 2,000 edits into 400,000 keys, in release builds on one thread
+under callgrind. It took 7.24 billion instructions against 0.1's 7.15, and with 1,549 conflicts 7.39 against 7.21. Three quarters of the
+first difference is in unpacking the store's nodes, and the rules add about 250 instructions an edit.
 
 ## Marks
 
@@ -115,3 +125,9 @@ took 0.5 s, and merging them 1.3 s.
 - **A withdrawn creation stayed only under an edit that had seen it.** An edit made while the creation was written off rests on it by way of
   other writes. Once those and the creation were reverted, the edit had no record around it, and was lost. The crew model met this once in about 25,000
   histories. The first fix made it a side against the key's absence, which nobody had deleted. Now any edit that replaces a part of the creation, at any remove, keeps it.
+- **A window started from an old state that carried a withdrawn field.** The withdrawn commit was written off, so it was not in the window to
+  say so. A window now starts only below all that it withdraws.
+- **A record was a side against its own deletion,** when its creation turned up late and edits had replaced every field. Only the claim to
+  the object itself was left, which no edit touches.
+- **Values were cut into fields only if some write in the window was an edit of fields.** So whether a resolution replaced a field that it was
+  shown depended on the other writes. Any commit made with the setting on now cuts them.

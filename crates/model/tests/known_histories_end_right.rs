@@ -83,3 +83,24 @@ fn an_edit_outlives_a_creation_that_was_written_off_and_then_reverted() {
 fn a_new_branch_inherits_no_undo_from_a_deleted_one_of_its_name() {
     ends("j=-", "v1/t set j B; v1 fork; v1/t set j B; v1/t undo; v1 merge t");
 }
+
+#[test]
+fn a_commit_that_is_written_off_can_still_be_reverted() {
+    ends("k=Ayp", "fields; d1 set k ..q; v2 load d1; v2 set k .y.; v2 revert 0; v2 send d2; d2 write-off");
+}
+
+#[test]
+fn a_late_put_back_is_no_side_if_nobody_was_shown_the_mistake() {
+    let back = "records; v1 set j ..p; d2 set j .y.; v1 send d1; v1 set j -; v1 sync d2";
+    ends("j=Ayp", &format!("{back}; v1 set j -; v1 send d1; d1 write-off; v1 load d1; v1 set j .y."));
+}
+
+#[test]
+fn a_record_whose_every_field_was_replaced_is_no_side() {
+    let edits = "fields; v1 set j .y.; v1 sync d2; v1 set j ..q; v2 load d2; v2 set j C..; v2 set j .x.";
+    ends("j=-", &format!("{edits}; v1 send d1; d1 write-off; v2 sync d1; d1 set j -"));
+    let clash =
+        "fields; d1 set k .._; v2 sync d1; v1 set k T; v2 meet v1; v2 sync d1; v2 set k ..p; d1 set k ..q";
+    let hidden = "v1 import k A..; v1 keep k 3; v2 sync d1; v2 meet v1; v1 set k -; v1 import k C..";
+    ends("k=Cxp", &format!("{clash}; {hidden}"));
+}

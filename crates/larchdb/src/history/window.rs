@@ -89,8 +89,9 @@ impl<'a> Window<'a> {
     /// `None` if the writes before the oldest one are needed after all.
     fn settle_from_oldest(&self) -> Result<Option<State>> {
         let Some(oldest) = self.acts.values().next() else { return Ok(None) };
+        // A withdrawn commit that is written off is not inside, but a later old state can carry its fields.
         let is_sound_start = oldest.is_plain()
-            && !self.withdrawn.contains(&oldest.id)
+            && self.withdrawn.first().is_none_or(|first| *first > oldest.id)
             && !is_on_lost_work(self.sight, &*self.sight.commit(oldest.id)?)?;
         let verdict = is_sound_start.then(|| self.verdict(Some(&oldest.old))).transpose()?;
         Ok(verdict.and_then(|(state, has_nameless_side)| (!has_nameless_side).then_some(state)))

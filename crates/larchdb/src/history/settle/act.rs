@@ -25,6 +25,8 @@ pub struct Act {
     pub new: State,
     /// The commits whose writes it withdraws.
     pub targets: Vec<CommitId>,
+    /// Whether it replaces what it was shown field by field, even if it writes them all.
+    pub cuts_fields: bool,
     /// Whether it writes only the fields that it changes.
     pub is_by_field: bool,
     /// Such a write replaces all that it had seen.
@@ -40,6 +42,7 @@ impl Act {
         let mut act = Act::draft(held.author(), update, mark);
         act.id = held.id;
         act.is_format_1 = held.commit.is_format_1();
+        act.cuts_fields = held.commit.merges_fields && !act.is_format_1;
         act.is_by_field = held.commit.merges_fields
             && act.kind == Kind::Put
             && !act.new.is_conflict()
@@ -60,7 +63,17 @@ impl Act {
         let (old, new) = update.map_or((State::Settled(None), State::Settled(None)), |it| (it.old, it.new));
         let targets = mark.map(|mark| mark.targets().to_vec()).unwrap_or_default();
         let (id, author) = (Act::DRAFT, author.into());
-        Act { id, author, kind, old, new, targets, is_by_field: false, is_format_1: false }
+        Act {
+            id,
+            author,
+            kind,
+            old,
+            new,
+            targets,
+            cuts_fields: false,
+            is_by_field: false,
+            is_format_1: false,
+        }
     }
 
     /// Whether the key is just its new state, as long as nothing else is concurrent with it.

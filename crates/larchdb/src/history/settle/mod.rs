@@ -60,7 +60,7 @@ impl<'a> Case<'a> {
             display_of.extend(alike.iter().map(|_| shown.len()));
             shown.push(alike[0].shown());
         }
-        let mut fields = if acts.iter().any(|act| act.is_by_field) {
+        let mut fields = if acts.iter().any(|act| act.is_by_field || act.cuts_fields) {
             let sides = written.iter().flatten().chain(&start).map(|side| &side.value);
             Fields::of(sides.chain(shown.iter().flatten()))
         } else {

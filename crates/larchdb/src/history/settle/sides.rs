@@ -18,6 +18,7 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
     };
     let joined: BTreeSet<usize> = cells[0].iter().copied().filter(is_joined).collect();
     cells.iter_mut().for_each(|cell| cell.retain(|claim| !joined.contains(claim)));
+    drop_hollow_objects(case, &mut cells);
 
     let found = cells.iter().enumerate().map(|(field, cell)| {
         cell.iter().map(|&claim| case.claims[claim].parts[field]).sorted().dedup().collect_vec()
@@ -51,6 +52,22 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
         writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),
         has_nameless_side: acts.clone().any(|act| act.is_none()),
         state,
+    }
+}
+
+/// Edits to fields leave the object itself to its creator. A deletion that has replaced every field, by way of those
+/// edits, leaves nothing of it to dispute, even if the creation was written off and so was never seen.
+fn drop_hollow_objects(case: &Case, cells: &mut [Vec<usize>]) {
+    let part = |claim: &usize, field: usize| case.claims[*claim].parts[field];
+    for outer in (0..cells.len()).rev().filter(|&outer| case.fields.within(outer).len() > 1) {
+        let is_gone = |inner: usize| {
+            !cells[inner].is_empty() && cells[inner].iter().all(|claim| part(claim, inner) == Part::Outside)
+        };
+        if case.fields.inside(outer).all(is_gone)
+            && cells[outer].iter().any(|it| !part(it, outer).is_object())
+        {
+            cells[outer].retain(|claim| !part(claim, outer).is_object());
+        }
     }
 }
 
