@@ -42,7 +42,8 @@ entry in the rules. Crews that saw different conflicts still cost the square of 
 |---|--:|--:|--:|
 | 200 crews, 2 nights: CPU for the whole run | 6.5 s | 22.6 s | 4.2 s |
 | 800 crews: merging the second night's last commit, whole values | 230 ms | | 56 ms |
-| The same by field | | | 53 ms |
+| The same by field | 749 ms | | 53 ms |
+| 800 crews, 2 nights: CPU for the whole run | 326 s | | 87 s |
 
 **Edits that always overlap.** Two crews edit their own fields of one record, each one write behind the other, so the window never
 closes. The last merge took 0.9 s after 500 edits, because each ledger in the window searched the index anew. With one search it takes
