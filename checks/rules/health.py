@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from math import inf
 
 from checks.rules.common import Record, of_kind
 
@@ -12,8 +13,12 @@ SIGNS_OF_DAMAGE = re.compile("damaged|corrupt|checksum|panic", re.IGNORECASE)
 def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
     """An `excuse` lists the errors that a replica may give from then on, such as `disk` when it is full."""
     excused: dict[str, list[str]] = {}
+    first_restore = min((event.start for event in of_kind(record, "restore")), default=inf)
     for event in record:
         allowed = excused.get(event.replica, [])
+        if event.kind == "sync" and event.end > first_restore:
+            # A restore can lose commits that later work was built on, and `sync` must then say that it waits.
+            allowed = [*allowed, "waiting"]
         if event.kind in ("get", "scan"):
             # Reads go on when a disk is full.
             allowed = [error for error in allowed if error != "disk"]

@@ -186,6 +186,12 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
         doctored(note("verify", 1, "depot"), "damaged"),
         doctored(note("verify", 1), "damaged"),
     ),
+    "work waits though nothing was lost": (
+        "nothing_fails_without_a_cause",
+        [RESTORE],
+        doctored(SYNC, "waiting"),
+        Event("sync", "van", 0, "cli", 3, 4, "waiting"),
+    ),
     "a client crashes": ("nothing_fails_without_a_cause", [], save(0, A, "unknown"), save(0, A, "crashed")),
     "a plain save is refused": ("nothing_fails_without_a_cause", [], save(0, A), save(0, A, "head_moved")),
     "half a clone answers": (
