@@ -26,6 +26,7 @@ mod descriptors;
 mod encoding;
 mod environment;
 mod error;
+mod exchange;
 pub mod files;
 mod history;
 #[cfg(feature = "http")]

@@ -1,7 +1,6 @@
 //! Taking in a bundle, with the checks that sync makes.
 
 use std::io::Read;
-use std::sync::Arc;
 
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
@@ -11,9 +10,9 @@ use super::header::{Bundle, Header, Leg};
 use super::safekeeping::Safekept;
 use super::stream::Reader;
 use crate::encoding::decode;
+use crate::exchange::{Exchange, packing::unpack, sections};
 use crate::history::{Change, Commit, HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
 use crate::replica::{HeadEdit, commit_if_any, current, retained};
-use crate::sync::{Node, packing::unpack, sections};
 use crate::{Error, Replica, Result};
 
 /// What [`Replica::apply_bundle`] did.
@@ -55,12 +54,12 @@ impl Replica {
             merged_by_maker.extend(is_merged.then_some(held.id));
             commits.push(held);
         }
-        let node = Node::brief(self, Arc::new(drop))?;
+        let exchange = Exchange::open_briefly(self)?;
         // A leg is kept only once what follows it has been read, so the last waits for the end of the file.
         let mut unkept: Option<(Session, Mainline, Mainline, &Leg)> = None;
         let keep = |(_session, base, new, leg): (Session, _, _, &Leg)| {
             self.learn(header.facts.clone())?;
-            node.arrive(base, new, &leg.step, false)
+            exchange.arrive(base, new, &leg.step, false)
         };
         for (index, leg) in header.legs.iter().enumerate() {
             if index < legs_to_skip {
@@ -93,7 +92,7 @@ impl Replica {
         if self.is_depot() {
             self.integrate()?;
         } else {
-            node.update_branch(true)?;
+            exchange.update_default_branch(true, None)?;
         }
         let after = current(&self.session()?)?.mainline;
         Ok(Applied {

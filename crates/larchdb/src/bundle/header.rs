@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::stream::Reader;
 use crate::Result;
 use crate::encoding::decode;
+use crate::exchange::step::Step;
 use crate::history::{Mainline, MainlineId};
 use crate::replica::Policy;
-use crate::sync::step::Step;
 
 /// After it come the commits, each with the blocks of its ledger and of its change, then each leg's blocks,
 /// and then the commits that a van is to keep safe.

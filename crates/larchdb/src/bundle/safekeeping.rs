@@ -1,5 +1,5 @@
 //! A depot's own commits, at the end of a bundle that brings their values, for the van to
-//! [keep safe](crate::sync::safekeeping).
+//! keep safe.
 
 use std::io::{Read, Write};
 
@@ -8,10 +8,12 @@ use larch_store::{Batch, Session};
 use super::header::Leg;
 use super::stream::{Reader, Writer};
 use crate::encoding::{decode, encode};
+use crate::exchange::references::{
+    LARGEST_UNREFERRED, references, resolve_references, room_for, worth_keeping,
+};
+use crate::exchange::sections::{self, blocks_between};
 use crate::history::{Commit, HeldCommit, Ledger, Mainline, held, tables};
 use crate::replica::{HeadEdit, commit_if_any, current, retained};
-use crate::sync::safekeeping::{LARGEST_UNREFERRED, references, resolve_references, room_for, worth_keeping};
-use crate::sync::sections::{self, blocks_between};
 use crate::{Replica, Result};
 
 /// The mainlines at the two ends of a bundle's only leg, if both are here.

@@ -8,8 +8,8 @@ use larch_trust::{Fact, FleetId, Roster};
 
 use super::header::{Header, Leg};
 use super::stream::Reader;
+use crate::exchange::sections;
 use crate::history::Mainline;
-use crate::sync::sections;
 use crate::{Error, Result};
 
 /// A bundle that has been found fit to seed from.

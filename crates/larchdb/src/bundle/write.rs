@@ -1,7 +1,6 @@
 //! Choosing what goes in a bundle, and writing it.
 
 use std::io::Write;
-use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_store::Session;
@@ -12,11 +11,11 @@ use super::header::{Bundle, Header, Leg};
 use super::safekeeping::Safekept;
 use super::stream::Writer;
 use crate::encoding::encode;
+use crate::exchange::sections::{self, blocks_between};
+use crate::exchange::step::HEAD;
+use crate::exchange::{Exchange, packing::sections_of, route::newest_first};
 use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
 use crate::replica::{Policy, current, held, retained};
-use crate::sync::sections::{self, blocks_between};
-use crate::sync::step::HEAD;
-use crate::sync::{Node, follow::newest_first, packing::sections_of};
 use crate::{Error, Replica, Result};
 
 /// A ledger up to this size goes whole to an unknown recipient, which then needs nothing to take the commits.
@@ -48,20 +47,20 @@ struct Contents {
 impl Replica {
     /// Seals the default branch's saves, and writes a bundle to `out`. It is signed but not encrypted.
     pub fn write_bundle(&self, scope: &Scope, out: impl Write) -> Result<Bundle> {
-        let node = Node::brief(self, Arc::new(drop))?;
+        let exchange = Exchange::open_briefly(self)?;
         let recipient = match scope {
             Scope::Reply(bundle) => Some(self.admit_recipient(bundle)?),
             _ => None,
         };
         if self.is_depot() {
             self.integrate()?;
-            node.publish_all()?;
+            exchange.publish_all()?;
         } else {
             // What has gone to `out` cannot be taken back, so damage is looked for first.
             self.despite_full_disk(|| self.rescue().and_then(|()| self.seal_default_branch()))?;
         }
         let session = self.session_for_sending(|_| !matches!(scope, Scope::Whole))?;
-        let Contents { commits, known, legs } = choose(&node, &session, scope)?;
+        let Contents { commits, known, legs } = choose(&exchange, &session, scope)?;
 
         let mine = current(&session)?.mainline;
         let has_bulk = commits.iter().any(|held| held.commit.bulk);
@@ -104,7 +103,7 @@ impl Replica {
             )?;
         }
         for leg in &header.legs {
-            write_leg(&mut writer, &node, &session, leg)?;
+            write_leg(&mut writer, &exchange, &session, leg)?;
         }
         safekept.write(&mut writer, &session)?;
         writer.finish().map(|()| bundle)
@@ -117,7 +116,7 @@ impl Replica {
     }
 }
 
-fn choose(node: &Node, session: &Session, scope: &Scope) -> Result<Contents> {
+fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<Contents> {
     let load = |ids: Vec<_>| ids.into_iter().map(|id| held(session, id)).collect::<Result<Vec<_>>>();
     let (mut commits, nothing) = (load(tables::INBOX.keys(session)?)?, Mainline::default().id());
     let (starts, recipient) = match scope {
@@ -142,13 +141,13 @@ fn choose(node: &Node, session: &Session, scope: &Scope) -> Result<Contents> {
     }
     // A van gets other crews' work from a depot through mainline. Its own it may have lost.
     commits
-        .retain(|held| !node.replica().is_depot() || recipient.is_some_and(|it| it.maker == held.author()));
+        .retain(|held| !exchange.replica.is_depot() || recipient.is_some_and(|it| it.maker == held.author()));
     let own_commits = current(session)?.mainline.ledger.len();
     if recipient.is_some_and(|it| it.makers_commits >= own_commits) {
         return Ok(Contents { commits, known, legs: Vec::new() });
     }
     for start in starts {
-        if let Some(legs) = legs_from(node, session, start)? {
+        if let Some(legs) = legs_from(exchange, session, start)? {
             return Ok(Contents { commits, known, legs });
         }
     }
@@ -156,14 +155,14 @@ fn choose(node: &Node, session: &Session, scope: &Scope) -> Result<Contents> {
 }
 
 /// One direct leg if this replica still has the trees of `from`, or else the steps that it has stored.
-fn legs_from(node: &Node, session: &Session, from: MainlineId) -> Result<Option<Vec<Leg>>> {
+fn legs_from(exchange: &Exchange, session: &Session, from: MainlineId) -> Result<Option<Vec<Leg>>> {
     let Some(head) = HEAD.get(session, &())?.filter(|head| head.claim.to != from) else {
         return Ok(Some(Vec::new()));
     };
     if retained(session, from)?.is_some() {
         return Ok(Some(vec![Leg { from, step: head }]));
     }
-    let steps = node.chain(session, from, head.claim.to)?;
+    let steps = exchange.chain(session, from, head.claim.to)?;
     Ok(steps.map(|steps| steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()))
 }
 
@@ -192,10 +191,16 @@ fn write_commit(
     ))
 }
 
-fn write_leg(writer: &mut Writer<impl Write>, node: &Node, session: &Session, leg: &Leg) -> Result<()> {
+fn write_leg(
+    writer: &mut Writer<impl Write>,
+    exchange: &Exchange,
+    session: &Session,
+    leg: &Leg,
+) -> Result<()> {
     let claim = leg.step.claim;
-    if let Some(parcel) = claim.parcel.filter(|parcel| claim.from == leg.from && node.shelf.has(*parcel)) {
-        return writer.blocks(node.shelf.blocks(parcel)?);
+    if let Some(parcel) = claim.parcel.filter(|parcel| claim.from == leg.from && exchange.shelf.has(*parcel))
+    {
+        return writer.blocks(exchange.shelf.blocks(parcel)?);
     }
     let trees = |id| retained(session, id)?.ok_or_else(|| Error::NotRetained(format!("mainline {id}")));
     let (old, new) = (trees(leg.from)?, trees(claim.to)?);

@@ -8,8 +8,8 @@ use larch_store::{Batch, Collected, OnProgress, Usage};
 use larch_trust::Role;
 
 use super::{NEXT, Replica, Settings, commit_if_any, current, held, undo};
+use crate::exchange::step::HEAD;
 use crate::history::{HeldCommit, KeptLedger, Mainline, Retained, Table, tables};
-use crate::sync::step::HEAD;
 use crate::{Error, Result};
 
 /// On a van: the newest ledger known to be on two depots, or on the only one.
@@ -64,7 +64,7 @@ impl Replica {
         undo::trim(self, change_days > 0 && !is_tight, since(version_days.min(change_days)))?;
         crate::files::trim(self)?;
         self.drop_commits(change_days > 0, since(change_days), usage.disk_bytes < SMALL_VAN)?;
-        crate::sync::drop_old_parcels(self, since(change_days), &usage)
+        crate::exchange::parcels::drop_old_parcels(self, since(change_days), &usage)
     }
 
     fn version_allowance(&self, usage: &Usage) -> u64 {

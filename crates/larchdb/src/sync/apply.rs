@@ -1,54 +1,17 @@
 //! Applying a step while it downloads.
-//!
-//! Blocks come in key order, so each run of them gives a whole tree that is new up to some key and old beyond.
-//! That is saved with its position in the parcel. A stalled link then holds no memory, and a restart redoes little.
 
 use std::time::Duration;
 
-use larch_store::Batch;
 use larch_transfer::{Fetch, Parcel};
-use larch_tree::Tree;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use super::sections::{Reader, checked};
-use super::step::{Claim, Step};
 use super::{Event, Node};
-use crate::history::{Mainline, Stored, Table};
-use crate::replica::retained;
+use crate::exchange::apply::Outcome;
+use crate::exchange::step::Step;
 use crate::{Error, Result};
-
-/// The one step that is partly applied. Nothing reads its trees until they match the step's signed roots.
-pub const APPLYING: Table<(), Applying> = Table::new("applying");
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
-/// A run of blocks ends once it is this long, which is some seconds of work.
-const LONGEST_RUN: u64 = 8 << 20;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Applying {
-    claim: Claim,
-    /// Where in the parcel the next block starts.
-    pub position: u64,
-    #[serde(skip)]
-    pub so_far: Mainline,
-}
-
-impl Stored for Applying {
-    fn trees(&mut self) -> Vec<&mut Tree> {
-        self.so_far.trees_mut().collect()
-    }
-}
-
-/// What came of looking at the bytes that have arrived.
-#[derive(PartialEq)]
-enum Outcome {
-    Advanced,
-    NeedsBytes,
-    Finished,
-}
-
 impl Node {
     pub(super) async fn download_and_apply(
         &self,
@@ -92,43 +55,5 @@ impl Node {
             })
         })
         .await
-    }
-
-    fn try_run(&self, step: &Step, parcel: Parcel, arrived: u64) -> Result<Outcome> {
-        let (session, claim) = (self.replica.session()?, step.claim);
-        if retained(&session, claim.to)?.is_some() {
-            return Ok(Outcome::Finished);
-        }
-        let base = retained(&session, claim.from)?
-            .ok_or_else(|| Error::NotRetained(format!("mainline {}", claim.from)))?;
-        let saved = APPLYING.get(&session, &())?.filter(|saved| saved.claim == claim);
-        let (start, so_far) = saved.map_or((0, base), |saved| (saved.position, saved.so_far));
-
-        let mut blocks = self.shelf.blocks_within(parcel, start..arrived)?;
-        let run = std::iter::from_fn(|| (blocks.position() - start < LONGEST_RUN).then(|| blocks.next())?);
-        let so_far = self.code(|| Reader::new(run).apply_part(&session, base, so_far))?;
-        let position = blocks.position();
-        if position == parcel.bytes {
-            self.arrive(base, checked(so_far, claim.to)?, step, true)?;
-            return Ok(Outcome::Finished);
-        }
-        if position == start {
-            return Ok(Outcome::NeedsBytes);
-        }
-        tracing::debug!(to = ?claim.to, position, "part of a step is applied");
-        let mut batch = Batch::default();
-        APPLYING.set(&mut batch, &(), &Applying { claim, position, so_far });
-        session.commit(batch)?;
-        Ok(Outcome::Advanced)
-    }
-
-    /// The partial trees may be what is wrong or what fills the disk, so the next try starts afresh.
-    fn abandon(&self, parcel: Parcel, cause: &Error) -> Result<()> {
-        if matches!(cause, Error::Malformed(_)) {
-            self.shelf.remove(parcel.id)?;
-        }
-        let mut batch = Batch::default();
-        APPLYING.remove(&mut batch, &());
-        Ok(self.replica.session()?.commit(batch)?)
     }
 }

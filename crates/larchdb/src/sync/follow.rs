@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use larch_store::Session;
 use larch_transfer::{Fetch, Parcel};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,15 +17,14 @@ use super::Node;
 use super::announce::DEPOT_GRACE;
 use super::message::{Request, ask};
 use super::peer::{Peer, VAN_PATIENCE};
-use super::step::Step;
 use super::view::View;
-use crate::history::{Ledger, Mainline, MainlineId, tables};
+use crate::exchange::{route::newest_first, step::Step};
+use crate::history::{Ledger, Mainline, MainlineId};
 use crate::replica::current;
 use crate::{Error, Result};
 
 /// How many steps may be downloading or waiting to be applied.
 pub const STEPS_AHEAD: usize = 48;
-const MOST_STARTS: usize = 64;
 /// A peer that could not supply its mainline may have had a passing fault, or may have become the only source.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
@@ -227,13 +225,4 @@ impl Node {
         })
         .await
     }
-}
-
-pub fn newest_first(session: &Session) -> Result<Vec<MainlineId>> {
-    let all: Vec<_> =
-        tables::RETAINED.all(session).map_ok(|(id, it)| (Reverse(it.number), id)).try_collect()?;
-    let mut starts = all.into_iter().sorted().map(|(_, id)| id).take(MOST_STARTS).collect_vec();
-    starts.push(current(session)?.mainline.id());
-    starts.dedup();
-    Ok(starts)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, pending};
 use futures::{FutureExt, future::BoxFuture};
-use larch_transfer::{Shelf, Swarm, TreeServer};
+use larch_transfer::{Swarm, TreeServer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -23,7 +23,8 @@ use super::peer::{Failure, Peer, PeerState, PeerStatus};
 use super::sightings::Sightings;
 use super::step::Step;
 use super::view::View;
-use super::{Event, Observer, answer, parcels};
+use super::{Event, Observer};
+use crate::exchange::{Exchange, loans};
 use crate::history::{CommitId, MainlineId};
 use crate::{Error, Replica, Result};
 
@@ -41,17 +42,15 @@ pub struct Node(Arc<Shared>);
 
 #[doc(hidden)]
 pub struct Shared {
-    pub(super) replica: Replica,
+    exchange: Exchange,
     /// Whether the node is for one exchange, and so should neither wait for better peers nor retry.
     pub(super) is_brief: bool,
-    pub(crate) shelf: Shelf,
     pub(super) swarm: Swarm,
     pub(super) trees: TreeServer,
     pub(super) peers: Mutex<Vec<Arc<Peer>>>,
     /// Commits that are being fetched, and from whom, so that no second one is asked.
     pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
     pub(super) coders: Coders,
-    coding_alone: Mutex<()>,
     /// The steps that this depot has begun, less some that it has published.
     pub(super) intents: Mutex<Vec<Intent>>,
     pub(super) pacing: Mutex<Pacing>,
@@ -85,32 +84,35 @@ impl std::ops::Deref for Node {
     }
 }
 
+impl std::ops::Deref for Shared {
+    type Target = Exchange;
+
+    fn deref(&self) -> &Exchange {
+        &self.exchange
+    }
+}
+
 impl Node {
     /// A node for `replica` that tells `observer` what happens.
     pub fn new(replica: &Replica, observer: Observer) -> Result<Node> {
-        Node::build(replica, observer, false)
+        Node::build(Exchange::open(replica)?, observer, false)
     }
 
     /// A node for one [`exchange`](Node::exchange).
     pub fn brief(replica: &Replica, observer: Observer) -> Result<Node> {
-        replica.require_no_transaction("exchange work with other replicas")?;
-        Node::build(replica, observer, true)
+        Node::build(Exchange::open_briefly(replica)?, observer, true)
     }
 
-    fn build(replica: &Replica, observer: Observer, is_brief: bool) -> Result<Node> {
-        replica.notice_copy_once()?;
-        let shelf = parcels::open_shelf(replica)?;
+    fn build(exchange: Exchange, observer: Observer, is_brief: bool) -> Result<Node> {
+        let replica = &exchange.replica;
         let seed = (replica.environment().random)().first_chunk().copied().unwrap_or_default();
         Ok(Node(Arc::new(Shared {
-            replica: replica.clone(),
             is_brief,
-            swarm: Swarm::new(shelf.clone(), u64::from_le_bytes(seed)),
-            shelf,
-            trees: TreeServer::new(replica.store().clone(), Arc::new(answer::find_tree)),
+            swarm: Swarm::new(exchange.shelf.clone(), u64::from_le_bytes(seed)),
+            trees: TreeServer::new(replica.store().clone(), Arc::new(loans::find_tree)),
             peers: Mutex::default(),
             claims: Mutex::default(),
             coders: Coders::new(),
-            coding_alone: Mutex::default(),
             intents: Mutex::default(),
             pacing: Mutex::new(Pacing::new()),
             unapplied: Mutex::default(),
@@ -126,6 +128,7 @@ impl Node {
             refreshing: tokio::sync::Mutex::default(),
             changed: Notify::new(),
             observer,
+            exchange,
         })))
     }
 
@@ -238,13 +241,6 @@ impl Node {
         let result = self.work(job).await?;
         self.refresh().await?;
         Ok(result)
-    }
-
-    /// Runs `job`, which encodes or decodes a delta and takes no lock. With large values one such job needs
-    /// most of a van's memory, so a van runs one at a time.
-    pub(super) fn code<T>(&self, job: impl FnOnce() -> T) -> T {
-        let _alone = (!self.replica.is_depot()).then(|| self.coding_alone.lock());
-        job()
     }
 
     pub(super) fn peers(&self) -> Vec<Arc<Peer>> {

@@ -11,14 +11,14 @@ use tokio::time::sleep;
 
 use super::message::{Cargo, Package, Request, ask};
 use super::node::{FIRST_RETRY, LAST_RETRY};
-use super::packing::unpack;
-use super::parcels::{PACKED, Packed};
 use super::peer::Peer;
 use super::safekeeping::Around;
-use super::sections::Reader;
 use super::{Event, Node};
+use crate::exchange::packing::{keep_commit, unpack};
+use crate::exchange::parcels::Packed;
+use crate::exchange::sections::Reader;
 use crate::history::{Change, Commit, CommitId, HeldCommit, Inbox, Ledger, Version, tables};
-use crate::replica::{HeadEdit, current, retained};
+use crate::replica::{current, retained};
 use crate::{Error, Result};
 
 /// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
@@ -179,7 +179,7 @@ impl Node {
                     let keeper = sessions.last().unwrap_or(&session);
                     (held.change, held.marks) =
                         held.commit.check_bulk_change(keeper, Change { before, after }, held.marks)?;
-                    keep(keeper, &held, None)
+                    keep_commit(keeper, &held, None)
                 });
                 return keeping.await.map(|()| true);
             }
@@ -209,10 +209,10 @@ impl Node {
             let reader = Reader::new(node.shelf.blocks(parcel)?);
             if let Some(around) = around.filter(|_| is_patched) {
                 (held.change, held.marks) = node.code(|| around.unpack(reader, keeper, &held.commit))?;
-                return keep(keeper, &held, None).map(|()| true);
+                return keep_commit(keeper, &held, None).map(|()| true);
             }
             (held.change, held.marks) = node.code(|| unpack(reader, keeper, base.version, &held.commit))?;
-            keep(keeper, &held, Some(Packed { is_patched, parcel, made: held.arrived })).map(|()| true)
+            keep_commit(keeper, &held, Some(Packed { is_patched, parcel, made: held.arrived })).map(|()| true)
         })
         .await
     }
@@ -275,14 +275,4 @@ impl Node {
         }
         Ok(version)
     }
-}
-
-fn keep(session: &Session, held: &HeldCommit, packed: Option<Packed>) -> Result<()> {
-    let mut batch = Batch::default();
-    let is_merged = current(session)?.mainline.ledger.has_merged(session, held.id)?;
-    HeadEdit::store_commit(&mut batch, held, !is_merged);
-    if let Some(packed) = packed {
-        PACKED.set(&mut batch, &held.id, &packed);
-    }
-    Ok(session.commit(batch)?)
 }

@@ -6,7 +6,6 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use larch_store::{Batch, Session};
@@ -16,24 +15,20 @@ use tokio::time::sleep;
 
 use super::Node;
 use super::message::Package;
-use super::packing::{read_selection, selection};
 use super::peer::Peer;
 use super::pull::Form;
-use super::sections::{self, Reader, Section};
-use crate::history::{
-    Change, Commit, CommitId, HeldCommit, KeptLedger, Ledger, Mainline, MainlineId, Retained, Summary, Table,
-    tables,
+use crate::exchange::references::{
+    LARGEST_UNREFERRED, references, resolve_references, room_for, worth_keeping,
 };
-use crate::replica::{KEYS_PER_KEPT_EDIT, current, retained};
+use crate::exchange::sections::Reader;
+use crate::history::{
+    Change, Commit, CommitId, KeptLedger, Mainline, MainlineId, Retained, Summary, Table, tables,
+};
+use crate::replica::{current, retained};
 use crate::{Error, Result};
 
 /// The ledger up to which the van has asked for such commits.
 const ASKED_UP_TO: Table<(), KeptLedger> = Table::new("safekept");
-/// A small van takes this many edits at a time, and a larger one as many as it has room to keep.
-const LEAST_ROOM: u64 = 100_000;
-const MOST_COMMITS: usize = 1024;
-/// With no mainlines to refer to, a commit costs its values over again. That is worth it up to this many edits.
-pub const LARGEST_UNREFERRED: u64 = 1000;
 const AT_ONCE: usize = 64;
 /// Steps come in bursts, and each round ends with a write to the disk.
 const REST: Duration = Duration::from_secs(1);
@@ -118,65 +113,6 @@ impl Around {
         let ends = self.mainlines(session)?.ok_or(Error::MissingChange(commit.id()))?;
         resolve_references(reader, session, ends, commit)
     }
-}
-
-/// The versions that a commit's old and new states are picked from. When the commit is much of the step they hold
-/// only the step's keys, among which a rank costs next to nothing.
-fn bases(session: &Session, (from, to): (Mainline, Mainline), commit: &Commit) -> Result<Change> {
-    let is_much = from.ledger.edits_until(session, to.ledger)? / 4 <= commit.summary.edits;
-    let whole = Change { before: from.version, after: to.version };
-    Ok(if is_much { Change::between(session, whole.before, whole.after)?.change } else { whole })
-}
-
-/// The blocks of a commit's change, for a replica that has the mainlines at both `ends` of its step.
-pub fn references<'a>(
-    session: &'a Session,
-    ends: (Mainline, Mainline),
-    held: &HeldCommit,
-) -> Result<impl Iterator<Item = larch_transfer::Result<Bytes>> + use<'a>> {
-    let (mut bases, mut change) = (bases(session, ends, &held.commit)?, held.change);
-    let selections =
-        bases.trees_mut().zip(change.trees_mut()).map(|(base, tree)| selection(session, *base, *tree));
-    let all = selections.chain([Section::between(session, Tree::EMPTY, held.marks)]).collect_vec();
-    Ok(sections::blocks(session, held.commit.summary.edits, all))
-}
-
-/// The change and the marks that those blocks make, checked against `commit`.
-pub fn resolve_references(
-    mut reader: Reader,
-    session: &Session,
-    ends: (Mainline, Mainline),
-    commit: &Commit,
-) -> Result<(Change, Tree)> {
-    let mut change = bases(session, ends, commit)?;
-    for tree in change.trees_mut() {
-        *tree = read_selection(&mut reader, session, *tree)?;
-    }
-    commit.check_bulk_change(session, change, reader.apply(session, Tree::EMPTY)?)
-}
-
-/// How many edits a van with that mainline takes at a time.
-pub fn room_for(mainline: Mainline) -> u64 {
-    LEAST_ROOM.max(mainline.version.contents.len() / KEYS_PER_KEPT_EDIT)
-}
-
-/// The newest of the wanted commits that `to` has gained, with their authors, up to `room` edits.
-pub fn worth_keeping(
-    session: &Session,
-    from: Ledger,
-    to: Ledger,
-    mut room: u64,
-    is_wanted: impl Fn(CommitId, &Summary) -> Result<bool>,
-) -> Result<Vec<(CommitId, String)>> {
-    let mut chosen = Vec::new();
-    for id in from.difference(session, to)?.gained.into_iter().rev() {
-        let Some(summary) = to.summary(session, id)? else { continue };
-        if summary.edits <= room && chosen.len() < MOST_COMMITS && is_wanted(id, &summary)? {
-            room -= summary.edits;
-            chosen.push((id, summary.author));
-        }
-    }
-    Ok(chosen)
 }
 
 /// Which of `depots` to ask, for which commit.

@@ -131,7 +131,7 @@ impl Node {
 
     async fn round(&self, peer: &Peer, follows: bool) -> Result<()> {
         if self.replica.is_depot() && !follows {
-            self.write(Node::publish_all).await?;
+            self.write(|node| node.publish_all()).await?;
         } else {
             self.look_for(self.sought_upstream()).await?;
         }

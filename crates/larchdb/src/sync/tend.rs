@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larch_store::Batch;
 use tokio::time::{Instant, timeout};
 
 use super::Node;
@@ -12,9 +11,8 @@ use super::announce::DEPOT_GRACE;
 use super::budget::Budget;
 use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
-use crate::history::{CommitId, KeptLedger, MainlineId, tables};
-use crate::replica::{HeadEdit, MIRRORED, base_for, current, held, retained};
-use crate::{Error, Result};
+use crate::Result;
+use crate::history::MainlineId;
 
 /// Commits cost bytes for the whole fleet, so a crew that keeps saving makes one a minute.
 const SEAL_EVERY: Duration = Duration::from_secs(60);
@@ -123,56 +121,7 @@ impl Node {
         self.depots().iter().filter_map(|depot| depot.state().mirrored).find(|id| view.reached.contains(id))
     }
 
-    /// Brings the branch up to date. If it has saves, that takes `may_seal`.
     pub(crate) fn update_branch(&self, may_seal: bool) -> Result<()> {
-        let replica = &self.replica;
-        replica.notice_copy()?;
-        let mut edit = HeadEdit::begin_adopting(replica, replica.default_branch())?;
-        if edit.head.has_saves() && !may_seal {
-            return Ok(());
-        }
-        let mainline = current(&edit.session)?.mainline;
-        let mut tips = Vec::new();
-        if !replica.is_depot() {
-            tips.extend(self.own_later_commits(&edit)?);
-            self.note_mirrored(&edit.session.clone(), &mut edit.batch)?;
-        }
-        edit.seal("")?;
-        edit.join(mainline, &tips)?;
-        edit.finish().map(drop)
-    }
-
-    /// This van's commits that its branch lacks and can take now.
-    fn own_later_commits(&self, edit: &HeadEdit) -> Result<Vec<CommitId>> {
-        let session = &edit.session;
-        let (mainline, pending) = (current(session)?.mainline, edit.head.pending(session, &[])?);
-        let mut later = Vec::new();
-        for id in tables::INBOX.keys(session)?.into_iter().filter(|id| !pending.contains(id)) {
-            if held(session, id)?.author() != self.replica.name()
-                || base_for(session, &[mainline], &[id])?.is_none()
-            {
-                continue;
-            }
-            match (crate::history::BranchHead { mainline, tips: vec![id], ..Default::default() })
-                .pending(session, &[])
-            {
-                Ok(_) => {
-                    tracing::debug!(?id, "a later commit of this replica's own is taken back");
-                    later.push(id);
-                }
-                Err(Error::MissingChange(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(later)
-    }
-
-    fn note_mirrored(&self, session: &larch_store::Session, batch: &mut Batch) -> Result<()> {
-        let mirrored = self.mirrored_word().map(|id| retained(session, id)).transpose()?.flatten();
-        let known = MIRRORED.get(session, &())?.map(|kept| kept.ledger).unwrap_or_default();
-        if let Some(mirrored) = mirrored.filter(|mirrored| mirrored.ledger.len() > known.len()) {
-            MIRRORED.set(batch, &(), &KeptLedger { ledger: mirrored.ledger });
-        }
-        Ok(())
+        self.update_default_branch(may_seal, self.mirrored_word())
     }
 }

@@ -8,12 +8,13 @@ use larch_trust::Refusal;
 use super::support::frozen::Thawed;
 use super::support::{key, main_of};
 use crate::encoding::encode;
+use crate::exchange::packing::sections_of;
+use crate::exchange::sections;
+use crate::exchange::step::HEAD;
 use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
+use crate::sync::Node;
 use crate::sync::message::*;
-use crate::sync::packing::sections_of;
-use crate::sync::step::HEAD;
-use crate::sync::{Node, sections};
 use crate::{Bytes, Replica};
 
 /// The commit that the stored van has made and no depot has.

@@ -16,10 +16,11 @@ use super::messages::{hello, pending_blocks, pending_commit, samples};
 use super::support::frozen::{Thawed, environment, thaw};
 use super::support::{home, key, serve};
 use crate::encoding::{decode, encode};
+use crate::exchange::packing::unpack;
+use crate::exchange::sections;
 use crate::replica::current;
+use crate::sync::Node;
 use crate::sync::message::{COMMITS, CONTROL, Notice, PROTOCOL, Request, tell};
-use crate::sync::packing::unpack;
-use crate::sync::{Node, sections};
 use crate::{Bytes, KeyRange, Replica};
 
 fn mutate(random: &mut ChaCha8Rng, original: &[u8]) -> Bytes {

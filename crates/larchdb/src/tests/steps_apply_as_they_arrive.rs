@@ -5,9 +5,9 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread::{JoinHandle, spawn};
 
 use super::support::*;
+use crate::exchange::apply::APPLYING;
+use crate::exchange::step::STEPS;
 use crate::history::tables;
-use crate::sync::apply::APPLYING;
-use crate::sync::step::STEPS;
 use crate::{Edit, Hash, Replica};
 
 const STEP_BYTES: u64 = 3_200_000;

@@ -6,8 +6,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::patches::key_of;
 use super::*;
+use crate::exchange::sections::{Reader, step_blocks};
 use crate::history::{CommitId, Ledger, Side, State};
-use crate::sync::sections::{Reader, step_blocks};
 
 fn commit(number: u8) -> CommitId {
     CommitId { height: 8 + u32::from(number), hash: Hash::of(&[number]) }

@@ -2,16 +2,16 @@
 
 use larch_store::Batch;
 
-use super::Node;
+use super::Exchange;
 use super::apply::APPLYING;
 use super::step::{HEAD, KeptStep, STEPS, Step};
 use crate::Result;
 use crate::history::{Mainline, tables};
 use crate::replica::{IDENTITY, current};
 
-impl Node {
+impl Exchange {
     /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
-    pub(crate) fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
+    pub fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
         let _turn = self.replica.lock_mainline()?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         // A job of a depot's clone may outlive it, and from then on the depot merges for itself.
@@ -34,7 +34,7 @@ impl Node {
     }
 
     /// A mainline that was seeded from a disk has no depot's word yet.
-    pub(super) fn adopt_head(&self, head: &Step) -> Result<()> {
+    pub fn adopt_head(&self, head: &Step) -> Result<()> {
         let _turn = self.replica.lock_mainline()?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         if current(&session)?.mainline.id() == head.claim.to {

@@ -2,15 +2,15 @@
 
 use itertools::Itertools;
 
-use super::Node;
+use super::Exchange;
 use super::step::Step;
 use crate::Result;
 use crate::history::{Mainline, tables};
 use crate::replica::held;
 
-impl Node {
+impl Exchange {
     /// Moves to `head` if it is the default branch's mainline with exactly that branch's commits.
-    pub(super) fn derive_step(&self, head: &Step) -> Result<bool> {
+    pub fn derive_step(&self, head: &Step) -> Result<bool> {
         let session = self.replica.session()?;
         let branch = tables::BRANCHES.get(&session, &self.replica.default_branch().into())?;
         let Some(branch) = branch.filter(|branch| branch.mainline.id() == head.claim.from) else {

@@ -108,6 +108,6 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         .filter(|id| !strays.contains(id))
         .for_each(|id| STRAYS.remove(&mut batch, id));
     commit_if_any(&session, batch)?;
-    super::lend::end_loans(replica)?;
+    super::loans::end_loans(replica)?;
     Ok(larch_transfer::expire_pins(replica.store(), now)?)
 }

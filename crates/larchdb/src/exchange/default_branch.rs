@@ -1,0 +1,64 @@
+//! Merging what has arrived into the default branch: mainline, and a restored van's own later commits.
+
+use larch_store::{Batch, Session};
+
+use super::Exchange;
+use crate::history::{CommitId, KeptLedger, MainlineId, tables};
+use crate::replica::{HeadEdit, MIRRORED, base_for, current, held, retained};
+use crate::{Error, Result};
+
+impl Exchange {
+    /// Brings the branch up to date. If it has saves, that takes `may_seal`.
+    /// `mirrored` is a mainline that a depot says is safe on two depots.
+    pub fn update_default_branch(&self, may_seal: bool, mirrored: Option<MainlineId>) -> Result<()> {
+        let replica = &self.replica;
+        replica.notice_copy()?;
+        let mut edit = HeadEdit::begin_adopting(replica, replica.default_branch())?;
+        if edit.head.has_saves() && !may_seal {
+            return Ok(());
+        }
+        let mainline = current(&edit.session)?.mainline;
+        let mut tips = Vec::new();
+        if !replica.is_depot() {
+            tips.extend(self.own_later_commits(&edit)?);
+            note_mirrored(&edit.session, &mut edit.batch, mirrored)?;
+        }
+        edit.seal("")?;
+        edit.join(mainline, &tips)?;
+        edit.finish().map(drop)
+    }
+
+    /// This van's commits that its branch lacks and can take now.
+    fn own_later_commits(&self, edit: &HeadEdit) -> Result<Vec<CommitId>> {
+        let session = &edit.session;
+        let (mainline, pending) = (current(session)?.mainline, edit.head.pending(session, &[])?);
+        let mut later = Vec::new();
+        for id in tables::INBOX.keys(session)?.into_iter().filter(|id| !pending.contains(id)) {
+            if held(session, id)?.author() != self.replica.name()
+                || base_for(session, &[mainline], &[id])?.is_none()
+            {
+                continue;
+            }
+            match (crate::history::BranchHead { mainline, tips: vec![id], ..Default::default() })
+                .pending(session, &[])
+            {
+                Ok(_) => {
+                    tracing::debug!(?id, "a later commit of this replica's own is taken back");
+                    later.push(id);
+                }
+                Err(Error::MissingChange(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(later)
+    }
+}
+
+fn note_mirrored(session: &Session, batch: &mut Batch, mirrored: Option<MainlineId>) -> Result<()> {
+    let mirrored = mirrored.map(|id| retained(session, id)).transpose()?.flatten();
+    let known = MIRRORED.get(session, &())?.map(|kept| kept.ledger).unwrap_or_default();
+    if let Some(mirrored) = mirrored.filter(|mirrored| mirrored.ledger.len() > known.len()) {
+        MIRRORED.set(batch, &(), &KeptLedger { ledger: mirrored.ledger });
+    }
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! Keeping a mainline for a peer that is about to fetch its trees, whatever the settings would drop.
+
+use larch_store::{Batch, Session};
+use larch_tree::{Hash, Tree};
+
+use super::Exchange;
+use super::step::{HEAD, Step};
+use crate::history::{MainlineId, Retained, Stored, Table, tables};
+use crate::replica::{commit_if_any, held};
+use crate::{Error, Replica, Result};
+
+/// Here `arrived` is when the mainline was last asked for.
+pub const LENT: Table<MainlineId, Retained> = Table::new("lent/");
+/// In seconds. It need only last until the largest tree's transfer starts, which has a pin of its own.
+const LENT_FOR: u64 = 600;
+
+impl Exchange {
+    pub fn lend_head(&self, is_for_ledger: bool) -> Result<(Step, [Hash; 4])> {
+        let (session, mut batch, now) = (self.replica.session()?, Batch::default(), self.replica.now());
+        let missing = || Error::NotRetained("a mainline that a depot vouches for".into());
+        let head = HEAD.get(&session, &())?.ok_or_else(missing)?;
+        let kept = tables::RETAINED.get(&session, &head.claim.to)?.ok_or_else(missing)?;
+        let roots = kept.mainline.roots();
+        // A depot keeps every ledger anyway, and others compare ledgers at step after step of a busy night.
+        let is_needed = !(is_for_ledger && self.replica.is_depot());
+        if is_needed
+            && LENT
+                .get(&session, &head.claim.to)?
+                .is_none_or(|lent| lent.arrived.abs_diff(now) > LENT_FOR / 2)
+        {
+            LENT.set(&mut batch, &head.claim.to, &Retained { arrived: now, ..kept });
+            // A full disk must not stop a replica from handing its data on.
+            if let Err(error) = session.commit(batch) {
+                tracing::warn!(%error, "serving a mainline without a pin");
+            }
+        }
+        Ok((head, roots))
+    }
+}
+
+pub fn end_loans(replica: &Replica) -> Result<()> {
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    for item in LENT.all(&session) {
+        let (id, lent) = item?;
+        if lent.arrived.abs_diff(replica.now()) > LENT_FOR {
+            LENT.remove(&mut batch, &id);
+        }
+    }
+    commit_if_any(&session, batch)
+}
+
+/// The trees that peers may fetch whole: ledgers, retained mainlines, and the changes of bulk commits.
+pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
+    let search = || -> Result<Option<Tree>> {
+        if let Some(kept) = tables::LEDGERS.get(session, &root)? {
+            return Ok(Some(kept.ledger.0));
+        }
+        let mut trees = Vec::new();
+        for item in LENT.all(session).chain(tables::RETAINED.all(session)) {
+            trees.extend(item?.1.mainline.trees());
+        }
+        for id in tables::BULK.keys(session)? {
+            trees.extend(held(session, id)?.trees().into_iter().map(|tree| *tree));
+        }
+        // A van's collection may have dropped a ledger's own record just as a commit came that names it.
+        if trees.iter().all(|tree| tree.hash() != root) {
+            for id in tables::INBOX.keys(session)? {
+                trees.push(held(session, id)?.ledger.0);
+            }
+        }
+        Ok(trees.into_iter().find(|tree| tree.hash() == root))
+    };
+    search().inspect_err(|error| tracing::warn!(%error, "could not look for a tree")).ok().flatten()
+}

@@ -1,0 +1,50 @@
+//! What replicas exchange, apart from how it travels: choosing a base, packing, applying and storing.
+//!
+//! Nothing here waits for a network. [Links](crate::sync) and [bundles](crate::bundle) both use it.
+
+pub mod apply;
+mod arrive;
+mod conflict_blocks;
+mod default_branch;
+pub mod loans;
+mod own_step;
+pub mod packing;
+pub mod parcels;
+mod publish;
+pub mod references;
+pub mod route;
+pub mod sections;
+pub mod step;
+
+use larch_transfer::Shelf;
+use parking_lot::Mutex;
+
+use crate::{Replica, Result};
+
+/// A replica, with the shelf where it keeps encoded changes.
+pub struct Exchange {
+    pub(crate) replica: Replica,
+    pub(crate) shelf: Shelf,
+    coding_alone: Mutex<()>,
+}
+
+impl Exchange {
+    pub(crate) fn open(replica: &Replica) -> Result<Exchange> {
+        replica.notice_copy_once()?;
+        let shelf = parcels::open_shelf(replica)?;
+        Ok(Exchange { replica: replica.clone(), shelf, coding_alone: Mutex::default() })
+    }
+
+    /// For one exchange that the caller waits for. Its own open transaction would block that for ever.
+    pub(crate) fn open_briefly(replica: &Replica) -> Result<Exchange> {
+        replica.require_no_transaction("exchange work with other replicas")?;
+        Exchange::open(replica)
+    }
+
+    /// Runs `job`, which encodes or decodes a delta and takes no lock. With large values one such job needs
+    /// most of a van's memory, so a van runs one at a time.
+    pub(crate) fn code<T>(&self, job: impl FnOnce() -> T) -> T {
+        let _alone = (!self.replica.is_depot()).then(|| self.coding_alone.lock());
+        job()
+    }
+}
