@@ -1,0 +1,276 @@
+#!/usr/bin/env python3
+"""A scale model of a fleet's night, which says what each edit costs a van and a depot.
+
+A night edits 0.4% of the keys, in a few steps. Each step is taken by new processes, since a cache that held all
+of the model's inner nodes would hold few of a real store's. Between steps a replica keeps a fiftieth of its size in
+the page cache. During one it has 1.25 GiB more, because the work in flight does not shrink with the model.
+
+It needs root, and the memory and blkio controllers of cgroup v1. Several builds of `larch` take the same nights in turn.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+SHARE_EDITED = 0.004
+SHARE_IN_MEMORY = 1 / 50
+OWN_MEMORY = 1280 << 20
+REAL_EDITS = 8_000_000
+VAN_CORES = 4
+READ_BYTES_A_SECOND, WRITTEN_BYTES_A_SECOND = 500e6, 450e6
+READS_A_SECOND = 90_000, 20_000
+
+Word = str | Path
+Cost = Counter[str]
+
+
+def size(directory: Path) -> int:
+    return sum(file.stat().st_size for file in directory.rglob("*") if file.is_file())
+
+
+class Machine:
+    """A pair of control groups below this process's own, which cap and count what their programs use."""
+
+    def __init__(self, stack: ExitStack, directory: Path, iops: int) -> None:
+        own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
+        self.memory, self.disk = (
+            Path(tempfile.mkdtemp(prefix="larch-", dir=f"/sys/fs/cgroup/{name}{own[name]}"))
+            for name in ("memory", "blkio")
+        )
+        stack.callback(self.memory.rmdir)
+        stack.callback(self.disk.rmdir)
+        number = directory.stat().st_dev
+        device = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve()
+        whole_disk = device.parent if (device / "partition").exists() else device
+        # The kernel counts only on a disk that has some cap.
+        cap = f"{(whole_disk / 'dev').read_text().strip()} {iops}"
+        (self.disk / "blkio.throttle.read_iops_device").write_text(cap)
+
+    def make_room(self, page_cache: int) -> None:
+        for limit in page_cache, page_cache + OWN_MEMORY:
+            (self.memory / "memory.limit_in_bytes").write_text(str(limit))
+
+    def enter(self) -> None:
+        for group in self.memory, self.disk:
+            (group / "cgroup.procs").write_text(str(os.getpid()))
+
+    def traffic(self) -> Cost:
+        counts: Cost = Counter()
+        for unit in "io_serviced", "io_service_bytes":
+            for line in (self.disk / f"blkio.throttle.{unit}").read_text().splitlines()[:-1]:
+                _, direction, count = line.split()
+                counts[f"{direction} {unit}"] += int(count)
+        return counts
+
+
+class Replica:
+    def __init__(self, larch: str, directory: Path, machine: Machine, cores: int) -> None:
+        self.larch, self.directory, self.machine, self.cores = larch, directory, machine, cores
+        self.is_measured = False
+        self.costs: dict[str, Cost] = defaultdict(Counter)
+        self.peak_memory = self.peak_disk = 0
+
+    def run(self, *words: Word) -> str:
+        """Runs a command that is not measured."""
+        with self.started(words, None) as process:
+            assert process.stdout
+            return process.stdout.read()
+
+    def measure(self, label: str, *words: Word) -> None:
+        with self.started(words, label if self.is_measured else None) as process:
+            assert process.stdout
+            process.stdout.read()
+
+    @contextmanager
+    def serving(self, label: str | None) -> Iterator[str]:
+        words = "serve", "--listen", "127.0.0.1:0", "--json", "--log", "error"
+        with self.started(words, label if self.is_measured else None) as process:
+            assert process.stdout
+            try:
+                yield next(
+                    event["address"] for event in map(json.loads, process.stdout) if "address" in event
+                )
+            finally:
+                process.terminate()
+
+    @contextmanager
+    def started(self, words: tuple[Word, ...], label: str | None) -> Iterator[subprocess.Popen[str]]:
+        if label:
+            self.machine.make_room(max(int(size(self.directory) * SHARE_IN_MEMORY), 4 << 20))
+        before, start = self.machine.traffic(), time.monotonic()
+        # Words for a profiler, such as "perf record -o FILE", go before each command that has this label.
+        wrapper = os.environ.get(f"WRAP_{label}".upper().replace(" ", "_"), "").split()
+        process = subprocess.Popen(
+            [*wrapper, self.larch, "-C", self.directory, *words],
+            stdout=subprocess.PIPE,
+            text=True,
+            env={**os.environ, "RAYON_NUM_THREADS": str(self.cores)},
+            preexec_fn=self.machine.enter if label else None,
+        )
+        try:
+            yield process
+        finally:
+            _, status, usage = os.wait4(process.pid, 0)
+        if status != 0:
+            raise SystemExit(f"failed: {process.args!r}")
+        if label:
+            seconds = {"processor": usage.ru_utime + usage.ru_stime, "wall": time.monotonic() - start}
+            self.costs[label].update({name: round(spent * 1e6) for name, spent in seconds.items()})
+            self.costs[label].update(self.machine.traffic() - before)
+            self.peak_memory = max(self.peak_memory, usage.ru_maxrss << 10)
+            self.peak_disk = max(self.peak_disk, size(self.directory))
+
+    def start_measuring(self) -> None:
+        """Drops its pages from the cache, since those that were read outside its groups escape their cap."""
+        self.is_measured = True
+        for file in self.directory.glob("**/segments/*"):
+            with file.open() as opened:
+                os.fdatasync(opened)
+                os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+class Fleet:
+    """A depot, the van that learns from it, and perhaps a crew's van that makes the edits."""
+
+    def __init__(self, stack: ExitStack, larch: str, given: argparse.Namespace) -> None:
+        self.work = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=given.scratch)))
+        self.depot, self.van, crew = (
+            Replica(larch, self.work / name, Machine(stack, self.work, given.iops), cores)
+            for name, cores in (("depot", given.depot_cores), ("van", VAN_CORES), ("crew", VAN_CORES))
+        )
+        self.crew = crew if given.depot else None
+        subprocess.run(
+            [larch, "init", self.depot.directory, "--name", "depot"], check=True, stdout=subprocess.DEVNULL
+        )
+        with subprocess.Popen(
+            [given.model_rows, given.kind, str(given.keys)], stdout=subprocess.PIPE
+        ) as base:
+            load = [larch, "-C", self.depot.directory, "import", "-", "--format", "jsonl"]
+            subprocess.run(load, stdin=base.stdout, check=True, stdout=subprocess.DEVNULL)
+        self.depot.run("integrate")
+        with self.depot.serving(None) as address:
+            for van in filter(None, (self.van, self.crew)):
+                (self.work / "invite").write_text(self.depot.run("invite", van.directory.name))
+                van.run("clone", address, "--invite", self.work / "invite", "--seed", self.depot.directory)
+        # Seeding makes hard links. Replicas on separate machines share neither pages nor room.
+        for file in list(self.work.glob("**/segments/*")):
+            if file.stat().st_nlink > 1:
+                Path(shutil.copy(file, self.work / "copy")).replace(file)
+        (self.crew or self.depot).run("settings", "--version-days", "0")
+        self.fresh = size(self.van.directory)
+
+    def step(self, edits: Path) -> None:
+        author = self.crew or self.depot
+        author.run("import", edits)
+        saved = author.run("root")
+        # Mainline moves on under a crew, so that its commit has to be merged and encoded anew.
+        for words in (("put", "passing", "by"), ("delete", "passing")) if self.crew else ():
+            self.depot.run(*words)
+            self.depot.run("integrate")
+        if not self.crew:
+            self.depot.run("integrate")
+        with self.depot.serving("depot night" if self.crew else None) as address:
+            if self.crew:
+                self.crew.run("sync", address)
+            self.van.measure("van night", "sync", address)
+        if self.van.run("root", "main") != saved:
+            raise SystemExit(f"{self.van.larch}: the van ended on the wrong root")
+
+    def collect(self) -> None:
+        self.van.measure("van collection", "gc")
+        self.depot.measure("depot collection", "gc")
+        if self.crew:
+            self.crew.run("gc")
+
+    def report(self, edits: int) -> None:
+        print(
+            f"\n{self.van.larch}: root {self.van.run('root', 'main')[:16]}, fresh {self.fresh / 1e6:.0f} MB"
+        )
+        print(
+            f"{'for each edit':18}{'CPU µs':>8}{'wall µs':>9}{'reads':>7}{'KB read':>9}{'written':>9}", end=""
+        )
+        print("".join(f"{f's at {rate // 1000}k':>10}" for rate in READS_A_SECOND))
+        for replica in self.van, self.depot:
+            if not replica.costs:
+                continue
+            name = replica.directory.name
+            for label, cost in (
+                *replica.costs.items(),
+                (f"{name} in all", sum(replica.costs.values(), Counter())),
+            ):
+                print(f"{label:18}{row(cost, edits, is_projected=replica is self.van)}")
+            now, peak = size(replica.directory) / self.fresh, replica.peak_disk / self.fresh
+            print(
+                f"{name} disk: {now:.2f} of fresh, {peak:.2f} at its peak; memory {replica.peak_memory >> 20} MiB"
+            )
+
+
+def row(cost: Cost, edits: int, is_projected: bool) -> str:
+    units = "processor", "wall", "Read io_serviced", "Read io_service_bytes", "Write io_service_bytes"
+    processor, wall, reads, read, written = (cost[unit] / edits for unit in units)
+    text = f"{processor:8.1f}{wall:9.1f}{reads:7.2f}{read / 1e3:9.2f}{written / 1e3:9.2f}"
+    for rate in READS_A_SECOND if is_projected else ():
+        disk = max(reads / rate, read / READ_BYTES_A_SECOND) + written / WRITTEN_BYTES_A_SECOND
+        text += f"{REAL_EDITS * max(disk, processor / 1e6 / VAN_CORES):10.0f}"
+    return text
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "--kind", default="scattered", help="a kind of workload; clustered edits go by street"
+    )
+    parser.add_argument("--keys", type=int, default=10_000_000)
+    parser.add_argument("--steps", type=int, default=4, help="in each night")
+    parser.add_argument("--age", type=int, default=0, help="nights to live through before any is measured")
+    parser.add_argument("--nights", type=int, default=1, help="nights to measure")
+    parser.add_argument("--iops", type=int, default=10_000_000, help="a cap on each replica's reads a second")
+    parser.add_argument(
+        "--depot", action="store_true", help="measure the depot too, which takes a third replica"
+    )
+    parser.add_argument("--depot-cores", type=int, default=4)
+    parser.add_argument("model_rows", help="the example of that name in larch-workload")
+    parser.add_argument("scratch", type=Path, help="a directory on the disk to measure")
+    parser.add_argument("larch", nargs="+")
+    return parser.parse_args()
+
+
+def main() -> None:
+    given = arguments()
+    step_edits = round(given.keys * SHARE_EDITED / given.steps)
+    for larch in given.larch:
+        with ExitStack() as stack:
+            fleet = Fleet(stack, larch, given)
+            command = [given.model_rows, given.kind, str(given.keys), str(step_edits)]
+            steps = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+            stack.callback(steps.terminate)
+            assert steps.stdout
+            for night in range(given.age + given.nights):
+                print(f"night {night + 1}", end="\r", file=sys.stderr)
+                if night == given.age:
+                    fleet.van.start_measuring()
+                    if fleet.crew:
+                        fleet.depot.start_measuring()
+                for _ in range(given.steps):
+                    edits = fleet.work / "step.jsonl"
+                    edits.write_bytes(b"".join(itertools.takewhile(bytes.strip, steps.stdout)))
+                    fleet.step(edits)
+                fleet.collect()
+            fleet.van.run("verify")
+            fleet.report(step_edits * given.steps * given.nights)
+
+
+if __name__ == "__main__":
+    main()
