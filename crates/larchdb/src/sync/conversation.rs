@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use larch_net::{Caller, Incoming, Link};
 use larch_transfer::{PIECES, TREES};
 
-use super::message::{CONTROL, News, Notice};
+use super::message::{COMMITS, CONTROL, News, Notice, Request};
 use super::missing::MOST_SOUGHT;
 use super::peer::{Peer, UNREACHED};
 use super::{Event, Node};
@@ -55,7 +55,7 @@ impl Node {
                     (PIECES, _) => self.swarm.answer(&peer.caller, incoming).await,
                     (CONTROL, None) => self.hear(peer, decode(&incoming.body)?).await?,
                     (_, Some(_)) => drop(start.send(incoming)),
-                    (_, None) => return Err(Error::Malformed("message: it is on the wrong channel".into())),
+                    (_, None) => {}
                 }
             }
         };
@@ -75,7 +75,13 @@ impl Node {
         if incoming.channel == TREES {
             self.trees.answer(incoming, self.replica.now()).await;
         } else if let Some(reply) = incoming.reply {
-            reply.send(self.answer_despite_disk(peer, &incoming.body).await);
+            let refuse =
+                |what| Err(format!("{what} is not supported by Larch {}", env!("CARGO_PKG_VERSION")));
+            reply.send(match (incoming.channel, Request::unknown_in(&incoming.body)) {
+                (CONTROL | COMMITS, None) => self.answer_despite_disk(peer, &incoming.body).await,
+                (CONTROL | COMMITS, Some(number)) => refuse(format!("request {number}")),
+                (channel, _) => refuse(format!("channel {channel}")),
+            });
         }
     }
 
@@ -86,6 +92,7 @@ impl Node {
                 self.write(|node| node.replica.adopt_certificate(certificate)).await
             }
             Notice::Refused(refusal) => Err(self.hear_refusal(peer.name(), refusal).await),
+            Notice::Unknown => Ok(()),
             Notice::Hello(..) | Notice::Ruling(_) | Notice::Outline(_) => {
                 Err(Error::Malformed("message: a second greeting".into()))
             }
@@ -174,6 +181,18 @@ impl Drop for Presence<'_> {
         self.0.sight(self.1);
         self.0.peers.lock().retain(|other| !Arc::ptr_eq(other, self.1));
         self.0.update_peer(self.1, |_| ());
+    }
+}
+
+/// The next message of a greeting, after any notices of a later release.
+pub async fn next_known(link: &mut Link) -> Result<Incoming> {
+    loop {
+        let incoming = link.incoming.recv().await.ok_or_else(|| closed(&link.caller))?;
+        let is_unknown =
+            || incoming.channel != CONTROL || matches!(decode(&incoming.body), Ok(Notice::Unknown));
+        if incoming.reply.is_some() || !is_unknown() {
+            return Ok(incoming);
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use larch_net::{Caller, Incoming, Link};
 use larch_trust::{Comparison, Fact, PublicKey, Refusal};
 use tokio::time::timeout;
 
-use super::conversation::closed;
+use super::conversation::next_known;
 use super::message::{Hello, Notice, PROTOCOL, Request, Welcome, tell};
 use super::peer::{Peer, Told};
 use super::{Event, Node};
@@ -90,9 +90,7 @@ impl Node {
     async fn hear_hello(&self, link: &mut Link) -> Result<Hello> {
         // A stranger gets one try at an invitation on a link, since each takes a lock and a line in the log.
         for may_join in [true, false] {
-            let Some(Incoming { body, reply, .. }) = link.incoming.recv().await else {
-                return Err(closed(&link.caller));
-            };
+            let Incoming { body, reply, .. } = next_known(link).await?;
             let Some(reply) = reply.filter(|_| may_join) else { return self.read_hello(&body) };
             let Request::Join { secret } = decode(&body)? else { return Err(no_hello()) };
             let welcome = self.welcome(secret, link.peer).await?;

@@ -1,4 +1,9 @@
 //! What peers say to each other. Pieces of parcels and whole trees have channels of their own.
+//!
+//! The protocol grows by [`tagged`] fields and requests, and by new notices. Types that are
+//! not tagged keep their layout for ever.
+
+pub(crate) mod tagged;
 
 use std::collections::BTreeSet;
 
@@ -10,6 +15,7 @@ use larch_trust::{Certificate, Fact, Outline, Rank, Refusal, Ruling, Signature};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::tagged::tagged;
 use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
@@ -35,97 +41,108 @@ pub enum Notice {
     Ruling(Ruling),
     /// After that, for as long as the two ends are comparing their rosters.
     Outline(Outline),
+    /// One of a later release, which is skipped. New notices go just above this.
+    #[serde(other)]
+    Unknown,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Hello {
-    pub certificate: Certificate,
-    /// The first outlines of the facts that vans need, and of all facts.
-    pub facts: [Outline; 2],
-    pub ruling: Option<Rank>,
-    /// Unix seconds. Only a depot that doubts its own clock uses it.
-    pub clock: u64,
-    /// Sent with saves that are still to be sealed. The answer is [`News::twin`].
-    pub copy_check: Option<CopyCheck>,
-    /// Whether the sender will hang up after one exchange.
-    pub is_brief: bool,
+tagged! {
+    pub struct Hello {
+        1 => certificate: Certificate,
+        /// The first outlines of the facts that vans need, and of all facts.
+        2 => facts: [Outline; 2],
+        3 => ruling: Option<Rank>,
+        /// Unix seconds. Only a depot that doubts its own clock uses it.
+        4 => clock: u64,
+        /// Sent with saves that are still to be sealed. The answer is [`News::twin`].
+        5 => copy_check: Option<CopyCheck>,
+        /// Whether the sender will hang up after one exchange.
+        6 => is_brief: bool,
+    }
 }
 
-/// What has changed since the last `News` on this link. The first is sent even if it is empty.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
-pub struct News {
-    pub facts: Vec<Fact>,
-    /// The step that led to the sender's mainline.
-    pub head: Option<Step>,
-    /// Whether the sender has that step's parcel. It may have come to the mainline another way.
-    pub has_parcel: bool,
-    /// Commits that the sender holds and the receiver may lack.
-    pub offers: Vec<CommitId>,
-    /// Those of the receiver's offers that the sender now holds durably.
-    pub taken: Vec<CommitId>,
-    /// How many links lie between a van and the nearest depot.
-    pub distance: Option<u8>,
-    /// A mainline that two depots hold, or the only one.
-    pub mirrored: Option<MainlineId>,
-    /// A commit in the receiver's name that it did not make, which shows that it is a copy.
-    pub twin: Option<CommitId>,
-    pub policy: Option<Policy>,
-    /// All the commits that depots lack and wait for, and that the sender lacks too.
-    pub sought: Option<BTreeSet<CommitId>>,
-    /// Whether the sender is a depot that lacks what another had some seconds ago.
-    pub is_behind: Option<bool>,
-    /// From one depot to another: steps that the sender has begun.
-    pub intents: Vec<Intent>,
-    /// To a van that is further from a depot: all the steps that the sender is downloading.
-    pub coming: Option<Vec<Step>>,
+tagged! {
+    /// What has changed since the last `News` on this link. The first is sent even if it is empty.
+    #[derive(Default, PartialEq)]
+    pub struct News {
+        1 => facts: Vec<Fact>,
+        /// The step that led to the sender's mainline.
+        2 => head: Option<Step>,
+        /// Whether the sender has that step's parcel. It may have come to the mainline another way.
+        3 => has_parcel: bool,
+        /// Commits that the sender holds and the receiver may lack.
+        4 => offers: Vec<CommitId>,
+        /// Those of the receiver's offers that the sender now holds durably.
+        5 => taken: Vec<CommitId>,
+        /// How many links lie between a van and the nearest depot.
+        6 => distance: Option<u8>,
+        /// A mainline that two depots hold, or the only one.
+        7 => mirrored: Option<MainlineId>,
+        /// A commit in the receiver's name that it did not make, which shows that it is a copy.
+        8 => twin: Option<CommitId>,
+        9 => policy: Option<Policy>,
+        /// All the commits that depots lack and wait for, and that the sender lacks too.
+        10 => sought: Option<BTreeSet<CommitId>>,
+        /// Whether the sender is a depot that lacks what another had some seconds ago.
+        11 => is_behind: Option<bool>,
+        /// From one depot to another: steps that the sender has begun.
+        12 => intents: Vec<Intent>,
+        /// To a van that is further from a depot: all the steps that the sender is downloading.
+        13 => coming: Option<Vec<Step>>,
+    }
 }
 
-/// A step that a depot has begun to merge.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Intent {
-    pub from: MainlineId,
-    /// Ascending.
-    pub commits: Vec<CommitId>,
-    /// The size that the ledger will have.
-    pub commits_after: u64,
+tagged! {
+    /// A step that a depot has begun to merge.
+    #[derive(Clone, PartialEq)]
+    pub struct Intent {
+        1 => from: MainlineId,
+        /// Ascending.
+        2 => commits: Vec<CommitId>,
+        /// The size that the ledger will have.
+        3 => commits_after: u64,
+    }
 }
 
-#[derive(Serialize, Deserialize)]
-pub enum Request {
-    /// Redeems an invitation, in place of a `Hello`. Answer: `Result<Welcome, Refusal>`.
-    Join { secret: [u8; 32] },
-    /// Answer: `Option<Package>`. Unless `whole`, the change may be patched against the commit's mainline.
-    Commit { id: CommitId, whole: bool },
-    /// Answer: `Vec<Step>`, to the head from the first of these that has any; empty if none has.
-    Route { from: Vec<MainlineId> },
-    /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
-    Plan { from: MainlineId },
-    /// Answer: `(Step, [Hash; 4])`, the answerer's head and the roots of its mainline, which it keeps for a while
-    /// unless only the ledger is wanted.
-    Roots { is_for_ledger: bool },
-    /// Answered once all offers so far are pulled and, by a depot, merged. Answer: `Result<Settled, Refusal>`.
-    Settle,
-    /// Answer: `Bytes`, a page of the key's history on the answerer's `main`.
-    History { key: Bytes, after: Option<CommitId> },
-    /// Answer: `Bytes`, a part of a write that is too large for such a page.
-    Write { id: CommitId, key: Bytes, part: usize },
-    /// Answer: `Option<Package>`, if no other depot has this commit of the answerer's own. A patched change refers
-    /// to those mainlines.
-    Safekeep { id: CommitId, around: Option<Around> },
+tagged! {
+    pub enum Request {
+        /// Redeems an invitation, in place of a `Hello`. Answer: `Result<Welcome, Refusal>`.
+        1 => Join { 1 => secret: [u8; 32] },
+        /// Answer: `Option<Package>`. Unless `whole`, the change may be patched against the commit's mainline.
+        2 => Commit { 1 => id: CommitId, 2 => whole: bool },
+        /// Answer: `Vec<Step>`, to the head from the first of these that has any; empty if none has.
+        3 => Route { 1 => from: Vec<MainlineId> },
+        /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
+        4 => Plan { 1 => from: MainlineId },
+        /// Answer: `(Step, [Hash; 4])`, the answerer's head and the roots of its mainline, which it keeps for a while
+        /// unless only the ledger is wanted.
+        5 => Roots { 1 => is_for_ledger: bool },
+        /// Answered once all offers so far are pulled and, by a depot, merged. Answer: `Result<Settled, Refusal>`.
+        6 => Settle,
+        /// Answer: `Bytes`, a page of the key's history on the answerer's `main`.
+        7 => History { 1 => key: Bytes, 2 => after: Option<CommitId> },
+        /// Answer: `Bytes`, a part of a write that is too large for such a page.
+        8 => Write { 1 => id: CommitId, 2 => key: Bytes, 3 => part: usize },
+        /// Answer: `Option<Package>`, if no other depot has this commit of the answerer's own. A patched change refers
+        /// to those mainlines.
+        9 => Safekeep { 1 => id: CommitId, 2 => around: Option<Around> },
+    }
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Welcome {
-    pub certificate: Certificate,
-    pub facts: Vec<Fact>,
-    pub recovery: Recovery,
+tagged! {
+    pub struct Welcome {
+        1 => certificate: Certificate,
+        2 => facts: Vec<Fact>,
+        3 => recovery: Recovery,
+    }
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Package {
-    pub commit: Commit,
-    pub signature: Signature,
-    pub cargo: Cargo,
+tagged! {
+    pub struct Package {
+        1 => commit: Commit,
+        2 => signature: Signature,
+        3 => cargo: Cargo,
+    }
 }
 
 /// How to get a commit's change.
@@ -143,10 +160,11 @@ pub struct PlanStep {
     pub commits: Vec<CommitId>,
 }
 
-/// An answer can overtake notices, so this says how many `News` came before it.
-#[derive(Serialize, Deserialize)]
-pub struct Settled {
-    pub news_sent: u64,
+tagged! {
+    /// An answer can overtake notices, so this says how many `News` came before it.
+    pub struct Settled {
+        1 => news_sent: u64,
+    }
 }
 
 pub fn tell(caller: &Caller, notice: &Notice) {

@@ -6,7 +6,7 @@ use larch_net::Link;
 use larch_trust::{Comparison, Fact, FactId, Outline, Rank, Roster};
 
 use super::Node;
-use super::conversation::closed;
+use super::conversation::next_known;
 use super::message::{Notice, tell};
 use crate::encoding::decode;
 use crate::{Error, Result};
@@ -95,7 +95,7 @@ impl Node {
 }
 
 async fn next_notice(link: &mut Link) -> Result<Notice> {
-    decode(&link.incoming.recv().await.ok_or_else(|| closed(&link.caller))?.body)
+    decode(&next_known(link).await?.body)
 }
 
 fn out_of_turn() -> Error {

@@ -1,6 +1,7 @@
 //! Tests that reach below the public API, to send what no honest replica would.
 #![allow(clippy::unwrap_used)]
 
+mod a_later_release_is_understood;
 mod a_lone_commit_is_encoded_once;
 mod false_commits_never_block_mainline;
 mod lies_about_history_merge_the_same_everywhere;

@@ -44,12 +44,11 @@ impl Rogue {
         let (runtime, identity) = (runtime.unwrap(), van.identity(&van.session().unwrap()).unwrap());
         let link = runtime.block_on(dial(address, &identity.key)).unwrap();
         let hello = Hello {
-            certificate: identity.certificate,
             facts: Default::default(),
-            ruling: None,
             clock: 0,
             copy_check: None,
             is_brief: false,
+            ..super::messages::hello(van)
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
         Rogue { link, runtime }
