@@ -104,3 +104,12 @@ fn a_record_whose_every_field_was_replaced_is_no_side() {
     let hidden = "v1 import k A..; v1 keep k 3; v2 sync d1; v2 meet v1; v1 set k -; v1 import k C..";
     ends("k=Cxp", &format!("{clash}; {hidden}"));
 }
+
+#[test]
+fn a_deletion_that_was_put_back_is_a_side_where_an_inner_field_was_built_on() {
+    let put_back = "fields; v2 put j Axp; v1 set j B..; v2 send d2; v1 backup; v1 set j -; v1 sync d2";
+    ends(
+        "j=-|Cx_|Cxp",
+        &format!("{put_back}; d2 set j T; v1 restore; v2 sync d2; v2 set j C..; v1 set j .._"),
+    );
+}

@@ -55,11 +55,19 @@ impl<'a> Judge<'a> {
             return Ok(true);
         }
         let is_unaware = |other| Ok(self.stands(other) && !self.case.saw(other, act)?);
-        let is_built_on = self.replaced_by(field, is_unaware)?;
         let is_target = |claim: usize| {
             self.case.claims[claim].act.is_some_and(|target| self.withdrawers[target].contains(&act))
         };
-        Ok((0..is_built_on.len()).any(|claim| is_built_on[claim] && is_target(claim)))
+        // Taking an object away is at odds with an edit to any field inside it.
+        let own = &self.case.claims[self.case.claims_of(Some(act))];
+        let keeps_object = own.iter().any(|claim| claim.parts[field].is_object());
+        for field in if keeps_object { field..field + 1 } else { self.case.fields.within(field) } {
+            let is_built_on = self.replaced_by(field, is_unaware)?;
+            if (0..is_built_on.len()).any(|claim| is_built_on[claim] && is_target(claim)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// For each claim, whether one of the chosen writes replaces it at `field`. A write replaces the claims that
