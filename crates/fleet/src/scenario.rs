@@ -37,7 +37,7 @@ pub struct Scenario {
     #[arg(long, value_name = "SECONDS", default_value_t = 600.0, help_heading = "Fleet")]
     pub night_limit: f64,
 
-    /// scattered, clustered, opaque or short
+    /// scattered, clustered, opaque, short, random-keys, text, wkb, tiny, large, features or titles
     #[arg(long, default_value_t = Kind::Scattered, help_heading = "Work")]
     pub workload: Kind,
     /// Keys in the base

@@ -14,7 +14,7 @@ async fn main() {
         "| Keys | Edits | Workload | Wire bytes | Wire ratio | Round trips |\n|---|---|---|---|---|---|"
     );
     for keys in std::env::args().skip(1).map(|keys| keys.parse().expect("a number of keys")) {
-        for kind in Kind::ALL {
+        for kind in [Kind::Scattered, Kind::Clustered, Kind::Opaque, Kind::Short] {
             let (workload, base) = rig::workload(kind, keys);
             for edits in [10, 100, 1_000, 4_000, 20_000] {
                 let (van, depot) = (base.copy(), base.copy());

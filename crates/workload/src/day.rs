@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Kind, Random, Stream, Workload, numbering};
+use crate::{Kind, Random, Stream, Workload};
 
 const DISTRICTS: u64 = 100;
 /// How many parcels a crew edits along one street before it moves on.
@@ -27,7 +27,7 @@ pub fn raw_bytes(changes: &[Change]) -> u64 {
 
 impl Workload {
     /// The edits that `van` makes on the day before `night`, in ascending order of key, given the
-    /// `current` value of each key as that van sees it. Of the edits, 60% change two or three
+    /// `current` value of each key as that van sees it. Of the edits to parcels, 60% change two or three
     /// attributes, 20% replace the outline, 12% insert and 8% delete.
     ///
     /// There are exactly `edits` of them, unless that is more than half the base.
@@ -39,7 +39,7 @@ impl Workload {
         mut current: impl FnMut(&[u8]) -> Option<Vec<u8>>,
     ) -> Vec<Change> {
         let change = |number| {
-            let key = numbering::key(number).to_vec();
+            let key = self.key_of(number);
             let old = current(&key);
             let new = self.edit(van, night, &key, old.as_deref());
             Change { key, old, new }
@@ -49,12 +49,12 @@ impl Workload {
 
     /// The keys of [`Workload::day`], for callers that look their values up in one batch.
     pub fn day_keys(&self, van: u64, night: u64, edits: usize) -> Vec<Vec<u8>> {
-        self.route(van, night, edits).into_iter().map(|number| numbering::key(number).to_vec()).collect()
+        self.route(van, night, edits).into_iter().map(|number| self.key_of(number)).collect()
     }
 
     /// What that day leaves at one of its keys, if the van saw `old` there.
     pub fn edit(&self, van: u64, night: u64, key: &[u8], old: Option<&[u8]>) -> Option<Vec<u8>> {
-        let number = numbering::parse(key).unwrap_or_default();
+        let number = self.number_in(key).unwrap_or_default();
         self.kind.edit(&mut self.random(Stream::Edit, &[van, night, number]), old)
     }
 

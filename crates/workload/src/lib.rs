@@ -17,8 +17,8 @@
 mod day;
 mod kind;
 mod numbering;
-mod parcel;
 mod random;
+mod shapes;
 
 use std::ops::Range;
 
@@ -45,6 +45,7 @@ enum Stream {
     Route,
     Edit,
     Popular,
+    Key,
 }
 
 impl Workload {
@@ -55,7 +56,7 @@ impl Workload {
 
     /// The key of record `index` of the base. Keys ascend with `index`.
     pub fn key(&self, index: u64) -> Vec<u8> {
-        numbering::key(self.number_of(index)).to_vec()
+        self.key_of(self.number_of(index))
     }
 
     /// The key and value of record `index` of the base.
@@ -69,7 +70,7 @@ impl Workload {
     pub fn write_record(&self, index: u64, key: &mut Vec<u8>, value: &mut Vec<u8>) {
         let number = self.number_of(index);
         key.clear();
-        key.extend_from_slice(&numbering::key(number));
+        self.write_key(number, key);
         value.clear();
         self.kind.write_value(&mut self.random(Stream::Base, &[number]), value);
     }
@@ -82,7 +83,7 @@ impl Workload {
 
     /// The value that the base holds for any key.
     pub fn base_value(&self, key: &[u8]) -> Option<Vec<u8>> {
-        let index = self.index_of(numbering::parse(key)?)?;
+        let index = self.index_of(self.number_in(key)?)?;
         Some(self.record(index).1)
     }
 

@@ -3,7 +3,7 @@
 //! In every 25 numbers, 3 at random are vacant. So a crew that visits a uniformly chosen number finds
 //! it vacant, and inserts, 12% of the time.
 
-use crate::{Stream, Workload};
+use crate::{Kind, Stream, Workload};
 
 const GROUP: u64 = 25;
 const VACANT: u64 = 3;
@@ -12,7 +12,7 @@ const FILLED: u64 = GROUP - VACANT;
 const TEMPLATE: [u8; 21] = *b"parcel/00/000/000/000";
 const DIGITS: [usize; 11] = [7, 8, 10, 11, 12, 14, 15, 16, 18, 19, 20];
 
-pub(crate) fn key(mut number: u64) -> [u8; 21] {
+fn key(mut number: u64) -> [u8; 21] {
     let mut key = TEMPLATE;
     for at in DIGITS.into_iter().rev() {
         key[at] = b'0' + (number % 10) as u8;
@@ -21,13 +21,43 @@ pub(crate) fn key(mut number: u64) -> [u8; 21] {
     key
 }
 
-pub(crate) fn parse(text: &[u8]) -> Option<u64> {
+fn parse(text: &[u8]) -> Option<u64> {
     let digit = |at: usize| char::from(*text.get(at)?).to_digit(10);
     let number = DIGITS.into_iter().try_fold(0, |number, at| Some(number * 10 + u64::from(digit(at)?)))?;
     (key(number) == text).then_some(number)
 }
 
 impl Workload {
+    pub(crate) fn key_of(&self, number: u64) -> Vec<u8> {
+        let mut key = Vec::new();
+        self.write_key(number, &mut key);
+        key
+    }
+
+    pub(crate) fn write_key(&self, number: u64, out: &mut Vec<u8>) {
+        if self.kind != Kind::RandomKeys {
+            return out.extend_from_slice(&key(number));
+        }
+        let mut random = self.random(Stream::Key, &[number]);
+        let within = (u128::from(random.bits()) << 64 | u128::from(random.bits())) % self.stride();
+        let hex = format!("{:032x}", u128::from(number).saturating_mul(self.stride()).saturating_add(within));
+        out.extend([&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-").bytes());
+    }
+
+    /// The number whose key this is.
+    pub(crate) fn number_in(&self, key: &[u8]) -> Option<u64> {
+        if self.kind != Kind::RandomKeys {
+            return parse(key);
+        }
+        let id = u128::from_str_radix(&str::from_utf8(key).ok()?.replace('-', ""), 16).ok()?;
+        Some((id / self.stride()) as u64).filter(|&number| self.key_of(number) == key)
+    }
+
+    /// Each number draws its random key from a stretch of this length, so that keys ascend with numbers.
+    fn stride(&self) -> u128 {
+        u128::MAX / u128::from(self.numbers())
+    }
+
     /// How many parcel numbers there are, vacant ones included.
     pub(crate) fn numbers(&self) -> u64 {
         self.keys.div_ceil(FILLED).max(1) * GROUP
