@@ -9,7 +9,8 @@ from 1.4 million parents, and not measured: no machine of ours held that much.
 |---|---|---|---|
 | First (178cd9c) | a quarter of the backlog | 30,000 to 250,000 | when it has all of it |
 | Second (ab9d9b4, up to 6114644) | half the backlog, and at most three times the last step | 3,000 to 250,000 | the same |
-| Kept (2d33c1c) | what the depot can make before links run dry | 3,000 to 4 million | while it downloads |
+| Third (2d33c1c) | what the depot can make before links run dry | 3,000 to 4 million | while it downloads |
+| Kept | the same, by the vans' measured speed, and a minute's worth at most | 3,000 to 4 million | the same |
 
 The second rule beat the first by 27% on a night of 18,000 edits (2.51 s against 3.43), for 3% more bytes and 39% more of a van's
 processor. It could not make steps larger, because a van's last step was applied after its last byte.
@@ -48,6 +49,50 @@ counted another as its equal for 8 s. Vans with no depot would likewise have wai
 | A van's processor, s | 27.5 | 23.9 | 29.5 | 24.7 |
 
 With one link the link was already the limit, and the gain is small. We had expected more.
+
+## Measuring the vans
+
+The third rule took every van for one with three links of 2 Mbit/s. On quicker links it let them run dry. On slower ones, or with vans
+that are held up by their disks, it made small steps for no reason. And one step could hold most of the day: on a night of 800 vans
+they had nothing new to read for over two minutes.
+
+| Where the speed could come from | Verdict |
+|---|---|
+| The depot's own link to each van | It sees a third of what a van takes in, and nothing of its disk. Not built |
+| Each van reports its rate | One more message, and no van knows its rate when the night starts. Not built |
+| No speed: each step is a fixed multiple of the last | The safe multiple is the ratio of the two speeds, which is what is unknown. Not built |
+| **The time between the mainlines that vans say they have reached** | They say so already. It covers all links, the processor and the disk |
+
+Only a step that was waiting for the vans is timed, since any other shows their round trips. Until one has been, each step is half as
+large again as the last. That costs about four more small steps than knowing the speed beforehand, with 6% of the edits in them.
+
+The table is from a model, the one in `sync/pacing/tests.rs`, and not from real nights: 8 million edits of 17 bytes, in commits of 10,000, with 0.3 s of
+latency each way. *Parents* is the inner nodes that a van rewrites for each edit, worked out for 1.4 million of them. Four equal steps
+would give 0.53, and 32 would give 0.92.
+
+| Depot, µs an edit | Vans, KB/s | Rule | Steps | Night, s | Longest step, s | Parents |
+|--:|--:|---|--:|--:|--:|--:|
+| 6 | 720 | third | 7 | 190 | 94 | 0.47 |
+| | | measured, no limit | 11 | 190 | 94 | 0.51 |
+| | | **measured, a minute** | 12 | 190 | 60 | 0.56 |
+| | | measured, 20 s | 17 | 190 | 20 | 0.77 |
+| 6 | 240 | third | 7 | 567 | 283 | 0.47 |
+| | | **measured, a minute** | 18 | 567 | 60 | 0.77 |
+| 4 | 3,000 | third | 6 | 58 | 23 | 0.42 |
+| | | **measured, a minute** | 12 | 46 | 16 | 0.59 |
+| 24 | 720 | third | 14 | 191 | 48 | 0.65 |
+| | | **measured, a minute** | 15 | 191 | 52 | 0.68 |
+| 40 | 720 | either | 22 | 201 | 21, 18 | 0.83, 0.84 |
+| 40 | 240 | third | 22 | 568 | 64 | 0.83 |
+| | | **measured, a minute** | 16 | 568 | 60 | 0.77 |
+
+A minute costs a tenth more parents than no limit on three links, and 20 s would cost half as many again. On one link a minute costs more, but such a van
+has three times as long to write them. Its keys also take about 1.4 bits more each, which is 1% of its bytes.
+
+**A wrong guess:** we thought that the rule was why a night had some 30 steps. But with a quick depot the third rule made 7. Steps can grow only by
+the ratio of the depot's speed to the vans', so what makes them few is a quicker depot.
+
+Our first forecast gave every unpublished step the time of the last one. A slow depot then thought that it had more time than it did, and its night took 216 s.
 
 ## Who gets the depot's cores
 

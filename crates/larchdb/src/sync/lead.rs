@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use larch_store::Session;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Node;
 use super::coders::Way;
-use super::pacing::SMALLEST_STEP;
+use super::pacing::{LOOK_AT_VANS_EVERY, SMALLEST_STEP};
 use super::peer::Peer;
 use super::rejoin::Rejoin;
 use super::replay::Replay;
 use super::view::View;
 use crate::Result;
 use crate::history::{HeldCommit, Mainline};
-use crate::replica::next_step;
+use crate::replica::{current, next_step};
 
 /// A small step waits for this long a lull in arrivals, but no longer than `GATHER` in all.
 const LULL: Duration = Duration::from_millis(100);
@@ -147,8 +147,22 @@ impl Node {
             self.declare_intent(session, mainline, &commits)?;
             Ok(commits)
         })?;
-        self.pacing.lock().merged(edits, started.elapsed());
+        if merged > 0 {
+            let commits = current(&self.replica.session()?)?.mainline.ledger.len();
+            self.pacing.lock().merged(commits, edits, started.elapsed());
+        }
         Ok(merged)
+    }
+
+    /// Tells the pacing how far the vans have come. It goes by the middle one, so that neither a van on the
+    /// depot's own network nor one that has stalled sets the size of steps for all.
+    pub(super) async fn watch_vans(&self) -> Result<()> {
+        self.until(None, |_| self.pacing.lock().are_vans_busy().then_some(())).await;
+        let vans = self.peers().into_iter().filter(|peer| !peer.is_depot() && peer.state().news_heard > 0);
+        let reached = vans.map(|van| van.state().commits()).sorted_unstable().collect_vec();
+        self.pacing.lock().vans_reached(reached.get(reached.len() / 2).copied());
+        sleep(LOOK_AT_VANS_EVERY).await;
+        Ok(())
     }
 }
 

@@ -156,6 +156,7 @@ impl Node {
         if self.replica.is_depot() {
             tasks.push(self.retrying("merging", || self.lead_or_replay()).boxed());
             tasks.push(self.retrying("publishing", || self.publish_steps()).boxed());
+            tasks.push(self.retrying("pacing steps", || self.watch_vans()).boxed());
             tasks.push(self.retrying("joining steps", || self.keep_adding_shortcuts()).boxed());
             tasks.push(self.retrying("seeking commits", || self.list_missing()).boxed());
             tasks.push(self.retrying("watching depots", || self.watch_leader()).boxed());

@@ -13,12 +13,8 @@ impl Node {
         self.until(None, |view| (!view.is_published()).then_some(())).await;
         let (started, _way) = (Instant::now(), self.make_way_for_a_step());
         self.write(|node| node.publish_next()).await?;
-        let (view, mut pacing) = (self.view(), self.pacing.lock());
-        if let Some(Claim { edits, parcel: Some(parcel), .. }) = view.head.map(|head| head.claim) {
-            pacing.published(edits, parcel.bytes, started.elapsed());
-        }
-        if view.is_published() {
-            pacing.caught_up();
+        if let Some(Claim { commits, parcel, .. }) = self.view().head.map(|head| head.claim) {
+            self.pacing.lock().published(commits, parcel.map_or(0, |it| it.bytes), started.elapsed());
         }
         Ok(())
     }

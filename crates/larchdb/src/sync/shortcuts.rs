@@ -7,10 +7,10 @@
 use std::ops::Range;
 
 use larch_store::Batch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep;
 
 use super::Node;
-use super::pacing::MOST_ERROR;
+use super::pacing::LOOK_AT_VANS_EVERY;
 use super::step::{STEPS, Step};
 use crate::Result;
 use crate::replica::{LARGEST_STEP, retained};
@@ -47,9 +47,8 @@ impl Node {
             chain.drain(..chain.len().saturating_sub(MOST_REMEMBERED));
             while let Some(run) = joinable(&chain) {
                 // Vans that are linked now have the small steps, and need the depot's cores for the next ones.
-                let downloaded_at = || self.pacing.lock().downloaded_at();
-                while downloaded_at() > Instant::now() {
-                    sleep_until(downloaded_at().min(Instant::now() + MOST_ERROR)).await;
+                while self.pacing.lock().are_vans_busy() {
+                    sleep(LOOK_AT_VANS_EVERY).await;
                 }
                 let steps = chain[run.clone()].iter().map(|(_, step)| *step).collect::<Vec<_>>();
                 match self.write(move |node| node.join_steps(&steps)).await? {

@@ -1,0 +1,100 @@
+//! Nights on a paused clock, with a depot and vans of given speeds.
+
+use super::*;
+
+const DAY: u64 = 8_000_000;
+const COMMIT: u64 = 10_000;
+const BYTES: u64 = 17;
+const THREE_LINKS: f64 = 720e3;
+const TICK: Duration = Duration::from_millis(10);
+/// From a step's publication to its first byte, and from its last byte to the depot's hearing of that.
+const LATENCY: Duration = Duration::from_millis(300);
+
+#[derive(Debug, Default)]
+struct Night {
+    steps: Vec<u64>,
+    /// For how long the vans had nothing to take, after the first step.
+    dry: Duration,
+    longest_step: Duration,
+}
+
+/// A day's edits, of which each costs the depot `each` to merge and as much to encode, for vans that take `rate`.
+async fn night(pacing: &mut Pacing, each: Duration, rate: f64) -> Night {
+    let (mut night, mut merged) = (Night::default(), 0);
+    // Each stage has its steps in order: when it will be done with one, the edits up to it, and its own.
+    let [mut merging, mut encoding, mut taking] = [const { VecDeque::<(Instant, u64, u64)>::new() }; 3];
+    let mut vans_free_at = None;
+    while merged < DAY || merging.len() + encoding.len() + taking.len() > 0 {
+        let now = Instant::now();
+        if let Some((_, upto, edits)) = merging.pop_front_if(|step| step.0 <= now) {
+            pacing.merged(upto, edits, each * edits as u32);
+            let start = encoding.back().map_or(now, |step| step.0);
+            encoding.push_back((start + each * edits as u32, upto, edits));
+        }
+        if let Some((_, upto, edits)) = encoding.pop_front_if(|step| step.0 <= now) {
+            pacing.published(upto, BYTES * edits, each * edits as u32);
+            let free_at = vans_free_at.unwrap_or(now + LATENCY);
+            let takes = seconds((BYTES * edits) as f64 / rate);
+            night.dry += (now + LATENCY) - free_at;
+            night.longest_step = night.longest_step.max(takes);
+            let done_at = *vans_free_at.insert(free_at.max(now + LATENCY) + takes);
+            taking.push_back((done_at + LATENCY, upto, edits));
+        }
+        if let Some((_, upto, _)) = taking.pop_front_if(|step| step.0 <= now) {
+            pacing.vans_reached(Some(upto));
+        }
+        if merging.is_empty() && merged < DAY {
+            let edits = pacing.next_step(DAY - merged).next_multiple_of(COMMIT).min(DAY - merged);
+            merged += edits;
+            merging.push_back((now + each * edits as u32, merged, edits));
+            night.steps.push(edits);
+        }
+        tokio::time::advance(TICK).await;
+    }
+    night
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quick_depot_makes_few_steps_and_keeps_links_of_any_speed_full() {
+    for (micros, rate, most_steps) in [(3, THREE_LINKS, 14), (3, THREE_LINKS / 3.0, 20), (1, 3e6, 18)] {
+        let night = night(&mut Pacing::new(), Duration::from_micros(micros), rate).await;
+        println!("{micros} {rate} {} {night:?}", night.steps.len());
+        assert_eq!(night.steps[0], COMMIT);
+        assert!(night.steps.len() <= most_steps && night.dry < Duration::from_millis(100), "{night:?}");
+        assert!(night.longest_step < LONGEST_STEP * 21 / 20, "{night:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_depot_keeps_its_steps_short() {
+    let each = Duration::from_micros(40);
+    let night = night(&mut Pacing::new(), each, THREE_LINKS).await;
+    let largest = *night.steps.iter().max().unwrap();
+    assert!((STEADY_WORK..STEADY_WORK * 11 / 10).contains(&(each * 2 * largest as u32)), "{night:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_night_on_thin_links_does_not_starve_the_next_on_good_ones() {
+    let mut pacing = Pacing::new();
+    night(&mut pacing, Duration::from_micros(3), THREE_LINKS / 10.0).await;
+    tokio::time::advance(Duration::from_secs(3600)).await;
+    let night = night(&mut pacing, Duration::from_micros(3), THREE_LINKS).await;
+    assert!(night.steps[0] == COMMIT && night.dry < Duration::from_millis(100), "{night:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_edits_after_large_ones_do_not_spoil_the_next_night() {
+    let (mut pacing, took) = (Pacing::new(), Duration::from_secs(3));
+    for (commits, edits, bytes) in [(1, 3_000, 100_000), (2, 3_000, 100_000), (3, 1_000_000, 17)] {
+        pacing.merged(commits, edits, took);
+        pacing.published(commits, edits * bytes, took);
+    }
+    // The vans stall before the last step.
+    for commits in [1, 2] {
+        tokio::time::advance(Duration::from_secs(400)).await;
+        pacing.vans_reached(Some(commits));
+    }
+    tokio::time::advance(Duration::from_secs(3600)).await;
+    assert_eq!(pacing.next_step(DAY), SMALLEST_STEP);
+    assert!(!pacing.may_hold_back(1_000_000) && !pacing.are_vans_busy());
+}
