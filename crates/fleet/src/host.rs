@@ -16,6 +16,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::{
     files,
+    kernel::Namespace,
     larch::Larch,
     model::Source,
     plan::{HostPlan, Plan},
@@ -73,22 +74,34 @@ impl Host {
         Larch { program: self.own.larch.clone(), dir: self.own.dir.join(member.to_string()) }
     }
 
-    pub(crate) fn serve(&self, member: Member, listen: SocketAddr, peers: &[String]) -> Result<Server> {
-        Server::start(&self.larch(member), listen, peers, self.share(member)?, &self.stderr_path(member))
+    pub(crate) fn serve(
+        &self,
+        member: Member,
+        listen: SocketAddr,
+        peers: &[String],
+        network: Option<Arc<Namespace>>,
+    ) -> Result<Server> {
+        Server::start(
+            &self.larch(member),
+            listen,
+            peers,
+            self.share(member, network)?,
+            &self.stderr_path(member),
+        )
     }
 
     /// A depot may use every core. Vans take theirs in turn, and yield to the depots and the links,
     /// which real vans could not slow down.
-    fn share(&self, member: Member) -> Result<Share> {
+    fn share(&self, member: Member, network: Option<Arc<Namespace>>) -> Result<Share> {
         let all = sched_getaffinity(None)?;
         if !member.is_van() {
-            return Ok(Share { cores: all, niceness: 0 });
+            return Ok(Share { cores: all, niceness: 0, network });
         }
         let (each, earlier) = (self.scenario().van_cores, self.own.replicas.range(..member).count());
         let ring = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).cycle();
         let mut own = CpuSet::new();
         ring.skip(each * earlier % all.count() as usize).take(each).for_each(|core| own.set(core));
-        Ok(Share { cores: own, niceness: 10 })
+        Ok(Share { cores: own, niceness: 10, network })
     }
 
     pub(crate) fn log_path(&self, night: usize) -> PathBuf {

@@ -9,6 +9,7 @@
 mod day;
 pub mod files;
 mod host;
+mod kernel;
 mod larch;
 pub mod link;
 mod log;
@@ -26,5 +27,5 @@ mod topology;
 pub use host::Host;
 pub use plan::{HostPlan, Plan};
 pub use report::{Report, Summary, table};
-pub use scenario::{Fault, Milliseconds, Scenario};
+pub use scenario::{Fault, Milliseconds, Path, Scenario};
 pub use topology::Member;

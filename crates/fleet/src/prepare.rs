@@ -180,7 +180,7 @@ impl Host {
     }
 
     fn serve_founder(&self, listen: SocketAddr) -> Result<Server> {
-        self.serve(Member::FOUNDER, listen, &[])
+        self.serve(Member::FOUNDER, listen, &[], None)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::{fmt, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, ensure};
+use itertools::Itertools;
 use larch_workload::Kind;
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +76,14 @@ pub struct Scenario {
     /// Packets lost on vans' links, each way
     #[arg(long, value_name = "PERCENT", default_value_t = 0.0, help_heading = "Links")]
     pub loss: f64,
-    /// How TCP responds to loss
+    /// Round trips and losses for equal runs of vans, such as 50,200:0.5,600:1
+    #[arg(long, value_name = "MS[:PERCENT]", value_delimiter = ',', help_heading = "Links")]
+    #[arg(conflicts_with_all = ["round_trip", "loss"])]
+    pub paths: Vec<Path>,
+    /// Carry packets between network namespaces, under the kernel's shaping, in place of relays. Needs root
+    #[arg(long, conflicts_with = "congestion", help_heading = "Links")]
+    pub kernel_links: bool,
+    /// How the relays' TCP responds to loss
     #[arg(long, value_enum, default_value_t = Congestion::Cubic, help_heading = "Links")]
     pub congestion: Congestion,
     /// How long a packet may queue for a link; also sizes the relays' socket buffers
@@ -84,6 +92,12 @@ pub struct Scenario {
     /// How many other vans each van reaches: an even number
     #[arg(long, default_value_t = 0, help_heading = "Links")]
     pub van_links: usize,
+    /// Vans stand in yards of this many, in which all reach one another within a millisecond
+    #[arg(long, value_name = "VANS", conflicts_with_all = ["van_links", "one_radio"], help_heading = "Links")]
+    pub yard: Option<usize>,
+    /// The rate within a yard: of each van with kernel links, and of each pair with relays
+    #[arg(long, value_name = "MBIT/S", default_value_t = 100.0, help_heading = "Links")]
+    pub yard_rate: f64,
     /// All of a van's links share one rate
     #[arg(long, help_heading = "Links")]
     pub one_radio: bool,
@@ -152,6 +166,26 @@ impl FromStr for Milliseconds {
     }
 }
 
+/// A round trip in milliseconds and a loss each way in percent, written `50` or `600:1`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Path {
+    /// Milliseconds.
+    pub round_trip: u64,
+    /// Percent.
+    pub loss: f64,
+}
+
+impl FromStr for Path {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Path> {
+        let (round_trip, loss) = text.split_once(':').unwrap_or((text, "0"));
+        let parsed = round_trip.parse().ok().zip(loss.parse().ok());
+        let (round_trip, loss) = parsed.context("write a path as 50, or with its loss as 600:1")?;
+        Ok(Path { round_trip, loss })
+    }
+}
+
 impl Scenario {
     /// Refuses a scenario that could not be run, or could not converge.
     pub fn check(&self) -> anyhow::Result<()> {
@@ -167,6 +201,8 @@ impl Scenario {
             ("van-links", self.van_links as f64, 0.0, self.vans as f64 - 1.0),
             ("stranded-every", self.stranded_every.unwrap_or(2) as f64, 2.0, 100_000.0),
             ("away-every", self.away_every.unwrap_or(2) as f64, 2.0, 100_000.0),
+            ("yard", self.yard.unwrap_or(2) as f64, 2.0, 1_000.0),
+            ("yard-rate", self.yard_rate, 0.01, 10_000.0),
             ("rate", self.rate, 0.01, 10_000.0),
             ("depot-rate", self.depot_rate, 0.01, 10_000.0),
             ("round-trip", self.round_trip.1 as f64, self.round_trip.0 as f64, 10_000.0),
@@ -187,6 +223,14 @@ impl Scenario {
                 "--{option} must be from {least} to {most}, not {value}"
             );
         }
+        for Path { round_trip, loss } in &self.paths {
+            ensure!(
+                *round_trip <= 10_000 && (0.0..=50.0).contains(loss),
+                "--paths must be within 10000 ms and 50%"
+            );
+        }
+        let replaces = self.faults.contains(&Fault::ReplaceDepot);
+        ensure!(!(replaces && self.kernel_links), "replace-depot does not work with --kernel-links");
         ensure!(self.van_links.is_multiple_of(2), "--van-links must be even: vans form a ring");
         ensure!(self.faults.len() <= self.nights, "each fault needs a night of its own: raise --nights");
         let needs_depots =
@@ -211,8 +255,14 @@ impl fmt::Display for Scenario {
             let density = 100.0 * *vans as f64 * *edits as f64 / *keys as f64;
             write!(f, "{keys} keys, {edits} {workload} edits a van ({density:.2}% of the keys a day); ")?;
         }
+        write!(f, "{} of {rate} Mbit/s, ", if self.kernel_links { "kernel links" } else { "relays" })?;
+        if !self.paths.is_empty() {
+            let paths =
+                self.paths.iter().map(|path| format!("{} ms with {}% loss", path.round_trip, path.loss));
+            return write!(f, "{}", paths.format(", "));
+        }
         let Milliseconds(least, most) = self.round_trip;
         let range = if least == most { String::new() } else { format!(" to {most}") };
-        write!(f, "{rate} Mbit/s, round trips of {least}{range} ms, {loss}% loss")
+        write!(f, "round trips of {least}{range} ms, {loss}% loss")
     }
 }

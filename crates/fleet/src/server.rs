@@ -5,6 +5,7 @@ use std::{
     net::SocketAddr,
     path::Path,
     process::{ExitStatus, Stdio},
+    sync::Arc,
     time::Duration,
 };
 
@@ -17,7 +18,7 @@ use tokio::{
     process::{Child, ChildStdout, Command},
 };
 
-use crate::larch::Larch;
+use crate::{kernel::Namespace, larch::Larch};
 
 /// The events of `serve --json` on which the runner acts.
 #[derive(Deserialize)]
@@ -52,10 +53,11 @@ pub struct Usage {
     pub written_bytes: u64,
 }
 
-/// How much of the host's processor a server gets.
+/// How much of the host's processor a server gets, and its network if that is not the host's.
 pub struct Share {
     pub cores: CpuSet,
     pub niceness: i32,
+    pub network: Option<Arc<Namespace>>,
 }
 
 /// Dropping it kills the process.
@@ -80,6 +82,7 @@ impl Server {
         let confine = move || {
             // A runner that is killed outright must leave no server behind to hold its ports.
             set_parent_process_death_signal(Some(Signal::KILL))?;
+            share.network.iter().try_for_each(|network| network.enter())?;
             nice(share.niceness)?;
             Ok(sched_setaffinity(None, &share.cores)?)
         };

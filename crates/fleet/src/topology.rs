@@ -5,7 +5,10 @@ use std::{fmt, str::FromStr, time::Duration};
 use anyhow::{Context, ensure};
 use larch_workload::Random;
 
-use crate::scenario::{Fault, Milliseconds, Scenario};
+use crate::{
+    link::Shape,
+    scenario::{Fault, Milliseconds, Scenario},
+};
 
 /// A replica, by its place among the depots or the vans, from 0. Its name counts from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -81,7 +84,7 @@ impl Scenario {
         self.members().filter(move |&member| self.first_night(member) <= night)
     }
 
-    /// Whom `member` dials, its own depot first. Vans form a ring, in which each dials those after it.
+    /// Whom `member` dials, its own depot first. In a ring or a yard, each van dials those after it.
     pub fn dials(&self, member: Member) -> Vec<Member> {
         match member {
             Depot(depot) => (0..depot).map(Depot).collect(),
@@ -89,23 +92,72 @@ impl Scenario {
                 let stranded = self.stranded_every.is_some_and(|every| van % every == every - 1);
                 let depots = if stranded { 0 } else { self.van_depots.min(self.depots) };
                 let depots = (0..depots).map(|next| Depot((self.home(member) + next) % self.depots));
-                depots.chain((1..=self.van_links / 2).map(|next| Van((van + next) % self.vans))).collect()
+                let ring = (1..=self.van_links / 2).map(|next| (van + next) % self.vans);
+                depots.chain(ring.chain(self.yard_of(van).filter(|&other| other > van)).map(Van)).collect()
             }
         }
     }
 
-    /// How many times `--rate` a van could receive at once.
-    pub fn rates_of(&self, van: Member) -> usize {
-        let to_depots = self.dials(van).iter().any(|peer| !peer.is_van());
-        if self.one_radio { 1 } else { usize::from(to_depots) + self.van_links }
+    /// The other vans in this one's yard.
+    fn yard_of(&self, van: usize) -> impl Iterator<Item = usize> {
+        let size = self.yard.unwrap_or(1);
+        (van / size * size..self.vans).take(size).filter(move |&other| other != van)
     }
 
-    /// The round trip of one link, the same on every night.
-    pub fn round_trip_of(&self, dialler: Member, target: Member) -> Duration {
-        let Milliseconds(least, most) =
-            if dialler.is_van() { self.round_trip } else { self.depot_round_trip };
-        let mut random = target.fork(dialler.fork(Random::new(self.seed)));
-        Duration::from_millis(least + random.below(most - least + 1))
+    /// How many Mbit/s a van could receive at once.
+    pub fn rate_of(&self, van: Member) -> f64 {
+        self.radios(van).iter().map(|peers| self.shape(van, peers[0]).rate).sum()
+    }
+
+    /// Whom `member` can reach, in groups that share one rate.
+    /// A van that reaches one depot reaches them all, whether or not it was given their addresses.
+    pub fn radios(&self, member: Member) -> Vec<Vec<Member>> {
+        let depots = (0..self.depots).map(Depot);
+        let (shared, apart): (Vec<_>, Vec<_>) = match member {
+            Depot(_) => (
+                (0..self.vans).map(Van).filter(|&van| self.has_depot(van)).collect(),
+                depots.filter(|&depot| depot != member).collect(),
+            ),
+            Van(van) => {
+                let near = (1..=self.van_links / 2).flat_map(|step| [van + step, van + self.vans - step]);
+                (
+                    depots.filter(|_| self.has_depot(member)).collect(),
+                    near.map(|near| Van(near % self.vans)).collect(),
+                )
+            }
+        };
+        if self.one_radio && member.is_van() {
+            return vec![[shared, apart].concat()];
+        }
+        let yard = if let Van(van) = member { self.yard_of(van).map(Van).collect() } else { Vec::new() };
+        let groups = [shared, yard].into_iter().chain(apart.into_iter().map(|peer| vec![peer]));
+        groups.filter(|group| !group.is_empty()).collect()
+    }
+
+    fn has_depot(&self, van: Member) -> bool {
+        self.dials(van).iter().any(|peer| !peer.is_van())
+    }
+
+    /// The link between two members, the same from both ends and on every night.
+    pub fn shape(&self, one: Member, other: Member) -> Shape {
+        let (later, earlier) = (one.max(other), one.min(other));
+        let (rate, Milliseconds(least, most), loss) = match later {
+            Van(_) if earlier.is_van() && self.yard.is_some() => (self.yard_rate, Milliseconds(1, 1), 0.0),
+            // Two vans with different paths are linked by the later one's.
+            Van(van) => match self.paths.get(van * self.paths.len() / self.vans) {
+                Some(path) => (self.rate, Milliseconds(path.round_trip, path.round_trip), path.loss),
+                None => (self.rate, self.round_trip, self.loss),
+            },
+            Depot(_) => (self.depot_rate, self.depot_round_trip, 0.0),
+        };
+        let mut random = earlier.fork(later.fork(Random::new(self.seed)));
+        Shape {
+            rate,
+            round_trip: Duration::from_millis(least + random.below(most - least + 1)),
+            loss: loss / 100.0,
+            congestion: self.congestion,
+            queue: Duration::from_millis(self.queue),
+        }
     }
 
     /// Whether that night's fault cuts the link between two members.
@@ -135,10 +187,10 @@ impl Scenario {
     /// The first night has the fewest vans, so a fleet that is connected then always is.
     pub(crate) fn check_reach(&self) -> anyhow::Result<()> {
         let present: std::collections::BTreeSet<_> = self.present(0).collect();
-        let has_depot = |van| present.contains(&van) && self.dials(van).iter().any(|peer| !peer.is_van());
+        let has_depot = |van| present.contains(&van) && self.has_depot(van);
         for van in (0..self.vans).filter(|&van| present.contains(&Van(van))) {
-            let mut near = (0..=self.van_links / 2).flat_map(|step| [van + step, van + self.vans - step]);
-            let reached = near.any(|near| has_depot(Van(near % self.vans)));
+            let reached = has_depot(Van(van))
+                || self.radios(Van(van)).concat().into_iter().any(|near| near.is_van() && has_depot(near));
             ensure!(reached, "{} reaches no depot, even through a neighbour: raise --van-links", Van(van));
         }
         Ok(())

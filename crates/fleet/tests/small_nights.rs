@@ -57,3 +57,18 @@ fn crews_sharing_the_edits_between_two_editions_reach_a_fresh_imports_root() {
     }
     assert_eq!(nights_in(dir.path(), "--vans 3 --editions old.jsonl new.jsonl")[0]["keys"], 950);
 }
+
+#[test]
+fn a_stranded_van_is_served_by_its_yard() {
+    assert_eq!(nights("--vans 5 --yard 3 --stranded-every 3 --keys 5000 --edits 100")[0]["vans"], 5);
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn kernel_links_carry_a_night_at_no_more_than_their_rate() {
+    let links = "--kernel-links --van-links 2 --paths 50,100:1";
+    let night =
+        &nights(&format!("--vans 4 --depots 2 {links} --keys 50000 --edits 2000 --workload opaque"))[0];
+    assert!(night["wire_ratio"]["download"].as_f64() > Some(0.9), "{night}");
+    assert!(night["night_over_need"]["median"].as_f64() > Some(1.0), "{night}");
+}

@@ -7,11 +7,13 @@
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use larch_workload::Random;
 use tokio::sync::watch;
 
 use super::{Night, Tasks, sleep_seconds};
 use crate::{
+    kernel,
     link::{self, Lane, Relay, Shape, Wire},
     plan::LOOPBACK,
     topology::Member,
@@ -29,34 +31,54 @@ fn fixed<T>(value: T) -> watch::Receiver<T> {
 }
 
 impl Night {
-    /// Starts every relay, and returns each replica's `--peer` options.
-    pub(super) fn lay_links(self: &Arc<Self>, tasks: &mut Tasks) -> Result<BTreeMap<Member, Vec<String>>> {
+    /// Lays every link, and returns each replica's `--peer` options.
+    pub(super) async fn lay_links(
+        self: &Arc<Self>,
+        tasks: &mut Tasks,
+    ) -> Result<BTreeMap<Member, Vec<String>>> {
+        let scenario = self.scenario();
+        let relays = if scenario.kernel_links {
+            self.lay_kernel_links(tasks).await?;
+            BTreeMap::new()
+        } else {
+            self.lay_relays(tasks)?
+        };
+        let options = |&dialler: &Member| {
+            let address =
+                |peer| relays.get(&(dialler, peer)).copied().unwrap_or(kernel::server_of(peer)).to_string();
+            // A van keeps one link to a depot, and fails over to the next.
+            let (alternatives, peers): (Vec<_>, Vec<_>) =
+                scenario.dials(dialler).into_iter().partition(|peer| dialler.is_van() && !peer.is_van());
+            let alternatives =
+                (!alternatives.is_empty()).then(|| alternatives.into_iter().map(address).join(","));
+            (dialler, peers.into_iter().map(address).chain(alternatives).collect())
+        };
+        Ok(self.replicas.keys().map(options).collect())
+    }
+
+    /// Starts every relay, and returns where each dialler finds each of its peers.
+    fn lay_relays(self: &Arc<Self>, tasks: &mut Tasks) -> Result<BTreeMap<(Member, Member), SocketAddr>> {
         let scenario = self.scenario();
         let (mut radios, mut local) = (BTreeMap::new(), BTreeMap::new());
         for (&member, replica) in &self.replicas {
             let own_radio = radios.entry(member).or_insert(radio(scenario.rate));
             let mut address = replica.listening.subscribe();
-            if member.is_van() && scenario.van_links > 0 {
+            if member.is_van() && (scenario.van_links > 0 || scenario.yard.is_some()) {
                 address = fixed(self.lay_front(tasks, member, own_radio)?.to_string());
             }
             local.insert(member, address);
         }
-        let mut options = BTreeMap::new();
+        let mut relays = BTreeMap::new();
         for (&dialler, own_radio) in &radios {
-            let (mut peers, mut alternatives) = (Vec::new(), Vec::new());
             for peer in scenario.dials(dialler) {
                 let target = match (self.host.plan.address(peer), local.get(&peer)) {
                     (None, Some(address)) => address.clone(),
                     (address, _) => fixed(address.unwrap_or_default().to_owned()),
                 };
-                let address = self.lay_link(tasks, dialler, peer, own_radio, target)?.to_string();
-                if dialler.is_van() && !peer.is_van() { &mut alternatives } else { &mut peers }.push(address);
+                relays.insert((dialler, peer), self.lay_link(tasks, dialler, peer, own_radio, target)?);
             }
-            // A van keeps one link to a depot, and fails over to the next.
-            peers.extend((!alternatives.is_empty()).then(|| alternatives.join(",")));
-            options.insert(dialler, peers);
         }
-        Ok(options)
+        Ok(relays)
     }
 
     fn lay_link(
@@ -67,18 +89,18 @@ impl Night {
         own_radio: &Radio,
         target: watch::Receiver<String>,
     ) -> Result<SocketAddr> {
-        let (scenario, shape) = (self.scenario(), self.shape(dialler, peer));
+        let (scenario, shape) = (self.scenario(), self.scenario().shape(dialler, peer));
         let shares_radio = dialler.is_van() && (scenario.one_radio || !peer.is_van());
         let wires = if shares_radio { own_radio.clone() } else { radio(shape.rate) };
         let [forth, back] = self.lanes(dialler, wires);
-        let random = peer.fork(dialler.fork(Random::new(scenario.seed))).fork(self.number as u64);
+        let random = self.random_of_link(dialler, peer);
         let outages = self.schedule_outages(tasks, dialler, peer, random.clone().fork(0));
         start(tasks, Relay { shape, forth, back, target, outages }, LOOPBACK, random)
     }
 
     fn lay_front(&self, tasks: &mut Tasks, van: Member, own_radio: &Radio) -> Result<SocketAddr> {
         let scenario = self.scenario();
-        let shape = Shape { round_trip: Duration::ZERO, loss: 0.0, ..self.shape(van, van) };
+        let shape = Shape { round_trip: Duration::ZERO, loss: 0.0, ..scenario.shape(van, van) };
         // Without a shared radio each dialler's relay is the bottleneck, and this one only counts.
         let [back, forth] = self.lanes(van, if scenario.one_radio { own_radio.clone() } else { radio(1e6) });
         let outages = fixed(0);
@@ -92,19 +114,12 @@ impl Night {
         [Lane { wire: up, bytes: replica.up.clone() }, Lane { wire: down, bytes: replica.down.clone() }]
     }
 
-    fn shape(&self, dialler: Member, peer: Member) -> Shape {
-        let scenario = self.scenario();
-        Shape {
-            rate: if dialler.is_van() { scenario.rate } else { scenario.depot_rate },
-            round_trip: scenario.round_trip_of(dialler, peer),
-            loss: if dialler.is_van() { scenario.loss / 100.0 } else { 0.0 },
-            congestion: scenario.congestion,
-            queue: Duration::from_millis(scenario.queue),
-        }
+    pub(super) fn random_of_link(&self, dialler: Member, peer: Member) -> Random {
+        peer.fork(dialler.fork(Random::new(self.scenario().seed))).fork(self.number as u64)
     }
 
     /// A link is down before the night, to a van that is away, during a split, and when it is cut.
-    fn schedule_outages(
+    pub(super) fn schedule_outages(
         self: &Arc<Self>,
         tasks: &mut Tasks,
         dialler: Member,

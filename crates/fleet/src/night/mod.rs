@@ -2,6 +2,7 @@
 
 mod chores;
 mod links;
+mod packets;
 mod progress;
 mod replica;
 mod supervisor;
@@ -32,6 +33,8 @@ use crate::{
 /// Servers start this long before an agreed time. Much longer, and their first dials would time out
 /// on the closed links, which would add a random part of their backoff to the night.
 const HEAD_START: f64 = 3.0;
+/// A kernel link that is closed drops a dial, which is repeated a second later: just after it opens.
+const KERNEL_HEAD_START: f64 = 0.8;
 /// Depots are linked all day, so they get this long to find one another.
 const DEPOTS_MEET: f64 = 1.5;
 
@@ -72,7 +75,7 @@ impl Host {
             over: SetOnce::new(),
         });
         let (mut helpers, mut servers) = (Tasks::new(), Tasks::new());
-        let mut peers = night.lay_links(&mut helpers)?;
+        let mut peers = night.lay_links(&mut helpers).await?;
         helpers.spawn(night.clone().keep_log());
         helpers.spawn(night.clone().watch_for_lag());
         for &member in night.replicas.keys() {

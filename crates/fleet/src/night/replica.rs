@@ -1,13 +1,14 @@
 //! What the tasks of a night know of one replica on this host.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicI64, AtomicU64, Ordering},
 };
 
 use tokio::sync::{SetOnce, watch};
 
 use crate::{
+    kernel::Namespace,
     log::unix_now,
     server::{Announcement, Mainline},
     topology::Member,
@@ -24,6 +25,8 @@ pub(super) struct Replica {
     /// Bytes that are not in the log yet.
     pub up: Arc<AtomicU64>,
     pub down: Arc<AtomicU64>,
+    /// With kernel links, where its server runs.
+    pub network: OnceLock<Arc<Namespace>>,
     linked_vans: AtomicI64,
 }
 

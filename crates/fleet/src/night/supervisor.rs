@@ -6,8 +6,9 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tokio::time::timeout;
 
-use super::{DEPOTS_MEET, HEAD_START, Night, sleep_seconds};
+use super::{DEPOTS_MEET, HEAD_START, KERNEL_HEAD_START, Night, sleep_seconds};
 use crate::{
+    kernel,
     log::{Event, unix_now},
     plan::LOOPBACK,
     prepare::replacement_name,
@@ -36,8 +37,12 @@ impl Night {
         let scenario = self.scenario();
         match at {
             Some(at) => {
-                sleep_seconds(at - HEAD_START - if member.is_van() { 0.0 } else { DEPOTS_MEET } - unix_now())
-                    .await
+                let ahead = match member {
+                    Member::Van(_) if scenario.kernel_links => KERNEL_HEAD_START,
+                    Member::Van(_) => HEAD_START,
+                    Member::Depot(_) => HEAD_START + DEPOTS_MEET,
+                };
+                sleep_seconds(at - ahead - unix_now()).await
             }
             None => self.servers_listen(|other| !other.is_van() && other < member).await?,
         }
@@ -100,8 +105,13 @@ impl Night {
             host.join(member, &replacement_name(member, self.number), &founder, &self.invitations, None)
                 .await?;
         }
-        let listen = if member.is_van() { LOOPBACK } else { host.plan.bind_address(member) };
-        host.serve(member, listen, peers)
+        let network = self.replicas[&member].network.get().cloned();
+        let listen = match member {
+            _ if network.is_some() => kernel::server_of(member),
+            Member::Van(_) => LOOPBACK,
+            Member::Depot(_) => host.plan.bind_address(member),
+        };
+        host.serve(member, listen, peers, network)
     }
 
     async fn watch_slowed(&self, member: Member, server: &mut Server) -> Result<Outcome> {

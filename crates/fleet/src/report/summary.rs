@@ -99,7 +99,10 @@ impl Summary {
         let (vans, depots): (Accounts, Accounts) = accounts.iter().partition(|(member, _)| member.is_van());
         let over_need = |(&van, account): (&Member, &&Account)| {
             let bytes = account.traffic_until_whole.up.max(account.traffic_until_whole.down);
-            let need = bytes as f64 / payload_per_second(scenario.rate * scenario.rates_of(van) as f64);
+            let rate = scenario.rate_of(van);
+            // Kernel links count the headers themselves.
+            let need = bytes as f64
+                / if scenario.kernel_links { rate * 1e6 / 8.0 } else { payload_per_second(rate) };
             account.seconds.filter(|_| bytes > 0).map(|seconds| seconds / need)
         };
         let total = |count: fn(&Account) -> usize| accounts.values().map(|account| count(account)).sum();
