@@ -11,24 +11,24 @@
 mod support;
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use larch_delta::Effort;
 use larch_workload::Kind;
-use support::{Case, Entries, assorted, formats, held_out, ranges, records, repeats};
+use support::{Case, Entries, assorted, formats, held_out, land, ranges, records, repeats};
 
 const EDITS: usize = 10_000;
 
-type Row = (String, Box<dyn Fn() -> Result<Case>>);
+type Form = fn(&[u8]) -> Option<Vec<u8>>;
+type Row = (String, Box<dyn Fn() -> Result<Case> + Sync>);
 
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let mut rows = rows();
     if let [_, old, new] = &arguments[..] {
-        let (old, new) = (PathBuf::from(old), PathBuf::from(new));
-        rows.push(("editions".into(), Box::new(move || Case::between(edition(&old)?, &edition(&new)?))));
+        rows.extend(editions(&edition(old.as_ref())?, &edition(new.as_ref())?));
     }
     let filters = arguments.first().map_or("", String::as_str);
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
@@ -43,6 +43,49 @@ fn main() -> Result<()> {
     Ok(())
 }
 
+/// The change between two editions, in each form that their values can take.
+fn editions(old: &Entries, new: &Entries) -> Vec<Row> {
+    let forms: [(&str, Form); 3] = [
+        ("", |value| Some(value.into())),
+        (" as WKB", |feature| Some(as_wkb(feature)?.1)),
+        (" as properties and WKB", |feature| {
+            as_wkb(feature).map(|(properties, wkb)| [properties, wkb].concat())
+        }),
+    ];
+    let mut rows: Vec<Row> = Vec::new();
+    for (name, form) in forms {
+        let convert = |entries: &Entries| -> Entries {
+            entries.iter().filter_map(|(key, value)| Some((key.clone(), form(value)?))).collect()
+        };
+        let (old, new, imported) = (convert(old), convert(new), convert(new));
+        if !new.is_empty() {
+            rows.push((format!("editions{name}"), Box::new(move || Case::between(old.clone(), &new))));
+            rows.push((
+                format!("an edition restored{name}"),
+                Box::new(move || Case::between(Entries::new(), &imported)),
+            ));
+        }
+    }
+    rows
+}
+
+/// A feature's properties as they are written, and its polygon or polygons as WKB.
+fn as_wkb(line: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let feature: serde_json::Value = serde_json::from_slice(line).ok()?;
+    let properties =
+        str::from_utf8(line).ok()?.split_once(r#""properties":"#)?.1.split_once(r#","geometry""#)?.0;
+    let coordinates = &feature["geometry"]["coordinates"];
+    let wkb = match serde_json::from_value::<Vec<land::Ring>>(coordinates.clone()) {
+        Ok(rings) => land::wkb(&rings, false),
+        Err(_) => {
+            let polygons: Vec<Vec<land::Ring>> = serde_json::from_value(coordinates.clone()).ok()?;
+            let header = [1, 6, 0, 0, 0].into_iter().chain((polygons.len() as u32).to_le_bytes());
+            header.chain(polygons.iter().flat_map(|rings| land::wkb(rings, false))).collect()
+        }
+    };
+    Some((properties.into(), wkb))
+}
+
 fn rows() -> Vec<Row> {
     let mut rows: Vec<Row> = Vec::new();
     let mut add = |name: &str, make| rows.push((name.into(), make));
@@ -51,6 +94,11 @@ fn rows() -> Vec<Row> {
         (Kind::Clustered, &[1000, 10_000, 250_000]),
         (Kind::Opaque, &[10_000]),
         (Kind::Short, &[10_000]),
+        (Kind::RandomKeys, &[10_000]),
+        (Kind::Text, &[10_000]),
+        (Kind::Wkb, &[10_000]),
+        (Kind::Tiny, &[10_000]),
+        (Kind::Large, &[2000]),
     ] {
         for &edits in sizes {
             add(&format!("{} ({edits})", kind.name()), Box::new(move || ranges::reference(kind, edits)));
@@ -73,11 +121,17 @@ fn rows() -> Vec<Row> {
     add("wipe", Box::new(|| ranges::wipe(50_000)));
     add("restore, or an empty base", Box::new(|| ranges::restore(50_000)));
     add("small edit in a 64 MiB value", Box::new(|| ranges::large_value(64 << 20)));
-    for (name, records) in assorted::SHAPES.into_iter().chain(formats::SHAPES) {
+    for (name, records) in assorted::SHAPES.into_iter().chain(formats::SHAPES).chain(land::SHAPES) {
         add(name, Box::new(move || records.case(EDITS)));
     }
     for (name, records) in held_out::SHAPES {
-        add(&format!("held out: {name}"), Box::new(move || records.case(EDITS)));
+        add(name, Box::new(move || records.case(EDITS)));
+    }
+    for (name, notation) in land::NOTATIONS {
+        add(&format!("resurveyed: {name}"), Box::new(move || land::resurvey(EDITS as u64, notation)));
+    }
+    for kind in Kind::HELD_OUT {
+        add(&format!("held out: {kind}"), Box::new(move || ranges::reference(kind, EDITS)));
     }
     for (name, records, count) in repeats::SHAPES {
         add(&format!("imported: {name}"), Box::new(move || records.import(count)));

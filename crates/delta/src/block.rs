@@ -4,6 +4,7 @@ use bytes::Bytes;
 use larch_tree::{Difference, MAX_VALUE, Nodes, Tree};
 
 use crate::error::require;
+use crate::model::Edition;
 use crate::streams::{self, Layout, Streams};
 use crate::{Error, Result, model};
 
@@ -22,9 +23,10 @@ pub fn weight_of(change: &Difference) -> usize {
 pub enum Method {
     Columns,
     Rows,
-    Model,
+    FirstModel,
     Chain,
     LinkedRows,
+    Model,
 }
 
 /// The first byte of a block: three bits of method, and five of scale.
@@ -41,9 +43,10 @@ impl Header {
         let method = match byte >> 5 {
             0 => Method::Columns,
             1 => Method::Rows,
-            2 => Method::Model,
+            2 => Method::FirstModel,
             3 => Method::Chain,
             4 => Method::LinkedRows,
+            5 => Method::Model,
             unknown => return Err(Error::UnknownMethod(unknown)),
         };
         let scale = u32::from(byte & 31);
@@ -91,7 +94,8 @@ pub fn decode(nodes: &dyn Nodes, base: Tree, block: &[u8], earlier: &[u8]) -> Re
         Method::Columns => Layout::Columns,
         Method::Rows | Method::LinkedRows => Layout::Rows,
         Method::Chain => return Err(Error::Malformed("a chain is empty, or inside another")),
-        Method::Model => return model::read(nodes, base, &streams, coded, header.scale),
+        Method::FirstModel => return model::read(nodes, base, &streams, coded, header.scale, Edition::First),
+        Method::Model => return model::read(nodes, base, &streams, coded, header.scale, Edition::Second),
     };
     require(coded.is_empty(), "a block has bytes left over")?;
     streams::read(nodes, base, &streams, layout, &mut Budget::new(header.weight_limit()))

@@ -8,7 +8,7 @@ use larch_delta::{Effort, Error};
 use larch_tree::{Edit, MAX_VALUE};
 use larch_workload::Random;
 use support::records::random_bytes;
-use support::{Case, awkward, ranges, records, repeats};
+use support::{Case, awkward, land, ranges, records, repeats};
 
 const CHAIN: u8 = 3;
 
@@ -60,11 +60,13 @@ fn damage(random: &mut Random, block: &[u8]) -> Vec<u8> {
 #[test]
 fn mutated_blocks() -> Result<()> {
     let (mut decoded, mut refused) = (0, 0);
-    for seed in 0..support::seeds(60) {
+    for seed in 0..support::seeds(80) {
         let random = &mut Random::new(seed);
         let case = match seed % 10 {
             0 => records::JSON.case(30)?,
             1 => records::PACKED.case(30)?,
+            2 => land::resurvey(50, random.pick(&land::NOTATIONS).1)?,
+            3 => random.pick(&land::SHAPES).1.case(60)?,
             _ => awkward::case(seed)?,
         };
         for block in [case.encode(Effort::Fast)?, case.encode(Effort::Strong)?].concat() {
@@ -99,7 +101,7 @@ fn damaged_chains() -> Result<()> {
 #[test]
 fn random_blocks() -> Result<()> {
     // Most changes use the first three methods, so those get a round to themselves.
-    [3, 5].into_iter().try_for_each(check_random_blocks)
+    [3, 5, 7].into_iter().try_for_each(check_random_blocks)
 }
 
 fn check_random_blocks(methods: u64) -> Result<()> {

@@ -3,6 +3,7 @@
 //! All of it is the format: a change to any context, table or constant here needs a new method number.
 
 mod binary;
+mod geometry;
 mod key;
 mod outline;
 mod predictor;
@@ -24,6 +25,14 @@ use value::Values;
 
 /// Longer values go aside as patches.
 const LONGEST_MODELLED: usize = 32 << 10;
+
+/// Each edition has a method number. Only the latest is written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Edition {
+    First,
+    /// Adds geometry and estimates.
+    Second,
+}
 
 /// What a value's reference is to it.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -61,7 +70,14 @@ pub fn write(
     let (mut predictor, mut streams) = (Predictor::new(Coder::writing(), scale), Streams::default());
     let budget = &mut Budget::new(1 << scale);
     outline::code(&mut predictor, steps, budget)?;
-    code_edits(&mut predictor, &mut Aside::Writing(&mut streams), sites, changes, scale, budget)?;
+    code_edits(
+        &mut predictor,
+        &mut Aside::Writing(&mut streams),
+        sites,
+        changes,
+        Values::new(scale, Edition::Second),
+        budget,
+    )?;
     Ok((streams, predictor.coder.finish()))
 }
 
@@ -71,13 +87,14 @@ pub fn read(
     streams: &Streams,
     coded: &[u8],
     scale: u32,
+    edition: Edition,
 ) -> Result<Vec<Difference>> {
     let (mut predictor, mut aside) =
         (Predictor::new(Coder::reading(coded), scale), Aside::Reading(streams.reader()));
     let budget = &mut Budget::new(1 << scale);
     let steps = outline::code(&mut predictor, &[], budget)?;
     let sites = sites::read(nodes, base, &steps, &[], budget)?;
-    let changes = code_edits(&mut predictor, &mut aside, &sites, &[], scale, budget)?;
+    let changes = code_edits(&mut predictor, &mut aside, &sites, &[], Values::new(scale, edition), budget)?;
     require(matches!(aside, Aside::Reading(reader) if reader.is_finished()), "a stream has bytes left over")?;
     Ok(changes)
 }
@@ -88,10 +105,10 @@ fn code_edits(
     aside: &mut Aside,
     sites: &[Site],
     given: &[Difference],
-    scale: u32,
+    mut values: Values,
     budget: &mut Budget,
 ) -> Result<Vec<Difference>> {
-    let (mut values, mut trail) = (Values::new(scale), KeyTrail::default());
+    let mut trail = KeyTrail::default();
     let given_value = |index: usize| given.get(index).and_then(|change| change.new.as_deref()).unwrap_or(&[]);
     values.prime(predictor, sites, (0..given.len()).map(given_value))?;
     let (mut changes, mut last_value) = (Vec::with_capacity(sites.len() - given.len()), Bytes::new());

@@ -1,9 +1,10 @@
 //! Sends each value to the model for its form, and primes those models on the base.
 
 use super::binary::BinaryModel;
+use super::geometry::{GeometryModel, Measures, Shape, code_holes};
 use super::predictor::{Predictor, Topic, context, contexts};
 use super::text::TextModel;
-use super::{Aside, LONGEST_MODELLED, Relation};
+use super::{Aside, Edition, LONGEST_MODELLED, Relation};
 use crate::Result;
 use crate::block::Budget;
 use crate::sites::Site;
@@ -22,11 +23,18 @@ enum Form {
 pub struct Values {
     text: TextModel,
     binary: BinaryModel,
+    geometry: GeometryModel,
+    edition: Edition,
 }
 
 impl Values {
-    pub fn new(scale: u32) -> Values {
-        Values { text: TextModel::new(scale), binary: BinaryModel::new(scale) }
+    pub fn new(scale: u32, edition: Edition) -> Values {
+        Values {
+            text: TextModel::new(scale, edition),
+            binary: BinaryModel::new(scale),
+            geometry: GeometryModel::default(),
+            edition,
+        }
     }
 
     /// Teaches the models each old value as if it were inserted beside the one before. That costs
@@ -42,15 +50,25 @@ impl Values {
         let kibibytes = predictor.number(Topic::Size.given(3u8, contexts![3]), kibibytes as u64);
         let mut room = kibibytes.saturating_mul(1024).min(MOST_PRIMING) as usize;
         predictor.coder.is_priming = true;
-        let mut last: &[u8] = &[];
+        let (mut last, mut last_measures) = (Vec::new(), Measures::default());
         for Site { key, value, .. } in sites.iter().filter(|site| !site.value.is_empty()) {
             let Some(left) = room.checked_sub(value.len()) else { continue };
-            match form_of(&[], value) {
-                Form::Text => drop(self.text.code(predictor, key, last, Relation::Neighbour, value)?),
-                Form::Binary => drop(self.binary.code(predictor, last, Relation::Neighbour, value)?),
-                Form::Patched => continue,
+            let shape = self.shape_of(value);
+            let (form, frame, measures) = match &shape {
+                Some(shape) => (form_of_frame(&shape.frame), &shape.frame[..], Measures::of(&shape.paths)),
+                None => (form_of(&[], value), &value[..], Measures::default()),
+            };
+            if form != Form::Patched {
+                last = self.code_as(
+                    predictor,
+                    form,
+                    key,
+                    (&last, Relation::Neighbour),
+                    [measures, last_measures],
+                    frame,
+                )?;
+                (room, last_measures) = (left, measures);
             }
-            (room, last) = (left, value);
         }
         predictor.coder.is_priming = false;
         Ok(())
@@ -65,35 +83,94 @@ impl Values {
         value: &[u8],
         budget: &mut Budget,
     ) -> Result<Vec<u8>> {
-        let form = form_of(reference, value);
+        let mut form = form_of(reference, value);
+        let shape = self.shape_of(value).filter(|shape| shape.value().is_ok_and(|whole| whole == value));
+        if let Some(shape) = &shape {
+            form = form_of_frame(&shape.frame);
+        }
+        let edition = self.edition;
         let mut is = |question: u8, answer| {
             predictor.flag(Topic::Form.given(0u8, contexts![context!(0u8, question)]), answer)
         };
-        let found = if reference.len() > LONGEST_MODELLED || is(0, form == Form::Patched) {
+        if reference.len() > LONGEST_MODELLED || is(0, form == Form::Patched) {
             return aside.patch(reference, value, budget);
-        } else if is(1, form == Form::Text) {
-            self.text.code(predictor, key, reference, relation, value)?
+        }
+        let form = if is(1, form == Form::Text) { Form::Text } else { Form::Binary };
+        let found = if edition != Edition::First && is(2, shape.is_some()) {
+            self.code_shape(predictor, form, key, (reference, relation), shape.unwrap_or_default())?
         } else {
-            self.binary.code(predictor, reference, relation, value)?
+            self.code_as(predictor, form, key, (reference, relation), Default::default(), value)?
         };
         debug_assert!(predictor.is_reading() || found == value);
         budget.spend(found.len())?;
         Ok(found)
     }
+
+    fn shape_of(&self, value: &[u8]) -> Option<Shape> {
+        let may_have_paths = self.edition != Edition::First && (1..=LONGEST_MODELLED).contains(&value.len());
+        may_have_paths.then(|| Shape::of(value, is_text(value)))?
+    }
+
+    /// The paths go first, since the frame's numbers may follow from them.
+    fn code_shape(
+        &mut self,
+        predictor: &mut Predictor,
+        form: Form,
+        key: &[u8],
+        (reference, relation): (&[u8], Relation),
+        given: Shape,
+    ) -> Result<Vec<u8>> {
+        let old = self
+            .shape_of(reference)
+            .unwrap_or_else(|| Shape { frame: reference.to_vec(), ..Shape::default() });
+        let paths = self.geometry.code(predictor, &old.paths, relation, &given.paths)?;
+        let measures = [Measures::of(&paths), Measures::of(&old.paths)];
+        let frame = self.code_as(predictor, form, key, (&old.frame, relation), measures, &given.frame)?;
+        let holes = code_holes(predictor, &frame, paths.len(), &given.holes);
+        Shape { frame, holes, paths }.value()
+    }
+
+    fn code_as(
+        &mut self,
+        predictor: &mut Predictor,
+        form: Form,
+        key: &[u8],
+        (reference, relation): (&[u8], Relation),
+        measures: [Measures; 2],
+        value: &[u8],
+    ) -> Result<Vec<u8>> {
+        match form {
+            Form::Text => self.text.code(predictor, key, reference, relation, measures, value),
+            _ => self.binary.code(predictor, reference, relation, value),
+        }
+    }
+}
+
+fn is_control(byte: u8) -> bool {
+    byte < b' ' && !matches!(byte, b'\t' | b'\n' | b'\r')
+}
+
+fn is_text(value: &[u8]) -> bool {
+    !value.iter().fold(false, |any, &byte| any | is_control(byte)) && str::from_utf8(value).is_ok()
 }
 
 fn form_of(reference: &[u8], value: &[u8]) -> Form {
-    let is_control = |byte: u8| byte < b' ' && !matches!(byte, b'\t' | b'\n' | b'\r');
     if value.len() > LONGEST_MODELLED {
         Form::Patched
-    } else if !value.iter().fold(false, |any, &byte| any | is_control(byte)) && str::from_utf8(value).is_ok()
-    {
+    } else if is_text(value) {
         Form::Text
     } else if looks_random(value) && !resembles(reference, value) {
         Form::Patched
     } else {
         Form::Binary
     }
+}
+
+/// Text beside a binary outline is still text, whatever is left of the outline's header.
+fn form_of_frame(frame: &[u8]) -> Form {
+    let is_delimited = frame.iter().filter(|byte| b",:=|;\t".contains(byte)).count() > 2;
+    let is_mostly_text = 3 * frame.iter().filter(|&&byte| is_control(byte)).count() < frame.len();
+    if is_text(frame) || is_delimited && is_mostly_text { Form::Text } else { Form::Binary }
 }
 
 /// Whether equal bytes are about as rare as among random ones.

@@ -5,6 +5,7 @@ pub mod assorted;
 pub mod awkward;
 pub mod formats;
 pub mod held_out;
+pub mod land;
 pub mod ranges;
 pub mod records;
 pub mod repeats;

@@ -75,6 +75,22 @@ impl<'a> Coder<'a> {
         (symbol, share)
     }
 
+    /// The low `count` bits of `bits`, all equally likely.
+    pub fn plain_bits(&mut self, count: u32, bits: u64) -> u64 {
+        let (mut left, mut found) = (count, 0);
+        while left > 0 {
+            let now = left.min(16);
+            left -= now;
+            let (unit, most) = (self.range >> now, (1 << now) - 1);
+            let part = if self.is_reading() { (self.point / unit).min(most) } else { bits >> left & most };
+            if !self.is_priming {
+                self.narrow(unit * part, unit);
+            }
+            found = found << now | part;
+        }
+        found
+    }
+
     #[inline(always)]
     fn narrow(&mut self, start: u64, length: u64) {
         match self.is_reader {

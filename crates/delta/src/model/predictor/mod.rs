@@ -44,11 +44,18 @@ pub enum Topic {
     Landing,
     TextByte,
     Byte,
+    Notation,
+    Lead,
+    Vertex,
+    Motion,
+    FarMotion,
+    Edge,
+    Residual,
 }
 
 /// Later parts of a symbol share the last stage.
 const STAGES: usize = 4;
-const TOPICS: usize = Topic::Byte as usize + 1;
+const TOPICS: usize = Topic::Residual as usize + 1;
 
 /// Combines two contexts into one.
 #[inline(always)]
@@ -182,14 +189,31 @@ impl<'a> Predictor<'a> {
 
     /// Any number: its bit length, and then the bits below the highest.
     pub fn number<const N: usize>(&mut self, known: Known<impl Contexts<N>>, number: u64) -> u64 {
-        let true_length = u64::from(u64::BITS - number.leading_zeros());
-        let mut length = self.symbol(known, 16, true_length.min(15) as usize) as u64;
-        if length == 15 {
-            length = (15 + self.bits(known.then(1, 0), 6, true_length.saturating_sub(15))).min(64);
-        }
+        let length = self.bit_length(known, number);
         match length.checked_sub(1) {
             Some(below) => 1 << below | self.bits(known.then(2, length), below as u32, number),
             None => 0,
+        }
+    }
+
+    /// A number whose size is foreseeable and whose low bits are not: its bit length, its sign with
+    /// the three bits below the highest, and then the rest with no context.
+    pub fn signed<const N: usize>(&mut self, known: Known<impl Contexts<N>>, number: i64) -> i64 {
+        let size = number.unsigned_abs();
+        let Some(below) = self.bit_length(known, size).checked_sub(1) else { return 0 };
+        let (high, low) = (below.min(3), below.saturating_sub(3));
+        let head = (size >> low & ((1 << high) - 1)) << 1 | u64::from(number < 0);
+        let head = self.symbol(known.then(2, below), 2 << high, head as usize) as u64;
+        let size = ((1 << high | head >> 1) << low | self.coder.plain_bits(low as u32, size)) as i64;
+        if head & 1 == 1 { size.wrapping_neg() } else { size }
+    }
+
+    #[inline(always)]
+    fn bit_length<const N: usize>(&mut self, known: Known<impl Contexts<N>>, number: u64) -> u64 {
+        let length = u64::from(u64::BITS - number.leading_zeros());
+        match self.symbol(known, 16, length.min(15) as usize) as u64 {
+            15 => (15 + self.bits(known.then(1, 0), 6, length.saturating_sub(15))).min(64),
+            short => short,
         }
     }
 

@@ -101,6 +101,13 @@ impl TextModel {
             let origin = if expected.separator == wanted.separator { Origin::Kept } else { Origin::Cursor };
             return Choice { origin, ..Choice::default() };
         }
+        if self.memory_of(walk).has_fit
+            && let Some(number) = Decimal::parse(wanted.word)
+            && let Some(miss) = self.estimate(walk).and_then(|(estimate, _)| number.minus(estimate))
+            && price_of(miss) < price_of(number.digits)
+        {
+            return Choice { origin: Origin::Estimate, is_near: true, distance: 0 };
+        }
         let failures = self.memory_of(walk).failures;
         if failures >= HOPELESS && !walk.serial.is_multiple_of(TRIAL_PERIOD) {
             return Choice::default();

@@ -13,7 +13,7 @@ pub struct Decimal {
     /// The digits, as if there were no point.
     pub digits: i64,
     /// How many are after the point.
-    scale: u32,
+    pub scale: u32,
     /// How many are before it, if the first is a needless zero; otherwise 0.
     padded_width: u32,
 }
@@ -39,6 +39,22 @@ impl Decimal {
             scale: point.map_or(0, |point| (unsigned.len() - point - 1) as u32),
             padded_width: if width > 1 && unsigned[0] == b'0' { width as u32 } else { 0 },
         })
+    }
+
+    /// The last decimal of a number of this scale.
+    pub fn unit(scale: u32) -> f64 {
+        1.0 / 10i64.pow(scale) as f64
+    }
+
+    pub fn real(self) -> f64 {
+        self.digits as f64 / 10i64.pow(self.scale) as f64
+    }
+
+    /// The decimal nearest to `real`, and the quarter of a unit in which `real` lies.
+    pub fn nearest(real: f64, scale: u32) -> Option<(Decimal, u8)> {
+        let quarters = (real * 10i64.pow(scale) as f64 * 4.0 + 2.0).floor();
+        let decimal = Decimal { digits: quarters as i64 >> 2, scale, padded_width: 0 };
+        (quarters.abs() < 1e18).then_some((decimal, quarters as i64 as u8 & 3))
     }
 
     /// `self - origin`, in units of the last digit of the finer one.
@@ -75,7 +91,7 @@ impl Differences {
         &mut self,
         predictor: &mut Predictor,
         family: u64,
-        origin: Decimal,
+        (origin, quarter): (Decimal, Option<u8>),
         target: Decimal,
         word: &mut Vec<u8>,
     ) -> Result<()> {
@@ -99,7 +115,19 @@ impl Differences {
             context!(family, lengths[0], lengths[1]),
         ];
         let difference = zigzag(target.minus(origin).unwrap_or(0));
-        let difference = predictor.number(Topic::Difference.given(family, contexts), difference);
+        let difference = match quarter {
+            None => predictor.number(Topic::Difference.given(family, contexts), difference),
+            Some(quarter) => {
+                let size = start.unwrap_or(0).unsigned_abs().leading_zeros();
+                let contexts = contexts![
+                    context!(family, size),
+                    context!(family, quarter),
+                    context!(family, lengths[0]),
+                    context!(family, quarter, self.latest[0].min(8), self.latest[1].min(8)),
+                ];
+                zigzag(predictor.signed(Topic::Residual.given(family, contexts), unzigzag(difference)))
+            }
+        };
         self.latest = [difference, self.latest[0]];
         let digits = start.and_then(|start| start.checked_add(unzigzag(difference)));
         require(digits.is_some(), "a number is too large")?;

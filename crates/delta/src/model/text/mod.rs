@@ -5,6 +5,8 @@
 
 mod choice;
 mod decimal;
+mod estimates;
+mod fit;
 mod long_words;
 mod origin;
 mod place;
@@ -13,6 +15,7 @@ mod tokens;
 
 use choice::Lookout;
 use decimal::{Decimal, Differences};
+use estimates::Estimates;
 use long_words::LongWords;
 use origin::{Choice, Origin};
 use place::Place;
@@ -20,9 +23,10 @@ use place::Place;
 use spelling::Setting;
 use tokens::Tokens;
 
+use super::geometry::Measures;
 use super::predictor::{Predictor, context};
 use super::sightings::Sightings;
-use super::{LONGEST_MODELLED, Relation};
+use super::{Edition, LONGEST_MODELLED, Relation};
 use crate::error::require;
 use crate::{Error, Result};
 
@@ -41,6 +45,7 @@ struct FieldMemory {
     nearness: i16,
     /// How many of its words in a row have had no source.
     failures: u16,
+    has_fit: bool,
 }
 
 pub struct TextModel {
@@ -60,6 +65,8 @@ pub struct TextModel {
     /// The text of the token being coded.
     token: Vec<u8>,
     differences: Differences,
+    estimates: Estimates,
+    edition: Edition,
     values: u32,
     scale: u32,
 }
@@ -77,14 +84,14 @@ struct Walk {
     echo: usize,
     echo_length: u8,
     jumps: [i64; 2],
-    /// The latest symbols of `SOURCES`, four bits each.
+    /// The latest symbols for sources, four bits each.
     sources: u16,
     /// A hash of which fields have changed.
     changed: u64,
 }
 
 impl TextModel {
-    pub fn new(scale: u32) -> TextModel {
+    pub fn new(scale: u32, edition: Edition) -> TextModel {
         // The allocator keeps each buffer that a growing one leaves behind, for longer than a block takes.
         let mut history = Tokens::with_room(1 << scale.min(22), (1 << scale.min(23)) / 16);
         history.split(&[]);
@@ -100,6 +107,8 @@ impl TextModel {
             lookout: Lookout::default(),
             differences: Differences::default(),
             token: Vec::new(),
+            estimates: Estimates::default(),
+            edition,
             values: 0,
             scale,
         }
@@ -112,11 +121,13 @@ impl TextModel {
         key: &[u8],
         reference: &[u8],
         relation: Relation,
+        measures: [Measures; 2],
         value: &[u8],
     ) -> Result<Vec<u8>> {
         if self.history.list.len() > LONGEST_HISTORY {
-            *self = TextModel::new(self.scale);
+            *self = TextModel::new(self.scale, self.edition);
         }
+        self.estimates.measures = measures;
         self.split_reference(reference);
         self.key.split(&key[key.len().saturating_sub(KEY_TAIL)..]);
         self.target.split(value);
@@ -139,6 +150,9 @@ impl TextModel {
             self.memory_of_mut(&walk).last = (walk.start + index) as u32;
             if length == 0 {
                 break;
+            }
+            if self.edition != Edition::First && choice.origin != Origin::Kept {
+                self.learn_number(&walk);
             }
             self.advance(&mut walk, choice);
         }
@@ -182,11 +196,15 @@ impl TextModel {
             };
             spelling::word(predictor, setting, wanted.word, &mut text)?;
         } else if choice.is_near {
-            let origin =
-                Decimal::parse(source.word).ok_or(Error::Malformed("a difference from no number"))?;
+            let origin = match choice.origin {
+                Origin::Estimate => self.estimate(walk).map(|(number, quarter)| (number, Some(quarter))),
+                _ => Decimal::parse(source.word).map(|number| (number, None)),
+            };
+            let origin = origin.ok_or(Error::Malformed("a difference from no number"))?;
             // A jump only finds the old self of a number, so it differs as one at the cursor does.
             let from = if choice.origin == Origin::Jump { Origin::Cursor } else { choice.origin };
-            let family = context!(walk.place.kin, from as u8, walk.relation as u8);
+            let place = if from == Origin::Estimate { walk.place.field } else { walk.place.kin };
+            let family = context!(place, from as u8, walk.relation as u8);
             let target = Decimal::parse(wanted.word).unwrap_or_default();
             differences.code(predictor, family, origin, target, &mut text)?;
         } else {

@@ -3,6 +3,7 @@
 use super::place::Place;
 use super::tokens::Piece;
 use super::{TextModel, Walk};
+use crate::model::Edition;
 use crate::model::predictor::{Predictor, Topic, context, contexts};
 use crate::streams::{unzigzag, zigzag};
 
@@ -24,15 +25,19 @@ pub enum Origin {
     Echo,
     /// A word of the key.
     Key,
+    /// What the fit of this field gives. It is always a number to be near.
+    Estimate,
 }
 
-const ORIGINS: [Origin; 8] = {
+const ORIGINS: [Origin; 9] = {
     use Origin::*;
-    [Kept, Spelled, Cursor, Jump, Back, Field, Echo, Key]
+    [Kept, Spelled, Cursor, Jump, Back, Field, Echo, Key, Estimate]
 };
 
-/// `Kept`, `Spelled`, and then each other origin twice: exact and near.
-const SOURCES: usize = 14;
+/// `Kept`, `Spelled`, and then each other origin twice: exact and near. The first edition has no estimates.
+fn sources(edition: Edition) -> usize {
+    if edition == Edition::First { 14 } else { 16 }
+}
 
 /// A source for a word: itself, or a number that it is near.
 #[derive(Clone, Copy, Default)]
@@ -71,7 +76,7 @@ impl TextModel {
         };
         let symbol = predictor.symbol(
             Topic::Source.given(context!(kin, walk.relation as u8), contexts),
-            SOURCES,
+            sources(self.edition),
             symbol,
         );
         let origin = ORIGINS[if symbol < 2 { symbol } else { symbol / 2 + 1 }];
@@ -98,7 +103,7 @@ impl TextModel {
     pub(super) fn source(&self, walk: &Walk, origin: Origin, distance: i64) -> Option<Piece<'_>> {
         let before = |end: usize| end.checked_sub(usize::try_from(distance).ok()?)?.checked_sub(1);
         match origin {
-            Origin::Kept | Origin::Spelled | Origin::Cursor | Origin::Jump => {
+            Origin::Kept | Origin::Spelled | Origin::Cursor | Origin::Jump | Origin::Estimate => {
                 self.reference.get(walk.cursor.checked_add_signed(isize::try_from(distance).ok()?)?)
             }
             Origin::Back => self.history.get(before(self.history.list.len())?),

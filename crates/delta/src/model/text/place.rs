@@ -53,6 +53,11 @@ impl Place {
         self.kin = (context!(both, kin_column) >> 32) as u32;
     }
 
+    /// Whether this is no later element of a list.
+    pub fn is_single(self) -> bool {
+        self.name == 0 || self.column < 2
+    }
+
     /// Whether a field of the record starts here, as opposed to an element of a list or a later word.
     pub fn starts_field(self) -> bool {
         self.word == 0 && (self.name == 0 || self.column == 0)

@@ -1,0 +1,104 @@
+//! The vertices that a block has sent, since neighbouring outlines share them.
+
+use std::collections::HashMap;
+
+use super::notation::{MOST_AXES, Point};
+use crate::model::predictor::context;
+
+/// Beyond this many vertices the atlas starts afresh, which bounds its memory.
+const MOST_VERTICES: usize = 200_000;
+pub const LINKS: usize = 3;
+/// Coordinates are marked as seen modulo this.
+const GRID: usize = 1 << 19;
+/// How far to each side `Atlas::seen_around` looks.
+pub const SMALL: i64 = 7;
+
+struct Vertex {
+    point: Point,
+    /// The vertices that an edge has joined it to, latest first, or itself.
+    links: [u32; LINKS],
+}
+
+#[derive(Default)]
+pub struct Atlas {
+    vertices: Vec<Vertex>,
+    by_point: HashMap<u64, u32>,
+    /// Where each old vertex went.
+    by_origin: HashMap<u64, u32>,
+    /// For each axis, a bit for each coordinate that has occurred. Many maps are drawn on a grid.
+    seen: Vec<u8>,
+}
+
+fn hash(point: Point) -> u64 {
+    context!(context!(0u8, point[0] as u64), point[1] as u64, point[2] as u64)
+}
+
+impl Atlas {
+    /// Call it before each path.
+    pub fn make_room(&mut self) {
+        if self.vertices.len() > MOST_VERTICES || self.seen.is_empty() {
+            *self = Atlas { seen: vec![0; MOST_AXES * GRID / 8 + 4], ..Atlas::default() };
+        }
+    }
+
+    pub fn point(&self, vertex: u32) -> Point {
+        self.vertices[vertex as usize].point
+    }
+
+    pub fn links(&self, vertex: u32) -> impl Iterator<Item = u32> {
+        self.vertices[vertex as usize].links.into_iter().filter(move |&other| other != vertex)
+    }
+
+    pub fn moved(&self, origin: Point) -> Option<u32> {
+        self.by_origin.get(&hash(origin)).copied()
+    }
+
+    /// How many vertices have been added since `point`.
+    pub fn age_of(&self, point: Point) -> Option<u64> {
+        let vertex = *self.by_point.get(&hash(point)).filter(|&&vertex| self.point(vertex) == point)?;
+        Some(self.vertices.len() as u64 - 1 - u64::from(vertex))
+    }
+
+    pub fn of_age(&self, age: u64) -> Option<Point> {
+        Some(self.vertices.iter().nth_back(usize::try_from(age).ok()?)?.point)
+    }
+
+    /// Returns the vertex at `point`, and whether it is new.
+    pub fn add(&mut self, point: Point) -> (u32, bool) {
+        let next = self.vertices.len() as u32;
+        let vertex = *self.by_point.entry(hash(point)).or_insert(next);
+        if vertex == next {
+            self.vertices.push(Vertex { point, links: [next; LINKS] });
+            for (axis, &coordinate) in point.iter().enumerate() {
+                let bit = bit_of(axis, coordinate);
+                self.seen[bit / 8] |= 1 << (bit % 8);
+            }
+        }
+        (vertex, vertex == next)
+    }
+
+    pub fn record_move(&mut self, origin: Point, vertex: u32) {
+        self.by_origin.insert(hash(origin), vertex);
+    }
+
+    pub fn join(&mut self, a: u32, b: u32) {
+        for (from, to) in [(a, b), (b, a)] {
+            let links = &mut self.vertices[from as usize].links;
+            if !links.contains(&to) {
+                links.rotate_right(1);
+                links[0] = to;
+            }
+        }
+    }
+
+    /// A bit for each coordinate within `SMALL` of this one, set if it has occurred.
+    pub fn seen_around(&self, axis: usize, coordinate: i64) -> u32 {
+        let bit = bit_of(axis, coordinate.wrapping_sub(SMALL));
+        let bytes = self.seen[bit / 8..].first_chunk().copied().unwrap_or_default();
+        u32::from_le_bytes(bytes) >> (bit % 8) & ((1 << (2 * SMALL + 1)) - 1)
+    }
+}
+
+fn bit_of(axis: usize, coordinate: i64) -> usize {
+    axis * GRID + coordinate as usize % GRID
+}

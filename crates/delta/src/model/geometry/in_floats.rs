@@ -1,0 +1,121 @@
+//! Finds paths in binary values: runs of floats in either byte order, as in WKB or a bare array.
+//!
+//! Both ends run this on old values, so it is part of the format.
+
+use super::notation::{MOST_AXES, Medium, Notation, Point, RAW, power_of_ten};
+use super::shape::{Found, Path, bit_length, fewest_vertices};
+
+/// The number of axes is judged on this many floats.
+const SAMPLE: usize = 12;
+/// A double with more decimals is taken to be no decimal.
+const MOST_DECIMALS: u8 = 10;
+
+#[derive(Clone, Copy)]
+struct Layout {
+    medium: Medium,
+    is_big_endian: bool,
+}
+
+impl Layout {
+    fn width(self) -> usize {
+        if self.medium == Medium::Double { 8 } else { 4 }
+    }
+
+    fn integer(self, bytes: &[u8]) -> u64 {
+        let append = |number: u64, byte: &u8| number << 8 | u64::from(*byte);
+        if self.is_big_endian { bytes.iter().fold(0, append) } else { bytes.iter().rev().fold(0, append) }
+    }
+
+    /// Whether the float is of a size that people measure, judging by its highest byte.
+    fn is_plausible(self, float: &[u8]) -> bool {
+        let highest = float[if self.is_big_endian { 0 } else { float.len() - 1 }] & 0x7f;
+        if self.medium == Medium::Double {
+            matches!(highest, 0x3f..=0x41)
+        } else {
+            matches!(highest, 0x3c..=0x4b)
+        }
+    }
+
+    /// The bits of the plausible floats and zeros at the start of `bytes`.
+    fn floats(self, bytes: &[u8]) -> impl Iterator<Item = i64> {
+        let floats = bytes.chunks_exact(self.width());
+        let floats = floats.take_while(move |float| self.is_plausible(float) || self.integer(float) == 0);
+        floats.map(move |float| self.integer(float) as i64)
+    }
+}
+
+pub fn paths(value: &[u8]) -> Vec<Found> {
+    let layouts = [Medium::Double, Medium::Single]
+        .map(|medium| [false, true].map(|is_big_endian| Layout { medium, is_big_endian }));
+    let (mut paths, mut at, mut taken) = (Vec::new(), 0, 0);
+    while at + 24 <= value.len() {
+        let starts = |layout: &&Layout| {
+            value[at..].chunks_exact(layout.width()).take(2).all(|float| layout.is_plausible(float))
+        };
+        let mut starting = layouts.as_flattened().iter().filter(starts);
+        match starting.find_map(|&layout| path(value, at, at >= taken + 4, layout)) {
+            Some(found) => {
+                (at, taken) = (found.span.end, found.span.end);
+                paths.push(found);
+            }
+            None => at += 1,
+        }
+    }
+    paths
+}
+
+/// The number of axes at which the floats differ least, if they share several leading bits there.
+fn axes_of(sample: &[i64], medium: Medium) -> Option<usize> {
+    let roughness = |axes: usize| {
+        let sample = &sample[..sample.len() / axes * axes];
+        let steps = std::iter::zip(sample, sample.get(axes..)?).map(|(a, b)| bit_length(a.wrapping_sub(*b)));
+        let (count, (sum, longest)) =
+            (steps.len(), steps.fold((0, 0), |(sum, most), bits| (sum + bits, bits.max(most))));
+        let is_smooth = longest > 0 && longest <= if medium == Medium::Double { 51 } else { 17 };
+        (is_smooth && sample.len() >= axes * fewest_vertices(axes))
+            .then(|| (sum / count as u32 + 2 * axes as u32, axes))
+    };
+    (1..=MOST_AXES).filter_map(roughness).min().map(|(_, axes)| axes)
+}
+
+fn path(value: &[u8], at: usize, may_be_counted: bool, layout: Layout) -> Option<Found> {
+    let Layout { medium, is_big_endian } = layout;
+    let count =
+        may_be_counted.then(|| layout.integer(&value[at - 4..at]) as usize).filter(|&count| count >= 3);
+    let sample: Vec<i64> =
+        layout.floats(&value[at..]).take(count.unwrap_or(SAMPLE).min(SAMPLE / 2) * 2).collect();
+    let sample = match axes_of(&sample, medium) {
+        Some(_) => sample,
+        None => layout.floats(&value[at..]).take(SAMPLE).collect(),
+    };
+    let axes = axes_of(&sample, medium)?;
+    let floats =
+        layout.floats(&value[at..]).take(count.map_or(usize::MAX, |count| count.saturating_mul(axes)));
+    let floats: Vec<i64> = floats.collect();
+    let vertex = |floats: &[i64]| std::array::from_fn(|axis| floats.get(axis).copied().unwrap_or(0));
+    let mut points: Vec<Point> = floats.chunks_exact(axes).map(vertex).collect();
+    let mut scales = [0; MOST_AXES];
+    for (axis, scale) in scales.iter_mut().enumerate().take(axes) {
+        *scale = if medium == Medium::Double { make_decimal(&mut points, axis).unwrap_or(RAW) } else { RAW };
+    }
+    let is_counted = count == Some(points.len());
+    let span = at - 4 * usize::from(is_counted)..at + points.len() * axes * layout.width();
+    let notation = Notation { medium, axes, scales, is_big_endian, is_counted, ..Notation::default() };
+    Some(Found { span, path: Path { notation, treatments: 1, points } })
+}
+
+/// Replaces the doubles of one axis by integers, if they are all short decimals, and returns their scale.
+fn make_decimal(points: &mut [Point], axis: usize) -> Option<u8> {
+    let digits = |point: &Point, scale: u8| {
+        let power = power_of_ten(scale) as f64;
+        let digits = (f64::from_bits(point[axis] as u64) * power).round() as i64;
+        (digits.unsigned_abs() < 1 << 46 && (digits as f64 / power).to_bits() as i64 == point[axis])
+            .then_some(digits)
+    };
+    let scale =
+        (0..=MOST_DECIMALS).find(|&scale| points.iter().all(|point| digits(point, scale).is_some()))?;
+    for point in points {
+        point[axis] = digits(point, scale)?;
+    }
+    Some(scale)
+}

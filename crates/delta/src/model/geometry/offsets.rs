@@ -1,0 +1,149 @@
+//! Codes how far a vertex is from where it was expected.
+
+use super::atlas::SMALL;
+use super::notation::Point;
+use super::shape::bit_length;
+use super::trace::{Lead, Trace};
+use crate::model::predictor::{Predictor, Topic, context, contexts};
+use crate::streams::{unzigzag, zigzag};
+
+/// The symbol for a move of more than `SMALL`.
+const FAR: usize = 15;
+
+pub fn minus(a: Point, b: Point) -> Point {
+    std::array::from_fn(|axis| a[axis].wrapping_sub(b[axis]))
+}
+
+pub fn plus(a: Point, b: Point) -> Point {
+    std::array::from_fn(|axis| a[axis].wrapping_add(b[axis]))
+}
+
+pub fn is_small(offset: Point) -> bool {
+    offset.iter().all(|it| (-SMALL..=SMALL).contains(it))
+}
+
+/// A sign and a size class, which is enough of a number for a context.
+fn rough(number: i64) -> u32 {
+    2 * bit_length(number) + u32::from(number < 0)
+}
+
+impl Trace<'_> {
+    /// The vertex that the old one at `origin` became. In an earlier path it `moved` to a vertex of the atlas.
+    pub(super) fn code_motion(
+        &mut self,
+        predictor: &mut Predictor,
+        lead: Lead,
+        origin: Point,
+        moved: Option<u32>,
+        wanted: Point,
+    ) -> Point {
+        let (shift, kind) =
+            (self.state.shift, context!(self.relation as u8, lead as u8, self.points.is_empty()));
+        let guesses =
+            [moved.map(|vertex| self.atlas.point(vertex)), (!is_small(shift)).then(|| plus(origin, shift))];
+        for (index, guess) in (6u8..).zip(guesses) {
+            let Some(guess) = guess else { continue };
+            let contexts = contexts![
+                context!(index, kind, guess == origin),
+                context!(index, kind, self.state.leads as u8, self.state.repeats),
+                context!(index, guess == self.last, is_small(minus(guess, origin))),
+            ];
+            let is_right = !predictor.flag(Topic::Vertex.given(index, contexts), guess != wanted);
+            self.state.repeats = (self.state.repeats << 1 | u8::from(is_right)) & 3;
+            if is_right {
+                return guess;
+            }
+        }
+        let (mut point, mut before) = (origin, 0i64);
+        for axis in 0..self.axes {
+            let (offset, seen) = (minus(wanted, origin)[axis], self.atlas.seen_around(axis, origin[axis]));
+            let state = context!(axis as u8, self.relation as u8, is_small([before, 0, 0]), moved.is_some());
+            let contexts = contexts![
+                context!(state, before == 0, shift == [0; 3], is_small(shift)),
+                context!(axis as u8, origin[axis] as u64, self.relation as u8),
+                context!(state, seen),
+                context!(state, seen >> 3 & 0x1ff),
+                context!(state, shift[axis].clamp(-8, 8) as u64, before.clamp(-8, 8) as u64),
+                context!(
+                    state,
+                    kind,
+                    self.state.leads as u8 & 15,
+                    moved.map_or(0, |it| minus(self.atlas.point(it), origin)[axis] as u64)
+                ),
+            ];
+            let symbol = predictor.symbol(
+                Topic::Motion.given(state, contexts),
+                16,
+                zigzag(offset).min(FAR as u64) as usize,
+            );
+            before = match symbol {
+                FAR => {
+                    let contexts = contexts![
+                        context!(state, bit_length(before) / 2),
+                        context!(state, rough(shift[axis])),
+                        context!(kind, axis as u8),
+                        context!(bit_length(before), bit_length(shift[axis])),
+                    ];
+                    predictor.signed(Topic::FarMotion.given(state, contexts), offset)
+                }
+                small => unzigzag(small as u64),
+            };
+            point[axis] = origin[axis].wrapping_add(before);
+        }
+        point
+    }
+
+    /// Where the line from the last vertex to the next old one has the first coordinate of `point`,
+    /// or the second if it is steep. Returns that axis too.
+    pub(super) fn on_edge(&self, point: Point) -> (usize, Point) {
+        let edge = minus(self.ahead(0).map_or(self.last, |index| self.old[index]), self.last);
+        let axis = usize::from(self.axes > 1 && edge[1].unsigned_abs() > edge[0].unsigned_abs());
+        let along = i128::from(minus(point, self.last)[axis]);
+        let part =
+            |length: i64| (i128::from(length) * along).checked_div(edge[axis].into()).unwrap_or(0) as i64;
+        (axis, plus(self.last, edge.map(part)))
+    }
+
+    pub(super) fn code_edge(&self, predictor: &mut Predictor, lead: Lead, wanted: Point) -> Point {
+        let mut point = self.parallel().filter(|_| lead == Lead::Parallel).unwrap_or(self.last);
+        let edge = |back: usize| match self.points.len().checked_sub(back + 2) {
+            Some(from) => minus(self.points[from + 1], self.points[from]),
+            None => [0; 3],
+        };
+        let (last, second_last) = (edge(0), edge(1));
+        let goal = self.ahead(0).filter(|_| self.state.cursor.is_some()).map(|index| self.old[index]);
+        let goal = minus(goal.or(self.points.first().copied()).unwrap_or(point), point);
+        let (first_axis, mut before) = (if lead == Lead::OnEdge { self.on_edge(point).0 } else { 0 }, 0);
+        for turn in 0..self.axes {
+            let axis = if turn < 2 { turn ^ first_axis } else { turn };
+            let state = context!(lead as u8, turn as u8, self.points.is_empty(), self.relation as u8);
+            // What is left of the edge if it turns a right angle, and if it goes straight on.
+            let square = |a: i64, b: i64| {
+                i128::from(before).wrapping_mul(a.into()).checked_div(b.into()).unwrap_or(0) as i64
+            };
+            let (turned, straight) = match turn {
+                1 => (square(last[0], last[1]).wrapping_neg(), square(last[1], last[0])),
+                _ => (last[1 - axis.min(1)], last[axis]),
+            };
+            let fine = |number: i64| {
+                context!(rough(number), (number.unsigned_abs() << 3 >> bit_length(number).min(63)) as u8)
+            };
+            let contexts = contexts![
+                state,
+                context!(state, bit_length(before), self.points.len().min(4) as u8),
+                context!(state, fine(turned)),
+                context!(state, fine(straight)),
+                context!(state, fine(second_last[axis]), rough(last[axis]) & 1),
+                context!(state, fine(goal[axis])),
+            ];
+            before = predictor.signed(Topic::Edge.given(state, contexts), minus(wanted, point)[axis]);
+            point[axis] = point[axis].wrapping_add(before);
+            if lead == Lead::OnEdge && turn == 0 {
+                let along = point[axis];
+                point = self.on_edge(point).1;
+                point[axis] = along;
+            }
+        }
+        point
+    }
+}
