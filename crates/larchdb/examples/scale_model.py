@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """A scale model of a fleet's night, which says what each edit costs a van and a depot.
 
-A night edits 0.4% of the keys, in a few steps. Each step is taken by new processes, since a cache that held all
-of the model's inner nodes would hold few of a real store's. Between steps a replica keeps a fiftieth of its size in
-the page cache. During one it has 1.25 GiB more, because the work in flight does not shrink with the model.
+A night edits 0.4% of the keys, in a few steps. Each step is taken by new processes, since a cache that held
+all of the model's inner nodes would hold few of a real store's. Between steps a replica keeps a fiftieth of
+its size in the page cache. During one it has 1.25 GiB more, because the work in flight does not shrink with
+the model.
 
-It needs root, and the memory and blkio controllers of cgroup v1. Several builds of `larch` take the same nights in turn.
+It needs root, and the memory and blkio controllers of cgroup v1. Builds of `larch` take the nights in turn.
 """
 
 import argparse
@@ -155,7 +156,7 @@ class Fleet:
         with subprocess.Popen(
             [given.model_rows, given.kind, str(given.keys)], stdout=subprocess.PIPE
         ) as base:
-            load = [larch, "-C", self.depot.directory, "import", "-", "--format", "jsonl"]
+            load = larch, "-C", self.depot.directory, "import", "-", "--format", "jsonl"
             subprocess.run(load, stdin=base.stdout, check=True, stdout=subprocess.DEVNULL)
         self.depot.run("integrate")
         with self.depot.serving(None) as address:
@@ -210,9 +211,8 @@ class Fleet:
             ):
                 print(f"{label:18}{row(cost, edits, is_projected=replica is self.van)}")
             now, peak = size(replica.directory) / self.fresh, replica.peak_disk / self.fresh
-            print(
-                f"{name} disk: {now:.2f} of fresh, {peak:.2f} at its peak; memory {replica.peak_memory >> 20} MiB"
-            )
+            memory = replica.peak_memory >> 20
+            print(f"{name} disk: {now:.2f} of fresh, {peak:.2f} at its peak; memory {memory} MiB")
 
 
 def row(cost: Cost, edits: int, is_projected: bool) -> str:
@@ -265,7 +265,7 @@ def main() -> None:
                         fleet.depot.start_measuring()
                 for _ in range(given.steps):
                     edits = fleet.work / "step.jsonl"
-                    edits.write_bytes(b"".join(itertools.takewhile(bytes.strip, steps.stdout)))
+                    edits.write_bytes(b"".join(itertools.takewhile(lambda line: line != b"\n", steps.stdout)))
                     fleet.step(edits)
                 fleet.collect()
             fleet.van.run("verify")
