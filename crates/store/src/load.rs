@@ -6,6 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use larch_tree::{Link, Node, Place};
 
+use crate::directory::read_range;
 use crate::segment::{Entry, Row, Segment, split};
 use crate::store::Core;
 use crate::{DiskFile, Result};
@@ -16,11 +17,19 @@ const READ_GAP: u32 = 4096;
 /// Some bytes of a file.
 type Span<'a> = (&'a dyn DiskFile, Range<u32>);
 
-/// What is known of where a node lies.
-enum Whereabouts {
-    Found(Arc<dyn DiskFile>, Row),
-    /// The row at this ordinal has yet to be read.
-    InFooter(Arc<Segment>, usize),
+/// The segment that holds a node.
+enum Holder {
+    Unsealed(Arc<dyn DiskFile>, Row),
+    Sealed(Arc<Segment>),
+}
+
+impl Holder {
+    fn file(&self) -> &dyn DiskFile {
+        match self {
+            Holder::Unsealed(file, _) => &**file,
+            Holder::Sealed(segment) => &*segment.file,
+        }
+    }
 }
 
 /// Gives `take` the bytes of each span, by its index, unless they cannot be read. Neighbours share a read.
@@ -33,18 +42,18 @@ pub(crate) fn read_spans(spans: &[(usize, Span<'_>)], mut take: impl FnMut(usize
         let ((_, (file, first)), (_, (_, last))) = (&run[0], &run[run.len() - 1]);
         (*file, first.start..last.end, run)
     });
-    let (runs, mut bytes, mut is_cold) = (runs.collect_vec(), Vec::new(), false);
+    let (runs, mut buffer, mut is_cold) = (runs.collect_vec(), Vec::new(), false);
     for (position, (file, whole, run)) in runs.iter().enumerate() {
-        bytes.resize(whole.len(), 0);
-        let later = &runs[position + 1..];
+        buffer.resize(buffer.len().max(whole.len()), 0);
+        let (bytes, later) = (&mut buffer[..whole.len()], &runs[position + 1..]);
         // A hint costs a system call, so there are none until a read would have to wait.
-        let is_read = !is_cold && !later.is_empty() && file.read_if_cached(&mut bytes, whole.start.into());
+        let is_read = !is_cold && !later.is_empty() && file.read_if_cached(bytes, whole.start.into());
         if !is_read && !std::mem::replace(&mut is_cold, true) {
             for (file, whole, _) in later.iter().filter(|(_, whole, _)| !whole.is_empty()) {
                 file.prefetch(whole.start.into(), whole.len() as u64);
             }
         }
-        if is_read || file.read_exact_at(&mut bytes, whole.start.into()).is_ok() {
+        if is_read || file.read_exact_at(bytes, whole.start.into()).is_ok() {
             for (index, (_, span)) in *run {
                 take(*index, &bytes[(span.start - whole.start) as usize..][..span.len()]);
             }
@@ -61,29 +70,27 @@ impl Core {
         nodes.into_iter().zip(links).map(|(node, link)| node.map_or_else(|| self.load(link), Ok)).collect()
     }
 
-    /// Lends the stored entry of each link that can be read, by its index. All the rows are read, then all the
-    /// entries, so a cold batch waits for the disk twice.
+    /// Lends the stored entry of each link that can be read, by its index, in the order of their places. Any rows
+    /// that are not in memory are read first, so a cold batch waits for the disk twice at most.
     pub fn visit_stored(&self, links: &[Link], visit: impl FnMut(usize, &[u8])) {
-        let found = links.iter().map(|link| self.whereabouts(link.place).ok()).collect_vec();
-        let (mut blocks, mut rows) = (Vec::new(), vec![None; links.len()]);
-        for (index, whereabouts) in found.iter().enumerate() {
-            match whereabouts {
-                Some(Whereabouts::Found(file, row)) => rows[index] = Some((&**file, *row)),
-                Some(Whereabouts::InFooter(segment, ordinal)) => {
-                    blocks.push((index, (&*segment.file, segment.block_of(*ordinal))));
+        let holders = (0..links.len())
+            .sorted_unstable_by_key(|&index| links[index].place.0)
+            .filter_map(|index| Some((index, self.holder(links[index].place).ok()?)))
+            .collect_vec();
+        let (mut spans, mut unknown) = (vec![None; links.len()], Vec::new());
+        for (index, holder) in &holders {
+            let ordinal = split(links[*index].place).1;
+            match holder {
+                Holder::Unsealed(_, row) => spans[*index] = Some(row.span()),
+                Holder::Sealed(segment) => {
+                    spans[*index] = segment.known_span(ordinal);
+                    unknown.extend(spans[*index].is_none().then_some((*index, &**segment, ordinal)));
                 }
-                None => {}
             }
         }
-        read_spans(&blocks, |index, block| {
-            if let Some(Whereabouts::InFooter(segment, ordinal)) = &found[index] {
-                rows[index] = Some((&*segment.file, segment.learn_row(*ordinal, block)));
-            }
-        });
-        let entries = rows
-            .into_iter()
-            .enumerate()
-            .filter_map(|(index, row)| row.map(|(file, row)| (index, (file, row.span()))));
+        read_footers(&unknown, |index, span| spans[index] = Some(span));
+        let entries =
+            holders.iter().filter_map(|(index, it)| Some((*index, (it.file(), spans[*index].take()?))));
         read_spans(&entries.collect_vec(), visit);
     }
 
@@ -106,33 +113,49 @@ impl Core {
     }
 
     pub fn stored(&self, place: Place) -> Result<Vec<u8>> {
-        let (file, row) = self.locate(place)?;
-        row.read(&*file)
+        let holder = self.holder(place)?;
+        let span = match &holder {
+            Holder::Unsealed(_, row) => row.span(),
+            Holder::Sealed(segment) => segment.span(split(place).1)?,
+        };
+        read_range(holder.file(), span.start, span.len() as u32)
     }
 
+    /// A node's whole row, which is not kept in memory. It is quick for places in order.
     pub fn locate(&self, place: Place) -> Result<(Arc<dyn DiskFile>, Row)> {
-        match self.whereabouts(place)? {
-            Whereabouts::Found(file, row) => Ok((file, row)),
-            Whereabouts::InFooter(segment, ordinal) => Ok((segment.file.clone(), segment.row(ordinal)?)),
+        match self.holder(place)? {
+            Holder::Unsealed(file, row) => Ok((file, row)),
+            Holder::Sealed(segment) => Ok((segment.file.clone(), segment.row(split(place).1)?)),
         }
     }
 
-    fn whereabouts(&self, place: Place) -> Result<Whereabouts> {
+    fn holder(&self, place: Place) -> Result<Holder> {
         let (id, ordinal) = split(place);
-        let segment = match self.segments.if_open(id) {
-            Some(segment) => segment,
-            None => {
-                let unsealed =
-                    if id.is_log() { self.log.locate(id, ordinal) } else { self.bulk.locate(id, ordinal) };
-                if let Some((file, row)) = unsealed {
-                    return Ok(Whereabouts::Found(file, row));
-                }
-                self.segments.open(id)?
-            }
-        };
-        Ok(match segment.known_row(ordinal) {
-            Some(row) => Whereabouts::Found(segment.file.clone(), row),
-            None => Whereabouts::InFooter(segment, ordinal),
-        })
+        if let Some(segment) = self.segments.if_open(id) {
+            return Ok(Holder::Sealed(segment));
+        }
+        match if id.is_log() { self.log.locate(id, ordinal) } else { self.bulk.locate(id, ordinal) } {
+            Some((file, row)) => Ok(Holder::Unsealed(file, row)),
+            None => self.segments.open(id).map(Holder::Sealed),
+        }
     }
+}
+
+/// Gives `take` the span of each node, which is an index, a segment and an ordinal, if its row can be read.
+fn read_footers(nodes: &[(usize, &Segment, usize)], mut take: impl FnMut(usize, Range<u32>)) {
+    let mut reads = Vec::new();
+    for nodes in nodes.chunk_by(|left, right| std::ptr::eq(left.1, right.1)) {
+        let segment = nodes[0].1;
+        let (mut start, ordinals) = (0, nodes.iter().map(|(.., ordinal)| *ordinal));
+        for (count, blocks) in segment.blocks_to_read(ordinals) {
+            reads.push((segment, blocks, &nodes[start..][..count]));
+            start += count;
+        }
+    }
+    let spans = reads.iter().map(|(segment, blocks, _)| (&*segment.file, segment.bytes_of(blocks)));
+    read_spans(&spans.enumerate().collect_vec(), |position, bytes| {
+        let (segment, blocks, nodes) = &reads[position];
+        segment.learn(blocks, bytes);
+        nodes.iter().for_each(|(index, _, ordinal)| take(*index, segment.span_in(blocks, bytes, *ordinal)));
+    });
 }

@@ -3,7 +3,8 @@
 /// Sizes, in bytes. Processes that share a directory need not agree on them.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The most memory for decoded nodes, and an eighth as much again for finding them. It is taken only as nodes are used.
+    /// The most memory for decoded nodes. Knowing where nodes lie takes about a 700th of the store's size, up to
+    /// twice as much again. Both are taken only as nodes are used.
     pub cache_bytes: u64,
     /// The size at which a segment of bulk writes is sealed.
     pub segment_bytes: u32,
@@ -34,7 +35,7 @@ impl Options {
 
     /// The most memory for the rows of segments' footers.
     pub(crate) fn room_for_rows(&self) -> usize {
-        (self.cache_bytes / 8) as usize
+        self.cache_bytes.saturating_mul(2) as usize
     }
 
     /// The unit in which the log grows, and the room in it that only commits may use.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::catalog::Catalog;
 use crate::nodes::{OnThisThread, map_batch};
 use crate::processes::Pin;
-use crate::segment::{Entry, SegmentId};
+use crate::segment::{Entry, SegmentId, Stream};
 use crate::store::Core;
 use crate::{Batch, Error, Record, Result};
 
@@ -157,8 +157,13 @@ impl Session {
         let children = nodes.iter().flat_map(|node| node.places()).copied();
 
         let places = if is_large || core.bulk.last_holding(children).is_some() {
-            let (pin, places) = core.bulk.append(&entries)?;
-            written.lock().insert(pin.segment, pin);
+            let mut places = Vec::with_capacity(nodes.len());
+            for alike in nodes.chunk_by(|left, right| Stream::of(left) == Stream::of(right)) {
+                let entries = &entries[places.len()..][..alike.len()];
+                let (pin, more) = core.bulk.append(Stream::of(&alike[0]), entries)?;
+                written.lock().insert(pin.segment, pin);
+                places.extend(more);
+            }
             places
         } else {
             let appender = core.log.appender()?;

@@ -1,12 +1,13 @@
 //! Large writes, which go to segments of this process's own and never hold up the log.
 //!
-//! Segments are sealed in order, and a node whose child is in an unsealed one is written here too.
-//! So a tree whose root is anywhere else needs nothing from here to be durable.
+//! Unsealed segments stand in a queue, where no node's child is further back than the node. They are sealed from
+//! the front, and a node whose child is in one of them is written here too. So a tree whose root is anywhere else
+//! needs nothing from here to be durable.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use larch_tree::Place;
+use larch_tree::{Node, Place};
 use parking_lot::Mutex;
 
 use super::{Entry, MAX_ORDINALS, Row, SegmentId, split, write_footer};
@@ -18,6 +19,22 @@ use crate::{DiskFile, Options, Result};
 /// Each time this much is appended it starts for the disk, so that sealing finds little left to write.
 const WRITE_BEHIND: u32 = 2 << 20;
 
+/// The two kinds of node, which never share a bulk segment.
+///
+/// Scattered edits read most parents and few leaves. Parents that lie together are read in long runs, and die
+/// together within a night, so that collection has nothing to copy.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stream {
+    Childless,
+    Parents,
+}
+
+impl Stream {
+    pub fn of(node: &Node) -> Stream {
+        if node.places().is_empty() { Stream::Childless } else { Stream::Parents }
+    }
+}
+
 #[derive(Clone)]
 struct Unsealed {
     /// Shared with every session that wrote to it.
@@ -25,6 +42,7 @@ struct Unsealed {
     file: Arc<dyn DiskFile>,
     end: u32,
     rows: Vec<Row>,
+    stream: Stream,
     state: State,
 }
 
@@ -61,22 +79,10 @@ impl Bulk {
     }
 
     /// Appends entries to one segment. They stay for as long as the pin does.
-    pub fn append(&self, entries: &[Entry]) -> Result<(Arc<Pin>, Vec<Place>)> {
+    pub fn append(&self, stream: Stream, entries: &[Entry]) -> Result<(Arc<Pin>, Vec<Place>)> {
         let mut unsealed = self.unsealed.lock();
-        let segment = match unsealed.back_mut() {
-            Some(segment) if segment.state == State::Open => segment,
-            _ => {
-                self.reserve.provide_for(0)?;
-                let (pin, file) = SegmentId::create_bulk(&self.directory, &self.shared, &self.pins)?;
-                unsealed.push_back_mut(Unsealed {
-                    pin: pin.into(),
-                    file,
-                    end: 0,
-                    rows: Vec::new(),
-                    state: State::Open,
-                })
-            }
-        };
+        let position = self.open_segment(&mut unsealed, stream)?;
+        let segment = &mut unsealed[position];
         let start = segment.end;
         let places = segment.append(entries)?;
         let (pin, file, end) = (segment.pin.clone(), segment.file.clone(), segment.end);
@@ -85,7 +91,8 @@ impl Bulk {
             segment.state = State::Full;
         }
         // The disk has had a whole segment's time to write the one before, so sealing that seldom waits.
-        let earlier = unsealed.iter().nth_back(1).filter(|_| is_full).map(|earlier| earlier.pin.segment);
+        let earlier = unsealed.range(..position).rfind(|earlier| is_full && earlier.state != State::Open);
+        let earlier = earlier.map(|earlier| earlier.pin.segment);
         drop(unsealed);
         let [from, to] = [start, end].map(|offset| u64::from(offset - offset % WRITE_BEHIND));
         if from < to {
@@ -95,17 +102,34 @@ impl Bulk {
         Ok((pin, places))
     }
 
-    /// The last unsealed segment that holds one of `places`.
+    /// The position in the queue of the segment that takes `stream`, which is made if there is none.
+    fn open_segment(&self, unsealed: &mut VecDeque<Unsealed>, stream: Stream) -> Result<usize> {
+        let open = |stream| unsealed.iter().rposition(|it| it.stream == stream && it.state == State::Open);
+        if let Some(position) = open(stream) {
+            return Ok(position);
+        }
+        // The parents that are still to be written may have children in this one.
+        let position = open(Stream::Parents).unwrap_or(unsealed.len());
+        self.reserve.provide_for(0)?;
+        let (pin, file) = SegmentId::create_bulk(&self.directory, &self.shared, &self.pins)?;
+        let segment =
+            Unsealed { pin: pin.into(), file, end: 0, rows: Vec::new(), stream, state: State::Open };
+        unsealed.insert(position, segment);
+        Ok(position)
+    }
+
+    /// The last segment in the queue that holds one of `places`.
     pub fn last_holding(&self, places: impl Iterator<Item = Place>) -> Option<SegmentId> {
         let mut ids = places.map(|place| split(place).0).filter(|id| !id.is_log()).peekable();
         ids.peek()?;
         let unsealed = self.unsealed.lock();
-        ids.filter(|id| unsealed.iter().any(|segment| segment.pin.segment == *id)).max()
+        let last = ids.filter_map(|id| position_of(&unsealed, id)).max()?;
+        Some(unsealed[last].pin.segment)
     }
 
     pub fn locate(&self, id: SegmentId, ordinal: usize) -> Option<(Arc<dyn DiskFile>, Row)> {
         let unsealed = self.unsealed.lock();
-        let segment = unsealed.iter().find(|segment| segment.pin.segment == id)?;
+        let segment = &unsealed[position_of(&unsealed, id)?];
         Some((segment.file.clone(), segment.rows.get(ordinal).copied().unwrap_or_default()))
     }
 
@@ -135,7 +159,12 @@ impl Bulk {
             .pop_front_if(|first| first.state == State::Sealing && Arc::strong_count(&first.pin) == 1)
             .is_some()
         {}
-        let first = unsealed.front_mut().filter(|first| first.pin.segment <= last)?;
+        // Otherwise a busy writer could keep putting new segments in front of `last`.
+        let position = position_of(&unsealed, last)?;
+        for segment in unsealed.range_mut(..=position).filter(|segment| segment.state == State::Open) {
+            segment.state = State::Full;
+        }
+        let first = &mut unsealed[0];
         let before = first.clone();
         first.state = State::Sealing;
         Some(before)
@@ -161,6 +190,10 @@ impl Bulk {
         let _sealing = self.sealing.lock();
         self.unsealed.lock().retain(|segment| Arc::strong_count(&segment.pin) > 1);
     }
+}
+
+fn position_of(unsealed: &VecDeque<Unsealed>, id: SegmentId) -> Option<usize> {
+    unsealed.iter().position(|segment| segment.pin.segment == id)
 }
 
 impl Unsealed {

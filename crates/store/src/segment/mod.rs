@@ -9,10 +9,11 @@ mod id;
 mod numbers;
 mod open;
 mod sealed;
+mod spans;
 mod template;
 mod writer;
 
-pub(crate) use bulk::Bulk;
+pub(crate) use bulk::{Bulk, Stream};
 pub(crate) use codec::release_contexts;
 pub(crate) use entry::{Entry, fingerprint};
 pub(crate) use footer::{Row, footer_bytes, write_footer};

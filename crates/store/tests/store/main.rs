@@ -7,6 +7,7 @@ mod a_full_disk_can_be_collected;
 mod a_lost_head_or_end_of_the_log_is_noticed;
 mod a_process_notices_that_its_files_are_gone;
 mod adopted_stores_share_segments;
+mod bulk_writes_are_laid_out_for_reading;
 mod collection_frees_only_garbage;
 mod collection_runs_beside_writers;
 mod damage_is_found_and_mended;
