@@ -44,16 +44,32 @@ enum Form {
     Trimmed,
     /// A merge, with the newest commit that it brought. It has no change.
     Merge(CommitId),
+    /// Whole, and known to change too many keys to be worth trimming.
+    OldBulk,
+    Bulk,
 }
 
 impl Form {
-    /// What it becomes when it is trimmed, if it is whole.
-    fn trimmed(self) -> Option<Form> {
-        match self {
-            Form::OldWhole => Some(Form::OldTrimmed),
-            Form::Whole => Some(Form::Trimmed),
-            _ => None,
+    /// What a whole save becomes once its change has been measured.
+    fn measured(self, is_bulk: bool) -> Form {
+        match (self.is_format_1(), is_bulk) {
+            (true, true) => Form::OldBulk,
+            (true, false) => Form::OldTrimmed,
+            (false, true) => Form::Bulk,
+            (false, false) => Form::Trimmed,
         }
+    }
+
+    fn is_format_1(self) -> bool {
+        matches!(self, Form::OldWhole | Form::OldTrimmed | Form::OldBulk)
+    }
+
+    fn is_bulk(self) -> bool {
+        matches!(self, Form::OldBulk | Form::Bulk)
+    }
+
+    fn is_whole(self) -> bool {
+        matches!(self, Form::OldWhole | Form::Whole) || self.is_bulk()
     }
 }
 
@@ -106,11 +122,11 @@ fn refusal((branch, _): &Place, what: &str, reason: &str, commit: CommitId) -> E
 }
 
 fn undo_save(edit: &mut HeadEdit, place: &Place, last: &Move, holder: Option<CommitId>) -> Result<()> {
-    if matches!(last.form, Form::OldWhole | Form::OldTrimmed) {
+    if last.form.is_format_1() {
         format_1::require_save(edit, &place.0, last.change, holder)?;
     }
     let Some(commit) = holder else {
-        let is_whole_head = last.form.trimmed().is_some() && edit.head.working == last.change.after;
+        let is_whole_head = last.form.is_whole() && edit.head.working == last.change.after;
         edit.head.working = if is_whole_head { last.change.before } else { without(edit, last.change)? };
         return Ok(());
     };
@@ -191,8 +207,7 @@ fn clear(table: Table<Place, impl Stored>, batch: &mut Batch, session: &Session,
 
 /// The versions that the branch has had and that its log still holds whole.
 pub fn whole_versions(session: &Session, branch: &str) -> Result<Vec<Version>> {
-    let whole =
-        MOVES.starting_with(session, &prefix(branch)).filter_ok(|(_, it)| it.form.trimmed().is_some());
+    let whole = MOVES.starting_with(session, &prefix(branch)).filter_ok(|(_, it)| it.form.is_whole());
     let saves = whole.map_ok(|(_, it)| [it.change.before, it.change.after]).flatten_ok();
     saves.chain(merges::earlier_versions(session, branch)).collect()
 }

@@ -13,7 +13,7 @@ pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Re
     for item in MOVES.starting_with(session, &prefix(branch)) {
         let (place, found) = item?;
         let holder = holders.iter().find(|(newest, _)| *newest >= place).map(|(_, holder)| *holder);
-        if holder == commit && matches!(found.form, Form::Whole | Form::Trimmed) {
+        if holder == commit && matches!(found.form, Form::Whole | Form::Trimmed | Form::Bulk) {
             saves.push(found.change);
         }
     }

@@ -33,13 +33,12 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
         let (key, found) = item?;
         if !keeps_any || barrier.as_ref().is_some_and(|last| last.0 == key.0 && last.1 >= key.1) {
             trimmed.push((key, found.change, None));
-        } else if let Some(form) = found.form.trimmed() {
+        } else if found.form.is_bulk() {
+            trimmed.extend((found.time < oldest_version).then_some((key, found.change, None)));
+        } else if found.form.is_whole() {
             let cut = Change::between(&session, found.change.before, found.change.after)?;
-            if !cut.bulk {
-                trimmed.push((key, found.change, Some(Move { form, change: cut.change, ..found })));
-            } else if found.time < oldest_version {
-                trimmed.push((key, found.change, None));
-            }
+            let kept = Move { form: found.form.measured(cut.bulk), change: cut.change, ..found };
+            trimmed.push((key, found.change, (!cut.bulk || found.time >= oldest_version).then_some(kept)));
         }
     }
     // Saves go on meanwhile, so each branch is locked only to swap in the moves that still stand.
@@ -67,4 +66,32 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
         latest.commit(batch)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Edit;
+
+    #[test]
+    fn a_bulk_save_is_measured_once_and_can_still_be_undone() {
+        let dir = tempfile::tempdir().unwrap();
+        let replica = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+        let branch = replica.create_branch("survey", "main").unwrap();
+        let before = branch.put("first", "save").unwrap().root();
+        branch.import((0..100_001).map(|n| Ok(Edit::put(format!("{n:06}"), "bulk")))).unwrap();
+        let moves = || MOVES.all(&replica.session().unwrap()).map(|it| it.unwrap().1).collect::<Vec<_>>();
+
+        trim(&replica, true, 0).unwrap();
+        assert!(moves()[1].form.is_bulk());
+        let sequence = replica.store().sequence().unwrap();
+        trim(&replica, true, 0).unwrap();
+        assert_eq!(replica.store().sequence().unwrap(), sequence);
+        assert_eq!(branch.undo().unwrap().root(), before);
+
+        branch.import((0..100_001).map(|n| Ok(Edit::put(format!("{n:06}"), "again")))).unwrap();
+        trim(&replica, true, 0).unwrap();
+        trim(&replica, true, u64::MAX).unwrap();
+        assert_eq!(moves().len(), 1);
+    }
 }
