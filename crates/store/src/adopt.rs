@@ -7,7 +7,7 @@ use std::sync::Arc;
 use larch_tree::Tree;
 
 use crate::catalog::Catalog;
-use crate::collect::copy_live;
+use crate::collect::{Haste, copy_live};
 use crate::directory::{Directory, FORMAT};
 use crate::log::read_head;
 use crate::processes::Word;
@@ -46,10 +46,10 @@ impl Store {
         Store::build(Directory::new(disk, dir), Options::default(), |directory| {
             let mut walk = Walk::marking(&source.core);
             walk.mark(trees)?;
-            for (&id, live) in &walk.marks.0 {
+            for (&id, live) in &walk.into_marks()?.0 {
                 // Logs hold records, and so secrets.
                 if id.is_log() || !link(&source.core.log.directory, directory, id)? {
-                    copy_live(&source.core, directory, id, live)?;
+                    copy_live(&source.core, directory, id, live, Haste::Full)?;
                 }
             }
             crate::usage::record_baseline(directory)?;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use crate::collect::copy_live;
+use crate::collect::{Haste, copy_live};
 use crate::directory::Directory;
 use crate::processes::Word;
 use crate::walk::Walk;
@@ -21,8 +21,8 @@ impl Store {
             for item in session.scan(&[]) {
                 walk.mark(&item?.1.trees)?;
             }
-            for (&id, live) in &walk.marks.0 {
-                if !copy_live(&self.core, directory, id, live)? {
+            for (&id, live) in &walk.into_marks()?.0 {
+                if !copy_live(&self.core, directory, id, live, Haste::Full)? {
                     return Err(log.directory.corrupt(
                         &id.name(),
                         "a node fails its checksum, and `larch verify --repair-from` may mend it",

@@ -1,15 +1,24 @@
 //! Visiting each node that some trees reach, once, with one bit of memory for it.
+//!
+//! The walk goes in rounds. All cores read a round's nodes, in the order of the disk, and pick out the children
+//! that are not marked yet. Only the caller's thread marks them, so a walk always takes the same course.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use itertools::Itertools;
 use larch_tree::{Link, Node, Place, Tree};
 
+use crate::nodes::map_batch;
 use crate::segment::{SegmentId, split};
 use crate::store::Core;
 use crate::{Error, Result};
 
-/// Deeper than any tree, so that forged nodes cannot overflow the stack.
+/// Deeper than any tree, so that forged nodes cannot make paths of any length.
 const MAX_DEPTH: usize = 128;
+/// The children of so many nodes wait in memory, at each level of a tree.
+const NODES_PER_ROUND: usize = 8192;
+const NODES_PER_TASK: usize = 64;
 
 /// A set of ordinals.
 #[derive(Default)]
@@ -31,6 +40,12 @@ impl Ordinals {
 pub(crate) struct Marks(pub BTreeMap<SegmentId, Ordinals>);
 
 impl Marks {
+    fn contains(&self, place: Place) -> bool {
+        let (segment, ordinal) = split(place);
+        let word = self.0.get(&segment).and_then(|ordinals| ordinals.0.get(ordinal / 64));
+        word.is_some_and(|word| word & (1 << (ordinal % 64)) != 0)
+    }
+
     /// Returns whether the place is new.
     fn insert(&mut self, place: Place) -> bool {
         let (segment, ordinal) = split(place);
@@ -42,17 +57,44 @@ impl Marks {
     }
 }
 
-/// Hears of a damaged node, and of the index of each child on the way to it. An error ends the walk.
-pub(crate) type OnDamage<'a> = &'a mut dyn FnMut(Link, &[u32], Error) -> Result<()>;
+/// Picks the nodes to read and rehash. Others are read only to find their children.
+pub(crate) type Inspects<'a> = &'a (dyn Fn(&Link) -> bool + Sync);
+
+/// A node that has been reached.
+#[derive(Clone)]
+pub(crate) struct Reached {
+    pub link: Link,
+    /// The path to its parent, and its index there. A root has none.
+    within: Option<(Arc<[u32]>, u32)>,
+}
+
+impl Reached {
+    /// The index of each child on the way from the root.
+    pub fn path(&self) -> Vec<u32> {
+        self.within.iter().flat_map(|(above, index)| above.iter().chain([index])).copied().collect()
+    }
+}
+
+/// What one task found in its nodes.
+#[derive(Default)]
+struct Findings {
+    nodes: u64,
+    bytes: u64,
+    /// The children that were not marked: those that need no reading, and those that do.
+    ends: Vec<Place>,
+    unread: Vec<Reached>,
+    failed: Vec<(Reached, Error)>,
+}
 
 pub(crate) struct Walk<'a> {
     core: &'a Core,
-    /// Which nodes to read and rehash. Others are read only to find their children.
-    inspects: &'a dyn Fn(&Link) -> bool,
+    inspects: Inspects<'a>,
     /// Hears how many nodes have been reached so far.
     pub gauge: &'a dyn Fn(u64),
     reached: u64,
-    pub marks: Marks,
+    marks: Marks,
+    /// Marked, and still to be read. The last go first, so that a walk goes down before it goes on.
+    unread: Vec<Reached>,
     pub nodes_read: u64,
     pub bytes_read: u64,
 }
@@ -62,64 +104,115 @@ impl<'a> Walk<'a> {
         Walk::inspecting(core, &|_| false)
     }
 
-    pub fn inspecting(core: &'a Core, inspects: &'a dyn Fn(&Link) -> bool) -> Walk<'a> {
-        Walk {
-            core,
-            inspects,
-            gauge: &|_| (),
-            reached: 0,
-            marks: Marks::default(),
-            nodes_read: 0,
-            bytes_read: 0,
+    pub fn inspecting(core: &'a Core, inspects: Inspects<'a>) -> Walk<'a> {
+        let (reached, marks, unread, nodes_read, bytes_read) = Default::default();
+        Walk { core, inspects, gauge: &|_| (), reached, marks, unread, nodes_read, bytes_read }
+    }
+
+    /// Adds trees to be marked. They may wait for others, so that many small ones share a round.
+    pub fn mark(&mut self, trees: &[Tree]) -> Result<()> {
+        trees.iter().for_each(|tree| self.start_from(*tree));
+        self.read_while(NODES_PER_ROUND, &mut |_, error| Err(error))
+    }
+
+    /// All that the trees reach. Damage is an error, since it hides what lies below.
+    pub fn into_marks(mut self) -> Result<Marks> {
+        self.read_while(1, &mut |_, error| Err(error))?;
+        Ok(self.marks)
+    }
+
+    /// Walks what no earlier tree reached of this one, and returns the damaged nodes in the tree's order.
+    pub fn find_damage(&mut self, tree: Tree) -> Result<Vec<Reached>> {
+        let mut damaged = Vec::new();
+        self.start_from(tree);
+        self.read_while(1, &mut |node, error| {
+            damaged.push(node);
+            if error.is_damage() { Ok(()) } else { Err(error) }
+        })?;
+        damaged.sort_by_cached_key(Reached::path);
+        Ok(damaged)
+    }
+
+    fn start_from(&mut self, tree: Tree) {
+        if let Some(link) =
+            tree.root().filter(|link| self.reach(link.place) && must_read(self.inspects, link))
+        {
+            self.unread.push(Reached { link, within: None });
         }
     }
 
-    /// Marks what the trees reach. Damage is an error, since it hides what lies below.
-    pub fn mark(&mut self, trees: &[Tree]) -> Result<()> {
-        trees.iter().try_for_each(|tree| self.visit(*tree, &mut |_, _, error| Err(error)))
+    /// Returns whether the place is new.
+    fn reach(&mut self, place: Place) -> bool {
+        let is_new = self.marks.insert(place);
+        self.reached += u64::from(is_new);
+        is_new
     }
 
-    pub fn visit(&mut self, tree: Tree, on_damage: OnDamage) -> Result<()> {
-        self.descend(tree.root().into_iter(), &mut Vec::new(), on_damage)
-    }
-
-    /// `path` starts with a 0 for the root itself.
-    fn descend(
+    /// Runs rounds for as long as at least `fewest` nodes are unread.
+    fn read_while(
         &mut self,
-        siblings: impl Iterator<Item = Link>,
-        path: &mut Vec<u32>,
-        on_damage: OnDamage,
+        fewest: usize,
+        on_failure: &mut dyn FnMut(Reached, Error) -> Result<()>,
     ) -> Result<()> {
-        let (indexes, links): (Vec<u32>, Vec<Link>) = (0..)
-            .zip(siblings)
-            .filter(|(_, link)| self.marks.insert(link.place))
-            .inspect(|_| self.reached += 1)
-            .filter(|(_, link)| link.has_children() || (self.inspects)(link))
-            .unzip();
-        (self.gauge)(self.reached);
-        let rehashes = links.iter().any(self.inspects);
-        let loaded = self.core.load_many(&links, |node| match node {
-            _ if path.len() > MAX_DEPTH => Err(damaged(&node, "it lies too deep")),
-            _ if rehashes => rehash(node),
-            _ => Ok(node),
-        });
-        for ((index, link), node) in indexes.into_iter().zip(links).zip(loaded) {
-            path.push(index);
-            match node {
-                Ok(node) => {
-                    self.nodes_read += 1;
-                    self.bytes_read += node.canonical().len() as u64;
-                    if link.has_children() {
-                        self.descend(node.children(), path, on_damage)?;
+        while self.unread.len() >= fewest {
+            let mut round = self.unread.split_off(self.unread.len().saturating_sub(NODES_PER_ROUND));
+            round.sort_unstable_by_key(|node| node.link.place.0);
+            let (core, inspects, marks) = (self.core, self.inspects, &self.marks);
+            let tasks = round.chunks(NODES_PER_TASK).collect_vec();
+            for found in map_batch(&tasks, |nodes| read(core, inspects, marks, nodes)) {
+                self.nodes_read += found.nodes;
+                self.bytes_read += found.bytes;
+                found.failed.into_iter().try_for_each(|(node, error)| on_failure(node, error))?;
+                found.ends.into_iter().for_each(|place| _ = self.reach(place));
+                for node in found.unread {
+                    if self.reach(node.link.place) {
+                        self.unread.push(node);
                     }
                 }
-                Err(error) if error.is_damage() => on_damage(link, &path[1..], error)?,
-                Err(error) => return Err(error),
             }
-            path.pop();
+            (self.gauge)(self.reached);
         }
         Ok(())
     }
+}
+
+/// Reads `nodes` from the disk, past the cache.
+fn read(core: &Core, inspects: Inspects, marks: &Marks, nodes: &[Reached]) -> Findings {
+    let mut found = Findings::default();
+    let links = nodes.iter().map(|node| node.link).collect_vec();
+    let rehashes = links.iter().any(inspects);
+    let loaded = core.load_many(&links, |node| if rehashes { rehash(node) } else { Ok(node) });
+    for (reached, loaded) in nodes.iter().zip(loaded) {
+        let checked = loaded.and_then(|node| match &reached.within {
+            Some((above, _)) if above.len() >= MAX_DEPTH => Err(damaged(&node, "it lies too deep")),
+            _ => Ok(node),
+        });
+        let node = match checked {
+            Ok(node) => node,
+            Err(error) => {
+                found.failed.push((reached.clone(), error));
+                continue;
+            }
+        };
+        found.nodes += 1;
+        found.bytes += node.canonical().len() as u64;
+        if !reached.link.has_children() {
+            continue;
+        }
+        let path = Arc::<[u32]>::from(reached.path());
+        for (index, link) in (0..).zip(node.children()).filter(|(_, link)| !marks.contains(link.place)) {
+            if must_read(inspects, &link) {
+                found.unread.push(Reached { link, within: Some((path.clone(), index)) });
+            } else {
+                found.ends.push(link.place);
+            }
+        }
+    }
+    found
+}
+
+fn must_read(inspects: Inspects, link: &Link) -> bool {
+    link.has_children() || inspects(link)
 }
 
 fn damaged(node: &Node, reason: &'static str) -> Error {

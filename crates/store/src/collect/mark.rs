@@ -67,7 +67,7 @@ impl Roots {
                 mark_updates(&mut walk, &history)?;
             }
         }
-        Ok(walk.marks)
+        walk.into_marks()
     }
 }
 

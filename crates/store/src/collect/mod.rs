@@ -1,11 +1,12 @@
 //! Online collection: mark what records and sessions reach, then sweep one segment at a time.
 
+mod copy;
 mod mark;
 mod sweep;
 
 use std::collections::BTreeSet;
 
-pub(crate) use sweep::copy_live;
+pub(crate) use copy::{Haste, copy_live};
 
 use crate::reserve::{Released, Reserve};
 use crate::segment::REWRITE;

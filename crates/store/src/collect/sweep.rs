@@ -2,22 +2,26 @@
 
 use itertools::Itertools;
 
-use super::{Collected, Room};
+use super::{Collected, Haste, Room, copy_live};
 use crate::directory::Directory;
 use crate::error::unless_damaged;
-use crate::load::read_spans;
-use crate::segment::{Entry, Rewrite, Segment, SegmentId, footer_bytes};
+use crate::nodes::map_batch;
+use crate::segment::{Segment, SegmentId, footer_bytes};
 use crate::store::Core;
 use crate::walk::{Marks, Ordinals};
 use crate::{Error, OnProgress, Progress, Result, Stage};
 
-/// A collection leaves at most one dead byte for so many live ones.
-const LIVE_PER_DEAD: u64 = 8;
-/// A segment is rewritten once this share of it is dead, however little that is of the store.
-const MIN_GAIN_PERCENT: u64 = 33;
+/// A collection leaves at most one dead byte for so many live ones. Leaving half as many would nearly double its copying.
+const LIVE_PER_DEAD: u64 = 4;
+/// It leaves no more dead bytes than the disk has free, but goes no further than this.
+const LIVE_PER_DEAD_WHEN_FULL: u64 = 16;
+/// A segment is rewritten once that frees more than it copies, however little that is of the store.
+const MIN_GAIN_PERCENT: u64 = 50;
 /// Rewriting a segment that other stores share takes more room, until the last of them does it too.
 const MIN_SHARED_GAIN_PERCENT: u64 = 75;
-const COPIES_PER_READ: usize = 64;
+/// Replaced files take room until every process has closed them, and that closes all its other files too. So
+/// they are told when such files come to this share of the store, or of the disk's free room if that is less.
+const REPLACED_ONE_PART_IN: u64 = 32;
 
 pub(super) fn sweep(
     core: &Core,
@@ -28,45 +32,64 @@ pub(super) fn sweep(
 ) -> Result<Collected> {
     let directory = &core.log.directory;
     let mut collected = Collected::default();
-    let mut plans = Vec::new();
+    let mut in_use = Vec::new();
     for id in segments {
-        let Some(live) = marks.0.get(&id) else {
+        if let Some(live) = marks.0.get(&id) {
+            in_use.push((id, live));
+        } else {
             collected.freed_bytes += directory.size(&id.name())?.unwrap_or(0);
             collected.removed_segments += 1;
             directory.remove(&id.name())?;
-            continue;
-        };
-        match unless_damaged(plan(directory, id, live))? {
-            Some(plan) => plans.push(plan),
-            None => collected.damaged_segments += 1,
         }
     }
     if collected.removed_segments > 0 {
         core.segments.announce_rewrite();
         directory.sync_segments()?;
     }
+    let planned = map_batch(&in_use, |(id, live)| unless_damaged(plan(directory, *id, live)));
+    let plans: Vec<Plan> = planned.into_iter().flatten_ok().try_collect()?;
+    collected.damaged_segments += (in_use.len() - plans.len()) as u64;
+    let (live, free) =
+        (plans.iter().map(|plan| plan.kept).sum::<u64>(), directory.disk.free_bytes(&directory.root)?);
+    let mut sparse = worth_doing(plans, free);
     // Smallest copies first, so that on a full disk each rewrite makes room for the next.
-    let mut sparse = worth_doing(plans);
     sparse.sort_by_key(|plan| plan.kept);
     let total = sparse.iter().map(|plan| plan.kept).sum();
     let mut progress = Progress { stage: Stage::Compacting, done: 0, total };
-    for Plan { id, live, kept, freed, .. } in sparse {
-        on_progress.inspect(|tell| tell(progress));
-        progress.done += kept;
-        let copied = match room.run(|| copy_live(core, directory, id, live)) {
+    for batch in in_batches(&sparse, live.min(free) / REPLACED_ONE_PART_IN) {
+        let rewritten = batch.iter().try_for_each(|plan| {
+            on_progress.inspect(|tell| tell(progress));
+            progress.done += plan.kept;
+            let copy = || copy_live(core, directory, plan.id, plan.live, Haste::Gentle);
+            if unless_damaged(room.run(copy))?.is_some() {
+                collected.freed_bytes += plan.freed;
+                collected.rewritten_segments += 1;
+            } else {
+                collected.damaged_segments += 1;
+            }
+            Ok(())
+        });
+        core.segments.announce_rewrite();
+        match rewritten {
             // What has been freed so far stands, and no later copy is smaller.
             Err(Error::Full) => break,
-            copied => unless_damaged(copied)?,
-        };
-        if copied.is_some() {
-            collected.freed_bytes += freed;
-            collected.rewritten_segments += 1;
-        } else {
-            collected.damaged_segments += 1;
+            rewritten => rewritten?,
         }
-        core.segments.announce_rewrite();
     }
     Ok(collected)
+}
+
+/// Runs of plans whose old files come to at most `bytes`, or single ones that are larger.
+fn in_batches<'p, 'a>(mut plans: &'p [Plan<'a>], bytes: u64) -> impl Iterator<Item = &'p [Plan<'a>]> {
+    std::iter::from_fn(move || {
+        let mut sum = 0;
+        let fitting = plans.iter().take_while(|plan| {
+            sum += plan.kept + plan.freed;
+            sum <= bytes
+        });
+        let count = fitting.count().max(1);
+        plans.split_off(..count)
+    })
 }
 
 /// The bytes that rewriting a segment would keep and free.
@@ -104,33 +127,14 @@ fn plan<'a>(directory: &Directory, id: SegmentId, live: &'a Ordinals) -> Result<
 
 /// The emptiest segments, until the rest hold little enough that is dead. One threshold for each segment would
 /// leave more, and in waves: scattered edits take all the segments of an import there on the same night.
-fn worth_doing(mut plans: Vec<Plan>) -> Vec<Plan> {
+fn worth_doing(mut plans: Vec<Plan>, free_bytes: u64) -> Vec<Plan> {
     plans.retain(|plan| !plan.is_shared || plan.gain_percent() >= MIN_SHARED_GAIN_PERCENT);
     plans.sort_by_key(Plan::gain_percent);
-    let (allowed, mut left) = (plans.iter().map(|plan| plan.kept).sum::<u64>() / LIVE_PER_DEAD, 0);
+    let (live, mut left) = (plans.iter().map(|plan| plan.kept).sum::<u64>(), 0);
+    let allowed = free_bytes.clamp(live / LIVE_PER_DEAD_WHEN_FULL, live / LIVE_PER_DEAD);
     plans.retain(|plan| {
         left += plan.freed;
         left > allowed || plan.gain_percent() >= MIN_GAIN_PERCENT
     });
     plans
-}
-
-/// Writes segment `id` in `to`, with only the `live` nodes that it has in `from`. Bytes are copied as they
-/// are, so damage stays detectable. Returns whether they were all intact.
-pub(crate) fn copy_live(from: &Core, to: &Directory, id: SegmentId, live: &Ordinals) -> Result<bool> {
-    let (mut rewrite, mut is_intact) = (Rewrite::begin(to, id)?, true);
-    for ordinals in &live.iter().chunks(COPIES_PER_READ) {
-        let found: Vec<_> =
-            ordinals.map(|ordinal| from.locate(id.place(ordinal)).map(|at| (ordinal, at))).try_collect()?;
-        let spans = found.iter().map(|(_, (file, row))| (&**file, row.span())).enumerate().collect_vec();
-        let mut entries = vec![None; found.len()];
-        read_spans(&spans, |index, stored| entries[index] = Some(stored.to_vec()));
-        for ((ordinal, (file, row)), stored) in found.iter().zip(entries) {
-            // Any failure is met again, and reported, by reading that entry alone.
-            let stored = stored.map_or_else(|| row.read(&**file), Ok)?;
-            is_intact &= Entry::is_intact(&stored, row.fingerprint, id.place(*ordinal));
-            rewrite.put(*ordinal, row.fingerprint, &stored)?;
-        }
-    }
-    rewrite.finish(0).map(|()| is_intact)
 }

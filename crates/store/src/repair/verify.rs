@@ -1,10 +1,10 @@
 //! Checking every node that the records reach.
 
 use bytes::Bytes;
-use larch_tree::{Link, Tree};
+use larch_tree::Tree;
 
 use super::Damage;
-use crate::walk::Walk;
+use crate::walk::{Inspects, Walk};
 use crate::{OnProgress, Result, Stage, Store};
 
 /// What [`Store::verify`] found.
@@ -30,11 +30,7 @@ impl Store {
     }
 
     /// Checks the nodes that `inspects` picks, and those on the way to them.
-    pub(super) fn inspect(
-        &self,
-        inspects: &dyn Fn(&Link) -> bool,
-        on_progress: OnProgress,
-    ) -> Result<Verified> {
+    pub(super) fn inspect(&self, inspects: Inspects, on_progress: OnProgress) -> Result<Verified> {
         let session = self.session()?;
         // Footers that were read earlier are no evidence of what the disk holds now.
         self.core.segments.close_all();
@@ -42,12 +38,15 @@ impl Store {
         let mut walk = Walk::inspecting(&self.core, inspects);
         walk.gauge = &gauge;
         let mut damaged = Vec::new();
-        let mut visit = |record: &Bytes, root: Tree| {
-            walk.visit(root, &mut |link, path, _| {
-                damaged.push(Damage { link, root, path: path.to_vec(), record: record.clone() });
-                Ok(())
-            })
-            .map(|()| damaged.is_empty())
+        let mut visit = |record: &Bytes, root: Tree| -> Result<bool> {
+            let found = walk.find_damage(root)?.into_iter();
+            damaged.extend(found.map(|it| Damage {
+                link: it.link,
+                root,
+                path: it.path(),
+                record: record.clone(),
+            }));
+            Ok(damaged.is_empty())
         };
         let is_catalog_sound = visit(&Bytes::new(), session.catalog().fold.tree)?;
         for found in session.scan(b"") {

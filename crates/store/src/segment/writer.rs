@@ -8,7 +8,6 @@ use crate::{DiskFile, Result};
 
 /// One name is enough, since only the holder of the collector's lock rewrites.
 pub(crate) const REWRITE: &str = "segments/rewrite";
-/// Syncing this often keeps the disk's queue short for the saves that share it.
 const SYNC_BYTES: usize = 1 << 20;
 
 pub(crate) struct Rewrite<'a> {
@@ -18,6 +17,8 @@ pub(crate) struct Rewrite<'a> {
     written: u32,
     buffer: Vec<u8>,
     pub rows: Vec<Row>,
+    /// Whether it syncs as it goes, which keeps the disk's queue short for the saves that share it.
+    pub is_gentle: bool,
 }
 
 impl<'a> Rewrite<'a> {
@@ -30,14 +31,20 @@ impl<'a> Rewrite<'a> {
             written: 0,
             buffer: Vec::with_capacity(SYNC_BYTES + usize::from(u16::MAX)),
             rows: Vec::new(),
+            is_gentle: true,
         })
     }
 
     /// Appends bytes, and returns their offset.
     pub fn append(&mut self, bytes: &[u8]) -> Result<u32> {
         if self.buffer.len() >= SYNC_BYTES {
+            let start = self.written;
             self.flush()?;
-            self.file.sync()?;
+            if self.is_gentle {
+                self.file.sync()?;
+            } else {
+                self.file.start_sync(start.into(), (self.written - start).into());
+            }
         }
         let offset = self.written + self.buffer.len() as u32;
         self.buffer.extend_from_slice(bytes);

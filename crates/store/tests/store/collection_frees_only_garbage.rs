@@ -1,6 +1,8 @@
 //! Collection frees what nothing reaches, and keeps what any record or any process's session does.
 
-use larch_store::{Batch, Disk};
+use std::cell::Cell;
+
+use larch_store::{Batch, Disk, Progress, Stage};
 use larch_tree::Tree;
 
 use crate::support::*;
@@ -117,16 +119,60 @@ fn an_error_while_marking_removes_nothing() {
     assert!(before.iter().all(|segment| segments(&disk).contains(segment)));
 }
 
-#[test]
-fn the_size_after_each_night_levels_off() {
-    let (_, store) = new_store();
-    save(&store, "head", &entries(0..10_000, 0)).unwrap();
+/// The largest size after any of 100 nights, and what they copied for each byte that they wrote.
+fn age(free_room: Option<u64>) -> (f64, f64) {
+    let (disk, store) = new_store();
+    save(&store, "head", &entries(0..30_000, 0)).unwrap();
     store.collect().unwrap();
     let live = store.usage().unwrap().disk_bytes;
+    let (mut largest, mut written, mut copied) = (0, 0, 0);
     for night in 1..=100 {
-        let keys = (0..40).map(|n| (n * 7919 + night * 104_729) % 10_000);
+        disk.set_capacity(None);
+        let keys = (0..120).map(|n| (n * 7919 + night * 104_729) % 30_000);
         save(&store, "head", &entries(keys, night.into())).unwrap();
-        store.collect().unwrap();
-        assert!(store.usage().unwrap().disk_bytes < live * 7 / 6, "night {night}");
+        written += store.usage().unwrap().written_since_collection;
+        disk.set_capacity(free_room.map(|room| disk.used_bytes() + room));
+        let to_copy = Cell::new(0);
+        let note = |it: Progress| to_copy.set(if it.stage == Stage::Compacting { it.total } else { 0 });
+        store.collect_observed(Some(&note)).unwrap();
+        copied += to_copy.get();
+        largest = largest.max(store.usage().unwrap().disk_bytes);
     }
+    (largest as f64 / live as f64, copied as f64 / written as f64)
+}
+
+#[test]
+fn the_size_after_each_night_levels_off_for_little_copying() {
+    let (size, copied) = age(None);
+    assert!(size < 1.26 && copied < 0.4, "{size} of the live data, copying {copied} times what was written");
+}
+
+#[test]
+fn a_disk_that_is_nearly_full_keeps_less_that_is_dead() {
+    // Room for any one segment, and for a tenth of the live data.
+    let (size, _) = age(Some(300 << 10));
+    assert!(size < 7.0 / 6.0, "{size} of the live data");
+}
+
+#[test]
+fn versions_that_share_most_of_a_large_tree_are_each_kept_whole() {
+    let (_, store) = new_store();
+    let session = store.session().unwrap();
+    let mut tree = write(&session, Tree::EMPTY, &entries(0..300_000, 0)).unwrap();
+    let mut batch = Batch::default();
+    for version in 1..=40 {
+        let keys = (0..300).map(|n| (n * 7919 + version * 104_729) % 300_000);
+        tree = write(&session, tree, &entries(keys, version.into())).unwrap();
+        if version % 2 == 0 {
+            batch.set(format!("version/{version}"), holding(tree));
+        }
+    }
+    session.commit(batch).unwrap();
+    drop(session);
+    let before = store.verify().unwrap();
+    assert!(before.nodes > 2 * 8192, "{} nodes take too few rounds of the walk", before.nodes);
+    assert_eq!(store.collect().unwrap().live_nodes, before.nodes);
+    store.release_memory();
+    assert_eq!(store.verify().unwrap(), before);
+    assert_eq!(load(&store, "version/40").unwrap().len(), 300_000);
 }

@@ -1,0 +1,70 @@
+//! Copying a segment's live nodes, for collection, backups and seeding.
+
+use itertools::Itertools;
+
+use crate::Result;
+use crate::directory::Directory;
+use crate::load::read_spans;
+use crate::nodes::map_batch;
+use crate::segment::{Entry, Rewrite, SegmentId};
+use crate::store::Core;
+use crate::walk::Ordinals;
+
+const COPIES_PER_READ: usize = 256;
+/// How many such reads a copy at full haste has under way.
+const READS_AT_ONCE: usize = 16;
+
+/// How much of the disk a copy takes.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Haste {
+    /// It leaves room for the reads and saves that share the disk.
+    Gentle,
+    /// Someone is waiting for it.
+    Full,
+}
+
+/// An entry as it is stored.
+struct Copied {
+    ordinal: usize,
+    fingerprint: u64,
+    stored: Vec<u8>,
+    is_intact: bool,
+}
+
+/// Writes segment `id` in `to`, with only the `live` nodes that it has in `from`, in the order of their ordinals.
+/// Bytes are copied as they are, so damage stays detectable. Returns whether they were all intact.
+pub(crate) fn copy_live(
+    from: &Core,
+    to: &Directory,
+    id: SegmentId,
+    live: &Ordinals,
+    haste: Haste,
+) -> Result<bool> {
+    let (mut rewrite, mut is_intact) = (Rewrite::begin(to, id)?, true);
+    rewrite.is_gentle = haste == Haste::Gentle;
+    let ordinals = live.iter().collect_vec();
+    let reads = ordinals.chunks(COPIES_PER_READ).collect_vec();
+    for reads in reads.chunks(if haste == Haste::Full { READS_AT_ONCE } else { 1 }) {
+        for entry in map_batch(reads, |ordinals| read(from, id, ordinals)).into_iter().flatten_ok() {
+            let entry = entry?;
+            is_intact &= entry.is_intact;
+            rewrite.put(entry.ordinal, entry.fingerprint, &entry.stored)?;
+        }
+    }
+    rewrite.finish(0).map(|()| is_intact)
+}
+
+fn read(from: &Core, id: SegmentId, ordinals: &[usize]) -> Result<Vec<Copied>> {
+    let found: Vec<_> = ordinals.iter().map(|ordinal| from.locate(id.place(*ordinal))).try_collect()?;
+    let spans = found.iter().map(|(file, row)| (&**file, row.span())).enumerate().collect_vec();
+    let mut entries = vec![None; found.len()];
+    read_spans(&spans, |index, stored| entries[index] = Some(stored.to_vec()));
+    itertools::izip!(ordinals, &found, entries)
+        .map(|(&ordinal, (file, row), stored)| {
+            // Any failure is met again, and reported, by reading that entry alone.
+            let stored = stored.map_or_else(|| row.read(&**file), Ok)?;
+            let is_intact = Entry::is_intact(&stored, row.fingerprint, id.place(ordinal));
+            Ok(Copied { ordinal, fingerprint: row.fingerprint, stored, is_intact })
+        })
+        .collect()
+}
