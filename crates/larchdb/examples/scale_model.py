@@ -141,15 +141,14 @@ class Replica:
 
 
 class Fleet:
-    """A depot, the van that learns from it, and perhaps a crew's van that makes the edits."""
+    """A depot, the van that learns from it, and a crew's van that makes the edits."""
 
     def __init__(self, stack: ExitStack, larch: str, given: argparse.Namespace) -> None:
         self.work = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=given.scratch)))
-        self.depot, self.van, crew = (
+        self.depot, self.van, self.crew = (
             Replica(larch, self.work / name, Machine(stack, self.work, given.iops), cores)
             for name, cores in (("depot", given.depot_cores), ("van", VAN_CORES), ("crew", VAN_CORES))
         )
-        self.crew = crew if given.depot else None
         subprocess.run(
             [larch, "init", self.depot.directory, "--name", "depot"], check=True, stdout=subprocess.DEVNULL
         )
@@ -160,29 +159,27 @@ class Fleet:
             subprocess.run(load, stdin=base.stdout, check=True, stdout=subprocess.DEVNULL)
         self.depot.run("integrate")
         with self.depot.serving(None) as address:
-            for van in filter(None, (self.van, self.crew)):
+            for van in self.van, self.crew:
                 (self.work / "invite").write_text(self.depot.run("invite", van.directory.name))
                 van.run("clone", address, "--invite", self.work / "invite", "--seed", self.depot.directory)
         # Seeding makes hard links. Replicas on separate machines share neither pages nor room.
-        for file in list(self.work.glob("**/segments/*")):
+        measured = [self.van, self.depot] if given.depot else [self.van]
+        for file in [file for replica in measured for file in replica.directory.glob("**/segments/*")]:
             if file.stat().st_nlink > 1:
                 Path(shutil.copy(file, self.work / "copy")).replace(file)
-        (self.crew or self.depot).run("settings", "--version-days", "0")
+        for replica in {self.depot, self.crew} - set(measured):
+            replica.run("settings", "--version-days", "0")
         self.fresh = size(self.van.directory)
 
-    def step(self, edits: Path) -> None:
-        author = self.crew or self.depot
-        author.run("import", edits)
-        saved = author.run("root")
-        # Mainline moves on under a crew, so that its commit has to be merged and encoded anew.
-        for words in (("put", "passing", "by"), ("delete", "passing")) if self.crew else ():
+    def step(self) -> None:
+        """Takes what the crew has saved to the depot, and on to the van."""
+        saved = self.crew.run("root")
+        # Mainline moves on under the crew, so that its commit has to be merged and encoded anew.
+        for words in (("put", "passing", "by"), ("delete", "passing")) if self.depot.is_measured else ():
             self.depot.run(*words)
             self.depot.run("integrate")
-        if not self.crew:
-            self.depot.run("integrate")
-        with self.depot.serving("depot night" if self.crew else None) as address:
-            if self.crew:
-                self.crew.run("sync", address)
+        with self.depot.serving("depot night") as address:
+            self.crew.run("sync", address)
             self.van.measure("van night", "sync", address)
         if self.van.run("root", "main") != saved:
             raise SystemExit(f"{self.van.larch}: the van ended on the wrong root")
@@ -190,8 +187,7 @@ class Fleet:
     def collect(self) -> None:
         self.van.measure("van collection", "gc")
         self.depot.measure("depot collection", "gc")
-        if self.crew:
-            self.crew.run("gc")
+        self.crew.run("gc")
 
     def report(self, edits: int) -> None:
         print(
@@ -234,12 +230,10 @@ def arguments() -> argparse.Namespace:
     )
     parser.add_argument("--keys", type=int, default=10_000_000)
     parser.add_argument("--steps", type=int, default=4, help="in each night")
-    parser.add_argument("--age", type=int, default=0, help="nights to live through before any is measured")
+    parser.add_argument("--age", type=int, default=0, help="nights of one step each, before any is measured")
     parser.add_argument("--nights", type=int, default=1, help="nights to measure")
     parser.add_argument("--iops", type=int, default=10_000_000, help="a cap on each replica's reads a second")
-    parser.add_argument(
-        "--depot", action="store_true", help="measure the depot too, which takes a third replica"
-    )
+    parser.add_argument("--depot", action="store_true", help="measure the depot too, which takes more room")
     parser.add_argument("--depot-cores", type=int, default=4)
     parser.add_argument("model_rows", help="the example of that name in larch-workload")
     parser.add_argument("scratch", type=Path, help="a directory on the disk to measure")
@@ -261,12 +255,14 @@ def main() -> None:
                 print(f"night {night + 1}", end="\r", file=sys.stderr)
                 if night == given.age:
                     fleet.van.start_measuring()
-                    if fleet.crew:
+                    if given.depot:
                         fleet.depot.start_measuring()
-                for _ in range(given.steps):
+                for step in range(given.steps):
                     edits = fleet.work / "step.jsonl"
                     edits.write_bytes(b"".join(itertools.takewhile(lambda line: line != b"\n", steps.stdout)))
-                    fleet.step(edits)
+                    fleet.crew.run("import", edits)
+                    if night >= given.age or step + 1 == given.steps:
+                        fleet.step()
                 fleet.collect()
             fleet.van.run("verify")
             fleet.report(step_edits * given.steps * given.nights)
