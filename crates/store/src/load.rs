@@ -11,8 +11,8 @@ use crate::segment::{Entry, Row, Segment, split};
 use crate::store::Core;
 use crate::{DiskFile, Result};
 
-/// Spans this close are read as one.
-const READ_GAP: u32 = 4096;
+/// Spans this close are read as one. Wider gaps add more to the bytes that are read than they take from the reads.
+const READ_GAP: u32 = 8192;
 
 /// Some bytes of a file.
 type Span<'a> = (&'a dyn DiskFile, Range<u32>);

@@ -16,6 +16,8 @@ use super::{branches, template};
 const WORTH_A_TRIAL: usize = 4;
 /// By how many 256ths a template may be larger than zstd's result.
 const TEMPLATE_ALLOWANCE: usize = 32;
+/// Leaves differ, so those that follow a trial may be larger than its limit by one part in this many.
+const SLACK_ONE_IN: usize = 4;
 
 thread_local! {
     static COMPRESSOR: RefCell<Option<Compressor<'static>>> = const { RefCell::new(None) };
@@ -50,6 +52,11 @@ pub(super) enum Packed<'a> {
     },
     Template(Field<'a>),
     Branches(Field<'a>),
+    /// A template of `len` bytes under LZ4, which finds the repeats within and between its gaps.
+    SqueezedTemplate {
+        len: u16,
+        block: Field<'a>,
+    },
 }
 
 fn compress(bytes: &[u8]) -> io::Result<Field<'static>> {
@@ -87,11 +94,28 @@ impl Packed<'_> {
         Ok(Packed::Numbers { len: bytes.len() as u16, skeleton, shapes, digits: Field(parts.digits.into()) })
     }
 
+    fn squeezed(template: &[u8]) -> Option<Self> {
+        let len = template.len().try_into().ok()?;
+        Some(Packed::SqueezedTemplate { len, block: Field(lz4_flex::block::compress(template).into()) })
+    }
+
+    /// The leaf as a template, if it is packed as a sound one.
+    pub fn template(&self) -> Option<Cow<'_, [u8]>> {
+        match self {
+            Packed::Template(field) => Some(field.0[..].into()),
+            Packed::SqueezedTemplate { len, block } => {
+                lz4_flex::block::decompress(&block.0, (*len).into()).ok().map(Cow::Owned)
+            }
+            _ => None,
+        }
+    }
+
     pub fn size(&self) -> usize {
         match self {
             Packed::Plain(field)
             | Packed::Zstd(field)
             | Packed::Template(field)
+            | Packed::SqueezedTemplate { block: field, .. }
             | Packed::Branches(field) => field.0.len(),
             Packed::Numbers { skeleton, shapes, digits, .. } => {
                 skeleton.0.len() + shapes.0.len() + digits.0.len()
@@ -104,7 +128,7 @@ impl Packed<'_> {
         match self {
             Packed::Plain(field) => Some(field.0.to_vec()),
             Packed::Zstd(frame) => decompress(frame),
-            Packed::Template(field) => template::unpack(&field.0),
+            Packed::Template(_) | Packed::SqueezedTemplate { .. } => template::unpack(&self.template()?),
             Packed::Branches(field) => branches::unpack(&field.0),
             Packed::Numbers { len, skeleton, shapes, digits } => {
                 let (skeleton, shapes) = (decompress(skeleton)?, decompress(shapes)?);
@@ -119,7 +143,7 @@ impl Packed<'_> {
 
 #[derive(Clone, Copy)]
 enum Method {
-    /// For as long as it stays within this many 256ths of a leaf's size.
+    /// It is squeezed if it takes more than this many 256ths of a leaf's size.
     Template {
         limit: usize,
     },
@@ -140,36 +164,53 @@ impl Chooser {
 
     pub fn pack<'a>(&mut self, node: &'a Node) -> io::Result<Packed<'a>> {
         let bytes = node.canonical();
-        let template = |limit: usize| {
-            let packed = template::pack(node).filter(|packed| packed.len() * 256 <= bytes.len() * limit);
-            packed.map(|packed| Packed::Template(Field(packed.into())))
-        };
         let packed = match self.method {
             _ if node.level() > 0 => Packed::Branches(Field(branches::pack(node).into())),
-            Some(Method::Template { limit }) => template(limit).map_or_else(|| Packed::zstd(bytes), Ok)?,
+            Some(Method::Template { limit }) => {
+                template_within(node, bytes.len() * limit / 256).map_or_else(|| Packed::zstd(bytes), Ok)?
+            }
             Some(Method::Numbers) => Packed::numbers(bytes)?,
             Some(Method::Zstd) => Packed::zstd(bytes)?,
-            None => {
-                let zstd = Packed::zstd(bytes)?;
-                let limit = zstd.size() * (256 + TEMPLATE_ALLOWANCE) / bytes.len();
-                let best = match template(limit) {
-                    Some(packed) => packed,
-                    None => std::cmp::min_by_key(zstd, Packed::numbers(bytes)?, Packed::size),
-                };
-                self.method = Some(match best {
-                    Packed::Template(_) => Method::Template { limit },
-                    Packed::Numbers { .. } => Method::Numbers,
-                    _ => Method::Zstd,
-                });
-                best
-            }
+            None => self.hold_trial(node)?,
         };
         Ok(if packed.size() < bytes.len() { packed } else { Packed::Plain(bytes[..].into()) })
     }
+
+    fn hold_trial(&mut self, leaf: &Node) -> io::Result<Packed<'static>> {
+        let bytes = leaf.canonical();
+        let allowed = |rival: &Packed| rival.size() * (256 + TEMPLATE_ALLOWANCE) / 256;
+        let (zstd, template) = (Packed::zstd(bytes)?, template::pack(leaf));
+        let (most, best) = match template {
+            Some(template) if template.len() <= allowed(&zstd) => {
+                (allowed(&zstd), Packed::Template(Field(template.into())))
+            }
+            _ => {
+                let rival = std::cmp::min_by_key(zstd, Packed::numbers(bytes)?, Packed::size);
+                let squeezed = template.and_then(|template| Packed::squeezed(&template));
+                (allowed(&rival), squeezed.filter(|it| it.size() <= allowed(&rival)).unwrap_or(rival))
+            }
+        };
+        self.method = Some(match best {
+            Packed::Numbers { .. } => Method::Numbers,
+            Packed::Zstd(_) => Method::Zstd,
+            _ => Method::Template { limit: most * 256 / bytes.len() },
+        });
+        Ok(best)
+    }
+}
+
+/// The leaf as a template, which is squeezed if it has more than `most` bytes. `None` if that is not nearly enough.
+fn template_within(leaf: &Node, most: usize) -> Option<Packed<'static>> {
+    let template = template::pack(leaf)?;
+    let squeezed = if template.len() > most { Packed::squeezed(&template) } else { None };
+    let best =
+        squeezed.filter(|it| it.size() < template.len()).unwrap_or(Packed::Template(Field(template.into())));
+    (best.size() <= most + most / SLACK_ONE_IN).then_some(best)
 }
 
 #[cfg(test)]
 mod tests {
+    use larch_tree::{Edit, MemoryNodes, Tree};
     use rand::seq::IndexedRandom;
     use rand::{Rng, SeedableRng};
 
@@ -183,17 +224,42 @@ mod tests {
     }
 
     #[test]
+    fn templates_whose_gaps_repeat_are_squeezed_and_any_damage_is_survived() {
+        let (rng, nodes) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(0), MemoryNodes::new());
+        // Each outline ends where it began, which a template alone cannot use.
+        let records = (0..3000).map(|key| {
+            let (first, second) = (rng.random::<[u8; 32]>(), rng.random::<[u8; 32]>());
+            Ok(Edit::put(format!("{key:08}"), [&b"outline"[..], &first, &second, &first].concat()))
+        });
+        Tree::EMPTY.apply(&nodes, records).unwrap();
+        let leaves = Vec::from_iter(nodes.written_since(0).into_iter().filter(|node| node.level() == 0));
+        let mut chooser = Chooser::for_batch(leaves.len());
+        for leaf in &leaves {
+            let packed = chooser.pack(leaf).unwrap();
+            assert!(matches!(packed, Packed::SqueezedTemplate { .. }));
+            assert_eq!(packed.unpack().unwrap(), leaf.canonical()[..]);
+            let found = template::find(&packed.template().unwrap(), leaf.key(1));
+            assert_eq!(found.unwrap().unwrap(), leaf.payload(1));
+            (0..50).for_each(|_| assert_survives_damage(&packed, rng));
+        }
+    }
+
+    fn assert_survives_damage(packed: &Packed, rng: &mut impl Rng) {
+        let mut stored = postcard::to_stdvec(packed).unwrap();
+        let at = rng.random_range(0..stored.len());
+        stored[at] = rng.random();
+        let damaged = postcard::from_bytes::<Packed>(&stored).ok().and_then(|packed| packed.unpack());
+        assert!(damaged.is_none_or(|bytes| bytes.len() <= u16::MAX.into()));
+    }
+
+    #[test]
     fn any_text_comes_back_and_any_damage_is_survived() {
         let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
         for _ in 0..5000 {
             let text = text(rng);
             for packed in [Packed::zstd(&text).unwrap(), Packed::numbers(&text).unwrap()] {
                 assert_eq!(packed.unpack().unwrap(), text);
-                let mut stored = postcard::to_stdvec(&packed).unwrap();
-                let at = rng.random_range(0..stored.len());
-                stored[at] = rng.random();
-                let damaged = postcard::from_bytes::<Packed>(&stored).ok().and_then(|packed| packed.unpack());
-                assert!(damaged.is_none_or(|bytes| bytes.len() <= u16::MAX.into()));
+                assert_survives_damage(&packed, rng);
             }
         }
     }

@@ -76,11 +76,11 @@ impl Entry {
     /// `None` if the entry is damaged.
     pub fn find(stored: &[u8], link: &Link, key: &[u8], value: &mut Vec<u8>) -> Option<Found> {
         let (_, packed): (Vec<Place>, Packed) = postcard::from_bytes(stored.get(CHECKSUM..)?).ok()?;
-        let Packed::Template(field) = packed else {
+        let Some(template) = packed.template() else {
             return Entry::decode(stored, link).ok()?.step(key, value).break_value();
         };
         let is_intact = Entry::is_intact(stored, fingerprint(link.hash), link.place);
-        let Some(spelt) = is_intact.then(|| template::find(&field.0, key))?? else {
+        let Some(spelt) = is_intact.then(|| template::find(&template, key))?? else {
             return Some(Found::Absent);
         };
         *value = spelt;
