@@ -1,6 +1,8 @@
 //! Asking and answering over a link.
 
 use std::fmt;
+use std::net::IpAddr;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::frame::{Kind, RECORD};
 use crate::state::{Asked, CallId, Shared, weight};
-use crate::{CHANNELS, Error, MAX_MESSAGE, Result};
+use crate::{CHANNELS, Error, Flow, MAX_MESSAGE, Result, Traffic};
 
 /// Stands in for the round trip until the first ping returns.
 const GUESSED_ROUND_TRIP: Duration = Duration::from_millis(200);
@@ -22,15 +24,6 @@ const ENOUGH_QUEUED: usize = 4 * RECORD;
 /// The sending side of a link. Two are equal if they belong to the same link.
 #[derive(Clone)]
 pub struct Caller(pub(crate) Arc<Shared>);
-
-/// Bytes that have crossed a link, with TLS and its handshake.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Traffic {
-    /// To the peer.
-    pub sent: u64,
-    /// From the peer.
-    pub received: u64,
-}
 
 /// A message from the peer.
 #[derive(Debug)]
@@ -128,7 +121,22 @@ impl Caller {
 
     /// The bytes so far.
     pub fn traffic(&self) -> Traffic {
-        Traffic { sent: self.0.meter.sent.load(Relaxed), received: self.0.meter.received.load(Relaxed) }
+        self.0.meter.traffic()
+    }
+
+    /// How fast the link is now, and how fast it has lately been.
+    pub fn flow(&self) -> Flow {
+        self.0.meter.flow()
+    }
+
+    /// Holds each direction to so many bytes a second, until a call with `None`.
+    pub fn limit_rate(&self, bytes_a_second: Option<NonZero<u64>>) {
+        self.0.rate_limit.store(bytes_a_second.map_or(0, NonZero::get), Relaxed);
+    }
+
+    /// Where the peer is, as this end sees it, if the link is on a socket.
+    pub fn peer_ip(&self) -> Option<IpAddr> {
+        self.0.state.lock().peer_ip
     }
 
     /// Asks the peer for a few bytes, which it sends however busy it is. Calls close together ask once.

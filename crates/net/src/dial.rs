@@ -1,7 +1,7 @@
 //! Reaching a name that may have several addresses, some of them dead (RFC 8305).
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -12,11 +12,12 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::tcp::{DEADLINE, tuned};
-use crate::{Error, Link, Result};
+use crate::{Caller, Error, Link, Result};
 
 /// The "connection attempt delay" that the RFC recommends.
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(250);
 const FRESH_ATTEMPT_EVERY: Duration = Duration::from_secs(2);
+const CHECK_OWN_ADDRESS_EVERY: Duration = Duration::from_secs(1);
 
 /// Connects to `address`, a host and a port, at whichever of the host's addresses first finishes a handshake.
 pub async fn dial(address: &str, key: &SecretKey) -> Result<Link> {
@@ -49,9 +50,12 @@ async fn race(name: &str, addresses: Vec<SocketAddr>, key: &SecretKey) -> Result
     let handshaking = Mutex::new(());
     let attempt = async |address| {
         let stream = connect(address).await.and_then(tuned).map_err(unreachable(name))?;
+        let here = stream.local_addr().map_err(unreachable(name))?;
         // A second handshake is wasted bytes, unless the first is with something that accepts and says nothing.
         let _turn = timeout(FRESH_ATTEMPT_EVERY, handshaking.lock()).await;
-        Link::connect(stream, key).await
+        let link = Link::connect(stream, key).await?.at(address);
+        tokio::spawn(close_if_moved(link.caller.clone(), here));
+        Ok(link)
     };
     let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
     let mut failures = Vec::new();
@@ -88,6 +92,16 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     tokio::select! { biased; first = TcpStream::connect(address) => first, later = afresh => later }
 }
 
+/// A radio that reconnects may be given a new address, and the kernel leaves connections from the old one hanging.
+async fn close_if_moved(link: Caller, mut here: SocketAddr) {
+    here.set_port(0);
+    while timeout(CHECK_OWN_ADDRESS_EVERY, link.closed()).await.is_err() {
+        if UdpSocket::bind(here).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable) {
+            link.close_because("this machine has lost the address that the link was using");
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use socket2::{Domain, Socket, Type};
@@ -119,6 +133,17 @@ mod tests {
             panic!()
         };
         assert_eq!(cause.kind(), io::ErrorKind::ConnectionRefused);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_closes_when_its_own_address_is_gone() {
+        for (here, is_gone) in [("127.0.0.1:1", false), ("192.0.2.123:1", true)] {
+            let (near, _far) = tokio::io::duplex(1024);
+            let link = Link::over(near, larch_trust::PublicKey([0; 32]));
+            tokio::spawn(close_if_moved(link.caller.clone(), here.parse().unwrap()));
+            sleep(3 * CHECK_OWN_ADDRESS_EVERY).await;
+            assert_eq!(link.caller.is_closed(), is_gone);
+        }
     }
 
     #[test]

@@ -9,17 +9,20 @@ mod dial;
 mod error;
 mod frame;
 mod link;
+mod meter;
 mod outbox;
 mod reader;
 mod state;
 mod tcp;
+mod throttle;
 mod tls;
 mod work;
 
-pub use caller::{Caller, Incoming, Reply, Traffic};
+pub use caller::{Caller, Incoming, Reply};
 pub use dial::dial;
 pub use error::{Error, Result};
 pub use link::Link;
+pub use meter::{Flow, Traffic};
 pub use tcp::Listener;
 pub use work::{simulate_work, work};
 

@@ -1,6 +1,7 @@
 //! A link's life: the task that reads and writes its stream until it closes.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,8 +14,10 @@ use tokio::time::{Instant, timeout};
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use crate::frame::{Kind, RECORD};
+use crate::meter::Meter;
 use crate::reader::Reader;
-use crate::state::{Meter, Shared};
+use crate::state::Shared;
+use crate::throttle::Throttle;
 use crate::{Caller, Incoming, MAX_CALLS};
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -37,6 +40,11 @@ impl Link {
         Link::start(stream, meter, peer)
     }
 
+    pub(crate) fn at(self, address: SocketAddr) -> Link {
+        self.caller.0.state.lock().peer_ip = Some(address.ip().to_canonical());
+        self
+    }
+
     pub(crate) fn start(
         stream: impl AsyncRead + AsyncWrite + Send + 'static,
         meter: Arc<Meter>,
@@ -57,9 +65,8 @@ pub(crate) fn metered(
 ) -> (impl AsyncRead + AsyncWrite + Send + Unpin + 'static, Arc<Meter>) {
     let meter = Arc::new(Meter::default());
     let (reads, writes) = (meter.clone(), meter.clone());
-    let stream =
-        InspectReader::new(stream, move |bytes| _ = reads.received.fetch_add(bytes.len() as u64, Relaxed));
-    (InspectWriter::new(stream, move |bytes| _ = writes.sent.fetch_add(bytes.len() as u64, Relaxed)), meter)
+    let stream = InspectReader::new(stream, move |bytes| reads.received.count(bytes.len()));
+    (InspectWriter::new(stream, move |bytes| writes.sent.count(bytes.len())), meter)
 }
 
 async fn run(stream: impl AsyncRead + AsyncWrite, link: Arc<Shared>, deliver: mpsc::Sender<Incoming>) {
@@ -94,13 +101,14 @@ async fn run(stream: impl AsyncRead + AsyncWrite, link: Arc<Shared>, deliver: mp
 
 /// Writes a record at a time, and chooses each only when the stream has taken the one before.
 async fn write(mut output: impl AsyncWrite + Unpin, link: &Shared) -> io::Result<()> {
-    let mut record = Vec::with_capacity(RECORD);
+    let (mut record, mut throttle) = (Vec::with_capacity(RECORD), Throttle::new());
     loop {
         let closing = next_record(link, &mut record);
         if !record.is_empty() {
             link.wrote.notify_waiters();
             output.write_all(&record).await?;
             output.flush().await?;
+            throttle.pay(record.len(), link.rate_limit.load(Relaxed)).await;
         } else if closing {
             return output.shutdown().await;
         } else if timeout(HEARTBEAT, link.has_output.notified()).await.is_err() {

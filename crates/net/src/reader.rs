@@ -14,6 +14,7 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::frame::{self, Header, Kind, Lane, RECORD};
 use crate::state::{Owed, Shared, weight};
+use crate::throttle::Throttle;
 use crate::{Error, Incoming, MAX_MESSAGE, Reply};
 
 const SILENT_SECONDS: u32 = 15;
@@ -42,11 +43,13 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 
     /// Delivers messages until the link fails.
     pub async fn deliver(&mut self, incoming: &mpsc::Sender<Incoming>) -> Result<(), Ended> {
-        let mut ration = self.link.ration.subscribe();
+        let (mut ration, mut throttle) = (self.link.ration.subscribe(), Throttle::new());
         loop {
-            let received = self.link.meter.received.load(Relaxed);
+            let received = self.link.meter.received.total();
             let _ = ration.wait_for(|&ration| received < ration).await;
             let frame = self.next_frame().await?;
+            // The peer's kernel slows down to the pace at which we read.
+            throttle.pay(frame.len(), self.link.rate_limit.load(Relaxed)).await;
             let Some((header, body)) = self.assemble(frame)? else { continue };
             if let Some(message) = self.dispatch(header, body)? {
                 self.hand_over(message, incoming).await;
@@ -60,11 +63,11 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         self.unfinished.clear();
         let link = self.link.clone();
         let discard = async { while let Some(Ok(_)) = self.frames.next().await {} };
-        watch_over(discard, || link.meter.sent.load(Relaxed)).await;
+        watch_over(discard, || link.meter.sent.total()).await;
     }
 
     async fn next_frame(&mut self) -> Result<Bytes, Ended> {
-        match watch_over(self.frames.next(), || self.link.meter.received.load(Relaxed)).await {
+        match watch_over(self.frames.next(), || self.link.meter.received.total()).await {
             Some(Some(Ok(frame))) => Ok(frame.freeze()),
             Some(Some(Err(error))) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
                 Err("the connection was cut".into())

@@ -1,6 +1,7 @@
 //! What the reader, the writer and the callers of one link share.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::Kind;
+use crate::meter::Meter;
 use crate::outbox::Outbox;
 use crate::{CHANNELS, Error, MAX_CALLS, MAX_MESSAGE, Result};
 
@@ -23,19 +25,14 @@ pub fn weight(body: &[u8]) -> usize {
     body.len().max(MAX_MESSAGE / MAX_CALLS)
 }
 
-/// Bytes that crossed the stream, counted below TLS.
-#[derive(Default)]
-pub struct Meter {
-    pub sent: AtomicU64,
-    pub received: AtomicU64,
-}
-
 pub struct Shared {
     pub state: Mutex<State>,
     pub meter: Arc<Meter>,
     pub call_budgets: [Arc<Semaphore>; CHANNELS as usize],
     /// How many bytes the peer may send before the reader waits.
     pub ration: watch::Sender<u64>,
+    /// Bytes a second in each direction, or 0 for no limit.
+    pub rate_limit: AtomicU64,
     pub has_output: Notify,
     pub wrote: Notify,
     pub closed: CancellationToken,
@@ -53,6 +50,7 @@ pub struct State {
     /// When the peer was last asked for a sign of life.
     pub prodded: Option<Instant>,
     pub round_trip: Option<Duration>,
+    pub peer_ip: Option<IpAddr>,
     pub close_reason: Option<String>,
 }
 
@@ -80,6 +78,7 @@ impl Shared {
             meter,
             call_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_MESSAGE))),
             ration: watch::Sender::new(u64::MAX),
+            rate_limit: AtomicU64::new(0),
             has_output: Notify::new(),
             wrote: Notify::new(),
             closed: CancellationToken::new(),

@@ -102,7 +102,7 @@ async fn greet(
         Link::accept(InspectWriter::new(tuned(stream).map_err(Error::Handshake)?, keep), &key).await
     };
     match timeout(DEADLINE, handshake).await {
-        Ok(Ok(link)) => _ = ready.send(link).await,
+        Ok(Ok(link)) => _ = ready.send(link.at(from)).await,
         Ok(Err(error)) => tracing::debug!("{from}: {error}"),
         Err(_) => tracing::debug!("{from} did not finish its handshake"),
     }

@@ -46,6 +46,7 @@ impl Node {
                 false if pulse.is_silent() => idle + FIRST_PATIENCE,
                 false if depot.state().is_behind => idle + BEHIND_WEIGHT,
                 false => idle + 1,
+                true if patience.0 == FIRST_PATIENCE && self.may_be_on_a_thin_path(depot) => idle + 1,
                 true => idle.saturating_sub(1),
             };
             if !self.is_waiting_on(depot, &self.view()) {
@@ -53,6 +54,16 @@ impl Node {
             }
         }
         patience.0 = LAST_PATIENCE.min(patience.0 * 2);
+    }
+
+    /// A link that is as full as it has ever been may still be thin at the depot's end. That is worth one trial,
+    /// unless the van's other links show that such a speed is usual.
+    fn may_be_on_a_thin_path(&self, depot: &Peer) -> bool {
+        let best = |peer: &Peer| peer.caller.flow().best_received_rate;
+        let others =
+            self.peers().iter().filter(|it| it.caller != depot.caller).filter_map(|it| best(it)).max();
+        let (done, wanted) = self.swarm.progress();
+        done < wanted && others.is_none_or(|others| 2 * best(depot).unwrap_or(0) < others)
     }
 
     fn is_waiting_on(&self, depot: &Peer, view: &View) -> bool {

@@ -6,8 +6,6 @@ use larch_net::{Caller, Traffic};
 use tokio::time::sleep;
 
 pub const BEAT: Duration = Duration::from_secs(1);
-/// Bytes in a beat. The thinnest link that Larch is made for carries more than twice this.
-const BUSY_BYTES: u64 = 100_000;
 /// The first is not pinged, and the rest allow for a lost packet at a long round trip.
 const SILENT_BEATS: u32 = 4;
 
@@ -22,7 +20,7 @@ impl Pulse {
         Pulse { caller: caller.clone(), silent_beats: 0 }
     }
 
-    /// Waits for one beat, and says whether the link was busy in it.
+    /// Waits for one beat, and says whether the link was busy in it, for what that link can do.
     pub async fn beat(&mut self) -> bool {
         if self.silent_beats > 0 {
             self.caller.ping();
@@ -31,7 +29,8 @@ impl Pulse {
         sleep(BEAT).await;
         let after = self.caller.traffic();
         self.silent_beats = if after.received == before.received { self.silent_beats + 1 } else { 0 };
-        total(after) - total(before) >= BUSY_BYTES
+        let carried = Traffic { sent: after.sent - before.sent, received: after.received - before.received };
+        self.caller.flow().is_busy_with(carried)
     }
 
     /// Whether the peer has stopped answering. Its link stays open for much longer.
