@@ -178,7 +178,8 @@ class Status(NamedTuple):
     `conflicts` and `uncommitted_edits` are those of the default branch. `inbox` holds the commits bound for
     mainline, and `waiting` the ids of those that a depot cannot merge yet. On a van, `held_by` names a
     replica that has taken each of them, and `commits_behind` is how much longer a peer's mainline was.
-    `local_work` counts the edits that only a local branch or tag holds.
+    `local_work` counts the edits that only a local branch or tag holds. `tree_comparisons` counts, for each
+    reason, the times that a van had no delta and got mainline by comparing trees.
     """
 
     mainline_root: str
@@ -193,6 +194,7 @@ class Status(NamedTuple):
     held_by: dict[str, str]
     commits_behind: int
     local_work: dict[str, int]
+    tree_comparisons: dict[str, int]
 
 
 class Collected(NamedTuple):

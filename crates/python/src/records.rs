@@ -19,7 +19,7 @@ pub trait Record {
 macro_rules! record {
     ($py:ident, $class:ident($($field:expr),* $(,)?)) => {{
         static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-        CLASS.import($py, "larchdb.records", stringify!($class))?.call1(($($field,)*))
+        CLASS.import($py, "larchdb.records", stringify!($class))?.call1(pyo3::types::PyTuple::new($py, [$(pyo3::IntoPyObjectExt::into_bound_py_any($field, $py)?),*])?)
     }};
 }
 
@@ -174,6 +174,9 @@ impl Record for Status {
         let held_by: BTreeMap<_, _> =
             self.holders.iter().map(|(id, it)| (id.to_string(), &it.name)).collect();
         let local_work: BTreeMap<_, _> = self.local_work.iter().map(|it| (&it.name, it.edits)).collect();
+        let counts = self.tree_comparisons.iter().flat_map(|it| &it.counts);
+        let tree_comparisons: BTreeMap<_, _> =
+            counts.map(|(reason, count)| (reason.name(), *count)).collect();
         let commits_behind = self.commits_behind();
         record!(
             py,
@@ -190,6 +193,7 @@ impl Record for Status {
                 held_by,
                 commits_behind,
                 local_work,
+                tree_comparisons,
             )
         )
     }

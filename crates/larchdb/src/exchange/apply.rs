@@ -23,7 +23,7 @@ const LONGEST_RUN: u64 = 8 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Applying {
-    claim: Claim,
+    pub claim: Claim,
     /// Where in the parcel the next block starts.
     pub position: u64,
     #[serde(skip)]

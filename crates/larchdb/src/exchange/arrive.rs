@@ -4,7 +4,7 @@ use larch_store::Batch;
 
 use super::Exchange;
 use super::apply::APPLYING;
-use super::step::{HEAD, KeptStep, STEPS, Step};
+use super::step::{HEAD, Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, tables};
 use crate::replica::{IDENTITY, current};
@@ -22,7 +22,7 @@ impl Exchange {
         let kept = self.replica.retain(&session, &mut batch, base, new)?;
         APPLYING.remove(&mut batch, &());
         if has_parcel {
-            STEPS.set(&mut batch, &step.claim.from, &KeptStep { step: *step, arrived: kept.arrived });
+            keep_step(&mut batch, *step, kept.arrived);
         }
         if new.ledger.succeeds(&session, current(&session)?.mainline.ledger)? {
             self.replica.install(&session, &mut batch, &kept)?;

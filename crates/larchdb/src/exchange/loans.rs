@@ -21,9 +21,8 @@ impl Exchange {
         let head = HEAD.get(&session, &())?.ok_or_else(missing)?;
         let kept = tables::RETAINED.get(&session, &head.claim.to)?.ok_or_else(missing)?;
         let roots = kept.mainline.roots();
-        // A depot keeps every ledger anyway, and others compare ledgers at step after step of a busy night.
-        let is_needed = !(is_for_ledger && self.replica.is_depot());
-        if is_needed
+        // A ledger is fetched in moments, and is not worth keeping a whole version for.
+        if !is_for_ledger
             && LENT
                 .get(&session, &head.claim.to)?
                 .is_none_or(|lent| lent.arrived.abs_diff(now) > LENT_FOR / 2)

@@ -13,7 +13,7 @@ impl Exchange {
     pub fn derive_step(&self, head: &Step) -> Result<bool> {
         let session = self.replica.session()?;
         let branch = tables::BRANCHES.get(&session, &self.replica.default_branch().into())?;
-        let Some(branch) = branch.filter(|branch| branch.mainline.id() == head.claim.from) else {
+        let Some(branch) = branch else {
             return Ok(false);
         };
         let pending: Vec<_> =
@@ -27,8 +27,8 @@ impl Exchange {
             return Ok(false);
         }
         // Encoding gives the depot's own bytes, so the step can still be relayed.
-        let encoded =
-            head.claim.parcel.map(|_| self.encode_step(&session, branch.mainline, new, head.claim.edits));
+        let parcel = head.claim.parcel.filter(|_| branch.mainline.id() == head.claim.from);
+        let encoded = parcel.map(|_| self.encode_step(&session, branch.mainline, new, head.claim.edits));
         let has_parcel = encoded.transpose()?.is_some_and(|parcel| Some(parcel) == head.claim.parcel);
         self.arrive(branch.mainline, new, head, has_parcel).map(|()| true)
     }

@@ -53,7 +53,7 @@ pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<Hash>> {
         .collect()
 }
 
-/// Drops steps from before `oldest` or beyond the disk's allowance, and whatever transfers left behind.
+/// Drops a van's steps from before `oldest` or beyond the disk's allowance, and whatever transfers left behind.
 pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result<()> {
     let (shelf, now) = (open_shelf(replica)?, replica.now());
     let shelved = shelf.list()?;
@@ -65,19 +65,21 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     let head = HEAD.get(&session, &())?.and_then(|head| head.claim.parcel);
     kept.extend(head.filter(|parcel| parcel.bytes < room).map(|parcel| parcel.id));
 
-    let allowance = (usage.disk_bytes / if replica.is_depot() { 2 } else { 16 }).max(LEAST_ALLOWANCE);
+    // A depot keeps every step, for vans however long away, unless it is set to keep none.
+    let keeps_all = replica.is_depot() && oldest != u64::MAX;
+    let allowance = (usage.disk_bytes / 16).max(LEAST_ALLOWANCE);
     let mut used = 0;
     let steps: Vec<_> = STEPS.all(&session).try_collect()?;
-    for (from, it) in steps.into_iter().sorted_by_key(|(_, it)| Reverse(it.step.claim.commits)) {
+    for (ends, it) in steps.into_iter().sorted_by_key(|(_, it)| Reverse(it.step.claim.commits)) {
         let parcel = it.step.claim.parcel;
         let bytes = parcel.map_or(0, |parcel| parcel.bytes);
         // Vans are still fetching tonight's steps, whatever the settings.
-        let is_wanted = it.arrived >= recently || (it.arrived >= oldest && used < allowance);
+        let is_wanted = keeps_all || it.arrived >= recently || (it.arrived >= oldest && used < allowance);
         if is_wanted && used + bytes < room {
             used += bytes;
             kept.extend(parcel.map(|parcel| parcel.id));
         } else {
-            STEPS.remove(&mut batch, &from);
+            STEPS.remove(&mut batch, &ends);
             dropped.extend(parcel.map(|parcel| parcel.id));
         }
     }

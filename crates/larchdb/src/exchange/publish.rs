@@ -4,11 +4,12 @@ use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 
 use super::Exchange;
+use super::direct::budget_against;
 use super::sections::step_blocks;
-use super::step::{Claim, HEAD, KeptStep, STEPS, Step};
+use super::step::{Claim, HEAD, Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, MainlineId, tables};
-use crate::replica::{LARGEST_STEP, NEXT, current, retained};
+use crate::replica::{LARGEST_STEP, NEXT, before_losses, current, is_large_for, retained};
 
 /// A depot that merged this many times while it was not serving publishes only the result.
 const MOST_UNPUBLISHED: u64 = 64;
@@ -46,24 +47,38 @@ impl Exchange {
         self.replica.roster(&session)?.standing(&self.replica.identity(&session)?.certificate)?;
         let next =
             NEXT.get(&session, &from)?.map(|to| tables::RETAINED.get(&session, &to)).transpose()?.flatten();
-        let step = match retained(&session, from)?.zip(next) {
-            Some((base, next)) if newest.number - next.number < MOST_UNPUBLISHED => {
-                // A bulk load is encoded only if a van asks, since most will get it on a disk.
-                let is_eager = next.edits <= if base.version.is_empty() { SMALL_COPY } else { LARGEST_STEP };
-                self.make_step(
-                    &session,
-                    &mut batch,
-                    is_eager.then_some(base),
-                    from,
-                    next.mainline,
-                    next.edits,
-                )?
-            }
-            _ => self.make_step(&session, &mut batch, None, from, newest.mainline, 0)?,
-        };
+        let to =
+            next.filter(|next| newest.number - next.number < MOST_UNPUBLISHED).unwrap_or(newest).mainline;
+        // A first copy of any size goes as trees, which is quicker on a LAN and can be seeded from a disk.
+        let is_founding = |base: &Mainline| base.ledger.len() == 0 && to.version.contents.len() > SMALL_COPY;
+        let base = retained(&session, from)?.filter(|base| from != to.id() && !is_founding(base));
+        let edits = base.map_or(Ok(0), |base| base.ledger.edits_until(&session, to.ledger))?;
+        let step = self.make_step(&session, &mut batch, base, from, to, edits)?;
+        let step = self.step_from_before_a_loss(&session, &mut batch, step, to)?;
         HEAD.expect_unchanged(&mut batch, &session, &())?;
         HEAD.set(&mut batch, &(), &step);
         Ok(session.commit(batch)?)
+    }
+
+    /// A step to `to` from before a large loss, if `step` brings the data back. Otherwise `step`.
+    fn step_from_before_a_loss(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        step: Step,
+        to: Mainline,
+    ) -> Result<Step> {
+        let mut cheapest = step;
+        for base in before_losses(session)? {
+            let could_restore = base.id() != step.claim.from
+                && is_large_for(base, step.claim.edits)
+                && base.ledger.len() < to.ledger.len();
+            let budget = cheapest.claim.parcel.and_then(|parcel| budget_against(parcel.bytes));
+            if let Some(budget) = budget.filter(|_| could_restore) {
+                cheapest = self.step_within(session, batch, base, to, budget)?.unwrap_or(cheapest);
+            }
+        }
+        Ok(cheapest)
     }
 
     /// Signs a step. With a `base` it is also encoded and kept.
@@ -85,13 +100,14 @@ impl Exchange {
         };
         let step = Step::sign(claim, &self.replica.identity(session)?);
         if base.is_some() {
-            STEPS.set(batch, &from, &KeptStep { step, arrived: self.replica.now() });
+            keep_step(batch, step, self.replica.now());
         }
         Ok(step)
     }
 
     pub fn encode_step(&self, session: &Session, base: Mainline, to: Mainline, edits: u64) -> Result<Parcel> {
-        let repacked = self.repack_as_step(session, base, to)?;
+        // A larger commit may have been packed with the fast codec.
+        let repacked = if edits <= LARGEST_STEP { self.repack_as_step(session, base, to)? } else { None };
         repacked.map_or_else(|| Ok(self.code(|| self.shelf.put(step_blocks(session, edits, base, to)))?), Ok)
     }
 }

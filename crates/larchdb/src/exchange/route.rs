@@ -1,96 +1,126 @@
-//! Choosing the steps that take a van from a mainline that it holds to the head.
+//! The cheapest way along stored steps, from any mainline that a van holds to the head.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use larch_store::{Batch, Session};
-use larch_tree::KeyRange;
+use larch_store::Session;
+use larch_tree::Hash;
 
 use super::Exchange;
-use super::publish::SMALL_COPY;
-use super::step::{HEAD, STEPS, Step};
+use super::parcels::PACKED;
+use super::step::{HEAD, STEPS, Step, steps_from};
 use crate::Result;
-use crate::history::{Mainline, MainlineId, tables};
-use crate::replica::{current, retained};
+use crate::history::{MainlineId, tables};
+use crate::replica::{BEFORE_LOSS, current};
 
 const MOST_STARTS: usize = 64;
-const LONGEST_ROUTE: usize = 100_000;
-/// What a step costs beyond its edits, in edits of the same bytes.
-const STEP_OVERHEAD: u64 = 30;
-/// Weighing a direct step reads at most this many differences, or 1 in 64 of the chain's edits.
-const CHEAP_DIFF: u64 = 20_000;
+/// Bounds what one request can cost the replica that answers it.
+pub const MOST_HOLDINGS: usize = 256;
+/// What a step costs on the wire beside its delta: its signed claim, and asking for it.
+pub const STEP_OVERHEAD: u64 = 300;
 
-impl Exchange {
-    pub fn stored_route(&self, starts: &[MainlineId]) -> Result<Vec<Step>> {
-        let session = self.replica.session()?;
-        let Some(head) = HEAD.get(&session, &())? else { return Ok(Vec::new()) };
-        let chains = starts.iter().map(|&from| self.chain(&session, from, head.claim.to));
-        Ok(chains.filter_map(Result::transpose).next().transpose()?.unwrap_or_default())
+/// What a van has towards a later mainline.
+#[derive(Clone, Default)]
+pub struct Holdings {
+    /// The mainlines that it holds, newest first.
+    pub starts: Vec<MainlineId>,
+    /// How many bytes have arrived of each delta that it has not applied.
+    pub arrived: BTreeMap<Hash, u64>,
+}
+
+/// Steps that join up.
+#[derive(Default)]
+pub struct Route {
+    pub steps: Vec<Step>,
+    /// What is left to download.
+    pub bytes: u64,
+}
+
+impl Route {
+    pub fn start(&self) -> Option<MainlineId> {
+        self.steps.first().map(|step| step.claim.from)
     }
 
-    pub fn chain(
-        &self,
-        session: &Session,
-        mut from: MainlineId,
-        to: MainlineId,
-    ) -> Result<Option<Vec<Step>>> {
-        let (mut steps, roster) = (Vec::new(), self.replica.roster(session)?);
-        while from != to {
-            let step =
-                STEPS.get(session, &from)?.map(|kept| kept.step).filter(|step| step.still_counts(&roster));
-            let is_whole = |step: &Step| step.claim.parcel.is_some_and(|parcel| self.shelf.has(parcel));
-            let Some(step) = step.filter(is_whole).filter(|_| steps.len() < LONGEST_ROUTE) else {
-                return Ok(None);
-            };
-            from = step.claim.to;
-            steps.push(step);
-        }
-        Ok(Some(steps))
-    }
-
-    /// Builds a direct step from the first start that this depot can serve, if there is no chain from
-    /// there or the step would be under half of it. Returns that start.
-    pub fn build_direct(&self, starts: &[MainlineId], to: MainlineId) -> Result<Option<MainlineId>> {
-        let (session, mut batch) = (self.replica.session()?, Batch::default());
-        let Some(target) = retained(&session, to)? else { return Ok(None) };
-        for &from in starts {
-            let chain = self.chain(&session, from, to)?;
-            let base = retained(&session, from)?
-                .filter(|it| !it.version.is_empty() || target.version.contents.len() <= SMALL_COPY);
-            let count_up_to = |base: Mainline, most: u64| {
-                let mut differences =
-                    base.version.diff(&session, target.version, KeyRange::ALL).take(most as usize);
-                differences.fold_ok(0, |count, _| count + 1)
-            };
-            let (base, edits) = match (base, chain) {
-                (None, None) => continue,
-                (Some(base), None) if base.ledger.len() <= target.ledger.len() => {
-                    (base, count_up_to(base, u64::MAX)?)
-                }
-                (Some(base), Some(chain)) if chain.len() > 1 => {
-                    let cost: u64 = chain.iter().map(|step| step.claim.edits + STEP_OVERHEAD).sum();
-                    let most = (cost / 2).min(CHEAP_DIFF.max(cost / 64));
-                    match count_up_to(base, most)? {
-                        edits if edits < most => (base, edits),
-                        _ => return Ok(Some(from)),
-                    }
-                }
-                _ => return Ok(Some(from)),
-            };
-            tracing::debug!(?from, ?to, edits, "a direct step is built");
-            self.make_step(&session, &mut batch, Some(base), from, target, edits)?;
-            session.commit(batch)?;
-            return Ok(Some(from));
-        }
-        Ok(None)
+    pub fn edits(&self) -> u64 {
+        self.steps.iter().map(|step| step.claim.edits).fold(0, u64::saturating_add)
     }
 }
 
+impl Holdings {
+    pub fn at(start: MainlineId) -> Holdings {
+        Holdings { starts: vec![start], ..Holdings::default() }
+    }
+}
+
+impl Exchange {
+    pub fn route_to_head(&self, session: &Session, holdings: &Holdings) -> Result<Option<Route>> {
+        HEAD.get(session, &())?.map_or(Ok(None), |head| self.cheapest_route(session, holdings, head.claim.to))
+    }
+
+    pub fn chain(&self, session: &Session, from: MainlineId, to: MainlineId) -> Result<Option<Vec<Step>>> {
+        Ok(self.cheapest_route(session, &Holdings::at(from), to)?.map(|route| route.steps))
+    }
+
+    /// Dijkstra's search, from all the starts at once. Of equal routes, the one from the newest start wins.
+    pub fn cheapest_route(
+        &self,
+        session: &Session,
+        holdings: &Holdings,
+        to: MainlineId,
+    ) -> Result<Option<Route>> {
+        let roster = self.replica.roster(session)?;
+        let starts = holdings.starts.iter().enumerate();
+        let mut waiting: BTreeMap<_, Option<Step>> =
+            starts.map(|(rank, &id)| ((0u64, rank, id), None)).collect();
+        let mut reached_by = BTreeMap::new();
+        while let Some(((bytes, rank, at), last)) = waiting.pop_first() {
+            if reached_by.contains_key(&at) {
+                continue;
+            }
+            reached_by.insert(at, last);
+            if at == to {
+                let mut steps =
+                    std::iter::successors(last, |step| reached_by[&step.claim.from]).collect_vec();
+                steps.reverse();
+                return Ok(Some(Route { steps, bytes }));
+            }
+            for step in steps_from(session, at)?.into_iter().filter(|step| step.still_counts(&roster)) {
+                if let Some(parcel) = step.claim.parcel.filter(|parcel| self.shelf.has(*parcel)) {
+                    let left =
+                        parcel.bytes.saturating_sub(holdings.arrived.get(&parcel.id).copied().unwrap_or(0));
+                    waiting.insert(
+                        (bytes.saturating_add(left + STEP_OVERHEAD), rank, step.claim.to),
+                        Some(step),
+                    );
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The deltas that this van has downloaded, in whole or in part, and not applied. The largest come first.
+    pub fn unapplied_downloads(&self, session: &Session) -> Result<Vec<(Hash, u64)>> {
+        let applied = STEPS.all(session).filter_map_ok(|(_, kept)| kept.step.claim.parcel);
+        let named: BTreeSet<_> = applied
+            .chain(PACKED.all(session).map_ok(|(_, it)| it.parcel))
+            .map_ok(|it| it.id)
+            .try_collect()?;
+        let others = self.shelf.list()?.into_iter().filter(|(id, _)| !named.contains(id));
+        Ok(others.sorted_by_key(|(_, bytes)| Reverse(*bytes)).take(MOST_STARTS).collect())
+    }
+}
+
+/// The mainlines that this replica holds.
 pub fn newest_first(session: &Session) -> Result<Vec<MainlineId>> {
     let all: Vec<_> =
         tables::RETAINED.all(session).map_ok(|(id, it)| (Reverse(it.number), id)).try_collect()?;
-    let mut starts = all.into_iter().sorted().map(|(_, id)| id).take(MOST_STARTS).collect_vec();
-    starts.push(current(session)?.mainline.id());
-    starts.dedup();
-    Ok(starts)
+    let newest = all.into_iter().sorted().map(|(_, id)| id).take(MOST_STARTS);
+    Ok(newest.chain(likeliest_starts(session)?).unique_by(|id| id.0).collect())
+}
+
+/// The mainlines that a route is likely to start from, apart from the newest.
+pub fn likeliest_starts(session: &Session) -> Result<Vec<MainlineId>> {
+    let before_losses = BEFORE_LOSS.keys(session)?.into_iter().take(MOST_STARTS);
+    Ok([current(session)?.mainline.id()].into_iter().chain(before_losses).collect())
 }

@@ -50,7 +50,9 @@ pub fn step_blocks(
     old: Mainline,
     new: Mainline,
 ) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
-    let (from, to, effort) = (old.version, new.version, effort(edits));
+    // Only a first copy can be counted on to go by LAN or on a disk.
+    let effort = if old.ledger.len() == 0 { effort(edits) } else { Effort::Strong };
+    let (from, to) = (old.version, new.version);
     let plain = |number, old, new| Section::between(nodes, old, new).blocks(nodes, number, effort);
     let conflicts = std::iter::once_with(move || {
         let (conflicts, long_sides) = conflict_blocks::blocks(nodes, from, new, effort)?;

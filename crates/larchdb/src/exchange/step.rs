@@ -1,5 +1,7 @@
 //! A step: a depot's signed word that one mainline led to another, and the delta between them.
 
+use itertools::Itertools;
+use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 use larch_trust::{Identity, PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
@@ -11,8 +13,8 @@ const SIGNED_AS: &str = "larch mainline step";
 
 /// The step that vouches for this replica's mainline. On a depot it may lag while the next is encoded.
 pub const HEAD: Table<(), Step> = Table::new("head");
-/// The newest known step out of each mainline.
-pub const STEPS: Table<MainlineId, KeptStep> = Table::new("step/");
+/// The stored steps, by their two ends. Format 1 kept one step out of each mainline, and named only its start.
+pub const STEPS: Table<(MainlineId, Option<MainlineId>), KeptStep> = Table::new("step/");
 plain_record!(Step, KeptStep);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +39,15 @@ pub struct Step {
 pub struct KeptStep {
     pub step: Step,
     pub arrived: u64,
+}
+
+/// Stores a step whose parcel is on the shelf. It replaces no other, which a van may be downloading.
+pub fn keep_step(batch: &mut Batch, step: Step, now: u64) {
+    STEPS.set(batch, &(step.claim.from, Some(step.claim.to)), &KeptStep { step, arrived: now });
+}
+
+pub fn steps_from(session: &Session, start: MainlineId) -> crate::Result<Vec<Step>> {
+    STEPS.starting_with(session, &start.0.0).map_ok(|(_, kept)| kept.step).collect()
 }
 
 impl Step {

@@ -18,6 +18,7 @@ mod merge_pass;
 mod reader;
 mod records;
 mod replay;
+mod rewind;
 mod rules;
 mod settle;
 mod sight;
@@ -40,6 +41,7 @@ pub use mainline::{Mainline, MainlineId, Retained};
 pub use marks::Mark;
 pub(crate) use records::plain_record;
 pub use records::{Stored, Table, held, tables};
+pub use rewind::rewind;
 #[cfg(test)]
 pub use rules::Rule;
 pub use rules::Rules;

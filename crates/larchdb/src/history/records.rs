@@ -57,6 +57,17 @@ key!(String, |text| text.as_bytes(), |name| String::from_utf8(name.to_vec()).ok(
 key!(u64, |number| number.to_be_bytes(), |name| name.try_into().ok().map(u64::from_be_bytes));
 key!(Hash, |hash| hash.0, |name| name.try_into().ok().map(Hash));
 key!(MainlineId, |id| id.0.0, |name| Hash::from_name(name).map(MainlineId));
+key!(
+    (MainlineId, Option<MainlineId>),
+    |pair| [Some(pair.0), pair.1].iter().flatten().flat_map(Key::to_name).collect::<Vec<_>>(),
+    |name| {
+        let (first, second) = name.split_first_chunk()?;
+        Some((
+            MainlineId(Hash(*first)),
+            if second.is_empty() { None } else { Some(MainlineId::from_name(second)?) },
+        ))
+    }
+);
 key!(CommitId, |id| id.to_bytes(), |name| CommitId::from_bytes(name).ok());
 key!((String, u64), |pair| [pair.0.as_bytes(), &[0], &pair.1.to_be_bytes()].concat(), |name| {
     let (text, number) = name.split_last_chunk()?;

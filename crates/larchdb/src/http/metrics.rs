@@ -80,6 +80,13 @@ pub fn serve(call: &mut Call) -> Outcome {
     }
     let failures = health.failures.iter().map(|it| (format!("task={:?}", it.task), it.count));
     out.family("failures_total", "Failures of work that is then retried, and refusals of peers", failures);
+    let counts = status.tree_comparisons.iter().flat_map(|it| &it.counts);
+    let counts = counts.map(|(reason, count)| (format!("reason={:?}", reason.name()), *count));
+    out.family(
+        "tree_comparisons_total",
+        "Times that mainline came by comparing trees, for want of a delta",
+        counts,
+    );
     add_members(&mut out, &overview);
     add_requests(&mut out, &call.shared.requests.0.lock().clone());
     Ok(reply::whole("text/plain; version=0.0.4; charset=utf-8", out.0))

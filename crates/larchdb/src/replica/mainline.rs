@@ -159,6 +159,7 @@ impl Replica {
         let edits = base.ledger.edits_until(session, new.ledger)?;
         let number = LAST_NUMBER.get(session, &())?.unwrap_or(0) + 1;
         let retained = Retained { number, arrived: self.now(), edits, mainline: new };
+        super::losses::note_loss(session, batch, (base, new), edits, retained.arrived)?;
         LAST_NUMBER.set(batch, &(), &number);
         tables::RETAINED.set(batch, &new.id(), &retained);
         tables::LEDGERS.set(batch, &new.ledger.hash(), &KeptLedger { ledger: new.ledger });

@@ -7,7 +7,8 @@ use itertools::Itertools;
 use larch_store::{Batch, Collected, OnProgress, Usage};
 use larch_trust::Role;
 
-use super::{NEXT, Replica, Settings, commit_if_any, current, held, undo};
+use super::{BEFORE_LOSS, NEXT, Replica, Settings, commit_if_any, current, held, undo};
+use crate::exchange::apply::APPLYING;
 use crate::exchange::step::HEAD;
 use crate::history::{HeldCommit, KeptLedger, Mainline, Retained, Table, tables};
 use crate::{Error, Result};
@@ -26,7 +27,7 @@ const MOST_VAN_MAINLINES: usize = 64;
 pub const KEYS_PER_KEPT_EDIT: u64 = 64;
 /// And no more commits than this, which is over a month for a crew that is linked all day.
 const MOST_KEPT_COMMITS: usize = 20_000;
-/// A depot that has not published a step after this many seconds is not serving.
+/// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
 
 pub fn days(count: u32) -> u64 {
@@ -55,10 +56,12 @@ impl Replica {
         Ok(self.store().collect_observed(on_progress)?)
     }
 
-    fn drop_old_history(&self, is_full: bool) -> Result<()> {
+    pub(crate) fn drop_old_history(&self, is_full: bool) -> Result<()> {
         let (settings, usage, now) = (self.settings()?, self.store().usage()?, self.now());
         let since = |count: u32| if count == 0 { u64::MAX } else { now.saturating_sub(days(count)) };
         let Settings { version_days, change_days } = settings;
+        let has_spare_room = !is_full && usage.free_bytes >= usage.disk_bytes / 4;
+        self.forget_losses(if has_spare_room { since(change_days) } else { u64::MAX })?;
         self.drop_mainlines(since(version_days), self.version_allowance(&usage))?;
         let is_tight = is_full || usage.free_bytes < usage.disk_bytes / 16;
         undo::trim(self, change_days > 0 && !is_tight, since(version_days.min(change_days)))?;
@@ -80,6 +83,18 @@ impl Replica {
         }
     }
 
+    /// Mainlines from before losses earlier than `oldest` become ordinary ones.
+    fn forget_losses(&self, oldest: u64) -> Result<()> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        for item in BEFORE_LOSS.all(&session) {
+            let (id, when) = item?;
+            if when < oldest || !tables::RETAINED.has(&session, &id)? {
+                BEFORE_LOSS.remove(&mut batch, &id);
+            }
+        }
+        commit_if_any(&session, batch)
+    }
+
     fn drop_mainlines(&self, oldest: u64, allowance: u64) -> Result<()> {
         let _turn = self.lock_mainline()?;
         let (session, mut batch) = (self.session()?, Batch::default());
@@ -89,16 +104,21 @@ impl Replica {
         let mut all: Vec<Retained> = tables::RETAINED.all(&session).map_ok(|(_, it)| it).try_collect()?;
         all.sort_by_key(|retained| Reverse(retained.number));
         let most = if self.is_depot() { usize::MAX } else { MOST_VAN_MAINLINES };
+        // Whatever their cost: the bases of a depot's next step, of a van's step under way, and of any restore.
+        let mut bases = BEFORE_LOSS.keys(&session)?;
+        bases.extend(published.as_ref().map(|head| head.mainline.id()));
+        bases.extend(APPLYING.get(&session, &())?.map(|step| step.claim.from));
         let mut cost = 0u64;
         // A mainline's age counts from when the next replaced it, and that step is what keeping it costs.
         for (position, (later, retained)) in all.iter().tuple_windows().enumerate() {
             let keys = retained.mainline.version.contents.len();
             cost = cost.saturating_add(later.edits.min(keys).saturating_mul(BYTES_PER_EDIT));
             let is_wanted = later.arrived >= oldest && cost <= allowance && position < most;
-            // A step that lost its base before it was encoded would break the chain for every van.
+            // Vans of other depots may stop at any of these, so each is published in its turn.
             let is_unpublished = published.as_ref().is_some_and(|head| retained.number >= head.number)
                 && later.arrived.abs_diff(self.now()) < PUBLISHED_WITHIN;
-            if !is_wanted && !is_unpublished && retained.number != newest.number {
+            let is_base = bases.contains(&retained.mainline.id());
+            if !is_wanted && !is_unpublished && !is_base && retained.number != newest.number {
                 tables::RETAINED.remove(&mut batch, &retained.mainline.id());
                 NEXT.remove(&mut batch, &retained.mainline.id());
             }

@@ -8,6 +8,7 @@ use larch_trust::{FleetId, Role};
 use super::local_work::local_work;
 use super::{Ahead, Holder, LocalWork, LogEntry, Replica, Snapshot, Underway, current};
 use crate::Result;
+use crate::exchange::no_delta::TreeComparisons;
 use crate::history::{BranchHead, Change, CommitId, Inbox};
 
 /// A summary of a replica.
@@ -39,6 +40,8 @@ pub struct Status {
     pub ahead: Option<Ahead>,
     /// Work on local branches and tags, which exists only here.
     pub local_work: Vec<LocalWork>,
+    /// On a van, the times that it has had to compare trees for want of a delta.
+    pub tree_comparisons: Option<TreeComparisons>,
     /// Disk use.
     pub usage: Usage,
 }
@@ -94,6 +97,7 @@ impl Replica {
             mainline_arrived: newest.arrived,
             unsealed_edits: Change { before: branch.head.sealed, after: branch.head.working }
                 .count(&session)?,
+            tree_comparisons: TreeComparisons::read(&session)?,
             holders,
             ahead,
             local_work: local_work(&session, self.default_branch())?,

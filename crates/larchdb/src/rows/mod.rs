@@ -146,6 +146,10 @@ pub fn status_row(status: &Status, replica: &Replica) -> Row {
     };
     let local = |work: &LocalWork| Row::new().with("name", &work.name).with("edits", work.edits);
     let mainline = mainline.with("commits_behind", status.commits_behind());
+    let mainline = status.tree_comparisons.iter().fold(mainline, |mainline, it| {
+        let last = Row::new().with("time", it.time).with("peer", &it.peer).with("reason", it.reason.name());
+        mainline.row("compared_trees", last.with("count", it.counts.values().sum::<u64>()))
+    });
     replica_row(replica)
         .row("mainline", mainline)
         .row("branch", branch.with("uncommitted_edits", status.unsealed_edits))

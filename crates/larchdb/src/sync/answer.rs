@@ -6,9 +6,8 @@ use super::Node;
 use super::message::Request;
 use super::peer::Peer;
 use crate::encoding::encode;
+use crate::exchange::route::{Holdings, MOST_HOLDINGS};
 use crate::{Error, Result};
-
-const MOST_ROUTE_STARTS: usize = 256;
 
 impl Node {
     pub(super) async fn answer(&self, peer: &Peer, request: Request) -> Result<Bytes> {
@@ -18,9 +17,10 @@ impl Node {
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(move |node| node.package_for_safekeeping(id, around)).await?)
             }
-            Request::Route { mut from } => {
-                from.truncate(MOST_ROUTE_STARTS);
-                encode(&self.route(from).await?)
+            Request::Route { from, arrived } => {
+                let starts = from.into_iter().take(MOST_HOLDINGS).collect();
+                let arrived = arrived.into_iter().take(MOST_HOLDINGS).collect();
+                encode(&self.directions(peer, Holdings { starts, arrived }).await?)
             }
             Request::Plan { from } => {
                 peer.certificate.require_depot()?;

@@ -8,18 +8,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use itertools::Itertools;
 use larch_transfer::{Fetch, Parcel};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use super::announce::DEPOT_GRACE;
-use super::message::{Request, ask};
 use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
-use crate::exchange::{route::newest_first, step::Step};
-use crate::history::{Ledger, Mainline, MainlineId};
+use crate::exchange::no_delta::{NoDelta, TreeComparisons};
+use crate::exchange::step::Step;
+use crate::history::{Ledger, Mainline};
 use crate::replica::current;
 use crate::{Error, Result};
 
@@ -97,19 +96,20 @@ impl Node {
                 Err(Error::Net(larch_net::Error::Closed(_))) if !self.is_brief => continue,
                 steps => steps.inspect_err(|_| self.give_up_on(&peer, head))?,
             };
-            match (steps.first(), last) {
-                (None, _) if !peer.is_depot() && !self.is_last_resort(&peer).await => {
+            let starts_elsewhere = |steps: &[Step]| last.is_some_and(|last| steps[0].claim.from != last);
+            match steps {
+                Err(_) if !peer.is_depot() && !self.is_last_resort(&peer).await => {
                     self.give_up_on(&peer, head)
                 }
-                (None, None) => {
-                    let fetched = self.unless_outdone(&peer, head, self.fetch_mainline(&peer, head)).await;
-                    return fetched.unwrap_or(Ok(()));
+                Err(reason) if last.is_none() => {
+                    let fetching = self.fetch_mainline(&peer, head, reason);
+                    return self.unless_outdone(&peer, head, fetching).await.unwrap_or(Ok(()));
                 }
                 // The steps in hand cost a fifth of what comparing trees would for the same edits.
-                (None, Some(_)) => self.until(None, |_| unapplied.lock().is_empty().then_some(())).await,
-                (Some(first), Some(last)) if first.claim.from != last && peer.is_depot() => return Ok(()),
-                (Some(first), Some(last)) if first.claim.from != last => self.give_up_on(&peer, head),
-                (Some(_), _) => {
+                Err(_) => self.until(None, |_| unapplied.lock().is_empty().then_some(())).await,
+                Ok(steps) if starts_elsewhere(&steps) && peer.is_depot() => return Ok(()),
+                Ok(steps) if starts_elsewhere(&steps) => self.give_up_on(&peer, head),
+                Ok(steps) => {
                     for step in steps {
                         self.enqueue(&queue, &peer, step).await;
                     }
@@ -151,32 +151,6 @@ impl Node {
             .min_by_key(|(peer, head)| (Reverse(head.claim.commits), !peer.is_depot()))
     }
 
-    /// Checked steps towards the peer's head, from `last` if possible and else from a mainline that is here.
-    async fn route_from(&self, peer: &Peer, last: Option<MainlineId>) -> Result<Vec<Step>> {
-        let view = self.view();
-        let announced = peer.state().announced_route(last.unwrap_or(view.mainline));
-        let is_sound = |step: &Step| step.claim.parcel.is_some() && step.still_counts(&view.roster);
-        if let Some(steps) = announced.filter(|steps| steps.iter().all(is_sound)) {
-            return Ok(steps);
-        }
-        // The newest start nearly always serves, so the rest are listed only if it does not.
-        let mut starts = Vec::from_iter(last);
-        starts.extend(self.work(|node| newest_first(&node.replica.session()?)).await?);
-        let mut steps: Vec<Step> = ask(&peer.caller, &Request::Route { from: starts[..1].to_vec() }).await?;
-        if steps.is_empty() && starts.len() > 1 {
-            steps = ask(&peer.caller, &Request::Route { from: starts.clone() }).await?;
-        }
-        let is_chain = steps.first().is_none_or(|first| starts.contains(&first.claim.from))
-            && steps.iter().all(|step| step.claim.parcel.is_some())
-            && steps.iter().tuple_windows().all(|(earlier, later)| earlier.claim.to == later.claim.from);
-        if !is_chain {
-            return Err(Error::Malformed(format!("route from {}: its steps do not join up", peer.name())));
-        }
-        let roster = self.view().roster.clone();
-        let is_trusted = steps.iter().all(|step| step.check(&roster).is_ok());
-        Ok(if is_trusted { steps } else { Vec::new() })
-    }
-
     /// Comparing trees costs ten times a delta's bytes, so a van asks that of another only with no depot in reach.
     async fn is_last_resort(&self, van: &Peer) -> bool {
         if !self.is_brief && !van.is_brief && self.depots().is_empty() {
@@ -201,7 +175,7 @@ impl Node {
         });
     }
 
-    async fn fetch_mainline(&self, peer: &Peer, announced: Step) -> Result<()> {
+    async fn fetch_mainline(&self, peer: &Peer, announced: Step, reason: NoDelta) -> Result<()> {
         tracing::debug!(peer = peer.name(), "no steps lead to the mainline, so trees are compared");
         let (head, [ledger, version @ ..]) = self.borrow_head(peer, false).await?;
         if head.claim.to != announced.claim.to {
@@ -214,6 +188,11 @@ impl Node {
         if !self.work(move |_| ledger.succeeds(&reader, ours.ledger)).await? {
             self.give_up_on(peer, announced);
             return Ok(());
+        }
+        // A clone has nothing to take a delta against, so for it this is the usual way.
+        if self.view().branch.is_some() {
+            let name = peer.name().to_owned();
+            self.work(move |node| TreeComparisons::note(&node.replica, &name, reason)).await?;
         }
         let nearest = super::clone::likeness(&sessions[0])?.unwrap_or(ours.version);
         let theirs =

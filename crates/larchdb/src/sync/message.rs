@@ -110,8 +110,8 @@ tagged! {
         1 => Join { 1 => secret: [u8; 32] },
         /// Answer: `Option<Package>`. Unless `whole`, the change may be patched against the commit's mainline.
         2 => Commit { 1 => id: CommitId, 2 => whole: bool },
-        /// Answer: `Vec<Step>`, to the head from the first of these that has any; empty if none has.
-        3 => Route { 1 => from: Vec<MainlineId> },
+        /// Answer: `Directions`. `arrived` is how much the asker has of each delta that it has not applied.
+        3 => Route { 1 => from: Vec<MainlineId>, 2 => arrived: Vec<(Hash, u64)> },
         /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
         4 => Plan { 1 => from: MainlineId },
         /// Answer: `(Step, [Hash; 4])`, the answerer's head and the roots of its mainline, which it keeps for a while

@@ -10,12 +10,14 @@
 mod announce;
 mod answer;
 mod apply;
+mod ask_the_way;
 mod budget;
 mod claims;
 mod clone;
 mod coders;
 mod conversation;
 mod dialling;
+pub(crate) mod directions;
 mod errands;
 mod event;
 mod failover;
@@ -56,6 +58,7 @@ mod view;
 
 use crate::exchange::step;
 
+pub use crate::exchange::no_delta::{NoDelta, TreeComparisons};
 pub(crate) use crate::exchange::parcels::set_aside_damaged_parcels;
 pub use crate::replica::{Barred, Membership, Recovered};
 pub use clone::{CloneOptions, clone_over};

@@ -1,6 +1,6 @@
 //! The state that a replica's sync tasks share, and how they wait for it to change.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use super::claims::Source;
 use super::coders::Coders;
+use super::directions::Attempts;
 use super::health::Troubles;
 use super::message::Intent;
 use super::missing::Search;
@@ -25,7 +26,7 @@ use super::step::Step;
 use super::view::View;
 use super::{Event, Observer};
 use crate::exchange::{Exchange, loans};
-use crate::history::{CommitId, MainlineId};
+use crate::history::CommitId;
 use crate::{Error, Replica, Result};
 
 /// Other processes write to the replica too, and only polling shows it.
@@ -56,8 +57,7 @@ pub struct Shared {
     pub(super) pacing: Mutex<Pacing>,
     /// The steps that this van is downloading or applying, in order.
     pub(super) unapplied: Mutex<VecDeque<Step>>,
-    /// Held while a direct step is weighed or built. It remembers the pairs that were not worth one.
-    pub(super) direct: tokio::sync::Mutex<BTreeSet<(MainlineId, MainlineId)>>,
+    pub(super) attempts: Attempts,
     /// Counts failures of the node's own tasks, with the last.
     pub(super) failure: Mutex<(u64, Option<Failure>)>,
     pub(super) troubles: Mutex<Troubles>,
@@ -116,7 +116,7 @@ impl Node {
             intents: Mutex::default(),
             pacing: Mutex::new(Pacing::new()),
             unapplied: Mutex::default(),
-            direct: tokio::sync::Mutex::default(),
+            attempts: Attempts::new(),
             failure: Mutex::default(),
             troubles: Mutex::default(),
             sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),

@@ -10,7 +10,7 @@ use larch_trust::Role;
 
 use super::Node;
 use super::sightings::recent_start;
-use super::step::STEPS;
+use super::step::steps_from;
 use crate::Result;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::current;
@@ -191,9 +191,10 @@ fn bytes_from(
 ) -> Result<Option<u64>> {
     let (mut path, mut visited, mut at) = (Vec::new(), BTreeSet::new(), start);
     while !known.contains_key(&at) && visited.insert(at) {
-        let Some(kept) = STEPS.get(session, &at)? else { break };
-        path.push((at, kept.step.claim.parcel));
-        at = kept.step.claim.to;
+        let furthest = steps_from(session, at)?.into_iter().max_by_key(|step| step.claim.commits);
+        let Some(step) = furthest else { break };
+        path.push((at, step.claim.parcel));
+        at = step.claim.to;
     }
     let mut bytes = known.get(&at).copied().flatten();
     for (from, parcel) in path.into_iter().rev() {

@@ -11,14 +11,13 @@ use tokio::time::sleep;
 
 use super::Node;
 use super::pacing::LOOK_AT_VANS_EVERY;
-use super::step::{STEPS, Step};
 use crate::Result;
+use crate::exchange::step::Step;
 use crate::replica::{LARGEST_STEP, retained};
 
 const FAN_IN: u64 = 4;
 const SHORTEST_RUN: usize = 3;
-/// About one block, in bytes. A larger step gains little from joining, and a van that had been cut off in
-/// the middle of it would have to start again.
+/// About one block, in bytes. A larger step gains little from joining.
 const SMALL_STEP: u64 = 300_000;
 const MOST_REMEMBERED: usize = 1024;
 
@@ -59,14 +58,11 @@ impl Node {
         }
     }
 
-    /// `None` if a mainline has been dropped, or a direct step has taken the first one's place.
+    /// `None` if a mainline has been dropped.
     fn join_steps(&self, steps: &[Step]) -> Result<Option<Step>> {
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         let (from, to) = (steps[0].claim.from, steps[steps.len() - 1].claim.to);
-        let is_in_place = STEPS.get(&session, &from)?.is_some_and(|kept| kept.step == steps[0]);
-        let (Some(base), Some(target), true) =
-            (retained(&session, from)?, retained(&session, to)?, is_in_place)
-        else {
+        let Some((base, target)) = retained(&session, from)?.zip(retained(&session, to)?) else {
             return Ok(None);
         };
         tracing::debug!(?from, ?to, steps = steps.len(), "small steps are joined");

@@ -14,6 +14,7 @@ use crate::exchange::step::HEAD;
 use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
 use crate::sync::Node;
+use crate::sync::directions::Directions;
 use crate::sync::message::*;
 use crate::{Bytes, Replica};
 
@@ -74,7 +75,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("notice renewed", encode(&Notice::Renewed(certificate.clone()))),
         ("request join", encode(&Request::Join { secret: [4; 32] })),
         ("request commit", encode(&Request::Commit { id, whole: true })),
-        ("request route", encode(&Request::Route { from: vec![from, to] })),
+        ("request route", encode(&Request::Route { from: vec![from, to], arrived: Vec::new() })),
         ("request plan", encode(&Request::Plan { from })),
         ("request roots", encode(&Request::Roots { is_for_ledger: true })),
         ("request settle", encode(&Request::Settle)),
@@ -87,7 +88,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("answer commit in blocks", package(Cargo::Blocks { is_patched: true, blocks })),
         ("answer commit in a parcel", package(Cargo::Parcel { is_patched: false, parcel })),
         ("answer commit in trees", package(Cargo::Trees(change.roots()))),
-        ("answer route", encode(&vec![head])),
+        ("answer route", encode(&Directions { steps: vec![head], why_none: Vec::new() })),
         ("answer plan", encode(&Some(vec![PlanStep { from, to, commits: vec![id] }]))),
         ("answer roots", encode(&(head, mainline.roots()))),
         ("answer settle", encode(&Ok::<_, Refusal>(Settled { news_sent: 300 }))),

@@ -51,6 +51,10 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
         let commits = show::count(status.commits_behind(), "commit");
         lines.push(format!("  {commits} behind {}, when last heard", ahead.peer));
     }
+    if let Some(last) = &status.tree_comparisons {
+        let (peer, time) = (&last.peer, show::time(last.time));
+        lines.push(format!("  Compared trees with {peer} at {time}, because {}", last.reason));
+    }
     lines.extend(unmerged_lines(status, next_step));
     lines.extend(status.waiting.iter().take(MOST_LISTED).map(|waiting| waiting_line(waiting, status)));
     if status.waiting.iter().any(|waiting| waiting.missing().next().is_some()) {

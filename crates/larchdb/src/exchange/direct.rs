@@ -1,0 +1,149 @@
+//! Direct steps: one delta to the head, for a van that stored steps serve badly or not at all.
+
+use std::cell::Cell;
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::KeyRange;
+
+use super::Exchange;
+use super::net_change::lasting_edits;
+use super::no_delta::NoDelta;
+use super::publish::SMALL_COPY;
+use super::route::{Holdings, Route, STEP_OVERHEAD};
+use super::sections::step_blocks;
+use super::step::{Claim, HEAD, Step, keep_step};
+use crate::Result;
+use crate::history::{Ledger, Mainline, MainlineId, rewind, tables};
+use crate::replica::{BYTES_PER_EDIT, current, retained};
+
+/// Less than this is not worth a van's wait, in bytes.
+const LEAST_SAVING: u64 = 2048;
+/// Each takes memory while a mainline is rebuilt. This is some weeks of a large fleet.
+const MOST_UNDONE_COMMITS: usize = 16_384;
+
+/// The most that a direct step may take in place of `bytes`. Stored steps are shared with other vans, so it must
+/// save a sixth. `None` if that is too little to try for.
+pub fn budget_against(bytes: u64) -> Option<u64> {
+    (bytes / 6 >= LEAST_SAVING).then(|| bytes - bytes / 6)
+}
+
+/// Where a direct step starts.
+#[derive(Clone, Copy)]
+pub enum Base {
+    Retained(MainlineId),
+    /// A mainline that this depot has dropped, or never had because depots merged apart.
+    Rebuilt(MainlineId, Ledger),
+}
+
+impl Exchange {
+    /// The stored route for a van, unless it is new and the route would take it through a long history.
+    pub fn stored_route(&self, holdings: &Holdings) -> Result<Option<Route>> {
+        let session = self.replica.session()?;
+        let keys = current(&session)?.mainline.version.contents.len();
+        let is_worse_than_a_copy = |route: &Route| {
+            route.start() == Some(Mainline::default().id()) && keys > SMALL_COPY && route.edits() / 2 > keys
+        };
+        Ok(self.route_to_head(&session, holdings)?.filter(|route| !is_worse_than_a_copy(route)))
+    }
+
+    /// Stores a step from `base` to the head, if that beats `stored`. If it cannot, says why.
+    pub fn add_direct_step(&self, base: Base, stored: Option<&Route>) -> Result<Result<(), NoDelta>> {
+        let (session, mut batch) = (self.replica.session()?, Batch::default());
+        let head = HEAD.get(&session, &())?.map(|head| retained(&session, head.claim.to)).transpose()?;
+        let Some(target) = head.flatten() else { return Ok(Err(NoDelta::NothingShared)) };
+        let base = match self.find_base(&session, base, target)? {
+            Ok(base) => base,
+            Err(reason) => return Ok(Err(reason)),
+        };
+        let budget =
+            stored.map_or(Ok(Some(u64::MAX)), |route| promising_budget(&session, base, target, route))?;
+        if let Some(budget) = budget
+            && self.step_within(&session, &mut batch, base, target, budget)?.is_some()
+        {
+            session.commit(batch)?;
+        }
+        Ok(Ok(()))
+    }
+
+    fn find_base(
+        &self,
+        session: &Session,
+        base: Base,
+        target: Mainline,
+    ) -> Result<Result<Mainline, NoDelta>> {
+        let (id, ledger) = match base {
+            Base::Rebuilt(id, ledger) => (id, ledger),
+            Base::Retained(id) => {
+                return Ok(match retained(session, id)? {
+                    None => Err(NoDelta::NothingShared),
+                    Some(base) if base.ledger.len() == 0 && target.version.contents.len() > SMALL_COPY => {
+                        Err(NoDelta::NothingShared)
+                    }
+                    Some(base) if base.ledger.len() > target.ledger.len() => Err(NoDelta::LacksCommits),
+                    Some(base) => Ok(base),
+                });
+            }
+        };
+        let difference = ledger.difference(session, target.ledger)?;
+        if !difference.lost.is_empty() || !difference.written_off.is_empty() {
+            return Ok(Err(NoDelta::LacksCommits));
+        }
+        let rewritten = ledger.edits_until(session, target.ledger)?.min(target.version.contents.len());
+        let room = self.replica.store().usage()?.free_bytes / 2;
+        if difference.gained.len() > MOST_UNDONE_COMMITS || rewritten.saturating_mul(BYTES_PER_EDIT) > room {
+            return Ok(Err(NoDelta::TooFarBack));
+        }
+        let undone = difference.gained.iter().map(|id| tables::COMMITS.get(session, id));
+        let Some(undone) = undone.collect::<Result<Option<Vec<_>>>>()? else {
+            return Ok(Err(NoDelta::NotRebuilt));
+        };
+        tracing::debug!(?id, commits = undone.len(), "a van's mainline is rebuilt");
+        let rebuilt = rewind(session, target, ledger, &undone)?;
+        Ok(Some(rebuilt).filter(|it| it.id() == id).ok_or(NoDelta::NotRebuilt))
+    }
+
+    /// Encodes, signs and keeps a step, but gives up once it would cost `budget` bytes.
+    pub(super) fn step_within(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        base: Mainline,
+        to: Mainline,
+        budget: u64,
+    ) -> Result<Option<Step>> {
+        let bytes = Cell::new(STEP_OVERHEAD);
+        let blocks = step_blocks(session, 0, base, to).map(|block| {
+            bytes.set(bytes.get() + block.as_ref().map_or(0, |it| it.len() as u64));
+            if bytes.get() < budget { block } else { Err(larch_transfer::Error::Other("over budget".into())) }
+        });
+        let parcel = match self.shelf.put(blocks) {
+            Err(_) if bytes.get() >= budget => return Ok(None),
+            parcel => parcel?,
+        };
+        let edits = base.version.diff(session, to.version, KeyRange::ALL).fold_ok(0, |count, _| count + 1)?;
+        let claim =
+            Claim { from: base.id(), to: to.id(), commits: to.ledger.len(), edits, parcel: Some(parcel) };
+        tracing::debug!(from = ?claim.from, to = ?claim.to, edits, parcel.bytes, "a direct step is built");
+        let step = Step::sign(claim, &self.replica.identity(session)?);
+        keep_step(batch, step, self.replica.now());
+        Ok(Some(step))
+    }
+}
+
+/// The budget for a direct step in place of `route`, if a guess at its size is within that.
+fn promising_budget(
+    session: &Session,
+    base: Mainline,
+    target: Mainline,
+    route: &Route,
+) -> Result<Option<u64>> {
+    let Some(budget) = budget_against(route.bytes) else { return Ok(None) };
+    // A route from another start says nothing of the bytes for each edit from this one.
+    if route.start() != Some(base.id()) && base.ledger.edits_until(session, target.ledger)? <= route.edits() {
+        return Ok(Some(budget));
+    }
+    let deltas: u64 = route.steps.iter().filter_map(|step| step.claim.parcel).map(|it| it.bytes).sum();
+    let guess = deltas as f64 * lasting_edits(session, base, target)? as f64 / route.edits().max(1) as f64;
+    Ok(Some(budget).filter(|budget| guess < *budget as f64))
+}

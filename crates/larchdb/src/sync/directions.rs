@@ -1,0 +1,210 @@
+//! Answering a van that asks the way to the head. A depot may first build a direct step for it.
+//!
+//! Vans that start from the same mainline share that work. Others never wait for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use larch_store::Session;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::Node;
+use super::message::tagged::tagged;
+use super::peer::Peer;
+use crate::exchange::direct::{Base, budget_against};
+use crate::exchange::no_delta::NoDelta;
+use crate::exchange::route::{Holdings, Route};
+use crate::exchange::step::Step;
+use crate::history::{Ledger, MainlineId, tables};
+use crate::replica::{current, retained};
+use crate::{Result, encoding};
+
+/// Direct steps that a depot builds at once.
+const AT_ONCE: usize = 8;
+const MOST_REMEMBERED: usize = 4096;
+
+tagged! {
+    pub struct Directions {
+        /// From one of the asker's mainlines to the answerer's head.
+        1 => steps: Vec<Step>,
+        /// A [`NoDelta`], if there are no steps. It is left encoded, since a later release may know more reasons.
+        2 => why_none: Vec<u8>,
+    }
+}
+
+impl Directions {
+    pub fn into_steps(self) -> Result<Vec<Step>, NoDelta> {
+        let why_none = || encoding::decode(&self.why_none).unwrap_or(NoDelta::NothingShared);
+        if self.steps.is_empty() { Err(why_none()) } else { Ok(self.steps) }
+    }
+}
+
+/// The direct steps that are being built or have been tried, by where they start.
+pub struct Attempts {
+    by_start: Mutex<BTreeMap<MainlineId, Arc<tokio::sync::Mutex<Option<Attempt>>>>>,
+    builders: Arc<Semaphore>,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    head: Option<MainlineId>,
+    /// The bytes of the stored route that it was weighed against, or why it could not be.
+    outcome: Result<u64, NoDelta>,
+}
+
+impl Attempt {
+    /// Mainline moves all night, so a route is weighed again only once it has grown by a quarter.
+    fn stands_for(&self, head: Option<MainlineId>, stored: Option<&Route>) -> bool {
+        match (self.outcome, stored) {
+            (Ok(bytes), Some(route)) => route.bytes <= bytes.saturating_add(bytes / 4),
+            (Ok(_), None) => false,
+            (Err(_), _) => self.head == head,
+        }
+    }
+}
+
+impl Attempts {
+    pub fn new() -> Attempts {
+        Attempts { by_start: Mutex::default(), builders: Arc::new(Semaphore::new(AT_ONCE)) }
+    }
+
+    fn from(&self, start: MainlineId) -> Arc<tokio::sync::Mutex<Option<Attempt>>> {
+        let mut all = self.by_start.lock();
+        if all.len() >= MOST_REMEMBERED {
+            all.retain(|_, attempt| attempt.try_lock().is_err());
+        }
+        all.entry(start).or_default().clone()
+    }
+}
+
+impl Node {
+    pub(super) async fn directions(&self, van: &Peer, holdings: Holdings) -> Result<Directions> {
+        let (holdings, mut why_none) = (Arc::new(holdings), NoDelta::NoDepot);
+        let mut stored = self.stored_route_for(&holdings).await?;
+        if self.replica.is_depot() {
+            why_none = NoDelta::NothingShared;
+            for (start, is_retained) in self.direct_starts(van, &holdings, stored.as_ref()).await? {
+                match self.try_direct(van, &holdings, start, is_retained).await {
+                    Ok(outcome) => why_none = why_none.max(outcome.err().unwrap_or(why_none)),
+                    Err(error) if is_retained && stored.is_none() => return Err(error),
+                    Err(error) => {
+                        self.report_failure("building a direct step", &error);
+                        why_none = NoDelta::NotRebuilt;
+                    }
+                }
+                stored = self.stored_route_for(&holdings).await?;
+                if stored.is_some() {
+                    break;
+                }
+            }
+        }
+        Ok(match stored {
+            Some(route) => Directions { steps: route.steps, why_none: Vec::new() },
+            None => Directions { steps: Vec::new(), why_none: encoding::encode(&why_none).into() },
+        })
+    }
+
+    async fn stored_route_for(&self, holdings: &Arc<Holdings>) -> Result<Option<Route>> {
+        let holdings = holdings.clone();
+        self.work(move |node| node.stored_route(&holdings)).await
+    }
+
+    /// The van's mainlines that a direct step might start from, nearest first, and whether each is retained here.
+    async fn direct_starts(
+        &self,
+        van: &Peer,
+        holdings: &Holdings,
+        stored: Option<&Route>,
+    ) -> Result<Vec<(MainlineId, bool)>> {
+        if stored.is_some_and(|route| budget_against(route.bytes).is_none()) {
+            return Ok(Vec::new());
+        }
+        let own = Some(van.state().mainline()).filter(|own| holdings.starts.contains(own));
+        let near_start = stored
+            .and_then(Route::start)
+            .filter(|it| [own, holdings.starts.first().copied()].contains(&Some(*it)));
+        // Steps lead from where the van is. No mainline is rebuilt merely to improve on them.
+        let (own, others) = match near_start {
+            Some(_) if stored.is_some_and(|route| route.steps.len() == 1) => return Ok(Vec::new()),
+            Some(start) => (None, vec![start]),
+            None => (own, holdings.starts.clone()),
+        };
+        self.work(move |node| {
+            let session = node.replica.session()?;
+            let look_up = |id| Ok((id, retained(&session, id)?.is_some()));
+            let others = others.into_iter().filter(|id| Some(*id) != own).map(look_up);
+            let nearest_retained = others.into_iter().find(|it| !matches!(it, Ok((_, false))));
+            own.map(look_up).into_iter().chain(nearest_retained).collect()
+        })
+        .await
+    }
+
+    async fn try_direct(
+        &self,
+        van: &Peer,
+        holdings: &Arc<Holdings>,
+        start: MainlineId,
+        is_retained: bool,
+    ) -> Result<Result<u64, NoDelta>> {
+        let (attempt, head) = (self.attempts.from(start), self.view().head.map(|head| head.claim.to));
+        if let Some(Attempt { outcome: Err(reason), .. }) = attempt.lock().await.filter(|it| it.head == head)
+        {
+            return Ok(Err(reason));
+        }
+        // The ledger is fetched with no lock held, since this van may be slow and others may start where it does.
+        let mut sessions = Vec::new();
+        let base = match is_retained {
+            true => Base::Retained(start),
+            false => match self.ledger_of(van, start, &mut sessions).await? {
+                Some(ledger) => Base::Rebuilt(start, ledger),
+                None => return Ok(Err(NoDelta::NothingShared)),
+            },
+        };
+        let mut attempt = attempt.lock_owned().await;
+        let stored = self.stored_route_for(holdings).await?;
+        let is_built = stored
+            .as_ref()
+            .is_some_and(|it| it.start() == Some(start) && (!is_retained || it.steps.len() == 1));
+        let bytes = stored.as_ref().map_or(0, |route| route.bytes);
+        if let Some(earlier) = attempt.filter(|it| it.stands_for(head, stored.as_ref())) {
+            return Ok(earlier.outcome);
+        }
+        // A van that has a route takes it rather than wait its turn.
+        let builders = self.attempts.builders.clone();
+        let turn = if stored.is_some() {
+            builders.try_acquire_owned().ok()
+        } else {
+            builders.acquire_owned().await.ok()
+        };
+        let Some(turn) = turn.filter(|_| !is_built) else { return Ok(Ok(bytes)) };
+        // The job keeps the lock, since it carries on if the van hangs up.
+        self.work(move |node| {
+            let outcome = node.add_direct_step(base, stored.as_ref())?.map(|()| bytes);
+            *attempt = Some(Attempt { head, outcome });
+            drop((turn, sessions));
+            Ok(outcome)
+        })
+        .await
+    }
+
+    /// The ledger of the van's mainline, if that is still `id`.
+    async fn ledger_of(
+        &self,
+        van: &Peer,
+        id: MainlineId,
+        sessions: &mut Vec<Session>,
+    ) -> Result<Option<Ledger>> {
+        let (head, [root, ..]) = self.borrow_head(van, true).await?;
+        if head.claim.to != id {
+            return Ok(None);
+        }
+        let session = self.replica.session()?;
+        let (known, ours) = (tables::LEDGERS.get(&session, &root)?, current(&session)?.mainline.ledger);
+        sessions.push(session);
+        Ok(Some(match known {
+            Some(kept) => kept.ledger,
+            None => Ledger(self.fetch_tree(van, root, ours.0, sessions).await?),
+        }))
+    }
+}
