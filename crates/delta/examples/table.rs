@@ -117,6 +117,12 @@ fn rows() -> Vec<Row> {
     add("range deleted", Box::new(|| ranges::range_leaves(100_000, None)));
     add("range moved to lower keys", Box::new(|| ranges::range_leaves(100_000, Some("archive"))));
     add("range moved to higher keys", Box::new(|| ranges::range_leaves(100_000, Some("sold"))));
+    add("a million moved to lower keys", Box::new(|| ranges::range_leaves(1_000_000, Some("archive"))));
+    add(
+        "range moved, with its keys in its values",
+        Box::new(|| ranges::range_is_renamed(100_000, "archive")),
+    );
+    add("range copied", Box::new(|| ranges::range_is_copied(100_000)));
     add("rows shifted by one key", Box::new(|| ranges::rows_shift(100_000)));
     add("wipe", Box::new(|| ranges::wipe(50_000)));
     add("restore, or an empty base", Box::new(|| ranges::restore(50_000)));
@@ -130,6 +136,8 @@ fn rows() -> Vec<Row> {
     for (name, notation) in land::NOTATIONS {
         add(&format!("resurveyed: {name}"), Box::new(move || land::resurvey(EDITS as u64, notation)));
     }
+    add("lots split and merged", Box::new(|| land::splits_and_mergers(EDITS as u64)));
+    add("attachments passed on", Box::new(|| repeats::attachments_passed_on(5000)));
     for kind in Kind::HELD_OUT {
         add(&format!("held out: {kind}"), Box::new(move || ranges::reference(kind, EDITS)));
     }

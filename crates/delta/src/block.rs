@@ -1,10 +1,13 @@
 //! One block: its header, the bound on its size, and how it is read.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use larch_tree::{Difference, MAX_VALUE, Nodes, Tree};
 
 use crate::error::require;
 use crate::model::Edition;
+use crate::sites::{self, Site};
 use crate::streams::{self, Layout, Streams};
 use crate::{Error, Result, model};
 
@@ -27,6 +30,7 @@ pub enum Method {
     Chain,
     LinkedRows,
     Model,
+    RecalledRows,
 }
 
 /// The first byte of a block: three bits of method, and five of scale.
@@ -47,6 +51,7 @@ impl Header {
             3 => Method::Chain,
             4 => Method::LinkedRows,
             5 => Method::Model,
+            6 => Method::RecalledRows,
             unknown => return Err(Error::UnknownMethod(unknown)),
         };
         let scale = u32::from(byte & 31);
@@ -85,14 +90,29 @@ impl Budget {
     }
 }
 
+/// What recalled rows are compressed after: `earlier`, and then the block's keys and old values.
+pub fn recalled(earlier: &[u8], sites: &[Site]) -> Vec<u8> {
+    let edited = sites.iter().filter(|site| !site.action.adds_key());
+    let old = edited.flat_map(|site| [&site.key[..], &site.value]);
+    [earlier].into_iter().chain(old).collect::<Vec<_>>().concat()
+}
+
 /// `earlier` is the text of the parts before it in its chain.
 pub fn decode(nodes: &dyn Nodes, base: Tree, block: &[u8], earlier: &[u8]) -> Result<Vec<Difference>> {
     let header = Header::of(block)?;
+    let prefix = |streams: &Streams| match header.method {
+        Method::RecalledRows => {
+            let budget = &mut Budget::new(header.weight_limit());
+            let steps = streams::read_steps(&mut streams.reader(), budget)?;
+            Ok(Cow::Owned(recalled(earlier, &sites::read(nodes, base, &steps, &[], budget)?)))
+        }
+        _ => Ok(Cow::Borrowed(earlier)),
+    };
     let (streams, coded) =
-        Streams::unpack(&block[1..], earlier, header.weight_limit().min(MAX_VALUE + BLOCK_WEIGHT))?;
+        Streams::unpack(&block[1..], prefix, header.weight_limit().min(MAX_VALUE + BLOCK_WEIGHT))?;
     let layout = match header.method {
         Method::Columns => Layout::Columns,
-        Method::Rows | Method::LinkedRows => Layout::Rows,
+        Method::Rows | Method::LinkedRows | Method::RecalledRows => Layout::Rows,
         Method::Chain => return Err(Error::Malformed("a chain is empty, or inside another")),
         Method::FirstModel => return model::read(nodes, base, &streams, coded, header.scale, Edition::First),
         Method::Model => return model::read(nodes, base, &streams, coded, header.scale, Edition::Second),

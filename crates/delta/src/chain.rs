@@ -13,8 +13,10 @@ use crate::Result;
 use crate::block::{Header, Method};
 use crate::streams::{put_varint, take_sized};
 
-/// How far back a linked part can refer. It is the window of zstd's level 19.
-pub const REACH: usize = 8 << 20;
+/// How far back a linked part can refer.
+pub const REACH: usize = 64 << 20;
+/// How far back zstd's best search is given time to look. It is the window of its level 19.
+pub const NEAR_REACH: usize = 8 << 20;
 /// A chain grows no longer than this, because a cut transfer starts its block again.
 const LONGEST_CHAIN: usize = 32 << 20;
 
@@ -156,7 +158,7 @@ mod tests {
     fn chain_lengths(linked: &[Option<usize>]) -> Vec<usize> {
         let (mut chainer, mut blocks) = (Chainer::default(), Vec::new());
         for (index, size) in linked.iter().enumerate() {
-            let linked = size.map(|size| Linked { part: vec![0; size], reach: REACH.min(index << 22) });
+            let linked = size.map(|size| Linked { part: vec![0; size], reach: NEAR_REACH.min(index << 22) });
             chainer.push(Encodings { alone: vec![0; 3 << 20], linked, text_length: 4 << 20 });
             blocks.extend(chainer.take(false));
         }

@@ -4,14 +4,16 @@ use std::cmp::min_by_key;
 
 use larch_tree::Difference;
 
-use crate::block::{Header, Method, weight_of};
-use crate::chain::{Encodings, Linked, REACH, text_length};
+use crate::block::{Header, Method, recalled, weight_of};
+use crate::chain::{Encodings, Linked, NEAR_REACH, REACH, text_length};
 use crate::sites::{Site, Step};
 use crate::streams::{self, Layout, Search, Streams};
 use crate::{Effort, Result, model};
 
 /// Patches can beat the model on edits that weigh more than this.
 const LONG_EDIT: usize = 2048;
+/// An edit that the model sends in fewer bytes holds little that zstd could find in other records.
+const CHEAP_EDIT: usize = 32;
 /// Reading earlier text costs time, so a block reaches back at most this many times its own length.
 const REACH_PER_BYTE: usize = 16;
 
@@ -24,54 +26,69 @@ pub struct Contest<'a> {
 
 impl Contest<'_> {
     /// `earlier` gives up to so many of the last bytes of the keys and new values before this block.
-    pub fn run(&self, effort: Effort, earlier: impl FnOnce(usize) -> Vec<u8>) -> Result<Encodings> {
+    pub fn run(&self, effort: Effort, earlier: impl Fn(usize) -> Vec<u8>) -> Result<Encodings> {
         let text_length = text_length(self.changes);
         let (alone, linked) = match effort {
             Effort::Fast => {
                 (self.pack(Method::Columns, &self.streams(Layout::Columns), Search::Near, &[])?, None)
             }
-            Effort::Strong => self.strong(|| earlier(REACH.min(REACH_PER_BYTE * text_length)))?,
+            Effort::Strong => self.strong(|most| earlier(most.min(REACH_PER_BYTE * text_length)))?,
         };
         Ok(Encodings { alone, linked, text_length })
     }
 
-    fn strong(&self, earlier: impl FnOnce() -> Vec<u8>) -> Result<(Vec<u8>, Option<Linked>)> {
+    fn strong(&self, earlier: impl Fn(usize) -> Vec<u8>) -> Result<(Vec<u8>, Option<Linked>)> {
         let (aside, coded) = model::write(self.steps, self.sites, self.changes, self.scale)?;
         let mut best = [&self.pack(Method::Model, &aside, Search::Best, &[])?[..], &coded].concat();
         let mut is_mostly_zstd = best.len() > 2 * coded.len();
         let rows = self.streams(Layout::Rows);
         let mut rows_size = self.pack(Method::Rows, &rows, Search::Near, &[])?.len();
         let is_far_ahead = !is_mostly_zstd && 3 * best.len() < rows_size;
-        if is_far_ahead && self.changes.iter().map(weight_of).sum::<usize>() < self.changes.len() * LONG_EDIT
-        {
+        let is_light = self.changes.iter().map(weight_of).sum::<usize>() < self.changes.len() * LONG_EDIT;
+        if is_far_ahead && is_light && best.len() < self.changes.len() * CHEAP_EDIT {
             return Ok((best, None));
         }
-        if !is_far_ahead {
-            rows_size = self.pack(Method::Rows, &rows, Search::Far, &[])?.len();
-        }
+        let recall = |search, earlier: &[u8]| {
+            self.pack(Method::RecalledRows, &rows, search, &recalled(earlier, self.sites))
+        };
+        rows_size = recall(Search::Far, &[])?.len();
         let columns = self.streams(Layout::Columns);
         let columns_size = self.pack(Method::Columns, &columns, Search::Far, &[])?.len();
         let quick_size = rows_size.min(columns_size);
         // Where the best search has found much that the quick ones missed, they cannot judge.
         let is_blind = |best: &[u8], is_mostly_zstd| is_mostly_zstd && 10 * best.len() < 9 * quick_size;
-        if might_beat(quick_size, &best) || is_blind(&best, is_mostly_zstd) {
-            let (method, streams) = match is_clearly_below(columns_size, rows_size) {
-                true => (Method::Columns, &columns),
-                false => (Method::Rows, &rows),
+        let was_blind = is_blind(&best, is_mostly_zstd);
+        if is_clearly_below(columns_size, rows_size) && (was_blind || might_beat(columns_size, &best)) {
+            let rival = self.pack(Method::Columns, &columns, Search::Best, &[])?;
+            is_mostly_zstd |= rival.len() < best.len();
+            best = min_by_key(rival, best, Vec::len);
+        }
+        if was_blind || might_beat(rows_size, &best) {
+            let rival = match self.sites.iter().all(|site| site.action.adds_key()) {
+                true => self.pack(Method::Rows, &rows, Search::Best, &[])?,
+                false => recall(Search::Best, &[])?,
             };
-            let rival = self.pack(method, streams, Search::Best, &[])?;
             is_mostly_zstd |= rival.len() < best.len();
             best = min_by_key(rival, best, Vec::len);
         }
 
-        let earlier = if is_far_ahead { Vec::new() } else { earlier() };
-        let link = |search| self.pack(Method::LinkedRows, &rows, search, &earlier);
+        let near = if is_far_ahead { Vec::new() } else { earlier(NEAR_REACH) };
         let is_promising = |size| is_clearly_below(size, rows_size) && might_beat(size, &best);
-        if earlier.is_empty() || !(is_blind(&best, is_mostly_zstd) || is_promising(link(Search::Far)?.len()))
+        if near.is_empty()
+            || !(is_blind(&best, is_mostly_zstd) || is_promising(recall(Search::Far, &near)?.len()))
         {
             return Ok((best, None));
         }
-        let linked = Linked { part: link(Search::Best)?, reach: earlier.len() };
+        let mut linked = Linked { part: recall(Search::Best, &near)?, reach: near.len() };
+        let far = earlier(REACH);
+        if far.len() > near.len()
+            && is_clearly_below(recall(Search::Far, &far)?.len(), recall(Search::Far, &near)?.len())
+        {
+            linked =
+                min_by_key(linked, Linked { part: recall(Search::Best, &far)?, reach: far.len() }, |it| {
+                    it.part.len()
+                });
+        }
         let linked = is_clearly_below(linked.part.len(), best.len()).then_some(linked);
         Ok((best, linked))
     }

@@ -27,8 +27,12 @@ pub fn decode<'a>(
     let workers = Workers::default();
     by_windows(move || {
         let window = window(&mut parts)?;
-        let is_linked =
-            |part: &Part| matches!(Header::of(&part.bytes), Ok(Header { method: Method::LinkedRows, .. }));
+        let is_linked = |part: &Part| {
+            matches!(
+                Header::of(&part.bytes),
+                Ok(Header { method: Method::LinkedRows | Method::RecalledRows, .. })
+            )
+        };
         let alone = workers
             .each(&window, |part| (!is_linked(part)).then(|| block::decode(nodes, base, &part.bytes, &[])));
         let mut decoded = Vec::new();

@@ -7,10 +7,11 @@ use larch_tree::{Difference, Edit, Nodes, Tree, Value};
 use crate::block::{BLOCK_WEIGHT, Budget, weight_of};
 use crate::chain::{Chainer, REACH, recent_text};
 use crate::contest::Contest;
+use crate::likeness::{Likeness, Traits};
 use crate::sites::{self, Action, Step};
 use crate::sources::{Fingerprints, Sources};
 use crate::workers::Workers;
-use crate::{Effort, Error, Result, by_windows};
+use crate::{Effort, Error, Result, by_windows, distant};
 
 /// Sources are found within a window, so it is fixed: the bytes must not depend on the core count.
 const WINDOW_WEIGHT: usize = 16 * BLOCK_WEIGHT;
@@ -26,13 +27,17 @@ pub fn encode<'a>(
     effort: Effort,
 ) -> impl Iterator<Item = Result<Bytes>> + 'a {
     let mut cutter = Cutter { changes: changes.fuse(), held: None, last_key: None };
-    let mut sources = Sources::default();
+    let (mut sources, mut likeness) = (Sources::default(), Likeness::default());
     let (mut chainer, mut earlier) = (Chainer::default(), Vec::new());
     let workers = Workers::default();
     by_windows(move || {
         loop {
             let window = cutter.window()?;
-            let steps = plan(nodes, base, &window, &mut sources, &workers)?;
+            let mut steps = plan(nodes, base, &window, &mut sources, &workers)?;
+            if effort == Effort::Strong {
+                distant::assign(nodes, base, steps.iter_mut().flatten().zip(window.iter().flatten()))?;
+                find_patterns(&window, &mut steps, &mut likeness, base, &workers);
+            }
             let encode_block = |&(index, steps): &(usize, &Vec<Step>)| {
                 let changes = &window[index];
                 let scale = changes.iter().map(weight_of).sum::<usize>().next_power_of_two().ilog2();
@@ -81,6 +86,26 @@ fn plan(
     Ok(outlines.into_iter().map(|outline| outline.into_iter().map(|(step, _)| step).collect()).collect())
 }
 
+fn find_patterns(
+    window: &[Vec<Difference>],
+    steps: &mut [Vec<Step>],
+    likeness: &mut Likeness,
+    base: Tree,
+    workers: &Workers,
+) {
+    if base.is_empty() {
+        return;
+    }
+    let traits = workers.each(window, |changes| changes.iter().map(Traits::of).collect_vec());
+    likeness.make_room();
+    izip!(steps.iter().flatten(), traits.iter().flatten())
+        .for_each(|(step, traits)| likeness.remember(*step, traits));
+    for (step, traits) in izip!(steps.iter_mut().flatten(), traits.iter().flatten()) {
+        likeness.assign(step, traits);
+        step.pattern = step.pattern.filter(|&rank| rank < base.len());
+    }
+}
+
 /// Finds each change in the base, and checks that it was made there.
 fn outline(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<(Step, Fingerprints)>> {
     let keys: Vec<Bytes> = changes.iter().map(|change| change.key.clone()).collect();
@@ -93,7 +118,7 @@ fn outline(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<
             (_, None) => Action::Delete,
             _ => Action::Update,
         };
-        Ok((Step { rank, action, source: rank }, Fingerprints::of(change)))
+        Ok((Step { rank, action, source: rank, pattern: None }, Fingerprints::of(change)))
     };
     let mut outline = Vec::with_capacity(changes.len());
     for found in base.ranks_and_values(nodes, &keys)?.into_iter().zip(changes) {

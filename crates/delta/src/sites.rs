@@ -5,10 +5,11 @@ use larch_tree::{Difference, Nodes, Tree, Value};
 
 use crate::block::{BLOCK_WEIGHT, Budget};
 use crate::error::require;
+use crate::model::LONGEST_MODELLED;
 use crate::{Error, Result};
 
 /// Ranks are looked up this many at a time, which bounds the leaves in memory.
-const RANKS_AT_ONCE: usize = 2048;
+pub const RANKS_AT_ONCE: usize = 2048;
 /// A longer neighbour is not read: it is a poor guess at a new value, and dear.
 const LONGEST_NEIGHBOUR: usize = 2048;
 
@@ -51,6 +52,8 @@ pub struct Step {
     pub action: Action,
     /// The rank that the value comes from, if the action has a source.
     pub source: u64,
+    /// The rank of a value that an insert is much like. Only the model uses it.
+    pub pattern: Option<u64>,
 }
 
 impl Step {
@@ -69,6 +72,8 @@ pub struct Site {
     pub value: Bytes,
     /// The value of the source, if the action has one.
     pub copied: Bytes,
+    /// The entry that an insert is much like, if it has a pattern.
+    pub pattern: Option<(Bytes, Bytes)>,
     /// The keys of the base on either side of a new key.
     pub below: Option<Bytes>,
     pub above: Option<Bytes>,
@@ -86,11 +91,12 @@ impl Site {
         match need {
             Need::Edited => {}
             Need::Source => self.copied = value.clone(),
+            Need::Pattern => self.pattern = Some((key.clone(), value.clone())),
             Need::Below => self.below = Some(key.clone()),
             Need::Above => self.above = Some(key.clone()),
         }
         let is_subject = match self.action {
-            Action::Insert => is_example && self.value.is_empty(),
+            Action::Insert => is_example && self.value.is_empty() && need != Need::Pattern,
             Action::Move => need == Need::Source,
             _ => need == Need::Edited,
         };
@@ -104,6 +110,7 @@ impl Site {
 enum Need {
     Edited,
     Source,
+    Pattern,
     Below,
     Above,
 }
@@ -119,6 +126,7 @@ fn needs(steps: &[Step], base_length: u64) -> Vec<(u64, usize, Need)> {
             needs.push((step.rank, index, Need::Edited));
         }
         needs.extend(step.action.has_source().then_some((step.source, index, Need::Source)));
+        needs.extend(step.pattern.map(|pattern| (pattern, index, Need::Pattern)));
     }
     needs.sort();
     needs
@@ -143,7 +151,7 @@ pub fn read(
         let change = changes.get(needs.iter().find(|need| need.2 == Need::Edited)?.1)?;
         Some((change.key.clone(), Value::Small(change.old.clone()?)))
     };
-    let mut room_for_neighbours = BLOCK_WEIGHT;
+    let (mut room_for_neighbours, mut room_for_patterns) = (BLOCK_WEIGHT, 2 * BLOCK_WEIGHT);
     for by_rank in by_rank.chunks(RANKS_AT_ONCE) {
         let unknown = by_rank.iter().filter(|needs| known(needs).is_none());
         let ranks: Vec<u64> = unknown.map(|needs| needs[0].0).collect();
@@ -155,7 +163,11 @@ pub fn read(
             let is_example =
                 needs.len() > holders && stored.len() <= LONGEST_NEIGHBOUR.min(room_for_neighbours);
             room_for_neighbours -= if is_example { stored.len() } else { 0 };
-            let value = if holders > 0 || is_example { stored.load(nodes)? } else { Bytes::new() };
+            let is_pattern = needs.iter().any(|need| need.2 == Need::Pattern)
+                && stored.len() <= LONGEST_MODELLED.min(room_for_patterns);
+            room_for_patterns -= if is_pattern { stored.len() } else { 0 };
+            let value =
+                if holders > 0 || is_example || is_pattern { stored.load(nodes)? } else { Bytes::new() };
             for &(_, index, need) in *needs {
                 sites[index].take(need, &key, &value, is_example);
             }

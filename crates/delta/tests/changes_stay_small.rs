@@ -64,6 +64,26 @@ fn what_the_base_already_holds_is_not_sent() -> Result<()> {
 }
 
 #[test]
+fn a_range_that_is_copied_or_renamed_is_not_sent_again() -> Result<()> {
+    for case in [
+        ranges::range_is_copied(3000)?,
+        ranges::range_is_renamed(3000, "archive")?,
+        ranges::range_is_renamed(3000, "sold")?,
+    ] {
+        let size = case.round_trip(Effort::Strong)?;
+        assert!(size < 400, "{size} bytes");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_part_of_another_old_value_is_not_sent() -> Result<()> {
+    let size = repeats::attachments_passed_on(500)?.round_trip(Effort::Strong)?;
+    assert!(size < 500 * 12, "{size} bytes");
+    Ok(())
+}
+
+#[test]
 fn one_changed_field_costs_a_few_bytes() -> Result<()> {
     let record = |floors| {
         [(b"house".to_vec(), format!(r#"{{"street":"Mill Lane","floors":{floors}}}"#).into())].into()

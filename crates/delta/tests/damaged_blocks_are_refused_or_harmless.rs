@@ -60,13 +60,16 @@ fn damage(random: &mut Random, block: &[u8]) -> Vec<u8> {
 #[test]
 fn mutated_blocks() -> Result<()> {
     let (mut decoded, mut refused) = (0, 0);
-    for seed in 0..support::seeds(80) {
+    for seed in 0..support::seeds(120) {
         let random = &mut Random::new(seed);
         let case = match seed % 10 {
             0 => records::JSON.case(30)?,
             1 => records::PACKED.case(30)?,
             2 => land::resurvey(50, random.pick(&land::NOTATIONS).1)?,
             3 => random.pick(&land::SHAPES).1.case(60)?,
+            4 => ranges::range_is_renamed(20, "sold")?,
+            5 if seed % 20 == 5 => repeats::attachments_passed_on(20)?,
+            5 => land::splits_and_mergers(60)?,
             _ => awkward::case(seed)?,
         };
         for block in [case.encode(Effort::Fast)?, case.encode(Effort::Strong)?].concat() {

@@ -7,6 +7,7 @@ mod geometry;
 mod key;
 mod outline;
 mod predictor;
+mod reference;
 mod sightings;
 mod text;
 mod value;
@@ -24,7 +25,7 @@ use predictor::{Coder, Predictor};
 use value::Values;
 
 /// Longer values go aside as patches.
-const LONGEST_MODELLED: usize = 32 << 10;
+pub const LONGEST_MODELLED: usize = 32 << 10;
 
 /// Each edition has a method number. Only the latest is written.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,7 +70,7 @@ pub fn write(
 ) -> Result<(Streams, Vec<u8>)> {
     let (mut predictor, mut streams) = (Predictor::new(Coder::writing(), scale), Streams::default());
     let budget = &mut Budget::new(1 << scale);
-    outline::code(&mut predictor, steps, budget)?;
+    outline::code(&mut predictor, Edition::Second, steps, budget)?;
     code_edits(
         &mut predictor,
         &mut Aside::Writing(&mut streams),
@@ -92,7 +93,7 @@ pub fn read(
     let (mut predictor, mut aside) =
         (Predictor::new(Coder::reading(coded), scale), Aside::Reading(streams.reader()));
     let budget = &mut Budget::new(1 << scale);
-    let steps = outline::code(&mut predictor, &[], budget)?;
+    let steps = outline::code(&mut predictor, edition, &[], budget)?;
     let sites = sites::read(nodes, base, &steps, &[], budget)?;
     let changes = code_edits(&mut predictor, &mut aside, &sites, &[], Values::new(scale, edition), budget)?;
     require(matches!(aside, Aside::Reading(reader) if reader.is_finished()), "a stream has bytes left over")?;
@@ -113,21 +114,33 @@ fn code_edits(
     values.prime(predictor, sites, (0..given.len()).map(given_value))?;
     let (mut changes, mut last_value) = (Vec::with_capacity(sites.len() - given.len()), Bytes::new());
     for (index, site) in sites.iter().enumerate() {
+        // Its key is likely to be its pattern's, renamed as that of a move is.
+        let as_move = site.pattern.as_ref().map(|(key, _)| Site {
+            action: Action::Move,
+            key: key.clone(),
+            below: site.below.clone(),
+            above: site.above.clone(),
+            ..Site::default()
+        });
+        let key_site = as_move.as_ref().unwrap_or(site);
         let key = match site.action.adds_key() {
-            true => {
-                key::code(predictor, aside, &trail, site, given.get(index).map_or(&[], |c| &c.key))?.into()
-            }
+            true => key::code(predictor, aside, &trail, key_site, given.get(index).map_or(&[], |c| &c.key))?
+                .into(),
             false => site.key.clone(),
         };
         let is_beside_last =
             site.value.is_empty() || trail.floor(site) > &site.key[..] || site.below.is_none();
-        trail.accept(site, &key, budget)?;
+        trail.accept(key_site, &key, budget)?;
+        let neighbour = if is_beside_last && !last_value.is_empty() { &last_value } else { &site.value };
+        values.recall_deleted(sites.get(index + 1));
         let reference = match site.action {
             Action::Update => Some((&site.value, Relation::OldSelf)),
-            Action::Insert if is_beside_last && !last_value.is_empty() => {
-                Some((&last_value, Relation::Neighbour))
-            }
-            Action::Insert => Some((&site.value, Relation::Neighbour)),
+            Action::Insert if let Some((_, pattern)) = &site.pattern => Some((pattern, Relation::OldSelf)),
+            Action::Insert if values.edition == Edition::First => Some((neighbour, Relation::Neighbour)),
+            Action::Insert => Some((
+                reference::code(predictor, neighbour, sites, index, given_value(index)),
+                Relation::Neighbour,
+            )),
             Action::Delete | Action::Move | Action::Overwrite => None,
         };
         if let Some((reference, relation)) = reference {

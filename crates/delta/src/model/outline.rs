@@ -1,5 +1,6 @@
 //! Codes which entries a block edits, and how.
 
+use super::Edition;
 use super::predictor::{Predictor, Topic, context, contexts};
 use crate::Result;
 use crate::block::Budget;
@@ -9,12 +10,18 @@ use crate::streams::{unzigzag, zigzag};
 const ACTIONS: usize = Action::Overwrite as usize + 1;
 
 /// Writes `given`, or reads if it is empty.
-pub fn code(predictor: &mut Predictor, given: &[Step], budget: &mut Budget) -> Result<Vec<Step>> {
+pub fn code(
+    predictor: &mut Predictor,
+    edition: Edition,
+    given: &[Step],
+    budget: &mut Budget,
+) -> Result<Vec<Step>> {
     let count = predictor.number(Topic::Size.given(0u8, contexts![0]), given.len() as u64);
     let count = usize::try_from(count).unwrap_or(usize::MAX);
     budget.spend_on_edits(count)?;
     let mut steps = Vec::with_capacity(count);
     let (mut next_rank, mut source) = (0u64, 0u64);
+    let (mut last_pattern, mut had_pattern) = (0u64, false);
     // The latest actions and the bit lengths of the latest gaps, a byte each, and their running mean.
     let (mut actions, mut lengths, mut mean_length, mut last_gap) = (0u32, 0u32, 0u32, 0u64);
     for index in 0..count {
@@ -39,9 +46,26 @@ pub fn code(predictor: &mut Predictor, given: &[Step], budget: &mut Budget) -> R
                 predictor.number(Topic::Size.given(1u8, contexts![1]), distance),
             ));
         }
-        let step = Step { rank: next_rank.saturating_add(gap), action, source };
+        let mut step = Step { rank: next_rank.saturating_add(gap), action, source, pattern: None };
+        if action == Action::Insert && edition != Edition::First {
+            let contexts = contexts![context!(1u8, had_pattern), context!(1u8, actions as u16, gap == 0)];
+            had_pattern = predictor.flag(Topic::Reference.given(1u8, contexts), given.pattern.is_some());
+            step.pattern = had_pattern
+                .then(|| code_pattern(predictor, [last_pattern, step.rank], given.pattern.unwrap_or(0)));
+            last_pattern = step.pattern.unwrap_or(last_pattern);
+        }
         next_rank = step.next_rank();
         steps.push(step);
     }
     Ok(steps)
+}
+
+/// A pattern's rank, from the nearer of two `anchors`.
+fn code_pattern(predictor: &mut Predictor, anchors: [u64; 2], rank: u64) -> u64 {
+    let is_second = rank.abs_diff(anchors[1]) < rank.abs_diff(anchors[0]);
+    let is_second = predictor.flag(Topic::Reference.given(2u8, contexts![2]), is_second);
+    let (anchor, contexts) = (anchors[usize::from(is_second)], contexts![context!(3u8, is_second)]);
+    anchor.wrapping_add_signed(
+        predictor.signed(Topic::Reference.given(3u8, contexts), rank.wrapping_sub(anchor) as i64),
+    )
 }

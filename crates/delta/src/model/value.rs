@@ -7,7 +7,7 @@ use super::text::TextModel;
 use super::{Aside, Edition, LONGEST_MODELLED, Relation};
 use crate::Result;
 use crate::block::Budget;
-use crate::sites::Site;
+use crate::sites::{Action, Site};
 
 /// The most bytes of the base that a block may ask the reader to prime on.
 const MOST_PRIMING: u64 = 1 << 20;
@@ -24,7 +24,7 @@ pub struct Values {
     text: TextModel,
     binary: BinaryModel,
     geometry: GeometryModel,
-    edition: Edition,
+    pub edition: Edition,
 }
 
 impl Values {
@@ -104,6 +104,17 @@ impl Values {
         debug_assert!(predictor.is_reading() || found == value);
         budget.spend(found.len())?;
         Ok(found)
+    }
+
+    /// A lot often takes over the outline of a deleted neighbour, so that is noted one edit ahead.
+    pub fn recall_deleted(&mut self, next: Option<&Site>) {
+        let Some(next) = next.filter(|next| next.action == Action::Delete && self.geometry.is_in_use())
+        else {
+            return;
+        };
+        if let Some(shape) = self.shape_of(&next.value) {
+            self.geometry.recall(&shape.paths);
+        }
     }
 
     fn shape_of(&self, value: &[u8]) -> Option<Shape> {

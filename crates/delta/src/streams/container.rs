@@ -3,6 +3,8 @@
 //! A byte says which streams are present. Each then has its length and whether it is compressed,
 //! its compressed length if so, and its bytes.
 
+use std::borrow::Cow;
+
 use super::frames::{Search, compress, decompress};
 use crate::error::require;
 use crate::{Error, Result};
@@ -48,19 +50,25 @@ impl Streams {
     }
 
     /// Returns the streams, which may hold `room` bytes in all, and what follows them.
-    pub fn unpack<'a>(mut block: &'a [u8], earlier: &[u8], mut room: usize) -> Result<(Streams, &'a [u8])> {
+    ///
+    /// `earlier` gives the text that whole values refer to, from the streams before theirs.
+    pub fn unpack<'a, 'e>(
+        mut block: &'a [u8],
+        earlier: impl Fn(&Streams) -> Result<Cow<'e, [u8]>>,
+        mut room: usize,
+    ) -> Result<(Streams, &'a [u8])> {
         let mut streams = Streams::default();
         let present = take(&mut block, 1)?[0];
-        for (index, bytes) in streams.0.iter_mut().enumerate().filter(|(index, _)| present >> index & 1 == 1)
-        {
+        for index in (0..COUNT).filter(|index| present >> index & 1 == 1) {
             let tagged = take_size(&mut block)?;
             let length = tagged >> 1;
             room = room.checked_sub(length).ok_or(Error::Malformed("a stream is too long"))?;
             if tagged & 1 == 0 {
-                *bytes = take(&mut block, length)?.to_vec();
+                streams.0[index] = take(&mut block, length)?.to_vec();
                 continue;
             }
-            *bytes = decompress(take_sized(&mut block)?, earlier_for(index, earlier), length)
+            let earlier = if index == Stream::Wholes as usize { earlier(&streams)? } else { Cow::default() };
+            streams.0[index] = decompress(take_sized(&mut block)?, &earlier, length)
                 .ok_or(Error::Malformed("a stream does not decompress"))?;
         }
         Ok((streams, block))

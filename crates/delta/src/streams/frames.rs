@@ -50,7 +50,11 @@ fn frame_by(search: Search, bytes: &[u8], earlier: &[u8]) -> io::Result<Vec<u8>>
     };
     let failure = |code| io::Error::other(zstd_safe::get_error_name(code));
     let mut context = CCtx::create();
-    for &setting in [ContentSizeFlag(false), WindowLog(23)].iter().chain(settings) {
+    let window = (earlier.len() + bytes.len()).next_power_of_two().ilog2().clamp(23, 27);
+    for &setting in [ContentSizeFlag(false), WindowLog(if earlier.is_empty() { 23 } else { window })]
+        .iter()
+        .chain(settings)
+    {
         context.set_parameter(setting).map_err(failure)?;
     }
     context.ref_prefix(earlier).map_err(failure)?;

@@ -94,7 +94,7 @@ fn patch_base(site: &Site) -> &[u8] {
     if site.action == Action::Update { &site.value } else { &[] }
 }
 
-fn read_steps(reader: &mut Reader, budget: &mut Budget) -> Result<Vec<Step>> {
+pub fn read_steps(reader: &mut Reader, budget: &mut Budget) -> Result<Vec<Step>> {
     let actions = reader.rest(Stream::Actions);
     budget.spend_on_edits(actions.len())?;
     let mut steps = Vec::with_capacity(actions.len());
@@ -105,7 +105,7 @@ fn read_steps(reader: &mut Reader, budget: &mut Budget) -> Result<Vec<Step>> {
         if action.has_source() {
             source = source.wrapping_add_signed(unzigzag(reader.number(Stream::Gaps)?));
         }
-        let step = Step { rank, action, source };
+        let step = Step { rank, action, source, pattern: None };
         next_rank = step.next_rank();
         steps.push(step);
     }

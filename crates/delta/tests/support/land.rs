@@ -94,6 +94,29 @@ pub fn resurvey(lots: u64, notation: Notation) -> Result<Case> {
     Case::between(edition(0), &edition(1))
 }
 
+/// Of every ten pairs of lots, one is merged, and in another a lot is split in two.
+pub fn splits_and_mergers(edits: u64) -> Result<Case> {
+    let (mut before, mut after, random) = (Entries::new(), Entries::new(), &mut Random::new(1));
+    for pair in 0..edits * 5 / 2 {
+        let corners = [(0, 0), (1, 0), (2, 0), (4, 0), (4, 1), (2, 1), (1, 1), (0, 1)].map(|(x, y)| {
+            [pair % 90 * 5 + x, pair / 90 + y]
+                .map(|step| (40_000_000 + 400 * step + random.below(300)) as f64 / 1e6)
+        });
+        let lot = |suffix: &str, picks: &[usize]| {
+            let ring = picks.iter().chain(&picks[..1]).map(|&pick| corners[pick]).collect();
+            (format!("lot/{pair:06}{suffix}").into_bytes(), geojson(pair, &ring))
+        };
+        let (left, right) = (lot("a", &[0, 2, 5, 7]), lot("c", &[2, 3, 4, 5]));
+        before.extend([left.clone(), right.clone()]);
+        after.extend(match random.below(10) {
+            0 => vec![lot("a", &[0, 2, 3, 4, 5, 7])],
+            1 => vec![lot("a", &[0, 1, 6, 7]), lot("b", &[1, 2, 5, 6]), right],
+            _ => vec![left, right],
+        });
+    }
+    Case::between(before, &after)
+}
+
 /// In hundredths of a metre. An edit moves some corners by up to two metres.
 fn plot(fields: &mut Fields, row: u64) -> Ring {
     let mut site = fields.next(0);

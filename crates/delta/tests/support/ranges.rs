@@ -52,6 +52,30 @@ pub fn range_leaves(edits: usize, new_prefix: Option<&str>) -> Result<Case> {
     Case::between(before, &after)
 }
 
+/// As `range_leaves`, but each record holds its own key, which changes with it.
+pub fn range_is_renamed(edits: usize, new_prefix: &str) -> Result<Case> {
+    let named =
+        |key: Vec<u8>, value: &[u8]| (key.clone(), [br#"{"id":""#, &key[..], b"\",", &value[1..]].concat());
+    let parcels = parcels(3 * edits);
+    let renamed = parcels.iter().enumerate().map(|(index, (key, value))| match index / edits {
+        1 => named([new_prefix.as_bytes(), &key[6..]].concat(), value),
+        _ => named(key.clone(), value),
+    });
+    Case::between(parcels.iter().map(|(key, value)| named(key.clone(), value)).collect(), &renamed.collect())
+}
+
+/// The middle third of the records is copied under other keys, and stays where it is too.
+pub fn range_is_copied(edits: usize) -> Result<Case> {
+    let before = parcels(3 * edits);
+    let copies = before
+        .iter()
+        .skip(edits)
+        .take(edits)
+        .map(|(key, value)| ([b"copy", &key[6..]].concat(), value.clone()));
+    let after = before.clone().into_iter().chain(copies).collect();
+    Case::between(before, &after)
+}
+
 /// Every value passes to the next key, as when a line is added to a file that is keyed by line number.
 pub fn rows_shift(edits: usize) -> Result<Case> {
     let before = parcels(edits + 1);

@@ -30,3 +30,13 @@ fn blob(fields: &mut Fields, choices: u64, length: usize) -> Vec<u8> {
 fn text(fields: &mut Fields, _: &[u8], _: u64) -> Vec<u8> {
     words(&mut Random::new(fields.next(100).below(3000)), 200, 8000).into()
 }
+
+/// Each record keeps a random part of its own, and takes the other from another record.
+pub fn attachments_passed_on(count: u64) -> anyhow::Result<super::Case> {
+    let edition = |step: u64| {
+        let part = |seed: u64, length| random_bytes(&mut Random::new(seed), length);
+        let record = |row: u64| [part(count + row, 400), part((row * step + step / 2) % count, 100)].concat();
+        (0..count).map(|row| (row.to_be_bytes().into(), record(row))).collect()
+    };
+    super::Case::between(edition(1), &edition(997))
+}

@@ -10,6 +10,7 @@ const MOST_VERTICES: usize = 200_000;
 pub const LINKS: usize = 3;
 /// Coordinates are marked as seen modulo this.
 const GRID: usize = 1 << 19;
+const GRID_REACH: i64 = 1024;
 /// How far to each side `Atlas::seen_around` looks.
 pub const SMALL: i64 = 7;
 
@@ -27,6 +28,8 @@ pub struct Atlas {
     by_origin: HashMap<u64, u32>,
     /// For each axis, a bit for each coordinate that has occurred. Many maps are drawn on a grid.
     seen: Vec<u8>,
+    /// Positive while new vertices fall on seen coordinates far more often than chance would have it.
+    grid_score: i32,
 }
 
 fn hash(point: Point) -> u64 {
@@ -71,6 +74,14 @@ impl Atlas {
             self.vertices.push(Vertex { point, links: [next; LINKS] });
             for (axis, &coordinate) in point.iter().enumerate() {
                 let bit = bit_of(axis, coordinate);
+                if axis == 0 {
+                    let around = self.seen_around(axis, coordinate);
+                    let is_seen = around >> SMALL & 1;
+                    let surprise = 2 * SMALL as u32 * is_seen;
+                    self.grid_score =
+                        (self.grid_score + surprise as i32 - 2 * (around.count_ones() - is_seen) as i32 - 1)
+                            .clamp(-200, 400);
+                }
                 self.seen[bit / 8] |= 1 << (bit % 8);
             }
         }
@@ -89,6 +100,17 @@ impl Atlas {
                 links[0] = to;
             }
         }
+    }
+
+    pub fn has_grid(&self) -> bool {
+        self.grid_score > 100
+    }
+
+    /// The seen coordinates after `start`, upwards or downwards, as far as a usual edge goes.
+    pub fn grid_lines(&self, axis: usize, start: i64, sign: i64) -> impl Iterator<Item = i64> {
+        let coordinates = (1..GRID_REACH).map(move |distance| start.wrapping_add(sign * distance));
+        coordinates
+            .filter(move |&coordinate| self.seen[bit_of(axis, coordinate) / 8] >> (coordinate & 7) & 1 == 1)
     }
 
     /// A bit for each coordinate within `SMALL` of this one, set if it has occurred.

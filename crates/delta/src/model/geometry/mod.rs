@@ -65,6 +65,19 @@ impl GeometryModel {
         }
     }
 
+    pub fn is_in_use(&self) -> bool {
+        !self.notations.is_empty()
+    }
+
+    /// Adds paths that both ends hold to the atlas.
+    pub fn recall(&mut self, paths: &[Path]) {
+        for path in paths {
+            self.atlas.make_room();
+            let vertices: Vec<u32> = path.points.iter().map(|&point| self.atlas.add(point).0).collect();
+            vertices.array_windows().for_each(|&[a, b]| self.atlas.join(a, b));
+        }
+    }
+
     fn trace(
         &mut self,
         predictor: &mut Predictor,

@@ -5,7 +5,7 @@ use crate::error::require;
 use crate::model::predictor::{Predictor, Topic, context, contexts};
 
 pub const MOST_AXES: usize = 3;
-pub const LONGEST_SEPARATOR: usize = 31;
+pub const LONGEST_SEPARATOR: usize = 127;
 /// Powers of ten up to this are exact both as integers and as doubles.
 pub const MOST_DECIMALS: u8 = 18;
 /// The scale of floats that are no short decimals. Their bits serve as integers.
@@ -155,7 +155,7 @@ impl Notation {
         if found.medium == Medium::Text {
             found.zeros = ZEROS[part(3, 2, self.zeros as usize).min(2)];
             for (separator, given) in found.separators.iter_mut().zip(&self.separators) {
-                let length = part(4, 5, given.len());
+                let length = part(4, 7, given.len());
                 separator.extend(
                     (0..length).map(|at| part(5, 8, given.get(at).copied().unwrap_or(0).into()) as u8),
                 );

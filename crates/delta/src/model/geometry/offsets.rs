@@ -104,6 +104,37 @@ impl Trace<'_> {
         (axis, plus(self.last, edge.map(part)))
     }
 
+    /// Where the map is drawn on a grid, codes whether an offset ends on a known line of it.
+    /// If so, the writer gets the number of lines that it crosses.
+    fn lines_to(&self, predictor: &mut Predictor, axis: usize, start: i64, offset: i64) -> Option<i64> {
+        if !self.atlas.has_grid() {
+            return None;
+        }
+        let mut grid = self.atlas.grid_lines(axis, start, offset.signum());
+        let is_within = |line: &i64| line.wrapping_sub(start).unsigned_abs() <= offset.unsigned_abs();
+        let lines = match offset {
+            0 => Some(0),
+            _ => grid
+                .by_ref()
+                .take_while(is_within)
+                .position(|line| line == start.wrapping_add(offset))
+                .map(|at| at as i64 + 1),
+        };
+        let nearby = || {
+            self.atlas
+                .grid_lines(axis, start.wrapping_sub(48), 1)
+                .take_while(|line| line.wrapping_sub(start) < 48)
+                .count()
+        };
+        let contexts = contexts![
+            context!(12u8, axis as u8, self.points.is_empty()),
+            context!(12u8, axis as u8, nearby() as u8)
+        ];
+        predictor
+            .flag(Topic::Vertex.given(12u8, contexts), lines.is_some())
+            .then(|| lines.unwrap_or(0) * offset.signum())
+    }
+
     pub(super) fn code_edge(&self, predictor: &mut Predictor, lead: Lead, wanted: Point) -> Point {
         let mut point = self.parallel().filter(|_| lead == Lead::Parallel).unwrap_or(self.last);
         let edge = |back: usize| match self.points.len().checked_sub(back + 2) {
@@ -136,7 +167,18 @@ impl Trace<'_> {
                 context!(state, fine(second_last[axis]), rough(last[axis]) & 1),
                 context!(state, fine(goal[axis])),
             ];
-            before = predictor.signed(Topic::Edge.given(state, contexts), minus(wanted, point)[axis]);
+            let offset = minus(wanted, point)[axis];
+            before = match self.lines_to(predictor, axis, point[axis], offset) {
+                None => predictor.signed(Topic::Edge.given(state, contexts), offset),
+                Some(lines) => {
+                    let contexts = move || contexts().map(|context| !context);
+                    let lines = predictor.signed(Topic::Edge.given(!state, contexts), lines);
+                    let mut grid = self.atlas.grid_lines(axis, point[axis], lines.signum());
+                    let line =
+                        (lines.unsigned_abs() as usize).checked_sub(1).and_then(|skipped| grid.nth(skipped));
+                    line.map_or(0, |line| line.wrapping_sub(point[axis]))
+                }
+            };
             point[axis] = point[axis].wrapping_add(before);
             if lead == Lead::OnEdge && turn == 0 {
                 let along = point[axis];

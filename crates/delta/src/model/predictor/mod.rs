@@ -50,6 +50,7 @@ pub enum Topic {
     Motion,
     FarMotion,
     Edge,
+    Reference,
     Residual,
 }
 

@@ -35,7 +35,7 @@ fn bits(error: f64) -> f32 {
 
 impl Fit {
     pub fn is_useful(&self) -> bool {
-        self.lead > 1.5
+        self.lead > 2.5
     }
 
     pub fn predict(&self, features: &[f64; FEATURES]) -> f64 {
