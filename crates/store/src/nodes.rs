@@ -3,7 +3,6 @@
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::{Found, Kind, Link, Node, Nodes, Place};
 use rayon::prelude::*;
@@ -16,10 +15,6 @@ use crate::store::Core;
 /// Smaller batches are not worth handing to other threads.
 const MIN_TASKS: usize = 4;
 const READS_PER_TASK: usize = 32;
-/// So many reads are asked of the disk at once by a thread that has no others to share them with.
-const READS_AT_ONCE: usize = 256;
-/// For more of a leaf's entries than this, unpacking all of it is quicker.
-const MOST_PICKS: usize = 3;
 /// Leaves that are read in bulk are cached only while this much stays free, or while the cache is nearly empty.
 const KEPT_FROM_BULK: u64 = 288 << 20;
 const LEAST_FOR_BULK: u64 = 8 << 20;
@@ -39,7 +34,8 @@ fn in_tasks<U: Send>(
     read: impl Fn(&[Link]) -> Vec<U> + Send + Sync,
 ) -> impl Iterator<Item = U> {
     let is_shared = links.len() >= MIN_TASKS * READS_PER_TASK && rayon::current_thread_index().is_none();
-    let tasks = links.chunks(if is_shared { READS_PER_TASK } else { READS_AT_ONCE }).collect_vec();
+    let tasks =
+        links.chunks(if is_shared { READS_PER_TASK } else { MIN_TASKS * READS_PER_TASK }).collect_vec();
     map_batch(&tasks, |links| read(links)).into_iter().flatten()
 }
 
@@ -108,39 +104,12 @@ impl Core {
         Entry::find(&self.stored(link.place).ok()?, link, key, value)
     }
 
-    fn has_room_for_bulk(&self) -> bool {
-        self.cache.weight() < self.cache.capacity().saturating_sub(KEPT_FROM_BULK).max(LEAST_FOR_BULK)
-    }
-
-    /// As [`Nodes::pick`], for the leaves of a large job that would not be kept anyway.
-    pub fn pick(&self, picks: &[(Link, usize)]) -> Vec<Option<(Bytes, Bytes)>> {
-        let mut picked = vec![None; picks.len()];
-        if picks.len() < READS_PER_TASK || self.has_room_for_bulk() {
-            return picked;
-        }
-        let (mut links, mut shares, mut rest) = (Vec::new(), Vec::new(), &mut picked[..]);
-        for picks in picks.chunk_by(|left, right| left.0 == right.0) {
-            let (link, answers);
-            (link, (answers, rest)) = (picks[0].0, rest.split_at_mut(picks.len()));
-            if picks.len() <= MOST_PICKS && link.kind == Kind::Keys && self.cache.get(&link).is_none() {
-                links.push(link);
-                shares.push((picks, answers));
-            }
-        }
-        // Any failure is met again, and reported, when the caller reads the whole leaf.
-        self.visit_stored(&links, |position, stored| {
-            let (picks, answers) = &mut shares[position];
-            let entries = Entry::pick(stored, &links[position], picks.iter().map(|(_, index)| *index));
-            answers.iter_mut().zip(entries.into_iter().flatten()).for_each(|(it, entry)| *it = Some(entry));
-        });
-        picked
-    }
-
     pub fn read_many(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {
         let hits = self.cache.get_many(links);
         let misses = links.iter().zip(&hits).filter(|(_, hit)| hit.is_none()).map(|(link, _)| *link);
+        let room = self.cache.capacity().saturating_sub(KEPT_FROM_BULK).max(LEAST_FOR_BULK);
         let mut loaded = in_tasks(&misses.collect_vec(), |links| {
-            let has_room = self.has_room_for_bulk();
+            let has_room = self.cache.weight() < room;
             let keep = |(node, link): (Result<Node>, &Link)| {
                 let node = Arc::new(node?);
                 if link.level > 0 || has_room {

@@ -195,10 +195,6 @@ impl Nodes for Session {
         Ok(self.0.core.read_many(links)?)
     }
 
-    fn pick(&self, picks: &[(Link, usize)]) -> Vec<Option<(Bytes, Bytes)>> {
-        self.0.core.pick(picks)
-    }
-
     fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
         let mut places = Vec::with_capacity(nodes.len());
         for batch in nodes.chunks(WRITE_BATCH) {

@@ -1,7 +1,5 @@
 //! Finding keys by name and by rank.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 
 use crate::{
@@ -13,7 +11,7 @@ use crate::{
 };
 
 /// How many lookups descend together, reading each level as one batch.
-const LOOKUPS_PER_TASK: usize = 256;
+const LOOKUPS_PER_TASK: usize = 128;
 
 impl Tree {
     /// The value of `key`.
@@ -101,11 +99,9 @@ impl Tree {
             return Err(Error::NoSuchRank { rank, length: self.len() });
         }
         let Some(root) = self.top()? else { return Ok(Vec::new()) };
-        in_leaves(nodes, root, sorted_ranks, |leaves| {
-            let picks = leaves.iter().flat_map(|leaf| {
-                leaf.targets.iter().map(|rank| (leaf.link, (rank - leaf.first_rank) as usize))
-            });
-            entries(nodes, &Vec::from_iter(picks))
+        look_up(nodes, root, sorted_ranks, |leaf, first_rank, rank| {
+            let index = (rank - first_rank) as usize;
+            (Bytes::copy_from_slice(leaf.key(index)), Value::copied_from(leaf, index))
         })
     }
 
@@ -149,60 +145,6 @@ impl Target for u64 {
     }
 }
 
-/// A node, and the targets that lie below it.
-struct Share<'a, T> {
-    link: Link,
-    first_rank: u64,
-    targets: &'a [T],
-}
-
-impl<'a, T: Target> Share<'a, T> {
-    /// Adds the shares of its `node`'s children to `below`.
-    fn divide(&self, node: &Node, below: &mut Vec<Share<'a, T>>) {
-        let (mut first_rank, mut rest, mut index) = (self.first_rank, self.targets, 0);
-        while let Some(first) = rest.first() {
-            let (link, is_last) = (node.branch(index).0, index + 1 == node.entry_count());
-            let is_here = |target: &T| is_last || !target.is_beyond(node.key(index), first_rank + link.count);
-            if is_here(first) {
-                let targets;
-                (targets, rest) = rest.split_at(rest.partition_point(is_here));
-                below.push(Share { link, first_rank, targets });
-            }
-            first_rank += link.count;
-            index += 1;
-        }
-    }
-}
-
-fn read_shares<T>(nodes: &dyn Nodes, shares: &[Share<T>]) -> Result<Vec<Arc<Node>>> {
-    read_all(nodes, &Vec::from_iter(shares.iter().map(|share| share.link)))
-}
-
-/// Finds the leaves of `targets` without reading them, and joins what `answer` makes of each batch of leaves.
-fn in_leaves<T: Target, A: Send>(
-    nodes: &dyn Nodes,
-    root: Link,
-    targets: &[T],
-    answer: impl Fn(&[Share<T>]) -> Result<Vec<A>> + Sync,
-) -> Result<Vec<A>> {
-    if !targets.is_sorted() {
-        return Err(Error::Unsorted);
-    }
-    if targets.is_empty() {
-        return Ok(Vec::new());
-    }
-    Threads::for_job(targets.len(), 0).flat_map(targets, LOOKUPS_PER_TASK, |targets| {
-        let mut shares = vec![Share { link: root, first_rank: 0, targets }];
-        for _ in 0..root.level {
-            let level = read_shares(nodes, &shares)?;
-            for (share, node) in std::mem::take(&mut shares).iter().zip(level) {
-                share.divide(&node, &mut shares);
-            }
-        }
-        answer(&shares)
-    })
-}
-
 /// Calls `answer` with each target, its leaf, and the rank of that leaf's first key.
 fn look_up<T: Target, A: Send>(
     nodes: &dyn Nodes,
@@ -210,29 +152,37 @@ fn look_up<T: Target, A: Send>(
     targets: &[T],
     answer: impl Fn(&Node, u64, &T) -> A + Sync,
 ) -> Result<Vec<A>> {
-    in_leaves(nodes, root, targets, |shares| {
-        let mut answers = Vec::with_capacity(shares.len());
-        for (share, leaf) in shares.iter().zip(read_shares(nodes, shares)?) {
-            answers.extend(share.targets.iter().map(|target| answer(&leaf, share.first_rank, target)));
+    if !targets.is_sorted() {
+        return Err(Error::Unsorted);
+    }
+    Threads::for_job(targets.len(), 0).flat_map(targets, LOOKUPS_PER_TASK, |targets| {
+        let mut answers = Vec::with_capacity(targets.len());
+        let (mut links, mut shares) = (vec![root], vec![(0, targets)]);
+        while answers.len() < targets.len() {
+            let level = read_all(nodes, &links)?;
+            links.clear();
+            for (node, (mut rank, mut share)) in level.iter().zip(std::mem::take(&mut shares)) {
+                if node.level() == 0 {
+                    answers.extend(share.iter().map(|target| answer(node, rank, target)));
+                    continue;
+                }
+                let mut index = 0;
+                while let Some(first) = share.first() {
+                    let child = node.branch(index).0;
+                    let is_last = index + 1 == node.entry_count();
+                    let is_here =
+                        |target: &T| is_last || !target.is_beyond(node.key(index), rank + child.count);
+                    if is_here(first) {
+                        let (here, beyond) = share.split_at(share.partition_point(is_here));
+                        links.push(child);
+                        shares.push((rank, here));
+                        share = beyond;
+                    }
+                    rank += child.count;
+                    index += 1;
+                }
+            }
         }
         Ok(answers)
     })
-}
-
-/// The entry at each index of each leaf.
-fn entries(nodes: &dyn Nodes, picks: &[(Link, usize)]) -> Result<Vec<(Bytes, Value)>> {
-    let picked = nodes.pick(picks);
-    assert_eq!(picked.len(), picks.len(), "a store answers each pick");
-    let others =
-        Vec::from_iter(picks.iter().zip(&picked).filter(|(_, it)| it.is_none()).map(|(pick, _)| pick));
-    let by_leaf = Vec::from_iter(others.chunk_by(|left, right| left.0 == right.0));
-    let leaves = read_all(nodes, &Vec::from_iter(by_leaf.iter().map(|picks| picks[0].0)))?;
-    let mut others = by_leaf.iter().zip(&leaves).flat_map(|(picks, leaf)| {
-        picks
-            .iter()
-            .map(|&&(_, index)| (Bytes::copy_from_slice(leaf.key(index)), Value::copied_from(leaf, index)))
-    });
-    let entry =
-        |picked: Option<_>| picked.map(|(key, value)| (key, Value::Small(value))).or_else(|| others.next());
-    Ok(picked.into_iter().filter_map(entry).collect())
 }

@@ -6,7 +6,6 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use bytes::Bytes;
 use parking_lot::RwLock;
 
 use crate::{Error, Found, Link, Node, Place, Result};
@@ -33,12 +32,6 @@ pub trait Nodes: Send + Sync {
                 Break(found) => return Ok(found),
             }
         }
-    }
-
-    /// The key and value at some index of each of some leaves, where the store has a quicker way than to read the
-    /// whole leaf. The picks of one leaf are neighbours. The caller reads the leaves of those that are `None`.
-    fn pick(&self, picks: &[(Link, usize)]) -> Vec<Option<(Bytes, Bytes)>> {
-        vec![None; picks.len()]
     }
 
     /// Keeps nodes, which are readable at once, and says where each one is.

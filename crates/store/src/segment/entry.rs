@@ -8,7 +8,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use larch_tree::{Found, Hash, Link, Node, Place};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -86,24 +85,6 @@ impl Entry {
         };
         *value = spelt;
         Some(Found::Copied)
-    }
-
-    /// The keys and values at `indexes` of a leaf with no large values, of which as little as possible is unpacked.
-    /// `None` if the entry is damaged.
-    pub fn pick(
-        stored: &[u8],
-        link: &Link,
-        indexes: impl Iterator<Item = usize>,
-    ) -> Option<Vec<(Bytes, Bytes)>> {
-        let (_, packed): (Vec<Place>, Packed) = postcard::from_bytes(stored.get(CHECKSUM..)?).ok()?;
-        let Some(template) = packed.template() else {
-            let leaf = Entry::decode(stored, link).ok()?;
-            let copy = Bytes::copy_from_slice;
-            let entry = |index| (copy(leaf.key(index)), copy(leaf.payload(index)));
-            return indexes.map(|index| (index < leaf.entry_count()).then(|| entry(index))).collect();
-        };
-        Entry::is_intact(stored, fingerprint(link.hash), link.place).then_some(())?;
-        template::pick(&template, link.count, indexes)
     }
 }
 

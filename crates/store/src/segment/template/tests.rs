@@ -6,7 +6,7 @@ use larch_workload::{Kind, Workload};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{find, pack, pick, unpack};
+use super::{find, pack, unpack};
 
 fn leaves(records: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Vec<Arc<Node>> {
     let nodes = MemoryNodes::default();
@@ -50,13 +50,6 @@ fn any_leaf_comes_back_and_any_damage_is_survived() {
             assert_eq!(unpack(&packed).unwrap(), leaf.canonical()[..]);
             let entries = (0..leaf.entry_count()).map(|index| (leaf.key(index), leaf.payload(index)));
             let entries = BTreeMap::from_iter(entries);
-            let (count, all) = (entries.len() as u64, 0..entries.len());
-            let picked = pick(&packed, count, all.clone()).unwrap();
-            assert!(picked.iter().map(|(key, value)| (&key[..], &value[..])).eq(entries.clone()));
-            assert_eq!(
-                pick(&packed, count + 1, all.clone()).or(pick(&packed, count, all.end..all.end + 1)),
-                None
-            );
             let nearby = entries.keys().flat_map(|key| [key.to_vec(), [key, &[0][..]].concat()]);
             for key in nearby.chain([Vec::new(), key(rng)]) {
                 assert_eq!(find(&packed, &key).unwrap().as_deref(), entries.get(&key[..]).copied());
@@ -66,7 +59,6 @@ fn any_leaf_comes_back_and_any_damage_is_survived() {
                 let sound = std::mem::replace(&mut packed[at], rng.random());
                 assert!(unpack(&packed).is_none_or(|bytes| bytes.len() <= MAX_NODE));
                 assert!(find(&packed, leaf.key(1)).flatten().is_none_or(|value| value.len() <= MAX_NODE));
-                assert!(pick(&packed, count, 1..2).is_none_or(|picked| picked[0].1.len() <= MAX_NODE));
                 packed[at] = sound;
             }
         }

@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use bytes::Bytes;
 use larch_tree::{Kind, MAX_NODE};
 
 use super::{FIRST_NUMERIC, IS_NUMERIC, NODE_HEADER};
@@ -143,20 +142,6 @@ pub fn find(packed: &[u8], key: &[u8]) -> Option<Option<Vec<u8>>> {
         }
     }
     Some(None)
-}
-
-/// The keys and values at `indexes`, if the leaf has `count` entries. Only those are put together.
-pub fn pick(packed: &[u8], count: u64, indexes: impl Iterator<Item = usize>) -> Option<Vec<(Bytes, Bytes)>> {
-    let layout = Layout::of(packed).filter(|layout| layout.count as u64 == count)?;
-    let ([key_width, value_width], mut spelt) =
-        (layout.widths, Vec::with_capacity(2 * layout.size / layout.count));
-    let mut spell = |columns, index| {
-        (index < layout.count).then(|| layout.spell(packed, columns, index, &mut spelt))??;
-        Some(Bytes::copy_from_slice(&spelt))
-    };
-    indexes
-        .map(|index| spell(0..key_width, index).zip(spell(key_width..key_width + value_width, index)))
-        .collect()
 }
 
 /// The leaf's canonical bytes.
