@@ -231,6 +231,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--keys", type=int, default=10_000_000)
     parser.add_argument("--steps", type=int, default=4, help="in each night")
     parser.add_argument("--age", type=int, default=0, help="nights of one step each, before any is measured")
+    parser.add_argument("--aged-by", help="an older build, which loads and ages the stores")
     parser.add_argument("--nights", type=int, default=1, help="nights to measure")
     parser.add_argument("--iops", type=int, default=10_000_000, help="a cap on each replica's reads a second")
     parser.add_argument("--depot", action="store_true", help="measure the depot too, which takes more room")
@@ -246,7 +247,7 @@ def main() -> None:
     step_edits = round(given.keys * SHARE_EDITED / given.steps)
     for larch in given.larch:
         with ExitStack() as stack:
-            fleet = Fleet(stack, larch, given)
+            fleet = Fleet(stack, given.aged_by or larch, given)
             command = [given.model_rows, given.kind, str(given.keys), str(step_edits)]
             steps = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
             stack.callback(steps.terminate)
@@ -254,6 +255,7 @@ def main() -> None:
             for night in range(given.age + given.nights):
                 print(f"night {night + 1}", end="\r", file=sys.stderr)
                 if night == given.age:
+                    fleet.depot.larch = fleet.van.larch = fleet.crew.larch = larch
                     fleet.van.start_measuring()
                     if given.depot:
                         fleet.depot.start_measuring()

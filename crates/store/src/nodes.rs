@@ -15,6 +15,8 @@ use crate::store::Core;
 /// Smaller batches are not worth handing to other threads.
 const MIN_TASKS: usize = 4;
 const READS_PER_TASK: usize = 32;
+/// A thread that keeps its batch asks the disk for so many nodes at once.
+const READS_AT_ONCE: usize = 256;
 /// Leaves that are read in bulk are cached only while this much stays free, or while the cache is nearly empty.
 const KEPT_FROM_BULK: u64 = 288 << 20;
 const LEAST_FOR_BULK: u64 = 8 << 20;
@@ -34,8 +36,7 @@ fn in_tasks<U: Send>(
     read: impl Fn(&[Link]) -> Vec<U> + Send + Sync,
 ) -> impl Iterator<Item = U> {
     let is_shared = links.len() >= MIN_TASKS * READS_PER_TASK && rayon::current_thread_index().is_none();
-    let tasks =
-        links.chunks(if is_shared { READS_PER_TASK } else { MIN_TASKS * READS_PER_TASK }).collect_vec();
+    let tasks = links.chunks(if is_shared { READS_PER_TASK } else { READS_AT_ONCE }).collect_vec();
     map_batch(&tasks, |links| read(links)).into_iter().flatten()
 }
 

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// How many lookups descend together, reading each level as one batch.
-const LOOKUPS_PER_TASK: usize = 128;
+const LOOKUPS_PER_TASK: usize = 256;
 
 impl Tree {
     /// The value of `key`.
