@@ -1,7 +1,8 @@
 //! Measures the store alone, on the reference workload: `cargo bench -p larch-store -- [KEYS [PART]...]`.
-//! The parts are `reads`, `saves`, `nights` and `records`. Data goes under `TMPDIR`, and every answer is checked.
+//! The parts are `reads`, `cold`, `saves`, `nights` and `records`. Data goes under `TMPDIR`, and every answer is checked.
 
 mod bench;
+mod cold;
 mod nights;
 mod reads;
 mod records;
@@ -18,6 +19,7 @@ fn main() -> Result<()> {
     let bench = Bench::import(arguments.first().map_or(Ok(5_000_000), |keys| keys.parse())?)?;
     let parts = [
         ("reads", reads::run as fn(&Bench) -> Result<()>),
+        ("cold", cold::run),
         ("saves", saves::run),
         ("nights", nights::run),
         ("records", records::run),
