@@ -172,6 +172,30 @@ class Synced(NamedTuple):
     write_off_tags: list[str]
 
 
+class Remaining(NamedTuple):
+    """What is left to send or to receive. Bytes and seconds are `None` while they are not known."""
+
+    edits: int
+    bytes_left: int | None
+    bytes_per_second: int
+    seconds_left: int | None
+
+
+class Links(NamedTuple):
+    """How a replica's links are set and, on a van, what they have left to do.
+
+    `work` is how far the crew's least advanced work has got. `peers` is `None` if nothing serves the van.
+    """
+
+    paused: bool
+    link_rate: str
+    public_address: str | None
+    work: Literal["only_here", "with_van", "at_depot", "in_mainline"] | None
+    peers: tuple[str, ...] | None
+    sending: Remaining
+    receiving: Remaining
+
+
 class Status(NamedTuple):
     """How a replica stands.
 
@@ -195,6 +219,7 @@ class Status(NamedTuple):
     commits_behind: int
     local_work: dict[str, int]
     tree_comparisons: dict[str, int]
+    links: Links
 
 
 class Collected(NamedTuple):

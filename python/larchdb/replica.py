@@ -1,10 +1,12 @@
 """A replica: its branches, its fleet and its upkeep."""
 
+import math
 import os
+import time
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from pathlib import Path
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 from . import _native
 from .branch import Branch, revision_name
@@ -199,6 +201,34 @@ class Replica:
         if listen is None and not peers:
             raise InvalidError("give an address to listen on, or peers to dial")
         return Server(self._writer().serve(listen, peers))
+
+    def wait(self, until: Literal["delivered", "current"], timeout: float | None = None) -> bool:
+        """On a van, waits until a depot has all its work, or until it also has the depot's mainline.
+
+        Gives `False` if `timeout` seconds pass first. This or another process must serve the van.
+        """
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        wait = self._writer().start_wait(until)
+        while not wait.wait_briefly(deadline - time.monotonic()):
+            if time.monotonic() >= deadline:
+                return False
+        return True
+
+    def pause(self) -> None:
+        """Closes this replica's links, in every process, and opens none until `resume`."""
+        self._writer().set_paused(True)
+
+    def resume(self) -> None:
+        """Lets this replica use its links again."""
+        self._writer().set_paused(False)
+
+    def set_link_rate(self, rate: str) -> None:
+        """Limits each link, each way, to a rate such as `"500kbit"`, `"1mbit"` or `"unlimited"`."""
+        self._writer().set_link_rate(rate)
+
+    def set_public_address(self, address: str | None) -> None:
+        """On a depot, sets the `host:port` at which vans are told to find it. `None` is where it listens."""
+        self._writer().set_public_address(address)
 
     def history_from(self, address: str, key: Data) -> History:
         """Who wrote `key` on the mainline of the replica serving at `address`. A depot knows it all."""

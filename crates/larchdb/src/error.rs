@@ -45,6 +45,8 @@ pub enum Error {
     MissingChange(CommitId),
     #[error("{0} rests on mainline work that this replica lacks; sync with a depot, then try again")]
     MainlineBehind(String),
+    #[error("this replica's links are paused until it is told to resume")]
+    Paused,
     #[error("{0}")]
     Invalid(String),
     #[error(
@@ -141,7 +143,7 @@ impl Error {
                 | Refusal::NameTaken { .. }
                 | Refusal::InvitationDamaged,
             ) => ErrorKind::Invalid,
-            Error::Refused(_) => ErrorKind::Refused,
+            Error::Refused(_) | Error::Paused => ErrorKind::Refused,
             Error::Peer(_) | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
             | Error::Malformed(_)

@@ -21,7 +21,7 @@ mod _native {
     use crate::{
         arguments::to_bytes,
         branch::Branch,
-        replica::{Replica, Watch},
+        replica::{Replica, Wait, Watch},
         scan::Scan,
         server::Server,
         snapshot::{Snapshot, check_proof},

@@ -4,7 +4,7 @@ use larchdb::sync::Synced;
 use std::collections::BTreeMap;
 
 use larchdb::{Bytes, Collected, Conflict, KeyHistory, KeyWrite, LogEntry, Member, Side, State, Status};
-use larchdb::{Update, Verified};
+use larchdb::{LinkSettings, Remaining, Transfers, Update, Verified};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyTuple, PyType};
@@ -194,7 +194,36 @@ impl Record for Status {
                 commits_behind,
                 local_work,
                 tree_comparisons,
+                Links(self.links, self.transfers).to_python(py)?,
             )
         )
+    }
+}
+
+struct Links(LinkSettings, Option<Transfers>);
+
+impl Record for Links {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let Links(settings, transfers) = self;
+        let of_van = transfers.as_ref();
+        let peers = of_van.and_then(|it| it.peers.as_ref()).map(|it| PyTuple::new(py, it)).transpose()?;
+        record!(
+            py,
+            Links(
+                settings.is_paused,
+                settings.rate.to_string(),
+                settings.public_address,
+                of_van.map(|it| it.work.name()),
+                peers,
+                of_van.map(|it| it.sending).unwrap_or_default().to_python(py)?,
+                of_van.map(|it| it.receiving).unwrap_or_default().to_python(py)?,
+            )
+        )
+    }
+}
+
+impl Record for Remaining {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Remaining(self.edits, self.bytes, self.bytes_a_second, self.seconds()))
     }
 }

@@ -244,6 +244,24 @@ impl Replica {
         self.run(py, move |replica| replica.set_merges_fields(merges_fields))
     }
 
+    fn start_wait(&self, py: Python, until: &str) -> Result<Wait> {
+        let goal = until.parse()?;
+        Ok(Wait(Unforked::new(self.run(py, move |replica| replica.start_wait(goal))?)))
+    }
+
+    fn set_paused(&self, py: Python, is_paused: bool) -> Result<()> {
+        self.run(py, move |replica| if is_paused { replica.pause() } else { replica.resume() })
+    }
+
+    fn set_link_rate(&self, py: Python, rate: &str) -> Result<()> {
+        let rate = rate.parse()?;
+        self.run(py, move |replica| replica.set_link_rate(rate))
+    }
+
+    fn set_public_address(&self, py: Python, address: Option<String>) -> Result<()> {
+        self.run(py, move |replica| replica.set_public_address(address.as_deref()))
+    }
+
     fn status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
         self.report(py, |replica| replica.status())
     }
@@ -271,11 +289,25 @@ impl Watch {
         Ok(py.detach(|| watch.lock().position().clone()).into())
     }
 
-    /// Waits only briefly, however long `seconds` is, so that Python can run its signal handlers.
     fn wait_briefly(&self, py: Python, seconds: f64) -> Result<Option<(Snapshot, Snapshot)>> {
-        let timeout = Duration::try_from_secs_f64(seconds.clamp(0.0, CHECK_SIGNALS_EVERY.as_secs_f64()));
-        let (watch, timeout) = (self.0.get()?, timeout.map_err(invalid)?);
+        let (watch, timeout) = (self.0.get()?, briefly(seconds)?);
         let changed = py.detach(|| watch.lock().wait(timeout))?;
         Ok(changed.map(|changed| (changed.old.into(), changed.new.into())))
     }
+}
+
+#[pyclass(frozen, module = "larchdb._native")]
+pub struct Wait(Unforked<larchdb::Wait>);
+
+#[pymethods]
+impl Wait {
+    fn wait_briefly(&self, py: Python, seconds: f64) -> Result<bool> {
+        let (wait, timeout) = (self.0.get()?, briefly(seconds)?);
+        Ok(py.detach(|| wait.at_most(timeout))?)
+    }
+}
+
+/// A short time, however long `seconds` is, so that Python can run its signal handlers.
+fn briefly(seconds: f64) -> Result<Duration> {
+    Duration::try_from_secs_f64(seconds.clamp(0.0, CHECK_SIGNALS_EVERY.as_secs_f64())).map_err(invalid)
 }

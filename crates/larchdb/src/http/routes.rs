@@ -1,6 +1,6 @@
 //! Every operation, with what it takes and gives.
 
-use super::api::{changes, history, names, read, value, watch, write};
+use super::api::{changes, history, links, names, read, value, watch, write};
 use super::call::Call;
 use super::lines::Lines;
 use super::problem::Outcome;
@@ -130,6 +130,18 @@ const ORIGINS: Parameter = parameter(
 const AUTHOR: Parameter = parameter("author", Text, "Only the commits of this replica");
 const MESSAGE: Parameter = parameter("message", Text, "What the work was");
 const SOURCE: Parameter = parameter("revision", RequiredText, "The branch, tag, commit or mainline to merge");
+const WAIT: &[Parameter] = &[
+    parameter(
+        "until",
+        RequiredText,
+        "delivered: a depot has this van's work. current: and this van has mainline",
+    ),
+    parameter("timeout", Number, "Give up after this many seconds. The default is never"),
+];
+const LINKS: &[Parameter] = &[
+    parameter("link_rate", Text, "The most that each link may carry each way, such as 1mbit, or unlimited"),
+    parameter("public_address", Text, "On a depot: the host:port at which vans can reach it, or auto"),
+];
 
 use Handler::{Lines as Stream, Whole};
 
@@ -195,6 +207,16 @@ pub const ROUTES: &[Route] = &[
         .is("delete_tag", "DeletedTag", "Delete a tag"),
     route("GET", "/v1/status", Whole(read::status), &[])
         .is("status", "Status", "Say how the replica stands"),
+    route("POST", "/v1/wait", Stream(links::wait), &[WAIT])
+        .is("wait", "WaitLine", "On a van: report progress until its work is delivered, or its mainline is current"),
+    route("POST", "/v1/pause", Whole(links::pause), &[])
+        .is("pause", "LinkSettings", "Close the links to peers, and open none until resumed"),
+    route("POST", "/v1/resume", Whole(links::resume), &[])
+        .is("resume", "LinkSettings", "Let the replica use its links again"),
+    route("GET", "/v1/settings", Whole(links::settings), &[])
+        .is("settings", "LinkSettings", "Give the settings of the links"),
+    route("POST", "/v1/settings", Whole(links::change_settings), &[LINKS])
+        .is("change_settings", "LinkSettings", "Change the settings of the links"),
     route("GET", "/v1/members", Stream(read::members), &[])
         .is("members", "Member", "List the other replicas, furthest behind first"),
     route("GET", "/", Whole(page::summary::serve), &[]).open_to(Audience::Browsers)

@@ -6,7 +6,9 @@ use larch_store::Usage;
 use larch_trust::{FleetId, Role};
 
 use super::local_work::local_work;
-use super::{Ahead, Holder, LocalWork, LogEntry, Replica, Snapshot, Underway, current};
+use super::{
+    Ahead, Holder, LinkSettings, LocalWork, LogEntry, Replica, Snapshot, Transfers, Underway, current,
+};
 use crate::Result;
 use crate::exchange::no_delta::TreeComparisons;
 use crate::history::{BranchHead, Change, CommitId, Inbox};
@@ -42,6 +44,10 @@ pub struct Status {
     pub local_work: Vec<LocalWork>,
     /// On a van, the times that it has had to compare trees for want of a delta.
     pub tree_comparisons: Option<TreeComparisons>,
+    /// On a van, where its work is and what its links have left to do.
+    pub transfers: Option<Transfers>,
+    /// Whether its links are paused or limited.
+    pub links: LinkSettings,
     /// Disk use.
     pub usage: Usage,
 }
@@ -99,6 +105,8 @@ impl Replica {
                 .count(&session)?,
             tree_comparisons: TreeComparisons::read(&session)?,
             holders,
+            transfers: self.transfers()?,
+            links: LinkSettings::read(&session)?,
             ahead,
             local_work: local_work(&session, self.default_branch())?,
             mainline: Snapshot::new(session, BranchHead::at(newest.mainline)),

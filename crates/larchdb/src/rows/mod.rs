@@ -1,8 +1,10 @@
 //! The JSON that `larch --json` and the HTTP API both give, so that the two cannot drift apart.
 
+mod links;
 mod row;
 
 use larch_formats::json::{FieldChange, changed_fields};
+pub use links::{link_settings_row, transfers_row};
 pub use row::Row;
 
 use crate::{Bytes, Conflict, LocalWork, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting};
@@ -150,7 +152,7 @@ pub fn status_row(status: &Status, replica: &Replica) -> Row {
         let last = Row::new().with("time", it.time).with("peer", &it.peer).with("reason", it.reason.name());
         mainline.row("compared_trees", last.with("count", it.counts.values().sum::<u64>()))
     });
-    replica_row(replica)
+    transfers_row(link_settings_row(replica_row(replica), &status.links), status.transfers.as_ref())
         .row("mainline", mainline)
         .row("branch", branch.with("uncommitted_edits", status.unsealed_edits))
         .rows("inbox", status.inbox.iter().map(unmerged))

@@ -91,6 +91,7 @@ impl Node {
             told.mirrored = news.mirrored.map(|id| (id, Instant::now())).or(told.mirrored);
         }
 
+        news.addresses = self.untold_addresses(peer, view, &mut told);
         news.intents = self.untold_intents(peer, &mut told);
         news.coming = distance.and_then(|links| self.untold_coming(peer, links, &mut told));
 

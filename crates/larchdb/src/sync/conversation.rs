@@ -9,6 +9,7 @@ use larch_transfer::{PIECES, TREES};
 
 use super::message::{COMMITS, CONTROL, News, Notice, Request};
 use super::missing::MOST_SOUGHT;
+use super::orders::peer_is_paused;
 use super::peer::{Peer, UNREACHED};
 use super::{Event, Node};
 use crate::encoding::decode;
@@ -92,6 +93,7 @@ impl Node {
                 self.write(|node| node.replica.adopt_certificate(certificate)).await
             }
             Notice::Refused(refusal) => Err(self.hear_refusal(peer.name(), refusal).await),
+            Notice::Paused => Err(peer_is_paused()),
             Notice::Unknown => Ok(()),
             Notice::Hello(..) | Notice::Ruling(_) | Notice::Outline(_) => {
                 Err(Error::Malformed("message: a second greeting".into()))
@@ -114,6 +116,7 @@ impl Node {
             is_behind,
             intents,
             coming,
+            addresses,
         } = news;
         if !facts.is_empty() {
             peer.told.lock().facts.hear(&facts);
@@ -135,6 +138,7 @@ impl Node {
                 false
             }
         });
+        self.hear_addresses(peer, addresses).await;
         self.hear_intents(peer, intents);
         self.hear_coming(peer, coming);
         // A depot's clone takes mainline first. A bulk commit would otherwise bring the same trees again.
@@ -171,6 +175,7 @@ impl<'a> Presence<'a> {
     fn new(node: &'a Node, peer: &'a Arc<Peer>) -> Presence<'a> {
         node.swarm.add_peer(peer.name(), peer.is_depot(), peer.caller.clone());
         node.peers.lock().push(peer.clone());
+        node.apply_link_settings(peer);
         node.report(Event::Connected { peer: peer.name().into() });
         Presence(node, peer)
     }

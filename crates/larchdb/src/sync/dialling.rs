@@ -33,6 +33,15 @@ impl Node {
     where
         F: Future<Output = Result<Link>>,
     {
+        self.keep_linked_among(|| count, dial).await
+    }
+
+    /// [`keep_linked`](Node::keep_linked), where the number of alternatives may change with the replica.
+    pub(super) async fn keep_linked_among<F: Future<Output = Result<Link>>>(
+        &self,
+        count: impl Fn() -> usize,
+        dial: impl Fn(usize) -> F,
+    ) -> Infallible {
         let mut pause = FIRST_REDIAL;
         loop {
             let (mut next, mut refusals) = (0, 0);
@@ -41,9 +50,9 @@ impl Node {
                 refusals += usize::from(matches!(ended, Error::Refused(_) | Error::Invalid(_)));
             };
             let mut last_dialled = Instant::now();
-            while let Some(opened) = self.open_any(next..count, &dial, &mut note_end).await {
+            while let Some(opened) = self.open_any(next..count(), &dial, &mut note_end).await {
                 let started = Instant::now();
-                let (last, ended) = self.talk_with_best(opened, count, &dial).await;
+                let (last, ended) = self.talk_with_best(opened, &count, &dial).await;
                 note_end(ended);
                 (next, last_dialled) = (last + 1, Instant::now());
                 pause = if started.elapsed() > FIRST_REDIAL { FIRST_REDIAL } else { pause };
@@ -51,7 +60,7 @@ impl Node {
             // Jitter keeps a fleet that lost its depot at one instant from redialling in step.
             let jitter = 0.5 + f64::from((self.replica.environment().random)()[0]) / 256.0;
             // A revoked depot may have won the race to answer, while the others were never heard out.
-            let wait = if refusals >= count { REDIAL_AFTER_REFUSAL } else { pause };
+            let wait = if refusals >= count() { REDIAL_AFTER_REFUSAL } else { pause };
             sleep_until(last_dialled + wait.mul_f64(jitter)).await;
             pause = LAST_REDIAL.min(pause * 2);
         }
@@ -81,6 +90,7 @@ impl Node {
         dialling: impl Future<Output = Result<Link>>,
         delay: Duration,
     ) -> Result<Opened> {
+        self.until_resumed().await;
         let mut link = dialling.await?;
         if !delay.is_zero() {
             sleep(delay).await;
@@ -92,7 +102,7 @@ impl Node {
     async fn talk_with_best<F: Future<Output = Result<Link>>>(
         &self,
         opened: Opened,
-        count: usize,
+        count: &impl Fn() -> usize,
         dial: &impl Fn(usize) -> F,
     ) -> (usize, Error) {
         let start = |(number, peer, link): Opened| {
@@ -102,7 +112,9 @@ impl Node {
         let (mut patience, mut tried) = (Patience::default(), number);
         loop {
             let next_try = async {
+                self.until(None, |_| (count() > 1).then_some(())).await;
                 self.until_neglected_by(&peer, &mut patience).await;
+                let count = count();
                 tried = (tried + 1) % count;
                 tried = (tried + usize::from(tried == number)) % count;
                 tracing::debug!(peer = peer.name(), "a van is kept waiting, so it tries another depot");
@@ -110,7 +122,7 @@ impl Node {
             };
             let opened = tokio::select! { biased;
                 ended = &mut talk => return (number, ended),
-                opened = next_try, if count > 1 && !self.replica.is_depot() => opened,
+                opened = next_try, if !self.replica.is_depot() => opened,
             };
             let Ok((rival_number, rival, mut rival_talk)) = opened.map(start) else { continue };
             let trial = async {

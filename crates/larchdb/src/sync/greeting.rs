@@ -36,6 +36,10 @@ impl Node {
     async fn exchange_hellos(&self, link: &mut Link) -> Result<Arc<Peer>> {
         self.refresh().await?;
         let view = self.view();
+        if view.links.is_paused {
+            tell(&link.caller, &Notice::Paused);
+            return Err(Error::Paused);
+        }
         let identity = self.work(|node| node.replica.identity(&node.replica.session()?)).await?;
         let comparisons = [false, true].map(|all| Comparison::new(&view.roster, all));
         let facts = comparisons.each_ref().map(Comparison::outline);
@@ -113,6 +117,7 @@ impl Node {
                 Err(Error::Peer(reason))
             }
             Notice::Refused(refusal) => Err(refusal.into()),
+            Notice::Paused => Err(super::orders::peer_is_paused()),
             _ => Err(no_hello()),
         }
     }

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::tagged::tagged;
+use super::addresses::Addresses;
 use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
@@ -41,6 +42,8 @@ pub enum Notice {
     Ruling(Ruling),
     /// After that, for as long as the two ends are comparing their rosters.
     Outline(Outline),
+    /// In place of `Hello`, or as a last word: the sender's links are paused.
+    Paused,
     /// One of a later release, which is skipped. New notices go just above this.
     #[serde(other)]
     Unknown,
@@ -89,6 +92,8 @@ tagged! {
         12 => intents: Vec<Intent>,
         /// To a van that is further from a depot: all the steps that the sender is downloading.
         13 => coming: Option<Vec<Step>>,
+        /// From a depot: where depots take connections, by their names.
+        20 => addresses: Addresses,
     }
 }
 

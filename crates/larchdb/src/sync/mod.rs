@@ -7,6 +7,7 @@
 //! do one exchange. A [`Node`] keeps a replica in sync for as long as it runs. It takes links from
 //! sockets or from a simulator, and reads the time only from Tokio.
 
+mod addresses;
 mod announce;
 mod answer;
 mod apply;
@@ -31,6 +32,7 @@ mod lend;
 pub(crate) mod message;
 mod missing;
 mod node;
+mod orders;
 mod overview;
 mod pacing;
 mod packing;

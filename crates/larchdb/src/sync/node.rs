@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{join_all, pending};
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::addresses::Addresses;
 use super::claims::Source;
 use super::coders::Coders;
 use super::directions::Attempts;
@@ -65,6 +67,9 @@ pub struct Shared {
     pub(super) search: Mutex<Search>,
     /// What has been heard and not yet stored.
     pub(super) underway: Mutex<crate::replica::Underway>,
+    /// Where this node takes connections, and where the depots that it has been linked to do.
+    pub(super) listening: OnceLock<SocketAddr>,
+    pub(super) depot_addresses: Mutex<Addresses>,
     /// Whether this depot lacks what another had some seconds ago.
     pub(super) is_behind: AtomicBool,
     /// Cloned by each peer that waits for its commits to merge.
@@ -122,6 +127,8 @@ impl Node {
             sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),
             search: Mutex::default(),
             underway: Mutex::default(),
+            listening: OnceLock::new(),
+            depot_addresses: Mutex::default(),
             is_behind: AtomicBool::new(false),
             hurry: Arc::default(),
             view: Mutex::new(Arc::new(View::read(replica, None)?)),
@@ -166,6 +173,8 @@ impl Node {
             tasks.push(self.retrying("seeking commits", || self.help_search()).boxed());
             tasks.push(self.retrying("seeking commits", || self.speak_up_if_stranded()).boxed());
             tasks.push(self.retrying("fetching a commit", || self.keep_depots_commits()).boxed());
+            tasks.push(self.retrying("sharing saves", || self.seal_for_waiters()).boxed());
+            tasks.push(self.retrying("comparing mainlines", || self.confirm_for_waiters()).boxed());
             tasks.push(self.retrying("following mainline", || self.follow()).boxed());
         }
         join_all(tasks).await;
@@ -217,6 +226,9 @@ impl Node {
         let earlier = old.clone();
         let new = Arc::new(self.work(move |node| View::read(&node.replica, Some(&earlier))).await?);
         *self.view.lock() = new.clone();
+        if new.links != old.links {
+            self.peers().iter().for_each(|peer| self.apply_link_settings(peer));
+        }
         if new.mainline != old.mainline {
             self.report_mainline(&new);
         }

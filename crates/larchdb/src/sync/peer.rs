@@ -96,6 +96,7 @@ pub struct Told {
     pub sought: BTreeSet<CommitId>,
     /// Those that the peer seeks and has been offered.
     pub found: BTreeSet<CommitId>,
+    pub addresses: super::addresses::Addresses,
     pub is_behind: bool,
 }
 

@@ -24,6 +24,7 @@ impl Node {
         heard.note_mainline(Ahead { peer: peer.name().into(), commits });
         for commit in taken.into_iter().filter(|commit| view.inbox.contains_key(commit)) {
             heard.note_holder(commit, Holder { name: peer.name().into(), role: peer.certificate.role() });
+            self.wake();
         }
     }
 

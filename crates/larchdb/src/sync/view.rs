@@ -9,7 +9,7 @@ use larch_trust::Roster;
 
 use super::step::{HEAD, Step};
 use crate::history::{CommitId, Mainline, MainlineId, tables};
-use crate::replica::{CopyCheck, Policy, current, held};
+use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, Tickets, current, held};
 use crate::{Replica, Result};
 
 /// It holds names and counts and no trees, so it keeps nothing from being collected.
@@ -27,6 +27,9 @@ pub struct View {
     pub inbox: BTreeMap<CommitId, Incoming>,
     pub roster: Arc<Roster>,
     pub policy: Policy,
+    pub links: LinkSettings,
+    pub tickets: Tickets,
+    pub depots: KnownDepots,
     /// `None` during a clone.
     pub branch: Option<BranchView>,
 }
@@ -93,6 +96,9 @@ impl View {
             inbox,
             roster,
             policy: Policy::read(&session)?,
+            links: LinkSettings::read(&session)?,
+            tickets: Tickets::read(&session)?,
+            depots: KnownDepots::read(&session)?,
             branch,
         })
     }

@@ -53,6 +53,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     let (from, to, certificate) = (commit.mainline, mainline.id(), commit.certificate.clone());
     let news = News {
         taken: Vec::new(),
+        addresses: Default::default(),
         facts: facts.clone(),
         head: Some(head),
         has_parcel: true,

@@ -75,7 +75,7 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
 
 /// The next step, where it is a command and so not for the library to name.
 fn advice(error: &larchdb::Error) -> Option<&'static str> {
-    use larchdb::Error::{InConflict, NotFound, Refused, Store};
+    use larchdb::Error::{InConflict, NotFound, Paused, Refused, Store};
     Some(match error {
         Store(larch_store::Error::NotAStore { .. }) => {
             "name a replica with -C DIR, or make one with `larch init` or `larch clone`"
@@ -83,6 +83,7 @@ fn advice(error: &larchdb::Error) -> Option<&'static str> {
         InConflict { .. } => {
             "`larch conflicts` shows its sides. Keep one with `larch resolve`, or add --resolve to replace them all"
         }
+        Paused => "run `larch resume`",
         Refused(Refusal::NotOwner { .. }) => "save on this replica's own branch, and a depot will merge it",
         NotFound { kind: "member", .. } => "`larch members` lists them",
         NotFound { kind: "commit", .. } => "`larch log` lists them",

@@ -2,6 +2,7 @@
 
 pub mod changes;
 pub mod history;
+pub mod links;
 pub mod names;
 pub mod read;
 pub mod value;

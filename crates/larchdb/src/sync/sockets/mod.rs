@@ -1,5 +1,6 @@
 //! Nodes on real sockets.
 
+mod report;
 mod turns;
 
 use std::convert::Infallible;
@@ -9,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use larch_net::{Link, Listener, dial};
 use larch_trust::{Invitation, SecretKey};
 use tokio::sync::Semaphore;
@@ -32,7 +32,8 @@ pub struct ServeOptions {
     /// A `host:port` to take connections on.
     pub listen: Option<String>,
     /// Peers to stay connected to. An entry may be several addresses with commas between them: those
-    /// are alternatives, tried in order, as for a van's own depot and the ones that it fails over to.
+    /// are alternatives, tried in order, as for a van's own depot and the ones that it fails over to. A van that
+    /// is given only one depot's address learns the others from that depot.
     pub peers: Vec<String>,
 }
 
@@ -45,16 +46,20 @@ impl Node {
         let mut tasks = JoinSet::new();
         if let Some(address) = &options.listen {
             let listener = Listener::bind_within(address, &key, descriptors::for_one_listener()).await?;
+            _ = self.listening.set(listener.local_addr());
             self.report(Event::Listening { address: listener.local_addr() });
             tasks.spawn(self.clone().keep_accepting(listener));
         }
-        for alternatives in &options.peers {
-            tasks.spawn(self.clone().keep_dialing(alternatives.clone(), key.clone()));
+        let split = |entry: &String| Vec::from_iter(entry.split(',').map(|it| it.trim().to_owned()));
+        let all_given = Vec::from_iter(options.peers.iter().flat_map(split));
+        for given in options.peers.iter().map(split) {
+            tasks.spawn(self.clone().keep_dialing(given, all_given.clone(), key.clone()));
         }
         tokio::select! { biased;
             never = self.run() => Ok(never),
             ended = self.watch_files() => ended,
             never = self.keep_sightings() => Ok(never),
+            never = self.keep_reporting() => Ok(never),
             Some(Err(failed)) = tasks.join_next() => std::panic::resume_unwind(failed.into_panic()),
         }
     }
@@ -87,9 +92,26 @@ impl Node {
         }
     }
 
-    async fn keep_dialing(self, alternatives: String, key: SecretKey) -> Infallible {
-        let addresses = Vec::from_iter(alternatives.split(',').map(str::trim));
-        self.keep_linked(addresses.len(), |number| dial(addresses[number], &key).err_into()).await
+    async fn keep_dialing(self, given: Vec<String>, all_given: Vec<String>, key: SecretKey) -> Infallible {
+        let learned = || match &given[..] {
+            [only] => self.learned_alternatives(only, &all_given),
+            _ => Vec::new(),
+        };
+        let dial_number = |number: usize| {
+            let (node, key, is_given) = (&self, &key, number < given.len());
+            let address = given.iter().cloned().chain(learned()).nth(number);
+            async move {
+                let address = address.ok_or_else(|| Error::Peer("that depot has been retired".into()))?;
+                let link = dial(&address, key).await?;
+                if is_given {
+                    node.note_reached(address, &link.peer).await;
+                } else if node.depot_with(&link.peer).is_none() {
+                    return Err(Error::Peer(format!("{address} is no longer a depot's address")));
+                }
+                Ok(link)
+            }
+        };
+        self.keep_linked_among(|| given.len() + learned().len(), dial_number).await
     }
 }
 
@@ -154,7 +176,17 @@ impl Replica {
         errand: impl AsyncFnOnce(Node, Link) -> Result<T>,
     ) -> Result<T> {
         let key = self.identity(&self.session()?)?.key;
-        block_on(async { errand(Node::brief(self, observer)?, dial(address, &key).await?).await })
+        if self.link_settings()?.is_paused {
+            return Err(Error::Paused);
+        }
+        block_on(async {
+            let (node, link) = (Node::brief(self, observer)?, dial(address, &key).await?);
+            node.note_reached(address.into(), &link.peer).await;
+            tokio::select! { biased;
+                done = errand(node.clone(), link) => done,
+                never = node.keep_reporting() => match never {},
+            }
+        })
     }
 
     /// Joins the fleet through the depot that made `invitation`, and copies its mainline into `dir`.

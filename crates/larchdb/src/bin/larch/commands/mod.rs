@@ -7,6 +7,7 @@ mod conflicts;
 mod files;
 mod fleet;
 mod history;
+mod links;
 mod proofs;
 mod read;
 mod recovery;
@@ -82,6 +83,12 @@ pub enum Command {
     Bundle(bundle::Command),
     /// Keep in sync with peers until stopped. A depot also integrates
     Serve(serve::Serve),
+    /// Wait until this van's work is delivered, or its mainline is current. It needs `serve` to be running
+    Wait(links::Wait),
+    /// Close this replica's links, and open none until `resume`
+    Pause,
+    /// Let this replica use its links again
+    Resume,
     /// Print the token that `serve --http` asks for, or replace it
     Token(token::Show),
     /// On a depot: merge the crews' commits into main now
@@ -104,7 +111,7 @@ pub enum Command {
     Prove(proofs::Prove),
     /// Check a proof against a stamp or a root, with no replica
     CheckProof(proofs::Check),
-    /// Print or change how long history is kept, and how values merge
+    /// Print or change how long history is kept, how values merge, and how fast links may go
     Settings(upkeep::Settings),
     /// Drop history that is past its time, and free its space
     Gc,
@@ -152,6 +159,9 @@ impl Command {
             Command::Sync(it) => sync::sync(context, it),
             Command::Bundle(it) => bundle::run(context, it),
             Command::Serve(it) => serve::serve(context, it),
+            Command::Wait(it) => links::wait(context, it),
+            Command::Pause => links::set_paused(context, true),
+            Command::Resume => links::set_paused(context, false),
             Command::Token(it) => token::token(context, it),
             Command::Integrate(it) => upkeep::integrate(context, it),
             Command::Invite(it) => fleet::invite(context, it),

@@ -55,6 +55,12 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
         let (peer, time) = (&last.peer, show::time(last.time));
         lines.push(format!("  Compared trees with {peer} at {time}, because {}", last.reason));
     }
+    lines.extend(status.transfers.iter().flat_map(super::links::transfer_lines));
+    if status.links.is_paused {
+        lines.push("Links are paused until `larch resume`".into());
+    } else if status.links.rate.bytes_a_second().is_some() {
+        lines.push(format!("Each link is limited to {}", status.links.rate));
+    }
     lines.extend(unmerged_lines(status, next_step));
     lines.extend(status.waiting.iter().take(MOST_LISTED).map(|waiting| waiting_line(waiting, status)));
     if status.waiting.iter().any(|waiting| waiting.missing().next().is_some()) {

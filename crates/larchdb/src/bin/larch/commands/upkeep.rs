@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use indicatif::DecimalBytes;
-use larchdb::{CommitId, ErrorKind, Integrated, Replica, Salvaged};
+use larchdb::{CommitId, ErrorKind, Integrated, LinkRate, Replica, Role, Salvaged};
 
 use super::write::print_save;
 use crate::context::Context;
@@ -48,14 +48,20 @@ pub struct Settings {
     /// On a depot, for the whole fleet: merge edits to different fields of a JSON object with no conflict
     #[arg(long, value_name = "BOOL")]
     merge_fields: Option<bool>,
+    /// The most that each link may carry each way, such as 500kbit or 1mbit, or `unlimited`
+    #[arg(long, value_name = "RATE")]
+    link_rate: Option<LinkRate>,
+    /// On a depot: the host:port at which other depots' vans can reach it, or `auto` for where it listens
+    #[arg(long, value_name = "ADDRESS")]
+    public_address: Option<String>,
 }
 
-pub fn settings(
-    context: &mut Context,
-    Settings { version_days, change_days, merge_fields }: Settings,
-) -> Result<()> {
+pub fn settings(context: &mut Context, changes: Settings) -> Result<()> {
+    let Settings { version_days, change_days, merge_fields, link_rate, public_address } = changes;
     let replica = context.replica()?;
+    public_address.map(|address| replica.set_public_address(Some(&address))).transpose()?;
     merge_fields.map(|merges| replica.set_merges_fields(merges)).transpose()?;
+    link_rate.map(|rate| replica.set_link_rate(rate)).transpose()?;
     let mut settings = replica.settings()?;
     settings.version_days = version_days.unwrap_or(settings.version_days);
     settings.change_days = change_days.unwrap_or(settings.change_days);
@@ -63,10 +69,20 @@ pub fn settings(
         replica.set_settings(&settings)?;
     }
     let (versions, changes, merges) = (settings.version_days, settings.change_days, replica.merges_fields()?);
+    let links = replica.link_settings()?;
     let row = || {
-        Row::new().with("version_days", versions).with("change_days", changes).with("merge_fields", merges)
+        let row = Row::new().with("version_days", versions).with("change_days", changes);
+        show::link_settings_row(row.with("merge_fields", merges), &links)
     };
-    context.out.emit(row, || format!("version-days {versions}\nchange-days {changes}\nmerge-fields {merges}"))
+    context.out.emit(row, || {
+        let address = links.public_address.as_deref().unwrap_or("auto");
+        let address =
+            if replica.role() == Role::Depot { format!("\npublic-address {address}") } else { String::new() };
+        let rate = links.rate;
+        format!(
+            "version-days {versions}\nchange-days {changes}\nmerge-fields {merges}\nlink-rate {rate}{address}"
+        )
+    })
 }
 
 pub fn gc(context: &mut Context) -> Result<()> {

@@ -1,0 +1,56 @@
+//! Waiting for a depot, and controlling the links.
+
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+
+use crate::http::call::Call;
+use crate::http::dispatch::admit;
+use crate::http::lines::Lines;
+use crate::http::problem::Outcome;
+use crate::http::reply;
+use crate::http::routes::Audience;
+use crate::rows::{Row, link_settings_row, transfers_row};
+
+const LINE_EVERY: Duration = Duration::from_secs(1);
+
+pub fn wait(call: &Call, lines: &mut Lines) -> Outcome<()> {
+    let (replica, started) = (call.replica(), Instant::now());
+    let timeout = call.query.parsed("timeout").map_or(Duration::MAX, Duration::from_secs);
+    let wait = replica.start_wait(call.query.required("until")?.parse()?)?;
+    // The first line goes at once, which gives back this request's turn at making rows.
+    let mut pause = Duration::ZERO;
+    loop {
+        let is_reached = wait.at_most(pause)?;
+        let transfers = replica.transfers()?;
+        lines
+            .part(|out| out.row(transfers_row(Row::new().with("reached", is_reached), transfers.as_ref())))?;
+        pause = timeout.saturating_sub(started.elapsed()).min(LINE_EVERY);
+        let is_unwanted = call.shared.stopped().now_or_never().or(lines.abandoned().now_or_never()).is_some();
+        if is_reached || pause.is_zero() || is_unwanted {
+            return Ok(());
+        }
+        admit(replica, &call.headers, Audience::Programs)?;
+    }
+}
+
+pub fn pause(call: &mut Call) -> Outcome {
+    call.replica().pause()?;
+    settings(call)
+}
+
+pub fn resume(call: &mut Call) -> Outcome {
+    call.replica().resume()?;
+    settings(call)
+}
+
+pub fn settings(call: &mut Call) -> Outcome {
+    Ok(reply::json(link_settings_row(Row::new(), &call.replica().link_settings()?)))
+}
+
+pub fn change_settings(call: &mut Call) -> Outcome {
+    let (replica, rate) = (call.replica(), call.query.text("link_rate").map(str::parse).transpose()?);
+    call.query.text("public_address").map(|address| replica.set_public_address(Some(address))).transpose()?;
+    rate.map(|rate| replica.set_link_rate(rate)).transpose()?;
+    settings(call)
+}

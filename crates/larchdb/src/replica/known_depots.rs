@@ -1,0 +1,38 @@
+//! Where a van can find depots that its operator did not name.
+
+use std::collections::BTreeMap;
+
+use larch_store::Session;
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::Result;
+use crate::history::{Table, plain_record};
+
+const KNOWN_DEPOTS: Table<(), KnownDepots> = Table::new("known-depots");
+plain_record!(KnownDepots);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct KnownDepots {
+    /// Each depot's address, by its name, as a depot last gave it.
+    pub told: BTreeMap<String, String>,
+    /// The address at which this van last reached each depot, by its name, if the operator gave that address.
+    pub given: BTreeMap<String, String>,
+}
+
+impl KnownDepots {
+    pub fn read(session: &Session) -> Result<KnownDepots> {
+        Ok(KNOWN_DEPOTS.get(session, &())?.unwrap_or_default())
+    }
+
+    /// The name of the depot at `address`, if one is known to be there.
+    pub fn at(&self, address: &str) -> Option<&str> {
+        self.given.iter().chain(&self.told).find(|(_, known)| *known == address).map(|(name, _)| &**name)
+    }
+}
+
+impl Replica {
+    pub(crate) fn update_known_depots(&self, update: impl FnOnce(&mut KnownDepots)) -> Result<()> {
+        self.update_record(&KNOWN_DEPOTS, update).map(drop)
+    }
+}

@@ -1,0 +1,46 @@
+# Telling a driver when to switch off
+
+**The problem.** `serve` runs in one process and the driver types in another. `status` could say which commits a depot had taken, but not
+how much was left, and a script had nothing to wait on. A van also had to be given every depot's address by hand.
+
+## Progress across processes
+
+| Option | For | Against |
+|---|---|---|
+| A record in the store, each second | One mechanism | An `fsync` a second, wakes every watcher, fails on a full disk, and outlives a killed server |
+| A control socket | Always fresh | A second protocol and its permissions; long paths do not fit a socket's name |
+| **A small file that the server rewrites and holds a lock on** | No sync, and the kernel says when its writer has died | Up to a second old |
+
+Orders go the other way as ordinary records, since they are rare and must outlast a restart. The server already polls the store.
+We reasoned about these and built only the last.
+
+## What "current" means
+
+The easy rule compares the van's mainline with what its depot last announced. That is wrong just when it matters: a depot that froze ten
+seconds ago, or one with a save that it has yet to publish, both look caught up. So a wait takes a numbered ticket, and the server answers it with the
+same request that ends a `sync`. That request hurries the depot's merging, and 800 waiting drivers would keep it from ever forming a large step. The server
+therefore asks only when the van has all that it knows of. We have not run a night in which every van waits.
+
+"Delivered" needs no round trip, since a depot's word that it holds a commit does not go stale. It does ask the server to seal saves at once, where
+it might otherwise rest for a minute.
+
+An upload's size is shown only once the commit has been encoded. Edits times a usual size would be out a thousandfold for large values.
+
+## A rate for each link
+
+One budget for all of a replica's links was the other choice. On a depot, hundreds of links would then queue for it, and some would be silent for long enough to be
+closed. Downloads are limited by reading slowly, which needs no word from the peer.
+
+## A link is judged by its own speed
+
+A link counted as busy at 100 KB a second, so a full link of 0.25 Mbit/s was idle: its van kept trying other depots, and its commits were asked for twice. It is now busy at
+two fifths of the best that it has kept up for four seconds, over its last minute or so of work.
+
+We guessed that this was the whole change. A simulated night then failed, in which a van had drawn a path of 20 KB a second, and had used to escape it by a trial.
+A link cannot tell at which end it is thin. So a long download gets one trial in any case, unless the van's other links show that its speed is usual.
+
+## Learning depots
+
+Addresses could have gone into signed certificates, but they change more often than keys do, and a wrong one only costs a dial. Gossip with timestamps would
+let a stolen depot plant an address that nothing could replace. So each depot names only itself and the depots that it has been linked to, the last word wins, and a van
+checks that whoever answers is a depot. An operator who lists several addresses has chosen, and the van adds none.
