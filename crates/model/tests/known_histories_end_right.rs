@@ -113,3 +113,9 @@ fn a_deletion_that_was_put_back_is_a_side_where_an_inner_field_was_built_on() {
         &format!("{put_back}; d2 set j T; v1 restore; v2 sync d2; v2 set j C..; v1 set j .._"),
     );
 }
+
+#[test]
+fn reverting_a_join_that_was_resolved_away_leaves_a_later_record_alone() {
+    let resolved = "records; v1 set j C..; v1 image; v1 restore; v1 send d1; d1 keep j 2; d1 integrate";
+    ends("j=Cyp", &format!("{resolved}; d1 set j .y.; d1 fields on; v1 load d1; v1 set j C..; v1 revert 2"));
+}

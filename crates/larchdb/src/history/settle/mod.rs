@@ -96,9 +96,10 @@ impl<'a> Case<'a> {
             self.claims.remove(side);
             return;
         }
-        let creation_stays = side.is_none() && self.creates(act, 0);
+        // A creation that has been edited stays. A joined record is whole, so if it is not a side it has gone.
+        let is_past = side.is_none() && (self.creates(act, 0) || self.acts[act].adds_sides());
         let (mut restored, mut is_rewound) = (vec![false; self.fields.len()], false);
-        for field in (0..restored.len()).filter(|&it| !creation_stays && self.covers(act, it)).collect_vec() {
+        for field in (0..restored.len()).filter(|&it| !is_past && self.covers(act, it)).collect_vec() {
             let start = self.claims[start.clone()].iter_mut().filter(|claim| claim.covers[field]);
             let (gone, rest): (Vec<_>, Vec<_>) =
                 start.partition(|claim| own.iter().any(|parts| parts[field] == claim.parts[field]));
