@@ -11,6 +11,7 @@ mod frame;
 mod link;
 mod meter;
 mod outbox;
+mod quic;
 mod reader;
 mod state;
 mod tcp;
@@ -23,6 +24,7 @@ pub use dial::dial;
 pub use error::{Error, Result};
 pub use link::Link;
 pub use meter::{Flow, Traffic};
+pub use quic::{Congestion, Quic};
 pub use tcp::Listener;
 pub use work::{simulate_work, work};
 
