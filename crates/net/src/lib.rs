@@ -11,7 +11,6 @@ mod frame;
 mod link;
 mod meter;
 mod outbox;
-mod quic;
 mod reader;
 mod state;
 mod tcp;
@@ -24,7 +23,6 @@ pub use dial::dial;
 pub use error::{Error, Result};
 pub use link::Link;
 pub use meter::{Flow, Traffic};
-pub use quic::{Congestion, Quic};
 pub use tcp::Listener;
 pub use work::{simulate_work, work};
 

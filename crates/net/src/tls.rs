@@ -68,7 +68,7 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 
-pub fn client_config(key: &SecretKey) -> Tls<ClientConfig> {
+fn client_config(key: &SecretKey) -> Tls<ClientConfig> {
     let provider = provider();
     let mut config = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])?
@@ -80,7 +80,7 @@ pub fn client_config(key: &SecretKey) -> Tls<ClientConfig> {
     Ok(config)
 }
 
-pub fn server_config(key: &SecretKey) -> Tls<ServerConfig> {
+fn server_config(key: &SecretKey) -> Tls<ServerConfig> {
     let provider = provider();
     let mut config = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])?
@@ -108,7 +108,7 @@ fn proven_key(connection: &CommonState) -> Tls<PublicKey> {
     )
 }
 
-pub fn parse_key(der: &CertificateDer) -> Tls<PublicKey> {
+fn parse_key(der: &CertificateDer) -> Tls<PublicKey> {
     let key = der.strip_prefix(KEY_PREFIX).and_then(|key| key.try_into().ok());
     key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }
