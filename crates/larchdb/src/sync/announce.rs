@@ -10,6 +10,7 @@ use larch_trust::Roster;
 use tokio::time::{Instant, timeout};
 
 use super::Node;
+use super::carriers::Neighbour;
 use super::message::{News, Notice, tell};
 use super::peer::{Peer, Told, UNREACHED};
 use super::view::View;
@@ -37,7 +38,9 @@ impl Node {
                 self.until(Some(peer), announce).right_future()
             };
             // Some of what a peer is told depends on time alone.
-            if let Ok(refusal) = timeout(DEPOT_GRACE, announcing).await {
+            let is_between_vans = !self.replica.is_depot() && !peer.is_depot();
+            let look_again = if is_between_vans { DEPOT_GRACE / 5 } else { DEPOT_GRACE };
+            if let Ok(refusal) = timeout(look_again, announcing).await {
                 return Err(refusal.into());
             }
         }
@@ -95,10 +98,17 @@ impl Node {
         news.intents = self.untold_intents(peer, &mut told);
         news.coming = distance.and_then(|links| self.untold_coming(peer, links, &mut told));
 
-        let carries_all = peer.is_depot() || distance.is_some_and(|links| self.should_hand_over(peer, links));
+        let carries_all = peer.is_depot() || distance.is_some() && (self.is_brief || peer.is_brief);
+        if let Some(distance) = distance.filter(|_| !carries_all) {
+            self.review_carriers(view, distance);
+        }
+        let carriers = self.carriers.lock();
         // A van gets other crews' work through mainline. Its own it may have lost, if it was restored.
-        let offered = view.inbox.iter().filter(|(_, commit)| carries_all || *commit.author == *peer.name());
+        let offered = view.inbox.iter().filter(|(id, commit)| {
+            carries_all || carriers.carries(peer.name(), id) || *commit.author == *peer.name()
+        });
         news.offers = offered.map(|(id, _)| *id).filter(|id| told.offers.insert(*id)).collect();
+        drop(carriers);
         if told.offers.len() > 2 * view.inbox.len() + 64 {
             told.offers.retain(|id| view.inbox.contains_key(id));
         }
@@ -161,11 +171,18 @@ impl Node {
         peers
     }
 
-    /// Work goes to vans that are nearer a depot, and to all of them when none is in reach.
-    fn should_hand_over(&self, van: &Peer, own_distance: u8) -> bool {
-        let theirs = van.state().distance.unwrap_or(UNREACHED);
-        let is_needed = theirs < own_distance || own_distance == UNREACHED;
-        self.is_brief || van.is_brief || (is_needed && van.since.elapsed() >= DEPOT_GRACE)
+    fn review_carriers(&self, view: &View, distance: u8) {
+        let peers = self.peers();
+        let vans = peers.iter().filter(|peer| !peer.is_depot() && !peer.is_brief).filter_map(|van| {
+            Some(Neighbour {
+                name: van.name(),
+                distance: van.state().distance?,
+                sent: van.caller.traffic().sent,
+            })
+        });
+        let (own, vans) = (Neighbour { name: self.replica.name(), distance, sent: 0 }, Vec::from_iter(vans));
+        let inbox = view.inbox.iter().map(|(id, commit)| (*id, &*commit.author)).collect();
+        self.carriers.lock().review(Instant::now(), &own, &vans, &inbox);
     }
 
     fn mirrored(&self, view: &View) -> Option<MainlineId> {

@@ -159,6 +159,7 @@ impl Node {
             state.wanted.extend(offers.iter().chain(&twin));
             state.wanted.len()
         });
+        self.carriers.lock().note_taken(peer.name(), &taken);
         self.hear_progress(peer, taken);
         if backlog > MOST_OFFERS {
             Err(Error::Peer(format!("{} offered too many commits", peer.name())))

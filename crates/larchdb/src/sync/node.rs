@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::addresses::Addresses;
+use super::carriers::Carriers;
 use super::claims::Source;
 use super::coders::Coders;
 use super::directions::Attempts;
@@ -53,6 +54,7 @@ pub struct Shared {
     pub(super) peers: Mutex<Vec<Arc<Peer>>>,
     /// Commits that are being fetched, and from whom, so that no second one is asked.
     pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
+    pub(super) carriers: Mutex<Carriers>,
     pub(super) coders: Coders,
     /// The steps that this depot has begun, less some that it has published.
     pub(super) intents: Mutex<Vec<Intent>>,
@@ -117,6 +119,7 @@ impl Node {
             trees: TreeServer::new(replica.store().clone(), Arc::new(loans::find_tree)),
             peers: Mutex::default(),
             claims: Mutex::default(),
+            carriers: Mutex::default(),
             coders: Coders::new(),
             intents: Mutex::default(),
             pacing: Mutex::new(Pacing::new()),

@@ -106,9 +106,9 @@ impl Node {
     /// A van first hears from a depot whether it is a disk image, unless there is none to ask.
     pub(super) fn may_seal(&self) -> bool {
         let peers = self.peers();
+        let is_stranded = self.carriers.lock().is_stranded(Instant::now());
         let has_spoken = |peer: &Arc<Peer>| {
-            peer.state().news_heard > 0
-                && (peer.is_depot() || peer.is_brief || self.is_brief || peer.since.elapsed() >= DEPOT_GRACE)
+            peer.state().news_heard > 0 && (peer.is_depot() || peer.is_brief || self.is_brief || is_stranded)
         };
         let is_sending_twin = |peer: &Arc<Peer>| {
             peer.state().twin.is_some() && (peer.is_depot() || peer.since.elapsed() < VAN_PATIENCE)
