@@ -36,3 +36,10 @@ pub struct Parcel {
     /// The size of its blocks, with 4 bytes of length for each.
     pub bytes: u64,
 }
+
+/// Switches between rival designs, for comparing them.
+fn rival(name: &str) -> bool {
+    static RIVALS: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("LARCH_RIVAL").unwrap_or_default());
+    RIVALS.split(',').any(|rival| rival == name)
+}

@@ -123,6 +123,7 @@ impl Pace {
         let best = self.peak.max(rate).max(guess);
         // A lost packet can hold up the request, and another the answer.
         let stalls = (self.rate.jitter().max(self.lasting.jitter()) * 2).min(round_trip * 3);
+        let stalls = if super::rival("deep") { round_trip * 3 } else { stalls };
         let smooth =
             best * (round_trip * 5 / 4).as_secs_f64() + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
         let needed = (smooth + best * stalls.as_secs_f64()).min(smooth.max(share as f64));

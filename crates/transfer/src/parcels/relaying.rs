@@ -73,12 +73,12 @@ enum Phase {
 impl Relaying {
     /// Whether to ask vans for pieces that a depot has.
     pub fn is_on(&self) -> bool {
-        matches!(self.phase, Phase::On { .. })
+        super::rival("always") || matches!(self.phase, Phase::On { .. })
     }
 
     /// Whether vans may send a little, so that their links are ready for the trial.
     pub fn is_warming(&self) -> bool {
-        matches!(self.phase, Phase::Warming)
+        !super::rival("always") && matches!(self.phase, Phase::Warming)
     }
 
     /// How much a van on trial may be asked for: enough to show its rate in spite of a stall.
@@ -115,6 +115,9 @@ impl Relaying {
 
     /// A piece came from the depot, whose link worked on it for `took`.
     pub fn depot_sent(&mut self, bytes: usize, took: Duration, round_trip: Duration, vans_sending: bool) {
+        if super::rival("always") {
+            return;
+        }
         let relayed = std::mem::take(&mut self.relayed);
         // A stall and the burst after it must be booked together, or the depot would look faster alone.
         let lately =

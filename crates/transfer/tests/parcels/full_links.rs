@@ -9,7 +9,7 @@ use crate::rig::wire::Way;
 use crate::rig::{MB, Replica, links};
 
 async fn night(links: Links, round_trip_ms: u64) -> Outcome {
-    Night { links, vans: 4, bytes: 40 * MB, largest_parcel: 8 * MB, round_trip_ms, loss: 0.0 }.run().await
+    Night { links, round_trip_ms, ..Night::USUAL }.run().await
 }
 
 #[tokio::test(start_paused = true)]
@@ -30,9 +30,7 @@ async fn three_links_take_two_fifths_of_the_time_and_fetch_nothing_twice() {
 
 #[tokio::test(start_paused = true)]
 async fn stalls_after_lost_packets_are_not_blamed_on_relays() {
-    let (bytes, largest_parcel) = (20 * MB, 8 * MB);
-    let night =
-        Night { links: Links::Three, vans: 12, bytes, largest_parcel, round_trip_ms: 600, loss: 0.01 };
+    let night = Night { vans: 12, bytes: 20 * MB, round_trip_ms: 600, loss: 0.01, ..Night::USUAL };
     let night = night.run().await;
     assert!(night.time < 0.5 && night.download < 1.01, "{night:?}");
 }

@@ -5,14 +5,14 @@
 
 use std::cmp::Reverse;
 
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::peer::{Ask, Peer};
 use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
-use crate::parcels::PIECE;
+use crate::parcels::{PIECE, rival};
 
 /// The horizon in windows, and its least and greatest number of pieces.
 const HORIZON_WINDOWS: usize = 24;
@@ -24,6 +24,8 @@ enum Preference {
     Manifest,
     /// Ours to take from this peer.
     Own,
+    /// Another van has it too, so it is left for when this one has nothing else to give.
+    Common,
     /// This many neighbours have a better claim. They work from the front, so we start at the back.
     Neighbours(usize, Reverse<(Turn, u32)>),
 
@@ -38,7 +40,9 @@ impl Plan {
         let depots = self.peers.values().filter(|peer| peer.is_depot);
         let window =
             depots.map(|depot| depot.pace.window(depot.caller.round_trip(), usize::MAX)).max().unwrap_or(0);
-        (window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, HORIZON.1) as u32
+        let sharers = 1 + self.peers.values().filter(|peer| peer.share.is_some()).count();
+        let most = if rival("far") { 640 } else { HORIZON.1 };
+        ((window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, most) * sharers.max(3) / 3) as u32
     }
 
     /// Fills a peer's window.
@@ -90,22 +94,38 @@ impl Plan {
         let Some(peer) = self.peers.get(&id) else { return Vec::new() };
         let shares: Vec<u64> =
             self.peers.values().filter(|peer| peer.is_van()).filter_map(|van| van.share).collect();
-        let mut candidates = Vec::new();
-        let mut reach = self.horizon();
-        for (turn, want) in peer.offering.iter().filter_map(|&turn| Some((turn, self.wants.get(&turn)?))) {
-            let pieces = self.askable(id, peer, turn, want);
-            // A large manifest is fetched whole before the data, so the horizon starts at its first open piece.
-            let Some(first) = pieces.min() else { continue };
-            let near = pieces.iter().take_while(|piece| piece - first < reach);
-            candidates
-                .extend(near.map(|piece| (self.preference(id, &shares, turn, want, piece), turn, piece)));
-            reach = reach.saturating_sub(want.layout.pieces().end - first);
-            if reach == 0 {
-                break;
+        let wants = || peer.offering.iter().filter_map(|&turn| Some((turn, self.wants.get(&turn)?)));
+        let within_horizon = |leave_to_vans: bool| {
+            let (mut candidates, mut reach) = (Vec::new(), self.horizon());
+            for (turn, want) in wants() {
+                let mut pieces = self.askable(id, peer, turn, want);
+                if leave_to_vans {
+                    pieces -= self.offered_by_vans(want);
+                }
+                // A large manifest is fetched whole before the data, so the horizon starts at its first open piece.
+                let Some(first) = pieces.min() else { continue };
+                let near = pieces.iter().take_while(|piece| piece - first < reach);
+                candidates
+                    .extend(near.map(|piece| (self.preference(id, &shares, turn, want, piece), turn, piece)));
+                reach = reach.saturating_sub(want.layout.pieces().end - first);
+                if reach == 0 {
+                    break;
+                }
             }
-        }
-        candidates.sort();
-        candidates
+            candidates.sort();
+            candidates
+        };
+        let fresh =
+            (peer.is_depot && self.relaying.is_likely() && !rival("behind")).then(|| within_horizon(true));
+        fresh.filter(|fresh| !fresh.is_empty()).unwrap_or_else(|| within_horizon(false))
+    }
+
+    /// The pieces of data that vans in good standing have.
+    fn offered_by_vans(&self, want: &Want) -> RoaringBitmap {
+        let is_source = |id| self.peers.get(id).is_some_and(|peer| peer.is_van() && !peer.is_benched());
+        let mut pieces = want.offers.iter().filter(|(id, _)| is_source(*id)).map(|(_, offer)| offer).union();
+        pieces.remove_range(..want.layout.data().start);
+        pieces
     }
 
     /// The open pieces that a peer has, less those that should come from elsewhere.
@@ -129,6 +149,12 @@ impl Plan {
             return Preference::Manifest;
         }
         let is_van = |id: &PeerId| self.peers.get(id).is_some_and(Peer::is_van);
+        if is_van(&id)
+            && rival("rare")
+            && want.offers.iter().any(|(other, offer)| *other != id && offer.contains(piece) && is_van(other))
+        {
+            return Preference::Common;
+        }
         if is_van(&id) || !self.relaying.is_likely() || !want.is_worth_trading() {
             return Preference::Own;
         }

@@ -6,13 +6,14 @@ use std::time::Duration;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
+use super::peer::Peer;
 use super::{PeerId, Plan, Turn};
 use crate::parcels::Parcel;
 use crate::parcels::message::{MAX_RUNS, Notice};
 
 /// The most parcels that one peer may watch.
 const MAX_WATCHED: usize = 4096;
-/// With more vans than this, as at a depot, they are asked only about a parcel that has no source.
+/// With more vans than this, as at a depot, those that take no share are asked only about a parcel with no source.
 const FEW_VANS: usize = 8;
 
 /// A holder that lacks its parcel may be about to write it, which it would tell nobody.
@@ -84,8 +85,8 @@ impl Plan {
 
     /// Watches the parcels that come next at peers that could speed them up, and stranded ones everywhere.
     pub(super) fn look_for_sources(&mut self) {
-        let trading =
-            self.relaying.is_likely() && self.peers.values().filter(|p| p.is_van()).count() <= FEW_VANS;
+        let are_few = self.peers.values().filter(|peer| peer.is_van()).count() <= FEW_VANS;
+        let trades = |van: &Peer| self.relaying.is_likely() && (are_few || van.share.is_some());
         let (mut ahead, horizon) = (0, u64::from(self.horizon()));
         for (&turn, want) in self.wants.iter_mut().filter(|(_, want)| !want.settling) {
             let mut sources = want.offers.iter().filter_map(|(id, offer)| Some((self.peers.get(id)?, offer)));
@@ -99,7 +100,7 @@ impl Plan {
                 let due = match want.watched.get(&id) {
                     _ if want.offers.contains_key(&id) => false,
                     Some(at) => stranded && want.holders.contains(name) && at.elapsed() >= ASK_HOLDER_AGAIN,
-                    None => stranded || peer.is_depot || trading,
+                    None => stranded || peer.is_depot || trades(peer),
                 };
                 if due {
                     want.watched.insert(id, Instant::now());

@@ -28,6 +28,12 @@ impl Channel {
         self.0.lock().0 = mbit;
     }
 
+    /// Lets nothing pass for a while.
+    pub fn block(&self, time: Duration) {
+        let free = &mut self.0.lock().1;
+        *free = (*free).max(Instant::now() + time);
+    }
+
     /// When `bytes` more will have passed.
     fn reserve(&self, bytes: usize) -> Instant {
         let (mbit, free) = &mut *self.0.lock();
