@@ -3,6 +3,7 @@
 //! A parcel is cut into pieces under a tree of hashes, so any piece can be checked on arrival, whoever sent it.
 //! The [`Shelf`] keeps parcels on disk, and the [`Swarm`] moves them.
 
+mod baseline;
 mod blocks;
 mod file;
 mod layout;
@@ -35,11 +36,4 @@ pub struct Parcel {
     pub id: Hash,
     /// The size of its blocks, with 4 bytes of length for each.
     pub bytes: u64,
-}
-
-/// Switches between rival designs, for comparing them.
-fn rival(name: &str) -> bool {
-    static RIVALS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("LARCH_RIVAL").unwrap_or_default());
-    RIVALS.split(',').any(|rival| rival == name)
 }

@@ -9,9 +9,7 @@ use super::PIECE;
 const FIRST_WINDOW: usize = 4 * PIECE;
 /// A link whose round trip is short has found its rate this many round trips after its first piece.
 const WARM_AFTER: u32 = 3;
-const YOUNG: usize = 16 * PIECE;
-/// 2 Mbit/s, in bytes a second.
-const USUAL_RATE: f64 = 250e3;
+const YOUNG: usize = 24 * PIECE;
 /// Covers the time that a request waits behind our own uploads, and the peer's disk.
 const SLACK: Duration = Duration::from_millis(300);
 /// On a fast link that slack would be far more than a disk needs.
@@ -48,13 +46,8 @@ impl<const PIECES: usize> Rate<PIECES> {
         Duration::from_secs_f64(self.seconds * bytes / self.bytes.max(1.0))
     }
 
-    /// Whether this rate would reach `other`, but for one stall such as `other` has met.
-    pub fn could_match(&self, other: &Self) -> bool {
-        self.bytes >= other.per_second() * (self.seconds - other.jitter)
-    }
-
-    pub fn rests_on(&self, pieces: usize, time: Duration) -> bool {
-        self.bytes >= (pieces * PIECE) as f64 && self.seconds >= time.as_secs_f64()
+    pub fn rests_on(&self, pieces: usize) -> bool {
+        self.bytes >= (pieces * PIECE) as f64
     }
 }
 
@@ -84,7 +77,7 @@ impl Pace {
         if self.delivered >= PIECE {
             self.first_piece.get_or_insert(now);
         }
-        if self.rate.rests_on(4, Duration::ZERO) {
+        if self.rate.rests_on(4) {
             self.peak = self.peak.max(self.rate.per_second());
         }
         self.latency = Some(self.latency.map_or(now - asked, |usual| (usual * 3 + (now - asked)) / 4));
@@ -92,14 +85,13 @@ impl Pace {
     }
 
     /// Whether TCP has had time to find the link's rate.
-    pub fn is_warm(&self, round_trip: Duration) -> bool {
+    fn is_warm(&self, round_trip: Duration) -> bool {
         self.delivered > FIRST_WINDOW + PIECE / 2
             || self.first_piece.is_some_and(|at| at.elapsed() > round_trip * WARM_AFTER)
     }
 
-    /// What is still to be asked for to take a usual link through TCP's slow start: about a round trip's worth.
-    pub fn warming_window(&self, round_trip: Duration) -> usize {
-        ((USUAL_RATE * round_trip.as_secs_f64()) as usize).saturating_sub(self.delivered + PIECE / 2)
+    pub fn delivered(&self) -> usize {
+        self.delivered
     }
 
     pub fn has_been_silent_for(&self, time: Duration) -> bool {
@@ -118,12 +110,11 @@ impl Pace {
         }
         // Sized from the peak: a window that is too small lowers the rate, which must not lower the window.
         let rate = self.rate.per_second();
-        // Until TCP has found the link's rate, it is taken for a van's usual link.
-        let (guess, round_trips) = if self.delivered < YOUNG { (USUAL_RATE, 6) } else { (0.0, 3) };
-        let best = self.peak.max(rate).max(guess);
+        // Until TCP has found the link's rate, it doubles with each round trip.
+        let (growth, round_trips) = if self.delivered < YOUNG { (2.0, 12) } else { (1.0, 3) };
+        let best = self.peak.max(rate) * growth;
         // A lost packet can hold up the request, and another the answer.
         let stalls = (self.rate.jitter().max(self.lasting.jitter()) * 2).min(round_trip * 3);
-        let stalls = if super::rival("deep") { round_trip * 3 } else { stalls };
         let smooth =
             best * (round_trip * 5 / 4).as_secs_f64() + (best * SLACK.as_secs_f64()).min(MAX_SLACK_BYTES);
         let needed = (smooth + best * stalls.as_secs_f64()).min(smooth.max(share as f64));

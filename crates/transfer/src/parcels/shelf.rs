@@ -102,6 +102,23 @@ impl Shelf {
         Ok(found.into_iter().collect())
     }
 
+    /// Every parcel's id and how many of its bytes are here, which for a partial one means hashing them.
+    pub fn held_bytes(&self) -> Result<Vec<(Hash, u64)>> {
+        let mut found = std::collections::BTreeMap::from_iter(self.list()?);
+        for (id, path) in self.files(PARTIAL)? {
+            let size = path.to_str().and_then(|path| path.rsplit('-').next()?.parse().ok());
+            let Some(parcel) = size.map(|bytes| Parcel { id, bytes }).filter(|&it| !self.has(it)) else {
+                continue;
+            };
+            if let Some(file) = if_found(self.open_partial(parcel, Access::Read)).map_err(Error::Shelf)? {
+                let mut held = RoaringBitmap::new();
+                file.scan(0, &mut held).map_err(Error::Shelf)?;
+                found.insert(id, held.iter().map(|piece| file.layout.place(piece).1 as u64).sum());
+            }
+        }
+        Ok(found.into_iter().collect())
+    }
+
     /// Removes a parcel, whole or partial, if it is there. Those who are reading it can finish.
     pub fn remove(&self, id: Hash) -> Result<()> {
         let partial =

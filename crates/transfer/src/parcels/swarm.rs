@@ -79,6 +79,13 @@ impl Swarm {
         self.0.plan.lock().progress()
     }
 
+    /// Waits until the pieces that had arrived for dropped fetches are on the shelf. Call it before a runtime ends.
+    pub async fn put_away(&self) {
+        while self.step(Plan::is_putting_away) {
+            tokio::time::sleep(REVIEW_EVERY).await;
+        }
+    }
+
     async fn hear(&self, from: &Caller, notice: Notice) -> Option<()> {
         let (id, _) = self.peer_on(&mut self.0.plan.lock(), from);
         match notice {
@@ -97,7 +104,7 @@ impl Swarm {
 
     /// A peer may speak before it has been added, so either event starts its server.
     fn peer_on<'a>(&self, plan: &'a mut Plan, caller: &Caller) -> (PeerId, &'a ServeQueue) {
-        plan.peer_on(caller, |id| {
+        plan.peer_on(caller, || {
             let (queue, requests) = mpsc::unbounded_channel();
             let (swarm, caller) = (self.clone(), caller.clone());
             tokio::spawn(async move {
@@ -106,7 +113,7 @@ impl Swarm {
                     () = caller.closed() => {}
                     () = swarm.serve(&caller, requests) => {}
                 }
-                swarm.step(|plan| plan.forget(id));
+                swarm.step(Plan::tidy);
             });
             queue
         })

@@ -1,5 +1,7 @@
 //! A cut costs about one piece.
 
+use larch_store::MemoryDisk;
+
 use crate::rig::wire::Way;
 use crate::rig::{MB, Replica};
 
@@ -37,4 +39,31 @@ async fn another_depot_carries_on_where_the_first_stopped() {
     let down = van.dial_at(&second, 2.0, 50).await;
     fetch.await.unwrap();
     assert!(down.carried() < 1_050_000);
+}
+
+/// Each try is a new process, whose fetch ends with its link, as in `larch sync`.
+#[tokio::test(start_paused = true)]
+async fn what_has_arrived_is_kept_across_cuts_and_restarts_at_any_speed() {
+    for (mbit, round_trip_ms) in [(0.25, 600), (2.0, 50), (100.0, 50), (10_000.0, 1)] {
+        let (depot, disk) = (Replica::new("depot"), MemoryDisk::new());
+        let parcel = depot.put(4 * MB, 1);
+        let mut crossed = 0;
+        for cut_after in (0..).map(|nth| 185_000 + nth * 7_000 % 30_000) {
+            let van = Replica::on("van", disk.process());
+            let down = Way { cut_after, ..Way::new(mbit, round_trip_ms) };
+            let link = van.dial(&depot, Way::new(mbit, round_trip_ms), down).await;
+            tokio::select! { biased; () = link.closed() => {}, done = van.swarm.fetch(parcel, "depot") => done.unwrap() }
+            van.swarm.put_away().await;
+            crossed += link.traffic().sent + link.traffic().received;
+            let held = van.shelf.held_bytes().unwrap()[0].1;
+            assert!(crossed < held * 6 / 5, "{crossed} bytes crossed and {held} are kept, at {mbit} Mbit/s");
+            if held > parcel.bytes {
+                break;
+            }
+            van.disk.kill();
+        }
+        let cost = crossed as f64 / parcel.bytes as f64;
+        println!("{mbit} Mbit/s: {cost:.3}");
+        assert!(cost < 1.15, "{cost} at {mbit} Mbit/s");
+    }
 }

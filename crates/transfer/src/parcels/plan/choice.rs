@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::peer::{Ask, Peer};
 use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
-use crate::parcels::{PIECE, rival};
+use crate::parcels::PIECE;
 
 /// The horizon in windows, and its least and greatest number of pieces.
 const HORIZON_WINDOWS: usize = 24;
@@ -24,8 +24,6 @@ enum Preference {
     Manifest,
     /// Ours to take from this peer.
     Own,
-    /// Another van has it too, so it is left for when this one has nothing else to give.
-    Common,
     /// This many neighbours have a better claim. They work from the front, so we start at the back.
     Neighbours(usize, Reverse<(Turn, u32)>),
 
@@ -41,8 +39,7 @@ impl Plan {
         let window =
             depots.map(|depot| depot.pace.window(depot.caller.round_trip(), usize::MAX)).max().unwrap_or(0);
         let sharers = 1 + self.peers.values().filter(|peer| peer.share.is_some()).count();
-        let most = if rival("far") { 640 } else { HORIZON.1 };
-        ((window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, most) * sharers.max(3) / 3) as u32
+        ((window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, HORIZON.1) * sharers.max(3) / 3) as u32
     }
 
     /// Fills a peer's window.
@@ -66,18 +63,16 @@ impl Plan {
     /// Vans beside a busy depot are asked for little until they have shown that they add speed.
     fn limit_on(&self, peer: &Peer) -> usize {
         let is_busy_depot = |peer: &Peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty();
-        if self.relaying.is_on_trial() && peer.is_van() && self.peers.values().any(is_busy_depot) {
-            self.relaying.trial_window(peer.caller.round_trip())
-        } else {
-            usize::MAX
+        if !peer.is_van() || !self.peers.values().any(is_busy_depot) {
+            return usize::MAX;
         }
+        let vans = self.peers.values().filter(|peer| peer.is_van() && !peer.offering.is_empty());
+        (self.relaying.allowance() / vans.count().max(1)).max(1)
     }
 
     /// Whether a van is to be asked for a piece that a depot has, just to take its link through slow start.
     fn needs_warming(&self, peer: &Peer) -> bool {
-        self.relaying.is_warming()
-            && peer.is_van()
-            && peer.asked_bytes() < peer.pace.warming_window(peer.caller.round_trip())
+        peer.is_van() && peer.pace.delivered() + peer.asked_bytes() < self.relaying.warming()
     }
 
     /// A little under one link's part of the missing bytes, so that all links finish together.
@@ -115,8 +110,7 @@ impl Plan {
             candidates.sort();
             candidates
         };
-        let fresh =
-            (peer.is_depot && self.relaying.is_likely() && !rival("behind")).then(|| within_horizon(true));
+        let fresh = (peer.is_depot && self.relaying.is_likely()).then(|| within_horizon(true));
         fresh.filter(|fresh| !fresh.is_empty()).unwrap_or_else(|| within_horizon(false))
     }
 
@@ -140,7 +134,7 @@ impl Plan {
                 pieces -= offer;
             }
         }
-        peer.asks.range((turn, 0)..=(turn, u32::MAX)).for_each(|(&(_, piece), _)| _ = pieces.remove(piece));
+        peer.asks_of(turn).for_each(|piece| _ = pieces.remove(piece));
         pieces
     }
 
@@ -149,12 +143,6 @@ impl Plan {
             return Preference::Manifest;
         }
         let is_van = |id: &PeerId| self.peers.get(id).is_some_and(Peer::is_van);
-        if is_van(&id)
-            && rival("rare")
-            && want.offers.iter().any(|(other, offer)| *other != id && offer.contains(piece) && is_van(other))
-        {
-            return Preference::Common;
-        }
         if is_van(&id) || !self.relaying.is_likely() || !want.is_worth_trading() {
             return Preference::Own;
         }
@@ -178,7 +166,7 @@ impl Plan {
         let checkable = want.can_check(piece) || want.layout.parent(piece).is_some_and(parent_coming);
         // A backlog may be waiting for exactly this piece of the manifest.
         let unblocks = want.early.iter().any(|early| want.layout.children(piece).contains(&early.piece));
-        if !checkable || peer.is_backlogged() && !unblocks {
+        if want.is_abandoned() || !checkable || peer.is_backlogged() && !unblocks {
             return false;
         }
         let (cancel, cancelled) = oneshot::channel();

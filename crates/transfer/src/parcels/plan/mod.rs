@@ -8,9 +8,10 @@ mod peer;
 mod review;
 mod want;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use itertools::Itertools;
 use larch_net::Caller;
 pub use peer::ServeQueue;
 use tokio::sync::oneshot;
@@ -62,6 +63,7 @@ pub struct Plan {
     /// Peers that altered a piece, and until when they are a last resort. It outlasts their links.
     shunned: BTreeMap<String, Instant>,
     relaying: Relaying,
+    vans_met: BTreeSet<String>,
     salt: u64,
     last_number: u64,
     reviewing: bool,
@@ -75,14 +77,10 @@ impl Plan {
     }
 
     /// The peer on this link. `serve` is called for one not seen before.
-    pub fn peer_on(
-        &mut self,
-        caller: &Caller,
-        serve: impl FnOnce(PeerId) -> ServeQueue,
-    ) -> (PeerId, &ServeQueue) {
+    pub fn peer_on(&mut self, caller: &Caller, serve: impl FnOnce() -> ServeQueue) -> (PeerId, &ServeQueue) {
         let known = self.peers.iter().find(|(_, peer)| peer.caller == *caller).map(|(&id, _)| id);
         let id = known.unwrap_or_else(|| self.next_number());
-        (id, &self.peers.entry(id).or_insert_with(|| Peer::new(caller.clone(), serve(id))).requests)
+        (id, &self.peers.entry(id).or_insert_with(|| Peer::new(caller.clone(), serve())).requests)
     }
 
     /// Makes a peer a source of pieces.
@@ -94,18 +92,38 @@ impl Plan {
             want.offer(id, want.layout.pieces());
             peer.offering.insert(turn);
         }
-        if is_depot {
-            self.note_depot_change(id);
+        if is_depot
+            && !self
+                .peers
+                .iter()
+                .any(|(&other, peer)| peer.is_depot && other != id && !peer.caller.is_closed())
+        {
+            self.relaying.depot_returned();
+        } else if !is_depot && self.vans_met.insert(name.into()) {
+            self.relaying.stranger_came();
         }
         self.announce_share();
         self.ask_more(id);
     }
 
-    pub fn forget(&mut self, id: PeerId) {
+    /// Lets go of closed links and of fetches that nobody waits for, once what they brought has been stored.
+    pub fn tidy(&mut self) {
+        let gone = self.peers.iter().filter(|(_, peer)| peer.caller.is_closed() && peer.asks.is_empty());
+        gone.map(|(&id, _)| id).collect_vec().into_iter().for_each(|id| self.forget(id));
+        let is_asked = |turn| self.peers.values().any(|peer| peer.asks_of(turn).next().is_some());
+        let ended = (self.wants.iter())
+            .filter(|&(&turn, want)| want.is_abandoned() && !want.is_storing() && !is_asked(turn));
+        ended.map(|(&turn, _)| turn).collect_vec().into_iter().for_each(|turn| self.end(turn, || Ok(())));
+    }
+
+    /// Whether pieces of a fetch that has been dropped are still on their way to the shelf.
+    pub fn is_putting_away(&mut self) -> bool {
+        self.tidy();
+        self.wants.values().any(Want::is_abandoned)
+    }
+
+    fn forget(&mut self, id: PeerId) {
         let Some(peer) = self.peers.remove(&id) else { return };
-        if peer.is_depot {
-            self.note_depot_change(id);
-        }
         for want in self.wants.values_mut() {
             want.offers.remove(&id);
             want.watched.remove(&id);
@@ -147,8 +165,12 @@ impl Plan {
         let Some(&turn) = self.turns.get(&parcel) else { return };
         let Some(want) = self.wants.get_mut(&turn) else { return };
         want.waiting.remove(&ticket);
-        if want.waiting.is_empty() {
-            self.end(turn, || Ok(()));
+        if want.is_abandoned() {
+            // A closed link's answers have either arrived or failed, and will be reported in a moment.
+            let open = self.peers.values_mut().filter(|peer| !peer.caller.is_closed());
+            let asks = open.flat_map(|peer| peer.asks.extract_if((turn, 0)..=(turn, u32::MAX), |_, _| true));
+            asks.collect_vec().into_iter().for_each(|((_, piece), _)| self.reopen(turn, piece));
+            self.tidy();
         }
     }
 
@@ -163,12 +185,6 @@ impl Plan {
     /// How many of a wanted parcel's first bytes are held.
     pub fn arrived(&self, parcel: Parcel) -> u64 {
         self.turns.get(&parcel).and_then(|turn| self.wants.get(turn)).map_or(0, Want::held_prefix)
-    }
-
-    fn note_depot_change(&mut self, changed: PeerId) {
-        if self.peers.iter().any(|(&id, peer)| peer.is_depot && id != changed) {
-            self.relaying.depots_changed();
-        }
     }
 
     fn end(&mut self, turn: Turn, outcome: impl Fn() -> Result<()>) {

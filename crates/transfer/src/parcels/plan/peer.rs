@@ -83,7 +83,12 @@ impl Peer {
 
     pub fn has_room(&self, limit: usize, share: usize) -> bool {
         let window = self.pace.window(self.caller.round_trip(), share).min(limit);
-        self.asks.len() < MAX_CALLS && self.asked_bytes() < window
+        !self.caller.is_closed() && self.asks.len() < MAX_CALLS && self.asked_bytes() < window
+    }
+
+    /// The pieces of one parcel that it owes.
+    pub fn asks_of(&self, turn: Turn) -> impl Iterator<Item = u32> {
+        self.asks.range((turn, 0)..=(turn, u32::MAX)).map(|(&(_, piece), _)| piece)
     }
 
     pub fn asked_bytes(&self) -> usize {

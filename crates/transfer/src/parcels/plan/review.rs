@@ -23,6 +23,7 @@ const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_s
 impl Plan {
     /// Returns whether anything is still wanted.
     pub fn review(&mut self) -> bool {
+        self.tidy();
         self.send_news();
         self.release_overdue();
         self.look_for_sources();

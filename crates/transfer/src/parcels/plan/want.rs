@@ -88,6 +88,15 @@ impl Want {
         self.parcel.bytes >= PIECE as u64 / 4
     }
 
+    /// Whether nobody waits for it any more. Nothing further is asked then.
+    pub fn is_abandoned(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn is_storing(&self) -> bool {
+        self.checking.len() > self.early.len() as u64
+    }
+
     pub fn missing(&self) -> u64 {
         self.layout.pieces().len() as u64 - self.held.len()
     }
