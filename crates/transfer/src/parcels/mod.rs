@@ -3,7 +3,6 @@
 //! A parcel is cut into pieces under a tree of hashes, so any piece can be checked on arrival, whoever sent it.
 //! The [`Shelf`] keeps parcels on disk, and the [`Swarm`] moves them.
 
-mod baseline;
 mod blocks;
 mod file;
 mod layout;

@@ -9,7 +9,7 @@ use super::PIECE;
 const FIRST_WINDOW: usize = 4 * PIECE;
 /// A link whose round trip is short has found its rate this many round trips after its first piece.
 const WARM_AFTER: u32 = 3;
-const YOUNG: usize = 24 * PIECE;
+const YOUNG: usize = 16 * PIECE;
 /// Covers the time that a request waits behind our own uploads, and the peer's disk.
 const SLACK: Duration = Duration::from_millis(300);
 /// On a fast link that slack would be far more than a disk needs.
@@ -46,8 +46,13 @@ impl<const PIECES: usize> Rate<PIECES> {
         Duration::from_secs_f64(self.seconds * bytes / self.bytes.max(1.0))
     }
 
-    pub fn rests_on(&self, pieces: usize) -> bool {
-        self.bytes >= (pieces * PIECE) as f64
+    /// Whether this rate would reach `other`, but for one stall such as `other` has met.
+    pub fn could_match(&self, other: &Self) -> bool {
+        self.bytes >= other.per_second() * (self.seconds - other.jitter)
+    }
+
+    pub fn rests_on(&self, pieces: usize, time: Duration) -> bool {
+        self.bytes >= (pieces * PIECE) as f64 && self.seconds >= time.as_secs_f64()
     }
 }
 
@@ -77,7 +82,7 @@ impl Pace {
         if self.delivered >= PIECE {
             self.first_piece.get_or_insert(now);
         }
-        if self.rate.rests_on(4) {
+        if self.rate.rests_on(4, Duration::ZERO) {
             self.peak = self.peak.max(self.rate.per_second());
         }
         self.latency = Some(self.latency.map_or(now - asked, |usual| (usual * 3 + (now - asked)) / 4));
@@ -85,13 +90,25 @@ impl Pace {
     }
 
     /// Whether TCP has had time to find the link's rate.
-    fn is_warm(&self, round_trip: Duration) -> bool {
+    pub fn is_warm(&self, round_trip: Duration) -> bool {
         self.delivered > FIRST_WINDOW + PIECE / 2
             || self.first_piece.is_some_and(|at| at.elapsed() > round_trip * WARM_AFTER)
     }
 
-    pub fn delivered(&self) -> usize {
-        self.delivered
+    /// The best rate so far, with room for a link that is still in slow start to double it.
+    pub fn expected_rate(&self) -> f64 {
+        self.peak.max(self.rate.per_second()) * if self.delivered < YOUNG { 2.0 } else { 1.0 }
+    }
+
+    /// Whether it has shown itself to be several times slower than `other`.
+    pub fn crawls_beside(&self, other: &Pace) -> bool {
+        self.delivered >= PIECE && self.rate.per_second() * 4.0 < other.lasting.per_second()
+    }
+
+    /// What is still to be asked for to take the link through slow start, if its rate is `rate`.
+    pub fn warming_window(&self, rate: f64, round_trip: Duration) -> usize {
+        let full = ((rate * round_trip.as_secs_f64()) as usize).min(FIRST_WINDOW + PIECE / 2);
+        full.saturating_sub(self.delivered + PIECE)
     }
 
     pub fn has_been_silent_for(&self, time: Duration) -> bool {
@@ -110,9 +127,7 @@ impl Pace {
         }
         // Sized from the peak: a window that is too small lowers the rate, which must not lower the window.
         let rate = self.rate.per_second();
-        // Until TCP has found the link's rate, it doubles with each round trip.
-        let (growth, round_trips) = if self.delivered < YOUNG { (2.0, 12) } else { (1.0, 3) };
-        let best = self.peak.max(rate) * growth;
+        let (best, round_trips) = (self.expected_rate(), if self.delivered < YOUNG { 6 } else { 3 });
         // A lost packet can hold up the request, and another the answer.
         let stalls = (self.rate.jitter().max(self.lasting.jitter()) * 2).min(round_trip * 3);
         let smooth =

@@ -1,189 +1,224 @@
 //! Whether fetching from other vans adds speed.
 //!
 //! Over one shared radio, what a van relays only displaces what the depot would have sent, and costs that van
-//! an upload. Nothing tells a replica how its links are built, so it measures the depot alone and then keeps an
-//! account: relayed bytes pay in, and the depot's shortfall is drawn out. Vans are asked for no more than the
-//! balance covers. On separate links it grows and is never looked at again. On one radio it soon runs out.
+//! an upload. Nothing tells a replica how its links are built, so it measures the depot alone, lets the vans
+//! join in, and keeps them for as long as most of their bytes come on top of the depot's. During the first
+//! measure they send only enough to get through TCP's slow start, which on a long link takes seconds.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::PIECE;
-use super::baseline::Baseline;
+use super::pace::Rate;
 
-/// What a relayed byte pays in. Each byte that the depot falls short costs one.
+/// What a relayed byte earns. Each byte that the depot falls short costs one.
 const WORTH: f64 = 0.35;
-/// The opening balance covers this, and a lost packet's stall.
-const LEAST_BALANCE: f64 = (3 * PIECE) as f64;
-const STALL_ROUND_TRIPS: u32 = 2;
-const MOST_WARMING: usize = 3 * PIECE;
-/// The balance holds this much of the depot's time at most, so that a change of links soon shows.
-const MAX_SAVINGS: Duration = Duration::from_secs(8);
-/// A shared radio carries about the same with relays as without.
-const SAME: std::ops::Range<f64> = 0.7..1.3;
-/// A hasty measure may be this many times too low, so the links must carry that much more to need no second one.
-const CLEAR_GAIN: f64 = 2.3;
-/// The round trips in which they are to show it. Before, the vans' links are still finding their rates.
-const SHOWN_IN: std::ops::Range<u32> = 10..25;
-/// On a radio, relays are tried again once the depot has sent this many times what the last try cost.
-const AMORTISED: f64 = 100.0;
+const MAX_DEBT: f64 = (3 * PIECE) as f64;
+const MAX_CREDIT: f64 = (64 * PIECE) as f64;
+/// If a trial after a hasty measure has not earned this much in this time, the measure is doubted.
+const CLEAR_CREDIT: f64 = (16 * PIECE) as f64;
+const DOUBT_AFTER: Span = Span(Duration::from_secs(10), 64);
+/// Vans are not dropped before they have sent what the depot sends in this many stalls.
+const HEARING: u32 = 4;
+/// What is asked of a van when its trial fails was uploaded for nothing.
+const LEAST_TRIAL_WINDOW: usize = 4 * PIECE;
+const LEAST_MEASURE: Duration = Duration::from_millis(400);
+/// A shared radio stays full. If the links together carry less than this share of it, the depot itself slowed.
+const FULL: f64 = 0.75;
+/// The rates here rest on this many pieces at most.
+const MEMORY: usize = 64;
+/// Either verdict is tested again after a term, and each term is four times the one before.
+const FIRST_TERM: Span = Span(Duration::from_secs(60), 384);
+const MAX_TERMS: u32 = 2;
+/// Links that carry this many times the depot's rate skip their first test, which idles them for seconds.
+const CLEAR_GAIN: f64 = 2.0;
+
+/// A time, or what the depot needs for so many pieces if that is longer, since evidence comes in pieces.
+struct Span(Duration, usize);
 
 #[derive(Default)]
 pub struct Relaying {
-    /// What the depots sent while vans did not.
-    alone: Baseline,
-    /// Present while vans are asked for what a depot has.
-    account: Option<Account>,
-    /// The last account that ran out, and how many have in a row.
-    overdrawn: Option<(Account, i32)>,
-    /// Bytes from vans since a depot's last piece.
-    relayed: f64,
-    last_from_depot: Option<Instant>,
-    /// The first measure is hasty, because the other links stand idle meanwhile. Later ones are not.
-    has_tried: bool,
+    phase: Phase,
+    /// The depot's rate with no van sending.
+    alone: Rate<MEMORY>,
+    /// The depot's rate with vans sending, plus what their bytes are worth.
+    together: Rate<MEMORY>,
+    /// The rate of all links lately, with vans sending.
+    all_links: Rate<8>,
+    all_links_lasting: Rate<MEMORY>,
+    /// Bytes from vans since the depot's last piece.
+    relayed: usize,
+    relayed_in_trial: usize,
+    /// The most by which a piece from the depot has been late in this trial.
+    worst_delay: Duration,
+    last_relayed: Option<Instant>,
+    terms_served: u32,
+    /// Only one trial is repeated at once for a depot that slowed, since each costs a shared radio its uploads.
+    was_excused: bool,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Account {
-    /// The depot's own, in bytes a second.
-    rate: f64,
-    /// While that rate is hasty and unchecked: what all links have carried, and in what time, since they were warm.
-    shown: Option<(f64, Duration)>,
-    opening: f64,
-    /// The balance, less the opening one.
-    earned: f64,
-    relayed: f64,
-    from_depot: f64,
-    time: Duration,
+enum Phase {
+    /// The first glance, beside which vans get through slow start.
+    #[default]
+    Warming,
+    /// Measuring the depot alone, briefly, because the other links stand idle meanwhile.
+    Glancing,
+    Measuring,
+    On {
+        credit: f64,
+        until: Instant,
+        doubt_at: Option<Instant>,
+    },
+    Off {
+        until: Instant,
+    },
 }
 
 impl Relaying {
     /// Whether to ask vans for pieces that a depot has.
     pub fn is_on(&self) -> bool {
-        self.account.is_some()
+        matches!(self.phase, Phase::On { .. })
+    }
+
+    /// Whether vans may send a little, so that their links are ready for the trial.
+    pub fn is_warming(&self) -> bool {
+        matches!(self.phase, Phase::Warming)
+    }
+
+    /// How much a van on trial may be asked for: enough to show its rate in spite of a stall.
+    pub fn trial_window(&self, round_trip: Duration) -> usize {
+        LEAST_TRIAL_WINDOW.max((self.alone.per_second() * (round_trip * 2).as_secs_f64()) as usize)
+    }
+
+    /// Whether vans have yet to show that they add speed.
+    pub fn is_on_trial(&self) -> bool {
+        matches!(self.phase, Phase::On { credit, .. } if credit < MAX_DEBT)
     }
 
     /// Whether to prepare for trading with vans.
     pub fn is_likely(&self) -> bool {
-        self.is_on()
-            || self.overdrawn.is_none_or(|(failed, failures)| self.wait_after(failed, failures) == 0.0)
+        !matches!(self.phase, Phase::Off { .. })
     }
 
-    /// What each van may send during the first measure, to take its link through slow start beside the depot's.
-    pub fn warming(&self) -> usize {
-        if self.is_on() || self.has_tried {
-            0
-        } else {
-            (self.alone.fullest_round_trip() as usize).saturating_sub(2 * PIECE).min(MOST_WARMING)
-        }
+    /// A second depot came or went. It may share the first one's link, whose old rate then says nothing.
+    pub fn depots_changed(&mut self) {
+        self.stop_vans(Phase::Glancing);
     }
 
-    /// How many bytes may be asked of all vans together, beside a busy depot.
-    pub fn allowance(&self) -> usize {
-        let unproven = self.account.filter(|account| account.earned < account.opening);
-        unproven.map_or(usize::MAX, |account| (1.5 * account.opening) as usize)
-    }
-
-    /// The van is linked to a depot again, perhaps from another place.
-    pub fn depot_returned(&mut self) {
-        self.measure_again();
-        self.has_tried = self.overdrawn.is_some();
-    }
-
-    /// A van that was not there before may have a link of its own.
+    /// A van that was not there before may have a link of its own, as in a yard.
     pub fn stranger_came(&mut self) {
-        self.overdrawn = None;
+        if !self.is_likely() {
+            self.phase = Phase::Measuring;
+        }
     }
 
-    /// A piece came from a van while a depot was sending.
+    /// A piece came from a van while the depot was sending.
     pub fn van_sent(&mut self, bytes: usize) {
-        self.relayed += bytes as f64;
+        self.relayed += bytes;
+        self.relayed_in_trial += bytes;
+        self.last_relayed = Some(Instant::now());
     }
 
-    /// A piece came from a depot, whose link worked on it for `took`. Several depots count as one.
+    /// A piece came from the depot in slow start, so what vans sent beside it says nothing.
+    pub fn depot_sent_cold(&mut self) {
+        self.relayed = 0;
+    }
+
+    /// A piece came from the depot, whose link worked on it for `took`.
     pub fn depot_sent(&mut self, bytes: usize, took: Duration, round_trip: Duration, vans_sending: bool) {
-        let took = self.last_from_depot.replace(Instant::now()).map_or(took, |at| took.min(at.elapsed()));
-        let (bytes, relayed) = (bytes as f64, std::mem::take(&mut self.relayed));
-        match &mut self.account {
-            Some(account) if vans_sending || account.relayed + relayed > 0.0 => {
-                account.book(bytes, relayed, took, round_trip);
-                if account.opening + account.earned < 0.0 {
-                    tracing::debug!("other vans add no speed; fetching from the depot alone");
-                    // Relays that paid for themselves were no waste, so only the depot needs measuring again.
-                    let had_paid = WORTH * account.relayed > account.rate * MAX_SAVINGS.as_secs_f64() * 2.0;
-                    let failures = self.overdrawn.map_or(0, |(_, failures)| failures) + 1;
-                    self.overdrawn = (!had_paid).then_some((*account, failures));
-                    self.measure_again();
-                } else if account.is_in_doubt(round_trip) {
-                    self.measure_again();
-                }
+        let relayed = std::mem::take(&mut self.relayed);
+        // A stall and the burst after it must be booked together, or the depot would look faster alone.
+        let lately =
+            self.is_on() && self.last_relayed.is_some_and(|at| at.elapsed() < round_trip * 2 + LEAST_MEASURE);
+        let earned = bytes as f64 + WORTH * relayed as f64;
+        if self.is_warming() {
+            self.measure_depot(earned, took, round_trip);
+        } else if vans_sending || relayed > 0 || lately {
+            self.all_links.add((bytes + relayed) as f64, took);
+            self.all_links_lasting.add((bytes + relayed) as f64, took);
+            self.judge_vans(earned, took, round_trip);
+        } else if !self.is_on() {
+            self.measure_depot(bytes as f64, took, round_trip);
+        }
+    }
+
+    fn measure_depot(&mut self, bytes: f64, took: Duration, round_trip: Duration) {
+        self.alone.add(bytes, took);
+        let least = LEAST_MEASURE.max(round_trip * 2);
+        let rests_on = |pieces, stalls| self.alone.rests_on(pieces, least.max(self.alone.jitter() * stalls));
+        let (glanced, measured, now) = (rests_on(4, 3), rests_on(32, 6), Instant::now());
+        match self.phase {
+            Phase::Warming | Phase::Glancing if glanced => {
+                self.try_vans(Some(now + self.length_of(DOUBT_AFTER)))
             }
-            // What vans still owed at the end of a try would spoil the measure.
-            None if vans_sending && self.has_tried => {}
-            _ => {
-                self.alone.add(bytes + 0.7 * relayed, took, round_trip);
-                // A late piece is followed by those that were held up with it.
-                if self.alone.rate().is_some_and(|rate| rate * took.as_secs_f64() < 2.0 * PIECE as f64) {
-                    self.open_if_due(round_trip);
-                }
+            Phase::Measuring if measured => self.try_vans(None),
+            // A longer look shows that the vans may have been blamed for the depot's own slowness.
+            Phase::Off { .. } if measured && self.together.could_match(&self.alone) => self.try_vans(None),
+            Phase::Off { until } if now >= until => {
+                self.terms_served += 1;
+                self.phase = Phase::Measuring;
             }
+            _ => {}
         }
     }
 
-    fn measure_again(&mut self) {
-        (self.alone, self.account, self.has_tried) = (Baseline::default(), None, true);
-    }
-
-    fn open_if_due(&mut self, round_trip: Duration) {
-        let Some(rate) = self.alone.rate().filter(|_| self.alone.is_sure() || !self.has_tried) else {
-            return;
-        };
-        if self
-            .overdrawn
-            .is_none_or(|(failed, failures)| self.alone.bytes() >= self.wait_after(failed, failures))
+    fn judge_vans(&mut self, earned: f64, took: Duration, round_trip: Duration) {
+        self.together.add(earned, took);
+        let Phase::On { credit, until, doubt_at } = self.phase else { return };
+        let (alone, now) = (self.alone.per_second(), Instant::now());
+        let credit = (credit + earned - alone * took.as_secs_f64()).min(MAX_CREDIT);
+        let doubt_at = doubt_at.filter(|_| credit < CLEAR_CREDIT);
+        // One lost packet holds the depot's pieces back for a round trip or two, and a glance may have met none.
+        self.worst_delay = self.worst_delay.max(took.saturating_sub(self.alone.time_for(PIECE as f64)));
+        let stall = doubt_at
+            .map_or(Duration::ZERO, |_| self.worst_delay.clamp(round_trip / 2, round_trip))
+            .max(self.alone.jitter());
+        let heard_out = self.relayed_in_trial as f64 >= alone * (stall * HEARING).as_secs_f64();
+        let has_failed = heard_out && credit < -MAX_DEBT - alone * self.alone.jitter().as_secs_f64();
+        if has_failed
+            && self.all_links.per_second() < FULL * alone
+            && !std::mem::replace(&mut self.was_excused, true)
         {
-            let opening = LEAST_BALANCE + rate * (round_trip * STALL_ROUND_TRIPS).as_secs_f64();
-            let shown = (!self.alone.is_sure()).then_some((0.0, Duration::ZERO));
-            self.account = Some(Account { rate, shown, opening, ..Account::default() });
+            self.stop_vans(Phase::Measuring);
+        } else if has_failed {
+            tracing::debug!("other vans add no speed; fetching from the depot alone");
+            self.stop_vans(Phase::Off { until: self.end_of_term() });
+        } else if doubt_at.is_some_and(|at| now >= at) {
+            // The longer measure calls them back if they did as well as it.
+            self.stop_vans(Phase::Off { until: self.end_of_term() });
+        } else if now >= until {
+            self.terms_served += 1;
+            if self.terms_served == 1 && self.all_links_lasting.per_second() >= CLEAR_GAIN * alone {
+                self.phase = Phase::On { credit, until: self.end_of_term(), doubt_at };
+            } else {
+                self.stop_vans(Phase::Glancing);
+            }
+        } else {
+            self.phase = Phase::On { credit, until, doubt_at };
         }
     }
 
-    /// How many bytes the depot must send alone before the next try. Unless the links carried together what it
-    /// carries alone, the vans may have been blamed for its own slowness, and the wait starts short.
-    fn wait_after(&self, failed: Account, failures: i32) -> f64 {
-        let is_shared = SAME.contains(&(failed.together() / self.alone.rate().unwrap_or(failed.rate)));
-        failed.relayed * if is_shared { AMORTISED } else { (8f64.powi(failures - 1) - 1.0).min(AMORTISED) }
-    }
-}
-
-impl Account {
-    /// The rate of all links.
-    fn together(&self) -> f64 {
-        (self.from_depot + self.relayed) / self.time.as_secs_f64()
+    fn try_vans(&mut self, doubt_at: Option<Instant>) {
+        tracing::debug!(
+            "the depot alone gives {:.0} bytes a second; trying other vans",
+            self.alone.per_second()
+        );
+        (self.together, self.relayed_in_trial, self.worst_delay) = Default::default();
+        self.phase = Phase::On { credit: 0.0, until: self.end_of_term(), doubt_at };
     }
 
-    /// True at most once.
-    fn is_in_doubt(&mut self, round_trip: Duration) -> bool {
-        let shown = self.shown.take_if(|_| self.time >= round_trip * SHOWN_IN.end);
-        shown.is_some_and(|(bytes, time)| bytes < CLEAR_GAIN * self.rate * time.as_secs_f64())
+    fn stop_vans(&mut self, phase: Phase) {
+        self.alone = Rate::default();
+        self.phase = phase;
     }
 
-    fn book(&mut self, from_depot: f64, relayed: f64, took: Duration, round_trip: Duration) {
-        self.from_depot += from_depot;
-        self.relayed += relayed;
-        if let Some((bytes, time)) = &mut self.shown
-            && self.time >= round_trip * SHOWN_IN.start
-        {
-            (*bytes, *time) = (*bytes + from_depot + relayed, *time + took);
-        }
-        self.time += took;
-        // A long wait that the relayed bytes do not fill, or overfill, was the depot's own doing.
-        let due = self.rate * took.as_secs_f64();
-        let was_slow = due > self.opening + from_depot && (due - from_depot - relayed).abs() > due / 4.0;
-        let due = if was_slow { from_depot } else { due };
-        // A depot that outruns its measure earns the vans nothing.
-        let most = (WORTH * self.relayed).min(self.opening + self.rate * MAX_SAVINGS.as_secs_f64());
-        self.earned = (self.earned + WORTH * relayed + from_depot - due).min(most);
+    fn length_of(&self, Span(time, pieces): Span) -> Duration {
+        time.max(self.alone.time_for((pieces * PIECE) as f64))
+    }
+
+    fn end_of_term(&self) -> Instant {
+        Instant::now() + self.length_of(FIRST_TERM) * 4u32.pow(self.terms_served.min(MAX_TERMS))
     }
 }

@@ -85,6 +85,19 @@ async fn a_crawling_peer_holds_up_nothing() {
     assert_not_held_up(&van, parcel, "depot").await;
 }
 
+/// The first bytes are applied while the rest download, so they must not be left to it.
+#[tokio::test(start_paused = true)]
+async fn a_crawling_peer_does_not_hold_back_the_first_bytes() {
+    let (van, depot, neighbour) = (Replica::new("van-1"), Replica::new("depot"), Replica::new("van-2"));
+    let (first, _) = (depot.put(2 * MB, 1), neighbour.put(2 * MB, 1));
+    van.dial_at(&depot, 2.0, 50).await;
+    van.dial_at(&neighbour, 0.1, 50).await;
+    let (start, fetch) = (Instant::now(), van.swarm.fetch(first, "depot"));
+    let _later = van.swarm.fetch(depot.put(30 * MB, 2), "depot");
+    fetch.await.unwrap();
+    assert!(start.elapsed() < Duration::from_secs(30), "{:?}; all of it takes 128 s", start.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stalled_depot_is_passed_over_for_a_van() {
     let (van, depot, neighbour) = (Replica::new("van-1"), Replica::new("depot"), Replica::new("van-2"));

@@ -35,6 +35,22 @@ async fn stalls_after_lost_packets_are_not_blamed_on_relays() {
     assert!(night.time < 0.5 && night.download < 1.01, "{night:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_van_that_was_cut_off_holds_up_only_its_neighbours() {
+    let night = Night { vans: 8, bytes: 60 * MB, outage: Duration::from_secs(30), ..Night::USUAL };
+    let Outcome { seconds, download, .. } = night.run().await;
+    // With no outage each takes 83 s. A neighbour lacks one of its three links for 30 s.
+    let (cut_off, neighbours, others) = (seconds[0], seconds[1].max(seconds[7]), &seconds[3..6]);
+    assert!(cut_off < 118.0 && neighbours < 103.0 && others.iter().all(|&it| it < 90.0), "{seconds:?}");
+    assert!(download < 1.01, "{download}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn vans_in_a_yard_split_the_download_between_their_links_to_the_depot() {
+    let night = Night { links: Links::Yard, vans: 25, bytes: 15 * MB, ..Night::USUAL }.run().await;
+    assert!(night.time < 0.08 && night.download < 1.03, "{night:?}");
+}
+
 /// The manifest must come first, since no piece can be kept or relayed without it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pieces_are_asked_for_in_order() {

@@ -141,12 +141,19 @@ impl Plan {
 
     fn weigh_relaying(&mut self, id: PeerId, bytes: usize, took: Duration) {
         let Some(peer) = self.peers.get(&id) else { return };
-        let is_sending =
-            |depot: bool| self.peers.values().any(|peer| peer.is_depot == depot && peer.is_sending());
-        if peer.is_depot {
-            self.relaying.depot_sent(bytes, took, peer.caller.round_trip(), is_sending(false));
-        } else if is_sending(true) {
-            self.relaying.van_sent(bytes);
+        let sending = |depot: bool| {
+            let mut others = self.peers.iter().filter(|(other, _)| **other != id);
+            others.find(|(_, other)| other.is_depot == depot && other.is_sending()).map(|(&other, _)| other)
+        };
+        let round_trip = peer.caller.round_trip();
+        match (peer.is_depot, sending(true)) {
+            (false, Some(_)) => self.relaying.van_sent(bytes),
+            (true, None) if !peer.pace.is_warm(round_trip) => self.relaying.depot_sent_cold(),
+            // Of several depots, the first stands for all.
+            (true, other) if peer.pace.is_warm(round_trip) && other.is_none_or(|other| id < other) => {
+                self.relaying.depot_sent(bytes, took, round_trip, sending(false).is_some());
+            }
+            _ => {}
         }
     }
 }

@@ -34,6 +34,7 @@ enum Preference {
 impl Plan {
     /// How many pieces past the first open one a choice may reach. It must cover the time that a piece takes
     /// to travel a few hops, and no more, because a parcel can be held up by that many pieces of later ones.
+    /// In a yard it grows with the number of vans, so that each has as many pieces of its own within it.
     pub(super) fn horizon(&self) -> u32 {
         let depots = self.peers.values().filter(|peer| peer.is_depot);
         let window =
@@ -63,16 +64,20 @@ impl Plan {
     /// Vans beside a busy depot are asked for little until they have shown that they add speed.
     fn limit_on(&self, peer: &Peer) -> usize {
         let is_busy_depot = |peer: &Peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty();
-        if !peer.is_van() || !self.peers.values().any(is_busy_depot) {
-            return usize::MAX;
+        if self.relaying.is_on_trial() && peer.is_van() && self.peers.values().any(is_busy_depot) {
+            self.relaying.trial_window(peer.caller.round_trip())
+        } else {
+            usize::MAX
         }
-        let vans = self.peers.values().filter(|peer| peer.is_van() && !peer.offering.is_empty());
-        (self.relaying.allowance() / vans.count().max(1)).max(1)
     }
 
     /// Whether a van is to be asked for a piece that a depot has, just to take its link through slow start.
     fn needs_warming(&self, peer: &Peer) -> bool {
-        peer.is_van() && peer.pace.delivered() + peer.asked_bytes() < self.relaying.warming()
+        let depots = self.peers.values().filter(|peer| peer.is_depot);
+        let rate = depots.map(|depot| depot.pace.expected_rate()).fold(0.0, f64::max);
+        self.relaying.is_warming()
+            && peer.is_van()
+            && peer.asked_bytes() < peer.pace.warming_window(rate, peer.caller.round_trip())
     }
 
     /// A little under one link's part of the missing bytes, so that all links finish together.
@@ -95,7 +100,7 @@ impl Plan {
             for (turn, want) in wants() {
                 let mut pieces = self.askable(id, peer, turn, want);
                 if leave_to_vans {
-                    pieces -= self.offered_by_vans(want);
+                    pieces -= self.left_to_vans(peer, want);
                 }
                 // A large manifest is fetched whole before the data, so the horizon starts at its first open piece.
                 let Some(first) = pieces.min() else { continue };
@@ -110,13 +115,15 @@ impl Plan {
             candidates.sort();
             candidates
         };
+        // What no neighbour has comes first, however far ahead. So a van that is behind still has something to give.
         let fresh = (peer.is_depot && self.relaying.is_likely()).then(|| within_horizon(true));
         fresh.filter(|fresh| !fresh.is_empty()).unwrap_or_else(|| within_horizon(false))
     }
 
-    /// The pieces of data that vans in good standing have.
-    fn offered_by_vans(&self, want: &Want) -> RoaringBitmap {
-        let is_source = |id| self.peers.get(id).is_some_and(|peer| peer.is_van() && !peer.is_benched());
+    /// The pieces of data that vans can supply in good time.
+    fn left_to_vans(&self, depot: &Peer, want: &Want) -> RoaringBitmap {
+        let keeps_up = |van: &Peer| van.is_van() && !van.is_benched() && !van.pace.crawls_beside(&depot.pace);
+        let is_source = |id| self.peers.get(id).is_some_and(keeps_up);
         let mut pieces = want.offers.iter().filter(|(id, _)| is_source(*id)).map(|(_, offer)| offer).union();
         pieces.remove_range(..want.layout.data().start);
         pieces

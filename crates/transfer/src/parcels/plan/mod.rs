@@ -92,14 +92,9 @@ impl Plan {
             want.offer(id, want.layout.pieces());
             peer.offering.insert(turn);
         }
-        if is_depot
-            && !self
-                .peers
-                .iter()
-                .any(|(&other, peer)| peer.is_depot && other != id && !peer.caller.is_closed())
-        {
-            self.relaying.depot_returned();
-        } else if !is_depot && self.vans_met.insert(name.into()) {
+        if is_depot {
+            self.note_depot_change(id);
+        } else if self.vans_met.insert(name.into()) {
             self.relaying.stranger_came();
         }
         self.announce_share();
@@ -124,6 +119,9 @@ impl Plan {
 
     fn forget(&mut self, id: PeerId) {
         let Some(peer) = self.peers.remove(&id) else { return };
+        if peer.is_depot {
+            self.note_depot_change(id);
+        }
         for want in self.wants.values_mut() {
             want.offers.remove(&id);
             want.watched.remove(&id);
@@ -185,6 +183,12 @@ impl Plan {
     /// How many of a wanted parcel's first bytes are held.
     pub fn arrived(&self, parcel: Parcel) -> u64 {
         self.turns.get(&parcel).and_then(|turn| self.wants.get(turn)).map_or(0, Want::held_prefix)
+    }
+
+    fn note_depot_change(&mut self, changed: PeerId) {
+        if self.peers.iter().any(|(&id, peer)| peer.is_depot && id != changed) {
+            self.relaying.depots_changed();
+        }
     }
 
     fn end(&mut self, turn: Turn, outcome: impl Fn() -> Result<()>) {
