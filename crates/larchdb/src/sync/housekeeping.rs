@@ -1,42 +1,66 @@
 //! What a serving replica does unasked: collecting, and renewing its own certificate.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use itertools::Itertools;
+use larch_store::Usage;
 use tokio::time::{Instant, sleep};
 
 use super::Node;
 use crate::Result;
-use crate::replica::BYTES_PER_EDIT;
+use crate::history::{MainlineId, tables};
+use crate::replica::{BYTES_PER_EDIT, current};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
-const COLLECT_AT_LEAST_EVERY: Duration = Duration::from_secs(6 * 3600);
+/// History is dropped as it ages, whether or not anything is written.
+const TIDY_AT_LEAST_EVERY: Duration = Duration::from_secs(6 * 3600);
+/// Some garbage, such as a deleted tag's, leaves no sign.
+const COLLECT_AT_LEAST_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Less new data than this is not worth a collection, however small the replica.
 const LEAST_GARBAGE: u64 = 16 << 20;
 
+/// What is remembered of the last collection.
+#[derive(Clone, Copy)]
+struct Last {
+    collected_at: Instant,
+    /// The mainline of that time, and its number. Zero if the collection was before this process began.
+    mainline: MainlineId,
+    number: u64,
+    /// By how much it failed to free as much as had been written.
+    unfreed: u64,
+    /// When old history was last dropped, and how much had been written by then that was not worth collecting.
+    tidied_at: Instant,
+    passed_over: u64,
+}
+
+impl Last {
+    fn now(mainline: MainlineId, number: u64, unfreed: u64) -> Last {
+        let now = Instant::now();
+        Last { collected_at: now, mainline, number, unfreed, tidied_at: now, passed_over: 0 }
+    }
+}
+
 impl Node {
     pub(super) async fn keep_house(&self) -> Result<()> {
-        let mut collected = Instant::now();
-        let mut was_busy = false;
-        // What the last collection found written and still in use, and the mainline of that time.
-        let (mut unfreed, mut unfreed_at) = (0, self.view().mainline);
+        let (mut last, mut was_busy) = (Last::now(self.view().mainline, 0, 0), false);
         loop {
             let before = self.view().mainline;
             sleep(LOOK_EVERY).await;
-            let (held, wanted) = self.swarm.progress();
-            let is_busy = self.view().mainline != before || held < wanted;
+            let has_steps = self.has_steps_to_finish();
+            let is_busy = has_steps || self.view().mainline != before;
             if std::mem::replace(&mut was_busy, is_busy) && !is_busy {
                 self.work(|node| node.replica.store().release_memory()).await;
             }
-            let is_overdue = collected.elapsed() > COLLECT_AT_LEAST_EVERY;
-            // A crew's day turns to garbage only when mainline replaces it, which may write far less.
-            let now = self.view().mainline;
-            let replaced = if now == unfreed_at { 0 } else { unfreed };
-            if let Some(left) =
-                self.write(move |node| node.collect_if_due(is_overdue, is_busy, replaced)).await?
-            {
-                (collected, unfreed, unfreed_at) = (Instant::now(), left, now);
-            }
+            let is_overdue = !has_steps && last.tidied_at.elapsed() > TIDY_AT_LEAST_EVERY;
+            last = self.write(move |node| node.collect_if_due(last, is_overdue, is_busy)).await?;
         }
+    }
+
+    /// Whether steps are being downloaded, applied or made. One large step can take minutes to move mainline.
+    fn has_steps_to_finish(&self) -> bool {
+        let (held, wanted) = self.swarm.progress();
+        held < wanted || !self.unapplied.lock().is_empty() || self.pacing.lock().are_vans_busy()
     }
 
     /// Collects now if a step of `edits` might not fit. Steps can fill a disk faster than a collection beside them frees it.
@@ -58,8 +82,7 @@ impl Node {
         }
     }
 
-    /// If it collects, returns by how much it failed to free as much as had been written.
-    fn collect_if_due(&self, is_overdue: bool, is_busy: bool, replaced: u64) -> Result<Option<u64>> {
+    fn collect_if_due(&self, last: Last, is_overdue: bool, is_busy: bool) -> Result<Last> {
         let replica = &self.replica;
         if let Some(renewed) = replica.renew(&replica.identity(&replica.session()?)?.certificate)? {
             replica.adopt_certificate(renewed)?;
@@ -74,14 +97,74 @@ impl Node {
             (false, false) => 16,
         };
         let worthwhile = (usage.disk_bytes / one_part_in).max(LEAST_GARBAGE).min(usage.free_bytes / 2);
-        if !is_overdue && usage.written_since_collection + replaced <= worthwhile {
-            return Ok(None);
+        // A crew's day turns to garbage only when mainline replaces it, which may write far less.
+        let replaced = if self.view().mainline == last.mainline { 0 } else { last.unfreed };
+        let written = usage.written_since_collection;
+        if !is_overdue && written.saturating_sub(last.passed_over) + replaced <= worthwhile {
+            return Ok(last);
         }
+        let may_skip = replica.is_depot() && last.collected_at.elapsed() < COLLECT_AT_LEAST_EVERY;
+        // If history cannot be dropped or read, the collection makes room for that or reports it.
+        if may_skip && self.is_mostly_history(&usage, last.number, worthwhile).unwrap_or(false) {
+            return Ok(Last { unfreed: 0, tidied_at: Instant::now(), passed_over: written, ..last });
+        }
+        let newest = current(&replica.session()?)?;
         let collected = replica.gc()?;
         tracing::info!(freed_bytes = collected.freed_bytes, "collected");
         if !is_busy {
             replica.store().release_memory();
         }
-        Ok(Some(usage.written_since_collection.saturating_sub(collected.freed_bytes)))
+        Ok(Last::now(newest.mainline.id(), newest.number, written.saturating_sub(collected.freed_bytes)))
+    }
+
+    /// Drops old history, and says whether a collection would still free little: what a depot writes for a step
+    /// frees nothing until the mainline before it is dropped.
+    fn is_mostly_history(&self, usage: &Usage, since_number: u64, worthwhile: u64) -> Result<bool> {
+        let kept = || -> Result<BTreeSet<_>> {
+            let session = self.replica.session()?;
+            tables::RETAINED.all(&session).map_ok(|(_, it)| (it.number, it.edits)).try_collect()
+        };
+        let before = kept()?;
+        self.replica.drop_old_history(false)?;
+        let after = kept()?;
+        let edits = after.iter().filter(|(number, _)| *number > since_number).map(|(_, edits)| *edits);
+        let history = edits.fold(0, u64::saturating_add).saturating_mul(BYTES_PER_EDIT);
+        let written = usage.written_since_collection;
+        // The cost of an edit is a guess, which is trusted neither for half of the store nor near a full disk.
+        Ok(before.is_subset(&after)
+            && written.saturating_sub(history) <= worthwhile
+            && written <= usage.disk_bytes.min(usage.free_bytes) / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Edit, Replica, Settings};
+
+    #[test]
+    fn a_depot_skips_a_collection_only_while_its_history_explains_what_it_wrote() {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+        let node = Node::brief(&depot, Arc::new(drop)).unwrap();
+        for round in ["first", "second"] {
+            let edits = (0..1000).map(|n| Edit::put(format!("{n:04}"), round));
+            depot.branch("main").unwrap().save(edits).unwrap();
+            depot.integrate().unwrap();
+            node.publish_all().unwrap();
+        }
+        let (step, newest) = (1000 * BYTES_PER_EDIT, current(&depot.session().unwrap()).unwrap().number);
+        let skips = |written_since_collection, free_bytes| {
+            let usage = Usage { disk_bytes: 10 * step, free_bytes, written_since_collection, ..Usage::default() };
+            node.is_mostly_history(&usage, newest - 1, step / 8).unwrap()
+        };
+        assert!(skips(step, u64::MAX));
+        assert!(!skips(2 * step, u64::MAX), "half of what it wrote is garbage");
+        assert!(!skips(step, step), "its disk is nearly full");
+
+        depot.set_settings(&Settings { version_days: 0, ..depot.settings().unwrap() }).unwrap();
+        assert!(!skips(step, u64::MAX), "old mainlines have just been dropped");
     }
 }
