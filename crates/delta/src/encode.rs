@@ -1,5 +1,7 @@
 //! Cuts a change into blocks, and encodes a window of them at a time.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use itertools::{Itertools, izip};
 use larch_tree::{Difference, Edit, Nodes, Tree, Value};
@@ -26,14 +28,44 @@ pub fn encode<'a>(
     changes: impl Iterator<Item = larch_tree::Result<Difference>> + 'a,
     effort: Effort,
 ) -> impl Iterator<Item = Result<Bytes>> + 'a {
-    let mut cutter = Cutter { changes: changes.fuse(), held: None, last_key: None };
+    encode_any(nodes, base, changes.map_ok(|change| (None, change)), effort)
+}
+
+/// The same blocks as [`encode`] gives, for a caller that has just read the changed leaves of `base`, and so saves
+/// reading them again. Each change comes with the number of keys of `base` below it. Nothing checks those, or `old`.
+pub fn encode_ranked<'a>(
+    nodes: &'a dyn Nodes,
+    base: Tree,
+    changes: impl Iterator<Item = larch_tree::Result<(u64, Difference)>> + 'a,
+    effort: Effort,
+) -> impl Iterator<Item = Result<Bytes>> + 'a {
+    encode_any(nodes, base, changes.map_ok(|(rank, change)| (Some(rank), change)), effort)
+}
+
+/// A change, and its rank if the caller gives ranks.
+type Given = larch_tree::Result<(Option<u64>, Difference)>;
+
+fn encode_any<'a>(
+    nodes: &'a dyn Nodes,
+    base: Tree,
+    changes: impl Iterator<Item = Given> + 'a,
+    effort: Effort,
+) -> impl Iterator<Item = Result<Bytes>> + 'a {
+    let mut cutter = Cutter { changes: changes.fuse(), held: None, last_key: None, ranks: VecDeque::new() };
     let (mut sources, mut likeness) = (Sources::default(), Likeness::default());
     let (mut chainer, mut earlier) = (Chainer::default(), Vec::new());
     let workers = Workers::default();
     by_windows(move || {
         loop {
             let window = cutter.window()?;
-            let mut steps = plan(nodes, base, &window, &mut sources, &workers)?;
+            let ranks = match cutter.take_ranks(&window) {
+                Some(ranks) => ranks,
+                None => workers
+                    .each(&window, |changes| ranks_of(nodes, base, changes))
+                    .into_iter()
+                    .try_collect()?,
+            };
+            let mut steps = plan(&window, &ranks, &mut sources, &workers);
             if effort == Effort::Strong {
                 distant::assign(nodes, base, steps.iter_mut().flatten().zip(window.iter().flatten()))?;
                 find_patterns(&window, &mut steps, &mut likeness, base, &workers);
@@ -70,20 +102,20 @@ fn blocks_at_once(window: &[Vec<Difference>]) -> usize {
 
 /// The steps of each block of a window.
 fn plan(
-    nodes: &dyn Nodes,
-    base: Tree,
     window: &[Vec<Difference>],
+    ranks: &[Vec<u64>],
     sources: &mut Sources,
     workers: &Workers,
-) -> Result<Vec<Vec<Step>>> {
-    let outlines = workers.each(window, |changes| outline(nodes, base, changes));
-    let mut outlines: Vec<Vec<_>> = outlines.into_iter().try_collect()?;
+) -> Vec<Vec<Step>> {
+    let blocks = izip!(window, ranks).collect_vec();
+    let mut outlines =
+        workers.each(&blocks, |(changes, ranks)| izip!(*changes, *ranks).map(outline).collect_vec());
     sources.make_room(window.iter().flatten().filter(|change| change.old.is_some()).count());
     outlines.iter().flatten().for_each(|(step, fingerprints)| sources.remember(*step, fingerprints));
     for ((step, fingerprints), change) in izip!(outlines.iter_mut().flatten(), window.iter().flatten()) {
         sources.assign(step, change, fingerprints);
     }
-    Ok(outlines.into_iter().map(|outline| outline.into_iter().map(|(step, _)| step).collect()).collect())
+    outlines.into_iter().map(|outline| outline.into_iter().map(|(step, _)| step).collect()).collect()
 }
 
 fn find_patterns(
@@ -107,24 +139,22 @@ fn find_patterns(
 }
 
 /// Finds each change in the base, and checks that it was made there.
-fn outline(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<(Step, Fingerprints)>> {
+fn ranks_of(nodes: &dyn Nodes, base: Tree, changes: &[Difference]) -> Result<Vec<u64>> {
     let keys: Vec<Bytes> = changes.iter().map(|change| change.key.clone()).collect();
-    let step = |((rank, stored), change): ((u64, Option<Value>), &Difference)| {
-        if stored.map(|value| value.load(nodes)).transpose()? != change.old {
-            return Err(Error::WrongBase);
-        }
-        let action = match (&change.old, &change.new) {
-            (None, _) => Action::Insert,
-            (_, None) => Action::Delete,
-            _ => Action::Update,
-        };
-        Ok((Step { rank, action, source: rank, pattern: None }, Fingerprints::of(change)))
+    let checked = |((rank, stored), change): ((u64, Option<Value>), &Difference)| {
+        let stored = stored.map(|value| value.load(nodes)).transpose()?;
+        if stored == change.old { Ok(rank) } else { Err(Error::WrongBase) }
     };
-    let mut outline = Vec::with_capacity(changes.len());
-    for found in base.ranks_and_values(nodes, &keys)?.into_iter().zip(changes) {
-        outline.push(step(found)?);
-    }
-    Ok(outline)
+    base.ranks_and_values(nodes, &keys)?.into_iter().zip(changes).map(checked).collect()
+}
+
+fn outline((change, &rank): (&Difference, &u64)) -> (Step, Fingerprints) {
+    let action = match (&change.old, &change.new) {
+        (None, _) => Action::Insert,
+        (_, None) => Action::Delete,
+        _ => Action::Update,
+    };
+    (Step { rank, action, source: rank, pattern: None }, Fingerprints::of(change))
 }
 
 struct Cutter<I> {
@@ -132,9 +162,17 @@ struct Cutter<I> {
     /// The change that did not fit the last block.
     held: Option<Difference>,
     last_key: Option<Bytes>,
+    /// Those that came with the changes, and have not been taken.
+    ranks: VecDeque<u64>,
 }
 
-impl<I: Iterator<Item = larch_tree::Result<Difference>>> Cutter<I> {
+impl<I: Iterator<Item = Given>> Cutter<I> {
+    /// The ranks of each block of the last window, if they were given.
+    fn take_ranks(&mut self, window: &[Vec<Difference>]) -> Option<Vec<Vec<u64>>> {
+        let are_given = !self.ranks.is_empty();
+        are_given.then(|| window.iter().map(|block| self.ranks.drain(..block.len()).collect()).collect())
+    }
+
     fn window(&mut self) -> Result<Vec<Vec<Difference>>> {
         let (mut window, mut block) = (Vec::new(), Vec::new());
         let (mut window_weight, mut block_weight) = (0, 0);
@@ -160,8 +198,8 @@ impl<I: Iterator<Item = larch_tree::Result<Difference>>> Cutter<I> {
         if self.held.is_some() {
             return Ok(self.held.take());
         }
-        let changed = |change: &larch_tree::Result<Difference>| !matches!(change, Ok(c) if c.old == c.new);
-        let Some(change) = self.changes.find(changed).transpose()? else {
+        let changed = |change: &Given| !matches!(change, Ok((_, c)) if c.old == c.new);
+        let Some((rank, change)) = self.changes.find(changed).transpose()? else {
             return Ok(None);
         };
         Edit::from(change.clone()).check()?;
@@ -169,6 +207,7 @@ impl<I: Iterator<Item = larch_tree::Result<Difference>>> Cutter<I> {
             return Err(larch_tree::Error::Unsorted);
         }
         self.last_key = Some(change.key.clone());
+        self.ranks.extend(rank);
         Ok(Some(change))
     }
 }

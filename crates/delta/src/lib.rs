@@ -23,7 +23,7 @@ mod streams;
 mod workers;
 
 pub use decode::decode;
-pub use encode::encode;
+pub use encode::{encode, encode_ranked};
 pub use error::{Error, Result};
 
 /// How much processor time to spend on fewer bytes. [`decode`] reads both.

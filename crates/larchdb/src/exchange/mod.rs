@@ -10,6 +10,7 @@ pub mod direct;
 pub mod loans;
 mod net_change;
 pub mod no_delta;
+mod one_visit;
 mod own_step;
 pub mod packing;
 pub mod parcels;
@@ -28,6 +29,7 @@ use crate::{Replica, Result};
 pub struct Exchange {
     pub(crate) replica: Replica,
     pub(crate) shelf: Shelf,
+    pub(crate) encodings: one_visit::Encodings,
     coding_alone: Mutex<()>,
 }
 
@@ -35,7 +37,12 @@ impl Exchange {
     pub(crate) fn open(replica: &Replica) -> Result<Exchange> {
         replica.notice_copy_once()?;
         let shelf = parcels::open_shelf(replica)?;
-        Ok(Exchange { replica: replica.clone(), shelf, coding_alone: Mutex::default() })
+        Ok(Exchange {
+            replica: replica.clone(),
+            shelf,
+            encodings: Default::default(),
+            coding_alone: Mutex::default(),
+        })
     }
 
     /// For one exchange that the caller waits for. Its own open transaction would block that for ever.

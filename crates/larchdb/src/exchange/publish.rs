@@ -106,6 +106,9 @@ impl Exchange {
     }
 
     pub fn encode_step(&self, session: &Session, base: Mainline, to: Mainline, edits: u64) -> Result<Parcel> {
+        if let Some(parcel) = self.finish_encoding(session, base, to) {
+            return Ok(parcel);
+        }
         // A larger commit may have been packed with the fast codec.
         let repacked = if edits <= LARGEST_STEP { self.repack_as_step(session, base, to)? } else { None };
         repacked.map_or_else(|| Ok(self.code(|| self.shelf.put(step_blocks(session, edits, base, to)))?), Ok)

@@ -52,15 +52,35 @@ pub fn step_blocks(
 ) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
     // Only a first copy can be counted on to go by LAN or on a disk.
     let effort = if old.ledger.len() == 0 { effort(edits) } else { Effort::Strong };
-    let (from, to) = (old.version, new.version);
-    let plain = |number, old, new| Section::between(nodes, old, new).blocks(nodes, number, effort);
+    let contents = Section::between(nodes, old.version.contents, new.version.contents);
+    let contents = larch_delta::encode(nodes, contents.base, contents.changes, effort);
+    step_blocks_around(nodes, old, new, effort, unnumbered_blocks(contents))
+}
+
+/// An encoder's blocks, as they go on a shelf.
+pub fn unnumbered_blocks(
+    blocks: impl Iterator<Item = larch_delta::Result<Bytes>>,
+) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
+    blocks.map(|block| block.map_err(|error| larch_transfer::Error::Other(Box::new(Error::from(error)))))
+}
+
+/// The blocks of a step, given those of its contents.
+pub fn step_blocks_around(
+    nodes: &dyn Nodes,
+    old: Mainline,
+    new: Mainline,
+    effort: Effort,
+    contents: impl Iterator<Item = larch_transfer::Result<Bytes>>,
+) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
+    let from = old.version;
+    let ledger = Section::between(nodes, old.ledger.0, new.ledger.0).blocks(nodes, 0, effort);
     let conflicts = std::iter::once_with(move || {
         let (conflicts, long_sides) = conflict_blocks::blocks(nodes, from, new, effort)?;
         let long_sides = Section { base: from.long_sides, changes: Box::new(long_sides) };
         Ok(conflicts.map(|block| numbered(2, block)).chain(long_sides.blocks(nodes, 3, effort)))
     });
     let conflicts = conflicts.flatten_ok().map(|block| block.unwrap_or_else(|error| numbered(2, Err(error))));
-    plain(0, old.ledger.0, new.ledger.0).chain(plain(1, from.contents, to.contents)).chain(conflicts)
+    ledger.chain(contents.map(|block| block.and_then(|block| numbered(1, Ok(block))))).chain(conflicts)
 }
 
 /// A bulk load goes by LAN, where the strong codec would be the bottleneck.

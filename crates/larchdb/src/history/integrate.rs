@@ -12,6 +12,7 @@ use super::ledger::LedgerDifference;
 use super::merge_pass::merge_writes;
 use super::replay::Replay;
 use super::sight::Sight;
+use super::version::{WriteContents, write_in};
 use super::{CommitId, HeldCommit, Ledger, Mainline, held, tables};
 use crate::Result;
 
@@ -78,6 +79,16 @@ impl Gaps {
 
 /// Merges `commits`, a prefix of [`Inbox::ready`], in one sorted pass. Also returns the index's new run.
 pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) -> Result<(Mainline, Run)> {
+    integrate_with(session, mainline, commits, write_in(session))
+}
+
+/// [`integrate`], for a caller that wants to see the edits to the contents. A lone commit may be taken without any.
+pub fn integrate_with(
+    session: &Session,
+    mainline: Mainline,
+    commits: &[HeldCommit],
+    write_contents: impl WriteContents,
+) -> Result<(Mainline, Run)> {
     let ledger = mainline.ledger.with(session, commits)?;
     if let [only] = commits
         && (only.commit.bulk || mainline.version.is_empty())
@@ -111,7 +122,8 @@ pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) 
     let is_indexed = !matches!(&commits[..], [only] if only.commit.bulk);
     let (sight, index) = (&sight, is_indexed.then_some(&mut run));
     let settle = |_: &[Bytes], contests| replay.settle_all(contests);
-    let version = merge_writes(sight, mainline.version, &commits, &earlier_writers, index, settle)?;
+    let version =
+        merge_writes(sight, mainline.version, &commits, &earlier_writers, index, settle, write_contents)?;
     Ok((Mainline { version, ledger }, run))
 }
 

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use larch_tree::Edit;
 
 use super::contest::Contest;
+use super::version::WriteContents;
 use super::writes::{Part, batches_of_writes};
 use super::{HeldCommit, Run, Sight, State, Version, Writers};
 use crate::Result;
@@ -29,6 +30,7 @@ pub fn merge_writes<States: Iterator<Item = Result<(Bytes, State)>> + Send>(
     earlier: &Writers,
     mut run: Option<&mut Run>,
     settle: impl Fn(&[Bytes], Vec<Contest>) -> Result<States> + Sync,
+    write_contents: impl WriteContents,
 ) -> Result<Version> {
     let session = sight.session;
     let settle_part = |part: Part, run: Option<&Run>, batch_weight: &AtomicUsize| -> Result<_> {
@@ -68,7 +70,7 @@ pub fn merge_writes<States: Iterator<Item = Result<(Bytes, State)>> + Send>(
         }
         Result::Ok(states.into_iter().flatten())
     });
-    let merged = version.apply_marked(session, batches.flatten_ok().map(Result::flatten))?;
+    let merged = version.apply_marked(session, batches.flatten_ok().map(Result::flatten), write_contents)?;
     run.map_or(Ok(()), |run| run.extend(session, pages.into_iter()))?;
     Ok(merged)
 }

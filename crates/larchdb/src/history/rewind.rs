@@ -11,6 +11,7 @@ use super::merge_pass::merge_writes;
 use super::reader::KeyReader;
 use super::replay::Replay;
 use super::sight::Listing;
+use super::version::write_in;
 use super::window::Window;
 use super::writes::Write;
 use super::{CommitId, HeldCommit, Ledger, Mainline, Sight, State, Writers};
@@ -24,7 +25,8 @@ pub fn rewind(session: &Session, later: Mainline, ledger: Ledger, undone: &[Held
     let replay = Replay::new(&sight, ledger, &[], Default::default())?;
     let nobody = Writers::direct(&sight, Default::default())?;
     let settle = |_: &[Bytes], contests| earlier_states(&replay, contests);
-    Ok(Mainline { version: merge_writes(&sight, later.version, undone, &nobody, None, settle)?, ledger })
+    let version = merge_writes(&sight, later.version, undone, &nobody, None, settle, write_in(session))?;
+    Ok(Mainline { version, ledger })
 }
 
 /// The first undone write to a key shows its earlier state, unless it missed a write that stays.

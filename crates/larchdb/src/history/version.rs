@@ -14,6 +14,19 @@ use crate::streams::join;
 /// Conflicts are written whenever this much has gathered, while the contents' writer has work in hand.
 const CONFLICTS_PER_WRITE: usize = 4 << 20;
 
+/// Ascending edits to a version's contents.
+pub type Edits<'a> = &'a mut dyn Iterator<Item = larch_tree::Result<Edit>>;
+
+/// Applies edits to a version's contents, as [`Tree::apply`] does.
+pub trait WriteContents: FnOnce(Tree, Edits) -> larch_tree::Result<Tree> {}
+
+impl<F: FnOnce(Tree, Edits) -> larch_tree::Result<Tree>> WriteContents for F {}
+
+/// The usual way to write contents.
+pub fn write_in(nodes: &dyn Nodes) -> impl WriteContents {
+    |contents: Tree, edits: Edits| contents.apply(nodes, edits)
+}
+
 /// Contents with their open conflicts. A conflicted key holds its provisional value in `contents`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Version {
@@ -171,7 +184,8 @@ impl Version {
         states: impl Iterator<Item = Result<(Bytes, State)>>,
     ) -> Result<Version> {
         let has_conflicts = !self.conflicts.is_empty();
-        self.apply_marked(nodes, states.map_ok(|(key, state)| (key, state, has_conflicts)))
+        let states = states.map_ok(|(key, state)| (key, state, has_conflicts));
+        self.apply_marked(nodes, states, write_in(nodes))
     }
 
     /// [`apply`](Version::apply), for a caller that can say whether each key may be in conflict here.
@@ -179,9 +193,10 @@ impl Version {
         self,
         nodes: &dyn Nodes,
         states: impl Iterator<Item = Result<(Bytes, State, bool)>>,
+        write_contents: impl WriteContents,
     ) -> Result<Version> {
         let mut conflicts = ConflictWriter { version: self, ..ConflictWriter::default() };
-        let edits = states.map(|item| {
+        let mut edits = states.map(|item| {
             let (key, state, may_be_open) = item?;
             if state.is_conflict() || may_be_open {
                 conflicts.set(nodes, &key, &state, may_be_open)?;
@@ -192,7 +207,8 @@ impl Version {
             };
             Ok(Edit { key, value })
         });
-        let contents = self.contents.apply(nodes, edits)?;
+        let contents = write_contents(self.contents, &mut edits)?;
+        drop(edits);
         conflicts.flush(nodes)?;
         Ok(Version { contents, ..conflicts.version })
     }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use itertools::Itertools;
 
 use super::contest::Contest;
@@ -10,6 +11,7 @@ use super::merge_pass::merge_writes;
 use super::reader::KeyReader;
 use super::settle::{Act, Case, Kind};
 use super::sight::Listing;
+use super::version::write_in;
 use super::{CommitId, HeldCommit, Mainline, Sight, State, Version, Writers, format_1};
 use crate::Result;
 
@@ -25,7 +27,7 @@ pub fn with_commits(
     let current: &BTreeSet<_> = &new.iter().filter(is_current).map(|held| held.id).collect();
     let is_uncontested =
         |contest: &Contest| contest.lone_write().is_some_and(|(id, _)| current.contains(&id));
-    merge_writes(sight, version, new, &Writers::direct(sight, applied)?, None, |_, contests| {
+    let settle = |_: &[Bytes], contests: Vec<Contest>| {
         let contested = contests.iter().filter(|it| !is_uncontested(it)).map(|it| it.key().clone());
         let mut on_mainline = mainline.version.states(sight.session, &contested.collect_vec())?;
         Ok(contests.into_iter().map(move |contest| {
@@ -43,7 +45,16 @@ pub fn with_commits(
             let acts = writers.into_iter().map(|id| reader.act(id)).try_collect()?;
             Ok((contest.key().clone(), reader.restore(state(&reader, mainline, start, acts)?)?))
         }))
-    })
+    };
+    merge_writes(
+        sight,
+        version,
+        new,
+        &Writers::direct(sight, applied)?,
+        None,
+        settle,
+        write_in(sight.session),
+    )
 }
 
 /// The state that the ascending `pending` acts make of `start`, which is the key's on `mainline`. The acts and the

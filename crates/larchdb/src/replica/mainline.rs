@@ -130,6 +130,15 @@ impl Replica {
         &self,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
+        self.advance_mainline_with(choose, integrate)
+    }
+
+    /// The same, where `merge` does what [`integrate`] does.
+    pub(crate) fn advance_mainline_with(
+        &self,
+        choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
+        merge: impl FnOnce(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, crate::history::Run)>,
+    ) -> Result<usize> {
         let _turn = self.lock_mainline()?;
         self.sift_inbox()?;
         let (session, mut batch) = (self.session()?, Batch::default());
@@ -138,7 +147,7 @@ impl Replica {
         if commits.is_empty() {
             return Ok(0);
         }
-        let (new, run) = integrate(&session, old.mainline, &commits)?;
+        let (new, run) = merge(&session, old.mainline, &commits)?;
         let retained = self.retain(&session, &mut batch, old.mainline, new)?;
         self.install(&session, &mut batch, &retained)?;
         NEXT.set(&mut batch, &old.mainline.id(), &new.id());

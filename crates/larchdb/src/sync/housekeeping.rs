@@ -150,14 +150,15 @@ mod tests {
         let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
         let node = Node::brief(&depot, Arc::new(drop)).unwrap();
         for round in ["first", "second"] {
-            let edits = (0..1000).map(|n| Edit::put(format!("{n:04}"), round));
+            let edits = (0..1000).map(|n| Edit::put(format!("{round} {n:04}"), "new"));
             depot.branch("main").unwrap().save(edits).unwrap();
             depot.integrate().unwrap();
             node.publish_all().unwrap();
         }
         let (step, newest) = (1000 * BYTES_PER_EDIT, current(&depot.session().unwrap()).unwrap().number);
         let skips = |written_since_collection, free_bytes| {
-            let usage = Usage { disk_bytes: 10 * step, free_bytes, written_since_collection, ..Usage::default() };
+            let usage =
+                Usage { disk_bytes: 10 * step, free_bytes, written_since_collection, ..Usage::default() };
             node.is_mostly_history(&usage, newest - 1, step / 8).unwrap()
         };
         assert!(skips(step, u64::MAX));

@@ -141,12 +141,15 @@ impl Node {
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
         let (started, mut edits, _way) = (Instant::now(), 0, self.make_way_for_a_step());
-        let merged = self.replica.advance_mainline(|session, mainline| {
-            let commits = choose(session, mainline)?;
-            edits = HeldCommit::edits_in(&commits);
-            self.declare_intent(session, mainline, &commits)?;
-            Ok(commits)
-        })?;
+        let merged = self.replica.advance_mainline_with(
+            |session, mainline| {
+                let commits = choose(session, mainline)?;
+                edits = HeldCommit::edits_in(&commits);
+                self.declare_intent(session, mainline, &commits)?;
+                Ok(commits)
+            },
+            |session, mainline, commits| self.merge_and_encode(session, mainline, commits),
+        )?;
         if merged > 0 {
             let commits = current(&self.replica.session()?)?.mainline.ledger.len();
             self.pacing.lock().merged(commits, edits, started.elapsed());

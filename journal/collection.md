@@ -1,0 +1,50 @@
+# What a collection costs, and when it runs
+
+**Problem.** A van's collection copied more than the night itself had written. A depot's walked every kept version on one core,
+after every night, to free almost nothing. `verify` and `backup` used the same walk.
+
+## How much to leave dead
+
+Scattered edits kill about one leaf in eight each night, evenly, so no segment ever empties by itself. To free a night's garbage a collection must
+copy live leaves, and the less it leaves dead, the fuller the segments that it copies.
+
+The store alone: 1 million records, segments of 512 KiB, and each night four saves of 0.1% of the keys and a collection. Figures are for
+nights 101 to 150, one run each, and sizes are over the size after import. The saves wrote 3,208 bytes an edit under every rule.
+
+| Dead bytes left, for each live one | Size at rest | At the peak | Copied, bytes an edit | In all |
+|---|--:|--:|--:|--:|
+| 1/8, and no segment a third dead (0.1) | 1.13 | 1.31 | 3,932 | 7,140 |
+| 1/5 | 1.20 | 1.38 | 2,666 | 5,874 |
+| **1/4, and no segment half dead** | 1.25 | 1.43 | 2,149 | 5,357 |
+| 1/3 | 1.34 | 1.52 | 1,640 | 4,848 |
+| 1/2 | 1.50 | 1.68 | 1,077 | 4,285 |
+
+A quarter is the most that keeps the peak under 1.5, with a little room for a van's own history. The rule for single segments had to move
+too: the emptiest are now about 40% dead, so "a third" alone would have taken them all.
+
+Room matters more than wear when the disk is nearly full. So a collection never leaves more dead than the disk has free, down to a sixteenth.
+A separate, thorough mode for `larch gc` was considered and not built: a van that runs it from a script each night would pay the old price.
+
+## Marking on all cores
+
+| Option | Verdict |
+|---|---|
+| A task for each subtree, with atomic marks | Not built. Which path reaches a damaged node first would depend on timing, and repair asks peers by that path. The simulator would not replay |
+| **Rounds: all cores read nodes and drop the children that are marked already, and one thread marks the rest** | The same course every time. The serial part is one bit for each live node, and not for each link of each version |
+| Keep the marks of commits' changes, which never die, between collections | Not built. It is the one way to make a depot's marking independent of its age, but wrong marks on the disk would lose data, and mending moves children. It needs its own safety argument |
+
+Roots wait until a round is full, so that thousands of small changes share one. `verify` still finishes each tree before the next, so
+that damage is blamed on the same record as before.
+
+FIGURES
+
+## When not to run
+
+A van looked idle if mainline had not moved for 10 s and nothing was downloading. That is also true of a van that is applying a large step.
+It now asks whether any step is unapplied.
+
+A depot took the bytes that it had written for garbage. But a step frees nothing until the mainline before it is dropped. So a depot first drops old history, which is cheap,
+and collects only if that dropped a mainline, or if it has written much more than its new steps explain. The guess at an edit's cost could be wrong,
+so it collects anyway when the store has doubled, when the disk is filling, and once a week.
+
+Every collection also diffed each bulk save in the undo log, only to find again that it was too large to trim. The log now records that.
