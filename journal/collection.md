@@ -36,8 +36,6 @@ A separate, thorough mode for `larch gc` was considered and not built: a van tha
 Roots wait until a round is full, so that thousands of small changes share one. `verify` still finishes each tree before the next, so
 that damage is blamed on the same record as before.
 
-FIGURES
-
 ## When not to run
 
 A van looked idle if mainline had not moved for 10 s and nothing was downloading. That is also true of a van that is applying a large step.
