@@ -81,13 +81,9 @@ impl Contest<'_> {
         }
         let mut linked = Linked { part: recall(Search::Best, &near)?, reach: near.len() };
         let far = earlier(REACH);
-        if far.len() > near.len()
-            && is_clearly_below(recall(Search::Far, &far)?.len(), recall(Search::Far, &near)?.len())
-        {
-            linked =
-                min_by_key(linked, Linked { part: recall(Search::Best, &far)?, reach: far.len() }, |it| {
-                    it.part.len()
-                });
+        if far.len() > near.len() {
+            let far = Linked { part: recall(Search::Far, &far)?, reach: far.len() };
+            linked = min_by_key(linked, far, |linked| linked.part.len());
         }
         let linked = is_clearly_below(linked.part.len(), best.len()).then_some(linked);
         Ok((best, linked))

@@ -9,7 +9,7 @@ use support::{Case, Entries, land};
 
 #[test]
 fn a_resurveyed_lot_costs_two_bytes_in_any_decimal_notation() -> Result<()> {
-    for (name, notation) in &land::NOTATIONS[..5] {
+    for (name, notation) in &land::NOTATIONS[..6] {
         let size = land::resurvey(2000, *notation)?.round_trip(Effort::Strong)?;
         assert!(size < 2 * 2000, "{name} takes {size} bytes");
     }

@@ -13,21 +13,23 @@ pub type Ring = Vec<[f64; 2]>;
 /// Writes a parcel's number and its outline.
 pub type Notation = fn(u64, &Ring) -> Vec<u8>;
 
-pub const NOTATIONS: [(&str, Notation); 6] = [
+pub const NOTATIONS: [(&str, Notation); 7] = [
     ("GeoJSON", geojson),
     ("WKT", |lot, ring| {
         format!("{lot},\"POLYGON(({}))\"", listed(ring, ", ", |[x, y]| format!("{x:.6} {y:.6}"))).into()
     }),
     ("WKB", |_, ring| wkb(from_ref(ring), false)),
     ("big-endian WKB", |_, ring| wkb(from_ref(ring), true)),
+    ("hexadecimal WKB", |_, ring| hex::encode_upper(wkb(from_ref(ring), false)).into()),
     ("GeoPackage", |_, ring| geopackage(ring)),
     ("doubles that are no decimals", |_, ring| {
         wkb(&[ring.iter().map(|point| point.map(|it| it / 3.0)).collect()], false)
     }),
 ];
 
-pub const SHAPES: [(&str, Records); 2] = [
+pub const SHAPES: [(&str, Records); 3] = [
     ("assessments as JSON", Records { key: ordered_key, value: assessment }),
+    ("holdings as GML", Records { key: ordered_key, value: holding }),
     ("deeds as CSV", Records { key: ordered_key, value: deed }),
 ];
 
@@ -161,6 +163,26 @@ fn assessment(fields: &mut Fields, key: &[u8], row: u64) -> Vec<u8> {
         1 + fields.next(100).below(5),
         word(&mut fields.next(100), 40),
         listed(&ring, ",", |[x, y]| format!("[{x},{y}]")),
+    )
+    .into()
+}
+
+fn holding(fields: &mut Fields, _: &[u8], row: u64) -> Vec<u8> {
+    let ring = plot(fields, row);
+    let office = fields.next(40).below(30);
+    let [town, clerk] = [0, 99].map(|seed| word(&mut Random::new(seed + office), 5000));
+    let holders: String = (0..=fields.next(15).below(3))
+        .map(|index| format!("<holder>{}</holder>", person(&mut Random::new(row * 4 + index))))
+        .collect();
+    format!(
+        "<holding><number>{row}</number>{holders}<tenure>{}</tenure><office>{town}</office><clerk>{clerk}</clerk><entered>{}</entered>\
+         <price>{}</price><edition>{}</edition><hectares>{:.4}</hectares><posList>{}</posList></holding>",
+        fields.next(25).pick(&["freehold", "freehold", "leasehold", "common"]),
+        date(&mut fields.next(60)),
+        1000 * (50 + fields.next(40).below(900)),
+        fields.counter(12, 1),
+        area(&ring) / 8.2e13,
+        listed(&ring, " ", |[x, y]| format!("{x:.2} {y:.2}")),
     )
     .into()
 }

@@ -24,7 +24,7 @@ impl Trace<'_> {
         if moved.is_some_and(|vertex| self.atlas.point(vertex) == wanted) {
             return (Lead::Follow, 0);
         }
-        let mut best = (price(wanted, self.last) + 4, Lead::Fresh, 0);
+        let mut best = (price(wanted, self.last) + 2, Lead::Fresh, 0);
         let mut offer = |price: u32, lead, detail: i64| {
             if price < best.0 {
                 best = (price, lead, detail);
@@ -47,20 +47,20 @@ impl Trace<'_> {
             let reach =
                 if is_first { 0..length } else { -REACH.min(length / 2)..REACH.min(length - length / 2) };
             for (steps, index) in reach.filter_map(|steps| Some((steps, self.ahead(steps)?))) {
-                let toll = if is_first { 1 } else { 3 + 2 * bit_length(steps) };
+                let toll = if is_first { 1 } else { 2 + 2 * bit_length(steps) };
                 offer(from_old(self.old[index]) + toll, Lead::Jump, steps);
             }
             if !is_first && self.axes > 1 {
                 let (axis, on_edge) = self.on_edge(wanted);
                 offer(
-                    price(wanted, on_edge) + bit_length(minus(wanted, self.last)[axis]) + 6,
+                    price(wanted, on_edge) + bit_length(minus(wanted, self.last)[axis]) + 8,
                     Lead::OnEdge,
                     0,
                 );
             }
         }
         if let Some(corner) = self.parallel() {
-            offer(price(wanted, corner) + 8, Lead::Parallel, 0);
+            offer(price(wanted, corner) + 9, Lead::Parallel, 0);
         }
         if let Some(link) = links.iter().position(|&link| self.atlas.point(link) == wanted) {
             offer(5, Lead::Link, link as i64);

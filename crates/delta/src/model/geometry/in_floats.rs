@@ -64,6 +64,25 @@ pub fn paths(value: &[u8]) -> Vec<Found> {
     paths
 }
 
+/// The paths in runs of hexadecimal digits, which is how PostGIS prints a geometry.
+pub fn paths_in_hex(text: &[u8]) -> Vec<Found> {
+    let (mut all, mut start) = (Vec::new(), 0);
+    for digits in text.split(|byte| !byte.is_ascii_hexdigit()) {
+        if digits.len() >= 96 {
+            let value_of = |digit: u8| (digit & 15) + 9 * (digit >> 6);
+            let bytes: Vec<u8> =
+                digits.as_chunks().0.iter().map(|&[high, low]| value_of(high) << 4 | value_of(low)).collect();
+            let hex_ten = Some(if digits.iter().any(u8::is_ascii_lowercase) { b'a' } else { b'A' });
+            all.extend(paths(&bytes).into_iter().map(|mut found| {
+                found.path.notation.hex_ten = hex_ten;
+                Found { span: start + 2 * found.span.start..start + 2 * found.span.end, ..found }
+            }));
+        }
+        start += digits.len() + 1;
+    }
+    all
+}
+
 /// The number of axes at which the floats differ least, if they share several leading bits there.
 fn axes_of(sample: &[i64], medium: Medium) -> Option<usize> {
     let roughness = |axes: usize| {

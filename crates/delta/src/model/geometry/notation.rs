@@ -43,6 +43,8 @@ pub struct Notation {
     /// The text between two coordinates, and between two vertices.
     pub separators: [Vec<u8>; 2],
     pub is_big_endian: bool,
+    /// If floats are written in hexadecimal, the digit for ten: `a` or `A`.
+    pub hex_ten: Option<u8>,
     /// Whether the number of vertices comes first, in four bytes.
     pub is_counted: bool,
 }
@@ -54,7 +56,8 @@ pub fn power_of_ten(scale: u8) -> i64 {
 impl Notation {
     /// Whether they are the same but for their zeros.
     pub fn is_like(&self, other: &Notation) -> bool {
-        let key = |it: &Notation| (it.medium, it.axes, it.scales, it.is_big_endian, it.is_counted);
+        let key =
+            |it: &Notation| (it.medium, it.axes, it.scales, it.is_big_endian, it.is_counted, it.hex_ten);
         key(self) == key(other) && self.separators == other.separators
     }
 
@@ -117,9 +120,14 @@ impl Notation {
     }
 
     fn write_bytes(&self, little_endian: &[u8], out: &mut Vec<u8>) {
-        match self.is_big_endian {
-            true => out.extend(little_endian.iter().rev()),
-            false => out.extend_from_slice(little_endian),
+        for at in 0..little_endian.len() {
+            let byte = little_endian[if self.is_big_endian { little_endian.len() - 1 - at } else { at }];
+            match self.hex_ten {
+                Some(ten) => out.extend(
+                    [byte >> 4, byte & 15].map(|digit| digit + if digit < 10 { b'0' } else { ten - 10 }),
+                ),
+                None => out.push(byte),
+            }
         }
     }
 
@@ -163,6 +171,9 @@ impl Notation {
         } else {
             found.is_big_endian = part(6, 1, self.is_big_endian.into()) == 1;
             found.is_counted = part(7, 1, self.is_counted.into()) == 1;
+            let tens = [None, Some(b'a'), Some(b'A')];
+            found.hex_ten =
+                tens[part(8, 2, tens.iter().position(|&ten| ten == self.hex_ten).unwrap_or(0)).min(2)];
         }
         let is_scale = |&scale: &u8| scale <= MOST_DECIMALS || scale == RAW && found.medium != Medium::Text;
         require(found.axes > 0 && found.scales.iter().all(is_scale), "a path is in no known notation")?;

@@ -27,6 +27,13 @@ fn rough(number: i64) -> u32 {
     2 * bit_length(number) + u32::from(number < 0)
 }
 
+/// One of 16 directions.
+fn bearing([across, up, _]: Point) -> u8 {
+    let (wide, high) = (across.unsigned_abs(), up.unsigned_abs());
+    let slope = u8::from(high > wide / 2) + u8::from(high > wide) + u8::from(high / 2 > wide);
+    u8::from(across < 0) << 3 | u8::from(up < 0) << 2 | slope
+}
+
 impl Trace<'_> {
     /// The vertex that the old one at `origin` became. In an earlier path it `moved` to a vertex of the atlas.
     pub(super) fn code_motion(
@@ -161,7 +168,7 @@ impl Trace<'_> {
             };
             let contexts = contexts![
                 state,
-                context!(state, bit_length(before), self.points.len().min(4) as u8),
+                context!(state, rough(before), bearing(last)),
                 context!(state, fine(turned)),
                 context!(state, fine(straight)),
                 context!(state, fine(second_last[axis]), rough(last[axis]) & 1),

@@ -79,7 +79,10 @@ impl Path {
 impl Shape {
     /// It is `None` for a value with no paths.
     pub fn of(value: &[u8], is_text: bool) -> Option<Shape> {
-        let found = if is_text { in_text::paths(value) } else { in_floats::paths(value) };
+        let mut found = if is_text { in_text::paths(value) } else { in_floats::paths(value) };
+        if is_text && found.is_empty() {
+            found = in_floats::paths_in_hex(value);
+        }
         let (spans, paths): (Vec<_>, Vec<_>) =
             found.into_iter().map(|found| (found.span, found.path)).unzip();
         let mut shape = Shape { frame: Vec::with_capacity(value.len()), holes: Vec::new(), paths };

@@ -70,16 +70,21 @@ impl TextModel {
         let (own, last, second_last) = (real(self.reference.get(walk.cursor)), before.next(), before.next());
         let [own, last, second_last, old_before] =
             [own, last, second_last, old_before].map(|it| it.unwrap_or(0.0));
+        let area = new.area.abs();
+        let grown = if old.area == 0.0 { 0.0 } else { own * area / old.area.abs() };
         [
             new.centre[0],
             new.centre[1],
-            new.area.abs(),
+            area,
             new.length,
             old.area.abs(),
             own,
             last,
             second_last,
             old_before,
+            grown,
+            // A square degree shrinks towards the poles.
+            area * new.centre[1],
         ]
     }
 }

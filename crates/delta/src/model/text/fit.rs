@@ -3,7 +3,7 @@
 //! Only float operations that IEEE 754 defines exactly are used, in a fixed order.
 
 /// A constant is not among them: samples are centred.
-pub const FEATURES: usize = 9;
+pub const FEATURES: usize = 11;
 /// How many of the latest samples a fit is made from.
 const WINDOW: usize = 192;
 const FIRST_FIT: u32 = 12;

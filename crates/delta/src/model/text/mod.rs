@@ -165,7 +165,7 @@ impl TextModel {
         let mut place = Place::default();
         self.places.extend(self.reference.pieces().map(|piece| {
             let before = place;
-            place.pass(piece);
+            place.pass(piece, self.edition);
             before
         }));
     }
@@ -239,7 +239,7 @@ impl TextModel {
         if choice.origin == Origin::Kept && walk.place == self.places[walk.cursor] {
             walk.place = self.places[walk.cursor + 1];
         } else {
-            walk.place.pass(self.history.get(newest).unwrap_or_default());
+            walk.place.pass(self.history.get(newest).unwrap_or_default(), self.edition);
         }
 
         let hash = self.history.list[newest].hash();

@@ -1,6 +1,7 @@
 //! The field that a word is in.
 
 use super::tokens::Piece;
+use crate::model::Edition;
 use crate::model::predictor::context;
 
 const NAMING: u32 = 1 << 16;
@@ -19,7 +20,7 @@ static MARKS: [u32; 256] = {
     table
 };
 
-/// Where a word stands, judged by punctuation alone: after which `name:` or `name=`, after how many
+/// Where a word stands, judged by punctuation alone: after which `name:`, `name=` or `<name>`, after how many
 /// commas since, and after how many other separators since those. A wrong guess costs only bytes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Place {
@@ -34,9 +35,10 @@ pub struct Place {
 
 impl Place {
     #[inline(always)]
-    pub fn pass(&mut self, piece: Piece) {
+    pub fn pass(&mut self, piece: Piece, edition: Edition) {
         let marks: u32 = piece.separator.iter().map(|&byte| MARKS[usize::from(byte)]).sum();
-        let (names, commas) = (marks >= NAMING, marks as u16);
+        let ends_tag = edition != Edition::First && piece.separator.first() == Some(&b'>');
+        let (names, commas) = (marks >= NAMING || ends_tag, marks as u16);
         if names && piece.word.first().is_some_and(u8::is_ascii_alphabetic) {
             (self.name, self.column, self.word) = (piece.token.word_hash | 1, commas, 0);
         } else if commas > 0 {
