@@ -20,7 +20,6 @@ settled as one task. The results stream into one run of the writer, which works 
 |---|---|
 | Split the keys by sampling, and give each range to a thread | Every range opens two trees of every commit, so with 800 commits a range must hold about 50,000 writes, on each of 32 threads. Counts also say nothing of large values |
 | Keep a diff open for each commit | A diff reads up to 2,048 leaves ahead, so memory would follow the number of commits. A cursor keeps only a key, and starts again from the roots |
-| Hand the merge's result to the encoder, in place of a diff | A diff is 4 of the 45 µs that a depot spends on an edit, and is parallel. The merge never reads mainline's old values, and a commit's own word for them may be false |
 
 ## The index
 
@@ -62,6 +61,33 @@ milliseconds, as the median and range of three alternating runs on an idle 32-co
 
 The large step runs at 500,000 edits a second on 8 cores. The calling thread's share fell from 4 µs an edit to 0.4. Memory peaked
 at 660 MB on 8 cores and 840 MB on 32, with a cache of 256 MB. On a disk the large step took 11.9 s before and 4.1 s after, on 32 cores.
+
+## One visit to each leaf
+
+We first turned down handing the merge's result to the encoder, because a diff was only 4 of the 45 µs that a depot spent on an edit. That was with the data in
+memory and several edits in each leaf. On a sparse, cold night a leaf was read and unpacked five times for each edit: to decode the commit, to merge,
+twice for the diff (old and new), and once more for the encoder to find the key's rank. We suspected the new rules of merging too, but
+for ordinary commits they cost nothing that we could measure against 0.1.
+
+| Option | Visits | Verdict |
+|---|--:|---|
+| Encode from the commits' changes, and skip the diff | 3 | Not built. A commit's word for an old value may be false, and a contested key has no commit that holds its result |
+| Cache the merge's leaves until the step is encoded | 2 | Not built. One window of the encoder is about 2 GB of leaves |
+| Keep each edit's rank and old value until the step is published | 2 | Not built. That is over 1 GB for a step, and several may wait |
+| **Look the edits up just before they are written, and stream them to an encoder that runs beside the merge** | 2 | It holds two rounds of leaves |
+| Decode all commits together, in key order, inside the merge | 1 | Not built. A commit must be checked against its id before it may be merged or named in a step |
+
+The encoder leaves its blocks on the shelf, and publishing adds the ledger and the conflicts. Nothing depends on those blocks: after a restart or any
+failure the step is encoded from a diff, and a test holds the two ways to the same bytes, since depots must share one chain. An insert still costs the encoder a
+read of its neighbours.
+
+The gain was smaller than the first profile promised. That was taken on a crowded machine, where reading and unpacking took 28 of 146 µs. Run side by side,
+with 10 million keys and a step of 40,000 on 4 cores, the old way took 97 and 102 µs, and the new 92 and 91. The new build also had other changes to the codec and the store.
+A profile of it gives, in µs for each edit:
+
+| Reading leaves to decode, cold | The model, decoding | Storing the commit | Merging and writing | The model, encoding | Other |
+|--:|--:|--:|--:|--:|--:|
+| 19 | 15 | 4 | 36 | 16 | 7 |
 
 ## What is still slow, and wrong guesses
 
