@@ -193,14 +193,15 @@ class Replica:
         """Syncs both ways with the server at `host:port`, and merges mainline into the default branch."""
         return self._writer().sync(address)
 
-    def serve(self, listen: str | None = None, *, peers: Sequence[str] = ()) -> Server:
+    def serve(self, listen: str | None = None, *, peers: Sequence[str] = (), discover: str | None = None) -> Server:
         """Starts to take connections at `listen`, and to stay connected to `peers`. Port 0 picks a free one.
 
         Use it in a `with` block. A peer may be several addresses with commas between, which are alternatives.
+        `discover` names a network interface on which to find the vans of a yard. Listen on 0.0.0.0 for that.
         """
         if listen is None and not peers:
             raise InvalidError("give an address to listen on, or peers to dial")
-        return Server(self._writer().serve(listen, peers))
+        return Server(self._writer().serve(listen, peers, discover))
 
     def wait(self, until: Literal["delivered", "current"], timeout: float | None = None) -> bool:
         """On a van, waits until a depot has all its work, or until it also has the depot's mainline.

@@ -7,7 +7,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let dir = tempfile::tempdir()?;
     let depot = Replica::init(dir.path().join("depot"), "depot-1")?;
     depot.branch("main")?.put("parcel/1", "orchard")?;
-    let server = depot.serve(ServeOptions { listen: Some("127.0.0.1:0".into()), peers: vec![] })?;
+    let server = depot.serve(ServeOptions { listen: Some("127.0.0.1:0".into()), ..Default::default() })?;
     let address = server.address().ok_or("not listening")?.to_string();
 
     let mut vans = Vec::new();

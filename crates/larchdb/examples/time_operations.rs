@@ -116,7 +116,7 @@ fn writes(depot: &Replica, sample: &[(Bytes, Bytes)]) -> Result {
 }
 
 fn night(depot: &Replica, sample: &[(Bytes, Bytes)], dir: &Path) -> Result {
-    let server = depot.serve(ServeOptions { listen: Some("127.0.0.1:0".into()), peers: vec![] })?;
+    let server = depot.serve(ServeOptions { listen: Some("127.0.0.1:0".into()), ..Default::default() })?;
     let (address, invitation) =
         (server.address().ok_or("not listening")?.to_string(), depot.invite("van", Role::Van)?);
     let van = time("clone", || {

@@ -162,7 +162,7 @@ fn work_that_waits_is_reported_and_a_write_off_leaves_the_values_on_the_van() {
     let served = serve(&second, &[]);
     assert_eq!(van.sync(&served.address).unwrap().commits_stuck, 1);
     let linked = Node::new(&van, Arc::new(drop)).unwrap();
-    let options = larchdb::sync::ServeOptions { listen: None, peers: vec![served.address.clone()] };
+    let options = larchdb::sync::ServeOptions { peers: vec![served.address.clone()], ..Default::default() };
     let serving = linked.clone();
     runtime.spawn(async move { serving.serve(&options).await.unwrap() });
     eventually("the van is unhealthy", || linked.health().unwrap().problems() == ["waiting"]);

@@ -54,7 +54,8 @@ fn watch(replica: &Replica, peers: Vec<String>) -> (tokio::runtime::Runtime, Nod
     };
     let (runtime, node) =
         (tokio::runtime::Runtime::new().unwrap(), Node::new(replica, Arc::new(observe)).unwrap());
-    let (serving, options) = (node.clone(), ServeOptions { listen: Some("127.0.0.1:0".into()), peers });
+    let (serving, options) =
+        (node.clone(), ServeOptions { listen: Some("127.0.0.1:0".into()), peers, discover: None });
     runtime.spawn(async move { serving.serve(&options).await });
     (runtime, node, addresses.recv().unwrap())
 }

@@ -231,7 +231,7 @@ fn a_server_whose_log_can_take_no_more_commits_ends() {
         .unwrap()
         .write_at(&vec![0; disk.file_len(&log).unwrap() as usize], 0)
         .unwrap();
-    let options = larchdb::sync::ServeOptions { listen: None, peers: vec![] };
+    let options = larchdb::sync::ServeOptions::default();
     let Err(error) = tokio::runtime::Runtime::new().unwrap().block_on(node.serve(&options));
     assert_eq!(error.kind(), ErrorKind::Damaged);
 }

@@ -232,8 +232,14 @@ impl Replica {
         Ok((stream, unsearched))
     }
 
-    fn serve(&self, py: Python, listen: Option<String>, peers: Vec<String>) -> Result<Server> {
-        self.run(py, |replica| Server::start(&replica, ServeOptions { listen, peers }))
+    fn serve(
+        &self,
+        py: Python,
+        listen: Option<String>,
+        peers: Vec<String>,
+        discover: Option<String>,
+    ) -> Result<Server> {
+        self.run(py, |replica| Server::start(&replica, ServeOptions { listen, peers, discover }))
     }
 
     fn integrate(&self, py: Python) -> Result<usize> {

@@ -16,8 +16,10 @@ use crate::{Replica, Result};
 
 /// Changes that are encoded already, so that each is encoded once however many peers ask.
 pub const PACKED: Table<CommitId, Packed> = Table::new("packed/");
-/// When a parcel that no record names was first seen. It may be a download that will resume.
+/// Since when a parcel that no record names has not grown. It may be a download that will resume.
 const STRAYS: Table<Hash, u64> = Table::new("stray/");
+/// How much of it was here then.
+const STRAY_BYTES: Table<Hash, u64> = Table::new("stray-bytes/");
 plain_record!(Packed);
 
 /// A transfer on a thin link must outlast any setting, in seconds.
@@ -56,7 +58,7 @@ pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<Hash>> {
 /// Drops a van's steps from before `oldest` or beyond the disk's allowance, and whatever transfers left behind.
 pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result<()> {
     let (shelf, now) = (open_shelf(replica)?, replica.now());
-    let shelved = shelf.list()?;
+    let shelved = shelf.held_bytes()?;
     let (session, mut batch) = (replica.session()?, Batch::default());
     let recently = now.saturating_sub(LEAST_LIFETIME);
     let (mut kept, mut dropped) = (BTreeSet::new(), BTreeSet::new());
@@ -96,19 +98,20 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     }
 
     let mut strays = BTreeSet::new();
-    for (id, _) in shelved.into_iter().filter(|(id, _)| !kept.contains(id)) {
-        let first_seen = STRAYS.get(&session, &id)?;
-        if dropped.contains(&id) || first_seen.is_some_and(|seen| seen.abs_diff(now) > days(STRAY_DAYS)) {
+    for (id, bytes) in shelved.into_iter().filter(|(id, _)| !kept.contains(id)) {
+        let has_grown = STRAY_BYTES.get(&session, &id)? != Some(bytes);
+        let idle_since = STRAYS.get(&session, &id)?.filter(|_| !has_grown);
+        if dropped.contains(&id) || idle_since.is_some_and(|since| since.abs_diff(now) > days(STRAY_DAYS)) {
             shelf.remove(id)?;
-        } else if strays.insert(id) && first_seen.is_none() {
+        } else if strays.insert(id) && idle_since.is_none() {
             STRAYS.set(&mut batch, &id, &now);
+            STRAY_BYTES.set(&mut batch, &id, &bytes);
         }
     }
-    STRAYS
-        .keys(&session)?
-        .iter()
-        .filter(|id| !strays.contains(id))
-        .for_each(|id| STRAYS.remove(&mut batch, id));
+    for id in STRAYS.keys(&session)?.iter().filter(|id| !strays.contains(id)) {
+        STRAYS.remove(&mut batch, id);
+        STRAY_BYTES.remove(&mut batch, id);
+    }
     commit_if_any(&session, batch)?;
     super::loans::end_loans(replica)?;
     Ok(larch_transfer::expire_pins(replica.store(), now)?)

@@ -47,7 +47,7 @@ impl Replica {
     /// # let dir = tempfile::tempdir()?;
     /// # let (depot_dir, van_dir) = (dir.path().join("depot"), dir.path().join("van"));
     /// let depot = Replica::init(depot_dir, "depot-1")?;
-    /// let server = depot.serve(ServeOptions { listen: Some("127.0.0.1:0".into()), peers: vec![] })?;
+    /// let server = depot.serve(ServeOptions { listen: Some("127.0.0.1:0".into()), ..Default::default() })?;
     /// let address = server.address().unwrap().to_string();
     ///
     /// let invitation = depot.invite("van-1", Role::Van)?;

@@ -30,6 +30,7 @@ pub fn serve(replica: &Replica, peers: &[&str]) -> Served {
     let options = ServeOptions {
         listen: Some("127.0.0.1:0".into()),
         peers: peers.iter().map(|it| it.to_string()).collect(),
+        discover: None,
     };
     let replica = replica.clone();
     runtime

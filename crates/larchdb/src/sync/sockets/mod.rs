@@ -1,5 +1,6 @@
 //! Nodes on real sockets.
 
+mod discovery;
 mod report;
 mod turns;
 
@@ -11,11 +12,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larch_net::{Link, Listener, dial};
+use larch_tree::Hash;
 use larch_trust::{Invitation, SecretKey};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use self::discovery::Discovery;
 use self::turns::Turns;
 use super::PeerWrites;
 use super::{CloneOptions, Event, Node, Observer, Synced, clone_over, rekey_over};
@@ -35,6 +38,9 @@ pub struct ServeOptions {
     /// are alternatives, tried in order, as for a van's own depot and the ones that it fails over to. A van that
     /// is given only one depot's address learns the others from that depot.
     pub peers: Vec<String>,
+    /// A network interface, such as `wlan0`, on which to find neighbours by mDNS and be found by them.
+    /// [`listen`](Self::listen) must then be `0.0.0.0` with any port.
+    pub discover: Option<String>,
 }
 
 impl Node {
@@ -46,9 +52,18 @@ impl Node {
         let mut tasks = JoinSet::new();
         if let Some(address) = &options.listen {
             let listener = Listener::bind_within(address, &key, descriptors::for_one_listener()).await?;
+            if let Some(interface) = &options.discover {
+                let nonce = Hash((self.replica.environment().random)());
+                let discovery = Discovery::start(interface, listener.local_addr(), nonce)?;
+                tasks.spawn(self.clone().keep_discovering(discovery, key.clone()));
+            }
             _ = self.listening.set(listener.local_addr());
             self.report(Event::Listening { address: listener.local_addr() });
             tasks.spawn(self.clone().keep_accepting(listener));
+        } else if options.discover.is_some() {
+            return Err(Error::Invalid(
+                "to discover neighbours, also listen, such as on 0.0.0.0:7400".into(),
+            ));
         }
         let split = |entry: &String| Vec::from_iter(entry.split(',').map(|it| it.trim().to_owned()));
         let all_given = Vec::from_iter(options.peers.iter().flat_map(split));
@@ -182,10 +197,12 @@ impl Replica {
         block_on(async {
             let (node, link) = (Node::brief(self, observer)?, dial(address, &key).await?);
             node.note_reached(address.into(), &link.peer).await;
-            tokio::select! { biased;
+            let done = tokio::select! { biased;
                 done = errand(node.clone(), link) => done,
                 never = node.keep_reporting() => match never {},
-            }
+            };
+            node.swarm.put_away().await;
+            done
         })
     }
 

@@ -21,6 +21,9 @@ pub struct Serve {
     /// Stay connected to this host:port. Repeat it for more peers; put commas between alternatives
     #[arg(long = "peer", value_name = "ADDRESS", value_parser = crate::options::address, group = "links")]
     peers: Vec<String>,
+    /// Find the vans of a yard by mDNS on this network interface, and share downloads with them. Listen on 0.0.0.0
+    #[arg(long, value_name = "INTERFACE", requires = "listen")]
+    discover: Option<String>,
     /// Serve the HTTP API, the status page and metrics at this host:port. `larch token` prints the credential
     #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address, group = "links")]
     http: Option<String>,
@@ -36,7 +39,7 @@ pub struct Serve {
 }
 
 pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
-    let Serve { listen, peers, http, http_cert, http_key, log } = serve;
+    let Serve { listen, peers, discover, http, http_cert, http_key, log } = serve;
     let output = ServerOutput::start(log, context.out.json)?;
     let replica = context.replica()?;
     // The workers only move bytes. Whatever takes time runs on other threads.
@@ -50,7 +53,7 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Log rotation and closing terminals send this one. There is nothing to reload, so serving goes on.
     let _hangup = signal(SignalKind::hangup())?;
-    let (node, options) = (Node::new(&replica, output.observer())?, ServeOptions { listen, peers });
+    let (node, options) = (Node::new(&replica, output.observer())?, ServeOptions { listen, peers, discover });
     let tls = http_cert.zip(http_key).map(|(certificate, key)| TlsFiles { certificate, key });
     let http = http.map(|address| HttpServer::start(&node, &HttpOptions { address, tls })).transpose()?;
     runtime.spawn(return_freed_memory());

@@ -1,0 +1,106 @@
+//! Finding the vans of a yard by mDNS. It only supplies addresses: whoever answers there must show a certificate.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::os::unix::net::UnixDatagram;
+
+use futures::TryFutureExt;
+use itertools::Itertools;
+use larch_net::dial;
+use larch_tree::Hash;
+use larch_trust::SecretKey;
+use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::sync::Node;
+use crate::{Error, Result};
+
+const SERVICE: &str = "_larch._tcp.local.";
+/// Anybody on the network can announce neighbours, and each costs a socket.
+const MOST_DIALLED: usize = 64;
+const MOST_ADDRESSES: usize = 4;
+
+/// Announces this replica on one interface, and hears of others there, until it is dropped.
+pub(super) struct Discovery {
+    daemon: ServiceDaemon,
+    events: Receiver<ServiceEvent>,
+    own_name: String,
+}
+
+impl Discovery {
+    /// The interface must exist, but may get its address later, as when a van drives into the yard.
+    pub(super) fn start(interface: &str, listening: SocketAddr, nonce: Hash) -> Result<Discovery> {
+        rustix::net::netdevice::name_to_index(UnixDatagram::unbound()?, interface).map_err(|_| {
+            Error::Invalid(format!("this machine has no network interface called {interface:?}"))
+        })?;
+        if !listening.ip().is_unspecified() {
+            let port = listening.port();
+            return Err(Error::Invalid(format!(
+                "to be discovered, listen on 0.0.0.0:{port}, not {listening}"
+            )));
+        }
+        Discovery::announce(interface, listening.port(), &format!("larch-{}", &nonce.to_string()[..16]))
+            .map_err(|error| Error::Invalid(format!("cannot discover neighbours on {interface}: {error}")))
+    }
+
+    fn announce(interface: &str, port: u16, name: &str) -> mdns_sd::Result<Discovery> {
+        let service = ServiceInfo::new(SERVICE, name, &format!("{name}.local."), (), port, None)?;
+        let daemon = ServiceDaemon::new()?;
+        daemon.disable_interface(IfKind::All)?;
+        daemon.enable_interface(IfKind::Name(interface.into()))?;
+        daemon.disable_interface(IfKind::IPv6)?;
+        let (events, own_name) = (daemon.browse(SERVICE)?, service.get_fullname().into());
+        let discovery = Discovery { daemon, events, own_name };
+        discovery.daemon.register(service.enable_addr_auto())?;
+        Ok(discovery)
+    }
+}
+
+impl Drop for Discovery {
+    fn drop(&mut self) {
+        // Neighbours that miss the farewell forget this replica when its records expire.
+        _ = self.daemon.shutdown();
+    }
+}
+
+impl Node {
+    /// Stays linked to the neighbours that are announced. Of each pair, the one whose name sorts first dials.
+    pub(super) async fn keep_discovering(self, discovery: Discovery, key: SecretKey) -> Infallible {
+        let mut tasks = JoinSet::new();
+        let mut dialled = BTreeMap::<String, (Vec<String>, AbortHandle)>::new();
+        while let Ok(event) = discovery.events.recv_async().await {
+            let (name, addresses) = match event {
+                ServiceEvent::ServiceResolved(found) => {
+                    (found.get_fullname().to_owned(), addresses_of(&found))
+                }
+                ServiceEvent::ServiceRemoved(_, name) => (name, Vec::new()),
+                _ => continue,
+            };
+            if name <= discovery.own_name || dialled.get(&name).is_some_and(|(known, _)| *known == addresses)
+            {
+                continue;
+            }
+            if let Some((_, task)) = dialled.remove(&name) {
+                task.abort();
+            }
+            if !addresses.is_empty() && dialled.len() < MOST_DIALLED {
+                tracing::debug!(?addresses, "a neighbour is discovered");
+                let task = tasks.spawn(self.clone().keep_neighbour(addresses.clone(), key.clone()));
+                dialled.insert(name, (addresses, task));
+            }
+            while tasks.try_join_next().is_some() {}
+        }
+        tracing::warn!("discovery has stopped, so no more neighbours will be found");
+        std::future::pending().await
+    }
+
+    async fn keep_neighbour(self, addresses: Vec<String>, key: SecretKey) -> Infallible {
+        self.keep_linked(addresses.len(), |number| dial(&addresses[number], &key).err_into()).await
+    }
+}
+
+fn addresses_of(neighbour: &ResolvedService) -> Vec<String> {
+    let hosts = neighbour.get_addresses_v4().into_iter().filter(|host| !host.is_loopback()).sorted();
+    hosts.take(MOST_ADDRESSES).map(|host| format!("{host}:{}", neighbour.get_port())).collect()
+}
