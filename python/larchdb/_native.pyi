@@ -34,6 +34,7 @@ __all__ = [
     "Stream",
     "Transaction",
     "Unsearched",
+    "Wait",
     "Watch",
     "check_proof",
     "to_bytes",
