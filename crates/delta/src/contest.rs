@@ -58,12 +58,16 @@ impl Contest<'_> {
         // Where the best search has found much that the quick ones missed, they cannot judge.
         let is_blind = |best: &[u8], is_mostly_zstd| is_mostly_zstd && 10 * best.len() < 9 * quick_size;
         let was_blind = is_blind(&best, is_mostly_zstd);
+        let mut are_rows_hopeless = false;
         if is_clearly_below(columns_size, rows_size) && (was_blind || might_beat(columns_size, &best)) {
             let rival = self.pack(Method::Columns, &columns, Search::Best, &[])?;
+            // The best search gains on the rows about as it did on the columns.
+            let likely_size = rows_size as u64 * rival.len() as u64 / columns_size as u64;
+            are_rows_hopeless = likely_size * 7 / 8 > best.len() as u64;
             is_mostly_zstd |= rival.len() < best.len();
             best = min_by_key(rival, best, Vec::len);
         }
-        if was_blind || might_beat(rows_size, &best) {
+        if !are_rows_hopeless && (was_blind || might_beat(rows_size, &best)) {
             let rival = match self.sites.iter().all(|site| site.action.adds_key()) {
                 true => self.pack(Method::Rows, &rows, Search::Best, &[])?,
                 false => recall(Search::Best, &[])?,

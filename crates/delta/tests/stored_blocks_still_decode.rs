@@ -1,4 +1,4 @@
-//! Blocks written by the first release must decode in every later one, on every processor.
+//! Blocks written by a release must decode in every later one, on every processor.
 //!
 //! If this fails, the format changed: undo that, or give the new format a new method number. The
 //! cases below, and the generators that they call, are part of the fixture.
@@ -11,11 +11,12 @@ use std::io::Write;
 use anyhow::Result;
 use bytes::Bytes;
 use larch_delta::Effort;
-use support::{Case, assorted, awkward, formats, records, repeats};
+use support::{Case, assorted, awkward, formats, land, ranges, records, repeats};
 
-const FIXTURE: &str = "tests/golden/methods-0-to-4.postcard";
+const FIRST_FIXTURE: &str = "tests/golden/methods-0-to-4.postcard";
+const FIXTURE: &str = "tests/golden/methods-5-and-6.postcard";
 
-fn cases() -> Result<Vec<(Case, Effort)>> {
+fn first_cases() -> Result<Vec<(Case, Effort)>> {
     let mut cases =
         vec![(records::CSV.case(20_000)?, Effort::Strong), (records::JSON.case(200)?, Effort::Fast)];
     for shape in [records::JSON_RANDOM_KEYS, records::PACKED] {
@@ -33,15 +34,44 @@ fn cases() -> Result<Vec<(Case, Effort)>> {
     Ok(cases)
 }
 
-#[test]
-fn every_method() -> Result<()> {
-    let stored: Vec<Vec<Bytes>> = postcard::from_bytes(&std::fs::read(FIXTURE)?)?;
-    for (index, ((case, _), blocks)) in itertools::zip_eq(cases()?, &stored).enumerate() {
+fn cases() -> Result<Vec<(Case, Effort)>> {
+    let mut cases = vec![
+        land::splits_and_mergers(300)?,
+        land::restored_on_a_grid(400)?,
+        ranges::range_is_renamed(100, "sold")?,
+        repeats::attachments_passed_on(40)?,
+        repeats::ONE_BLOB.import(250)?,
+        records::JSON.case(300)?,
+        records::PACKED.case(300)?,
+    ];
+    for (_, notation) in land::NOTATIONS {
+        cases.push(land::resurvey(200, notation)?);
+    }
+    for (_, shape) in land::SHAPES {
+        cases.push(shape.case(1000)?);
+    }
+    Ok(cases.into_iter().map(|case| (case, Effort::Strong)).collect())
+}
+
+/// Returns the methods of the fixture's blocks.
+fn check(fixture: &str, cases: Vec<(Case, Effort)>) -> Result<BTreeSet<u8>> {
+    let stored: Vec<Vec<Bytes>> = postcard::from_bytes(&std::fs::read(fixture)?)?;
+    for (index, ((case, _), blocks)) in itertools::zip_eq(cases, &stored).enumerate() {
         assert!(case.decode(blocks)? == case.changes, "case {index}");
     }
-    let methods: BTreeSet<u8> = stored.iter().flatten().map(|block| block[0] >> 5).collect();
+    Ok(stored.iter().flatten().map(|block| block[0] >> 5).collect())
+}
+
+#[test]
+fn every_method_of_the_first_release() -> Result<()> {
     // Method 4 occurs only inside method 3.
-    assert_eq!(methods, [0, 1, 2, 3].into());
+    assert_eq!(check(FIRST_FIXTURE, first_cases()?)?, [0, 1, 2, 3].into());
+    Ok(())
+}
+
+#[test]
+fn every_method_of_the_second_release() -> Result<()> {
+    assert_eq!(check(FIXTURE, cases()?)?, [3, 5, 6].into());
     Ok(())
 }
 

@@ -27,9 +27,10 @@ pub const NOTATIONS: [(&str, Notation); 7] = [
     }),
 ];
 
-pub const SHAPES: [(&str, Records); 3] = [
+pub const SHAPES: [(&str, Records); 4] = [
     ("assessments as JSON", Records { key: ordered_key, value: assessment }),
     ("holdings as GML", Records { key: ordered_key, value: holding }),
+    ("WKB points", Records { key: ordered_key, value: marker }),
     ("deeds as CSV", Records { key: ordered_key, value: deed }),
 ];
 
@@ -94,6 +95,17 @@ pub fn resurvey(lots: u64, notation: Notation) -> Result<Case> {
         (0..lots).map(lot).collect()
     };
     Case::between(edition(0), &edition(1))
+}
+
+/// Lots whose corners all lie on a coarse grid arrive in an empty base.
+pub fn restored_on_a_grid(lots: u64) -> Result<Case> {
+    let random = &mut Random::new(1);
+    let lot = |lot: u64| {
+        let ring: Ring =
+            (0..6).map(|_| [0, 1].map(|_| (40_000_000 + 19 * random.below(150) / 2) as f64 / 1e6)).collect();
+        (format!("lot/{lot:06}").into(), geojson(lot, &[&ring[..], &ring[..1]].concat()))
+    };
+    Case::between(Entries::new(), &(0..lots).map(lot).collect())
 }
 
 /// Of every ten pairs of lots, one is merged, and in another a lot is split in two.
@@ -185,6 +197,11 @@ fn holding(fields: &mut Fields, _: &[u8], row: u64) -> Vec<u8> {
         listed(&ring, " ", |[x, y]| format!("{x:.2} {y:.2}")),
     )
     .into()
+}
+
+fn marker(fields: &mut Fields, _: &[u8], _: u64) -> Vec<u8> {
+    let mut degrees = |start: f64| (start + fields.counter(400_000, 30) as f64) / 1e6;
+    [&[1, 1, 0, 0, 0], &degrees(-2e5).to_le_bytes()[..], &degrees(51e6).to_le_bytes()].concat()
 }
 
 fn deed(fields: &mut Fields, _: &[u8], row: u64) -> Vec<u8> {

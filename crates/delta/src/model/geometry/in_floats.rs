@@ -48,7 +48,7 @@ pub fn paths(value: &[u8]) -> Vec<Found> {
     let layouts = [Medium::Double, Medium::Single]
         .map(|medium| [false, true].map(|is_big_endian| Layout { medium, is_big_endian }));
     let (mut paths, mut at, mut taken) = (Vec::new(), 0, 0);
-    while at + 24 <= value.len() {
+    while at + 16 <= value.len() {
         let starts = |layout: &&Layout| {
             value[at..].chunks_exact(layout.width()).take(2).all(|float| layout.is_plausible(float))
         };
@@ -68,7 +68,7 @@ pub fn paths(value: &[u8]) -> Vec<Found> {
 pub fn paths_in_hex(text: &[u8]) -> Vec<Found> {
     let (mut all, mut start) = (Vec::new(), 0);
     for digits in text.split(|byte| !byte.is_ascii_hexdigit()) {
-        if digits.len() >= 96 {
+        if digits.len() >= 42 {
             let value_of = |digit: u8| (digit & 15) + 9 * (digit >> 6);
             let bytes: Vec<u8> =
                 digits.as_chunks().0.iter().map(|&[high, low]| value_of(high) << 4 | value_of(low)).collect();
@@ -97,25 +97,40 @@ fn axes_of(sample: &[i64], medium: Medium) -> Option<usize> {
     (1..=MOST_AXES).filter_map(roughness).min().map(|(_, axes)| axes)
 }
 
+/// The number of axes, if the `floats` are a few decimals that are long enough to gain from being
+/// integers: a point, or a ring that lies too near the origin to be smooth.
+fn axes_of_decimals(floats: &[i64]) -> Option<usize> {
+    let mut points: Vec<Point> = floats.iter().map(|&float| [float, 0, 0]).collect();
+    let is_long = make_decimal(&mut points, 0)? > 0
+        && points.iter().filter(|point| bit_length(point[0]) > 12).count() > floats.len() / 2;
+    (is_long && floats.len() > 1).then_some(if floats.len() == 3 { 3 } else { 2 })
+}
+
 fn path(value: &[u8], at: usize, may_be_counted: bool, layout: Layout) -> Option<Found> {
     let Layout { medium, is_big_endian } = layout;
     let count =
         may_be_counted.then(|| layout.integer(&value[at - 4..at]) as usize).filter(|&count| count >= 3);
-    let sample: Vec<i64> =
-        layout.floats(&value[at..]).take(count.unwrap_or(SAMPLE).min(SAMPLE / 2) * 2).collect();
-    let sample = match axes_of(&sample, medium) {
-        Some(_) => sample,
-        None => layout.floats(&value[at..]).take(SAMPLE).collect(),
-    };
-    let axes = axes_of(&sample, medium)?;
-    let floats =
-        layout.floats(&value[at..]).take(count.map_or(usize::MAX, |count| count.saturating_mul(axes)));
-    let floats: Vec<i64> = floats.collect();
+    let sample: Vec<i64> = layout.floats(&value[at..]).take(SAMPLE).collect();
+    // What follows a short ring may look like a float too.
+    let if_planar = &sample[..count.map_or(SAMPLE, |count| count.saturating_mul(2)).min(sample.len())];
+    let axes = axes_of(if_planar, medium)
+        .or_else(|| axes_of(&sample, medium))
+        .or_else(|| axes_of_decimals(if_planar).filter(|_| medium == Medium::Double))?;
+    let most = count.map_or(usize::MAX, |count| count.saturating_mul(axes));
+    let floats: Vec<i64> = layout.floats(&value[at..]).take(most).collect();
     let vertex = |floats: &[i64]| std::array::from_fn(|axis| floats.get(axis).copied().unwrap_or(0));
     let mut points: Vec<Point> = floats.chunks_exact(axes).map(vertex).collect();
     let mut scales = [0; MOST_AXES];
     for (axis, scale) in scales.iter_mut().enumerate().take(axes) {
         *scale = if medium == Medium::Double { make_decimal(&mut points, axis).unwrap_or(RAW) } else { RAW };
+    }
+    // A lone point often ends in a zero on one axis, which should not make its notation another.
+    if points.len() == 1 && !scales.contains(&RAW) {
+        let finest = scales[0].max(scales[1]);
+        for axis in 0..2 {
+            (points[0][axis], scales[axis]) =
+                (points[0][axis].checked_mul(power_of_ten(finest - scales[axis]))?, finest);
+        }
     }
     let is_counted = count == Some(points.len());
     let span = at - 4 * usize::from(is_counted)..at + points.len() * axes * layout.width();

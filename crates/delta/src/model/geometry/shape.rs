@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::notation::{Notation, Point};
+use super::notation::{Medium, Notation, Point, RAW};
 use super::{in_floats, in_text};
 use crate::error::require;
 use crate::model::LONGEST_MODELLED;
@@ -83,8 +83,14 @@ impl Shape {
         if is_text && found.is_empty() {
             found = in_floats::paths_in_hex(value);
         }
-        let (spans, paths): (Vec<_>, Vec<_>) =
+        let (mut spans, mut paths): (Vec<_>, Vec<_>) =
             found.into_iter().map(|found| (found.span, found.path)).unzip();
+        // An envelope at the front looks like a short path.
+        if paths.len() > 1
+            && envelope(&paths[1..]).is_some_and(|envelope| envelope == value[spans[0].clone()])
+        {
+            drop((spans.remove(0), paths.remove(0)));
+        }
         let mut shape = Shape { frame: Vec::with_capacity(value.len()), holes: Vec::new(), paths };
         // With a choice of zeros, the reader might write the envelope otherwise.
         let (mut envelope, mut at) = (envelope(&shape.paths)?, 0);
@@ -150,7 +156,7 @@ fn envelope(paths: &[Path]) -> Option<Vec<u8>> {
     let alike = paths.iter().filter(|path| path.notation.scales == notation.scales);
     // The bits of negative floats ascend as the floats descend.
     let order = |axis: usize, number: i64| match (notation.scales[axis], notation.medium) {
-        (super::notation::RAW, super::notation::Medium::Double) if number < 0 => number ^ i64::MAX,
+        (RAW, Medium::Double) if number < 0 => number ^ i64::MAX,
         _ => number,
     };
     for point in alike.flat_map(|path| &path.points) {
