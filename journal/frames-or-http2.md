@@ -30,7 +30,7 @@ messages would be the library's choice and not ours. The price is a protocol of 
 - Answers have their own lane. Otherwise two vans that send each other pieces would queue their next requests
   behind those pieces.
 - Sockets ask for BBR. With 1% loss at 600 ms, the kernel's CUBIC took 39 s for 3 MB and its BBR 17 s
-  (`link-shaping.md`).
+  (`link-shaping.md`). `tcp-or-quic.md` compares this with QUIC.
 - Silence is counted in seconds that the process was awake for, from bytes below TLS. A clock would blame the peer
   after a pause of our own, and counting whole records would close any link under 9 kbit/s.
 
