@@ -137,7 +137,8 @@ fn a_limited_link_shows_what_is_left_each_way_and_a_pause_stops_it() {
         scratch.fails(6, &format!("-C van-1 sync {address}"), "larch resume");
 
         scratch.ok("-C van-1 resume");
-        scratch.ok("-C van-1 wait --current --timeout 120");
+        let done = scratch.json("-C van-1 wait --current --timeout 120").remove(0);
+        assert!(left(&done) == 0 && done[way]["edits"] == 0, "{done}");
         assert_eq!(scratch.ok("-C van-1 count main"), "100");
         status_once(&scratch, |it| it[way]["bytes_left"] == 0 && it[way]["seconds_left"] == 0);
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larchdb::{Edit, Role};
+use larchdb::{Edit, Goal, Role};
 use tokio::time::Instant;
 
 use crate::crew::Task;
@@ -125,4 +125,37 @@ fn depots_rejoin_in_steps_of_their_own() {
             assert!(fault.is_some() || has_all(&world.borrow()));
         },
     );
+}
+
+/// In most variations a fault strikes while the van is paused.
+#[test]
+fn a_paused_van_moves_nothing_and_its_wait_ends_once_it_resumes() {
+    const FAULTS: [Option<Fault>; 4] = [None, Some(Fault::Kill), Some(Fault::Power), Some(Fault::Cut)];
+    const VAN: usize = 2;
+    rehearse(two_depots, 0..8, "node: disconnects", async |world, variation| {
+        let van = || world.borrow().machines[VAN].replica.clone().unwrap();
+        let commits = || world.borrow().machines[VAN].known.commits.len();
+        then(world, 30.0, |_| ()).await;
+        van().set_link_rate("64kbit".parse().unwrap()).unwrap();
+        van().pause().unwrap();
+        then(world, 2.0, |_| ()).await;
+        let before = commits();
+        then(world, 0.0, |it| it.commit(VAN, "field", "value")).await;
+        then(world, 5.0, |it| it.commit(1, "office", "value")).await;
+        then(world, 60.0, |it| FAULTS[variation as usize % FAULTS.len()].map(|fault| it.inflict(fault)))
+            .await;
+        then(world, 30.0, |it| (0..it.machines.len()).for_each(|index| it.boot(index))).await;
+        let wait = van().start_wait(Goal::Current).unwrap();
+        then(world, 30.0, |_| ()).await;
+        assert!(!wait.at_most(Duration::ZERO).unwrap());
+        assert_eq!((commits(), van().snapshot("main").unwrap().get("office").unwrap()), (before, None));
+        van().resume().unwrap();
+        for _ in 0..1200 {
+            if wait.at_most(Duration::ZERO).unwrap() {
+                return assert_eq!(commits(), before + 2);
+            }
+            then(world, 0.1, |_| ()).await;
+        }
+        panic!("the wait did not end");
+    });
 }

@@ -76,6 +76,8 @@ pub struct LinkReport {
     pub peers: Vec<String>,
     pub sending: Remaining,
     pub receiving: Remaining,
+    /// How many commits mainline will have once what is being received has been applied.
+    pub commits_after: Option<u64>,
 }
 
 /// The right to describe a replica's links, which one process has at a time.
@@ -143,11 +145,15 @@ impl Replica {
         let session = self.session()?;
         let (own, report) = (OwnWork::read(self, &session)?, LinkReport::read(self));
         let (work, is_served) = (own.whereabouts(), report.is_some());
-        let LinkReport { peers, sending, receiving } = report.unwrap_or_default();
+        let LinkReport { peers, sending, mut receiving, commits_after } = report.unwrap_or_default();
         let undelivered = own.commits.values().filter(|(place, _)| *place < Whereabouts::AtDepot);
         let saved = own.saves.map(|saves| saves.count(&session)).transpose()?.unwrap_or(0);
         let edits = undelivered.fold(saved, |sum, (_, edits)| sum.saturating_add(*edits));
         // The report may be a second older than the store.
+        let commits = current(&session)?.mainline.ledger.len();
+        if commits_after.is_some_and(|after| after <= commits) {
+            (receiving.edits, receiving.bytes) = (0, Some(0));
+        }
         let bytes = match work {
             Whereabouts::OnlyHere => sending.bytes.filter(|&bytes| bytes > 0),
             Whereabouts::WithVan => sending.bytes,

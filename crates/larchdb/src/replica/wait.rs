@@ -70,7 +70,10 @@ impl Wait {
     pub fn at_most(&self, timeout: Duration) -> Result<bool> {
         let started = Instant::now();
         while !self.is_over()? {
-            let Some(left) = timeout.checked_sub(started.elapsed()) else { return Ok(false) };
+            let left = timeout.saturating_sub(started.elapsed());
+            if left.is_zero() {
+                return Ok(false);
+            }
             std::thread::sleep(left.min(Wait::POLL_EVERY));
         }
         Ok(true)

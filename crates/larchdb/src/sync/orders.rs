@@ -1,5 +1,7 @@
 //! Doing what other processes ask of a van's or a depot's links: pause, keep to a rate, and answer those who wait.
 
+use std::sync::Arc;
+
 use super::Node;
 use super::message::{Notice, Request, Settled, ask, tell};
 use super::peer::Peer;
@@ -52,8 +54,14 @@ impl Node {
                 .await;
             Ok::<_, Error>(commits)
         };
-        let commits =
-            tokio::select! { biased; () = peer.caller.closed() => return Ok(()), it = answer => it? };
+        let is_open_depot = |it: &Arc<Peer>| it.is_depot() && !it.caller.is_closed();
+        // A neighbour may never answer, so it gives way to a depot.
+        let depot_in_reach = self.until(None, |_| self.upstream().iter().any(is_open_depot).then_some(()));
+        let commits = tokio::select! { biased;
+            () = peer.caller.closed() => return Ok(()),
+            commits = answer => commits?,
+            () = depot_in_reach, if !peer.is_depot() => return Ok(()),
+        };
         self.write(move |node| {
             node.replica.update_tickets(|it| (it.answered, it.commits) = (ticket, commits))
         })

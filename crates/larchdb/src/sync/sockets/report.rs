@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use crate::exchange::parcels::PACKED;
 use crate::history::CommitId;
@@ -34,7 +34,9 @@ impl Node {
             return std::future::pending().await;
         }
         let (mut reporter, mut upload, mut last) = (None, Upload::default(), None);
+        let links_heard = || self.peers().iter().filter(|peer| peer.state().news_heard > 0).count();
         loop {
+            let linked = links_heard();
             reporter = reporter.or_else(|| Reporter::of(&self.replica));
             if let Some(reporter) = &reporter {
                 let report = self.describe_links(&mut upload).await.unwrap_or_default();
@@ -42,7 +44,7 @@ impl Node {
                     last = reporter.write(&report).ok().map(|()| report);
                 }
             }
-            sleep(REPORT_EVERY).await;
+            _ = timeout(REPORT_EVERY, self.until(None, |_| (links_heard() != linked).then_some(()))).await;
         }
     }
 
@@ -50,7 +52,10 @@ impl Node {
         let (peers, view) = (self.peers(), self.view());
         let has_depot = peers.iter().any(|peer| peer.is_depot());
         let far_enough = if has_depot { Whereabouts::AtDepot } else { Whereabouts::WithVan };
-        let commits = self.work(move |node| node.own_commits_short_of(far_enough)).await?;
+        let commits = match view.inbox_of(self.replica.name()).count() {
+            0 => BTreeMap::new(),
+            _ => self.work(move |node| node.own_commits_short_of(far_enough)).await?,
+        };
         let takers = Vec::from_iter(peers.iter().filter(|peer| peer.is_depot() == has_depot).cloned());
         let fastest = takers.iter().map(|peer| peer.caller.flow().sent_rate).max().unwrap_or(0);
         let sending =
@@ -68,7 +73,8 @@ impl Node {
             bytes_a_second: peers.iter().map(|peer| peer.caller.flow().received_rate).sum(),
         };
         let peers = peers.iter().map(|peer| peer.name().to_owned()).sorted().dedup().collect();
-        Ok(LinkReport { peers, sending, receiving })
+        let commits_after = arriving.back().map(|step| step.claim.commits);
+        Ok(LinkReport { peers, sending, receiving, commits_after })
     }
 
     fn own_commits_short_of(&self, goal: Whereabouts) -> Result<BTreeMap<CommitId, Option<u64>>> {
