@@ -29,3 +29,6 @@ We first joined any run whose steps averaged under 50,000 edits. A joined step r
 large step came back, was offered another parcel, and threw its download away. The check of promises caught it as faults that cost 1.7 times the bytes.
 The van could have asked to resume its own step, but that needs the depot still to have it, and a way to give up. Joining only steps of
 about one block bounds the loss at a block, and a larger step had little to gain.
+
+Since [routes are chosen by their bytes](one-route-to-mainline.md), a joined step replaces nothing, and a van says what it has already downloaded.
+Large steps are still not joined, because they have little to gain.

@@ -263,6 +263,37 @@ fn a_download_that_is_cut_again_and_again_resumes_while_mainline_moves() {
 }
 
 #[test]
+fn a_van_does_not_download_its_own_upload_when_another_crew_merges_first() {
+    let (fleet, workload) = fleet_of(Kind::Scattered, 20_000);
+    let (van, other) = (fleet.van("van-1"), fleet.van("van-2"));
+    for night in 0..2 {
+        work_a_day(&van, &workload, night, 500);
+        home(&van).put(format!("survey/{night}"), noise(night, 10_000_000)).unwrap();
+        work_a_day(&other, &workload, 10 + night, 2000);
+        fleet.sync(&other);
+        collect(&fleet.depot);
+        // The other crew's day may come twice: once during the upload, and once in the step from this branch.
+        let (received, _) = catch_up(&van, &fleet.served);
+        assert!(received < 10_000_000 / 100, "{received} bytes");
+        collect(&van);
+    }
+    assert!(main_of(&van).conflict_count() > 0);
+    assert!(van.verify().unwrap().damaged.is_empty());
+}
+
+#[test]
+fn a_download_is_given_up_when_its_values_have_been_deleted() {
+    let fleet = Fleet::with_keys(1000);
+    let (van, crew) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&crew).put("survey", noise(1, 4_000_000)).unwrap();
+    fleet.sync(&crew);
+    assert!(!sync_for(&van, &fleet.served, 500_000, &mut 0));
+    home(&crew).delete("survey").unwrap();
+    fleet.sync(&crew);
+    assert_within(1.2, catch_up(&van, &fleet.served));
+}
+
+#[test]
 fn a_van_that_must_compare_trees_says_why() {
     let fleet = Fleet::with_keys(5000);
     let (behind, ahead) = (fleet.van("van-1"), fleet.van("van-2"));

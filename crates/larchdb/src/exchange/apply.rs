@@ -9,6 +9,7 @@ use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::Exchange;
+use super::own_step::step_base;
 use super::sections::{Reader, checked};
 use super::step::{Claim, Step};
 use crate::history::{Mainline, Stored, Table};
@@ -50,7 +51,7 @@ impl Exchange {
         if retained(&session, claim.to)?.is_some() {
             return Ok(Outcome::Finished);
         }
-        let base = retained(&session, claim.from)?
+        let base = step_base(&session, claim.from)?
             .ok_or_else(|| Error::NotRetained(format!("mainline {}", claim.from)))?;
         let saved = APPLYING.get(&session, &())?.filter(|saved| saved.claim == claim);
         let (start, so_far) = saved.map_or((0, base), |saved| (saved.position, saved.so_far));

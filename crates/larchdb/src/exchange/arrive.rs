@@ -4,10 +4,11 @@ use larch_store::Batch;
 
 use super::Exchange;
 use super::apply::APPLYING;
+use super::own_step::OWN_BASE;
 use super::step::{HEAD, Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, tables};
-use crate::replica::{IDENTITY, current};
+use crate::replica::{IDENTITY, current, retained};
 
 impl Exchange {
     /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
@@ -19,6 +20,8 @@ impl Exchange {
         if merges || tables::RETAINED.has(&session, &new.id())? {
             return Ok(());
         }
+        // What a step from the van's own branch costs and loses is reckoned from the mainline that it leaves.
+        let base = retained(&session, base.id())?.unwrap_or(current(&session)?.mainline);
         let kept = self.replica.retain(&session, &mut batch, base, new)?;
         APPLYING.remove(&mut batch, &());
         if has_parcel {
@@ -27,6 +30,7 @@ impl Exchange {
         if new.ledger.succeeds(&session, current(&session)?.mainline.ledger)? {
             self.replica.install(&session, &mut batch, &kept)?;
             HEAD.set(&mut batch, &(), step);
+            OWN_BASE.remove(&mut batch, &());
         } else {
             tracing::debug!(mainline = ?new.id(), "a mainline that lacks commits of ours is kept on the side");
         }

@@ -52,12 +52,17 @@ impl Exchange {
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         let head = HEAD.get(&session, &())?.map(|head| retained(&session, head.claim.to)).transpose()?;
         let Some(target) = head.flatten() else { return Ok(Err(NoDelta::NothingShared)) };
+        let is_rebuilt = matches!(base, Base::Rebuilt(..));
         let base = match self.find_base(&session, base, target)? {
             Ok(base) => base,
             Err(reason) => return Ok(Err(reason)),
         };
-        let budget =
-            stored.map_or(Ok(Some(u64::MAX)), |route| promising_budget(&session, base, target, route))?;
+        let budget = match stored {
+            None => Some(u64::MAX),
+            // Rebuilding has cost more than encoding will, so there is no need to guess.
+            Some(route) if is_rebuilt => budget_against(route.bytes),
+            Some(route) => promising_budget(&session, base, target, route)?,
+        };
         if let Some(budget) = budget
             && self.step_within(&session, &mut batch, base, target, budget)?.is_some()
         {

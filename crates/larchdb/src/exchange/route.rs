@@ -8,6 +8,8 @@ use larch_store::Session;
 use larch_tree::Hash;
 
 use super::Exchange;
+use super::own_step::own_base;
+pub use super::own_step::{OwnWork, keep_own_base};
 use super::parcels::PACKED;
 use super::step::{HEAD, STEPS, Step, steps_from};
 use crate::Result;
@@ -27,10 +29,12 @@ pub struct Holdings {
     pub starts: Vec<MainlineId>,
     /// How many bytes have arrived of each delta that it has not applied.
     pub arrived: BTreeMap<Hash, u64>,
+    /// Its branch, which is also among the starts, if it has just sent much.
+    pub own_work: Option<OwnWork>,
 }
 
 /// Steps that join up.
-#[derive(Default)]
+#[derive(Clone)]
 pub struct Route {
     pub steps: Vec<Step>,
     /// What is left to download.
@@ -106,7 +110,7 @@ impl Exchange {
             .chain(PACKED.all(session).map_ok(|(_, it)| it.parcel))
             .map_ok(|it| it.id)
             .try_collect()?;
-        let others = self.shelf.list()?.into_iter().filter(|(id, _)| !named.contains(id));
+        let others = self.shelf.held_bytes()?.into_iter().filter(|(id, _)| !named.contains(id));
         Ok(others.sorted_by_key(|(_, bytes)| Reverse(*bytes)).take(MOST_STARTS).collect())
     }
 }
@@ -122,5 +126,9 @@ pub fn newest_first(session: &Session) -> Result<Vec<MainlineId>> {
 /// The mainlines that a route is likely to start from, apart from the newest.
 pub fn likeliest_starts(session: &Session) -> Result<Vec<MainlineId>> {
     let before_losses = BEFORE_LOSS.keys(session)?.into_iter().take(MOST_STARTS);
-    Ok([current(session)?.mainline.id()].into_iter().chain(before_losses).collect())
+    Ok([current(session)?.mainline.id()]
+        .into_iter()
+        .chain(before_losses)
+        .chain(own_base(session)?.map(|it| it.id()))
+        .collect())
 }

@@ -17,10 +17,10 @@ impl Node {
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(move |node| node.package_for_safekeeping(id, around)).await?)
             }
-            Request::Route { from, arrived } => {
+            Request::Route { from, arrived, own_work } => {
                 let starts = from.into_iter().take(MOST_HOLDINGS).collect();
                 let arrived = arrived.into_iter().take(MOST_HOLDINGS).collect();
-                encode(&self.directions(peer, Holdings { starts, arrived }).await?)
+                encode(&self.directions(peer, Holdings { starts, arrived, own_work }).await?)
             }
             Request::Plan { from } => {
                 peer.certificate.require_depot()?;

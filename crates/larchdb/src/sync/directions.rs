@@ -40,6 +40,16 @@ impl Directions {
     }
 }
 
+/// A van's version that a direct step might start from.
+#[derive(Clone)]
+enum Start {
+    Retained(MainlineId),
+    /// A mainline that is not here. The van must be asked for its ledger.
+    Unknown(MainlineId),
+    /// With its ledger, and the session that keeps that.
+    Branch(MainlineId, Ledger, Session),
+}
+
 /// The direct steps that are being built or have been tried, by where they start.
 pub struct Attempts {
     by_start: Mutex<BTreeMap<MainlineId, Arc<tokio::sync::Mutex<Option<Attempt>>>>>,
@@ -84,10 +94,14 @@ impl Node {
         let mut stored = self.stored_route_for(&holdings).await?;
         if self.replica.is_depot() {
             why_none = NoDelta::NothingShared;
-            for (start, is_retained) in self.direct_starts(van, &holdings, stored.as_ref()).await? {
-                match self.try_direct(van, &holdings, start, is_retained).await {
+            let mut starts = Vec::from_iter(self.branch_start(&holdings, stored.clone()).await?);
+            starts.extend(self.direct_starts(van, &holdings, stored.as_ref()).await?);
+            for start in starts {
+                match self.try_direct(van, &holdings, start.clone()).await {
                     Ok(outcome) => why_none = why_none.max(outcome.err().unwrap_or(why_none)),
-                    Err(error) if is_retained && stored.is_none() => return Err(error),
+                    Err(error) if matches!(start, Start::Retained(_)) && stored.is_none() => {
+                        return Err(error);
+                    }
                     Err(error) => {
                         self.report_failure("building a direct step", &error);
                         why_none = NoDelta::NotRebuilt;
@@ -110,13 +124,25 @@ impl Node {
         self.work(move |node| node.stored_route(&holdings)).await
     }
 
-    /// The van's mainlines that a direct step might start from, nearest first, and whether each is retained here.
+    /// The van's own branch, if `stored` would mostly send the van what it has just uploaded.
+    async fn branch_start(&self, holdings: &Holdings, stored: Option<Route>) -> Result<Option<Start>> {
+        let Some((work, route)) = holdings.own_work.clone().zip(stored) else { return Ok(None) };
+        self.work(move |node| {
+            let session = node.replica.session()?;
+            Ok(work
+                .ledger_to_start_from(&session, &route)?
+                .map(|ledger| Start::Branch(work.start, ledger, session)))
+        })
+        .await
+    }
+
+    /// The van's mainlines that a direct step might start from, nearest first.
     async fn direct_starts(
         &self,
         van: &Peer,
         holdings: &Holdings,
         stored: Option<&Route>,
-    ) -> Result<Vec<(MainlineId, bool)>> {
+    ) -> Result<Vec<Start>> {
         if stored.is_some_and(|route| budget_against(route.bytes).is_none()) {
             return Ok(Vec::new());
         }
@@ -132,9 +158,10 @@ impl Node {
         };
         self.work(move |node| {
             let session = node.replica.session()?;
-            let look_up = |id| Ok((id, retained(&session, id)?.is_some()));
+            let look_up =
+                |id| Ok(retained(&session, id)?.map_or(Start::Unknown(id), |_| Start::Retained(id)));
             let others = others.into_iter().filter(|id| Some(*id) != own).map(look_up);
-            let nearest_retained = others.into_iter().find(|it| !matches!(it, Ok((_, false))));
+            let nearest_retained = others.into_iter().find(|it| !matches!(it, Ok(Start::Unknown(_))));
             own.map(look_up).into_iter().chain(nearest_retained).collect()
         })
         .await
@@ -144,28 +171,32 @@ impl Node {
         &self,
         van: &Peer,
         holdings: &Arc<Holdings>,
-        start: MainlineId,
-        is_retained: bool,
+        start: Start,
     ) -> Result<Result<u64, NoDelta>> {
-        let (attempt, head) = (self.attempts.from(start), self.view().head.map(|head| head.claim.to));
+        let (Start::Retained(id) | Start::Unknown(id) | Start::Branch(id, ..)) = start;
+        let (attempt, head) = (self.attempts.from(id), self.view().head.map(|head| head.claim.to));
         if let Some(Attempt { outcome: Err(reason), .. }) = attempt.lock().await.filter(|it| it.head == head)
         {
             return Ok(Err(reason));
         }
         // The ledger is fetched with no lock held, since this van may be slow and others may start where it does.
         let mut sessions = Vec::new();
-        let base = match is_retained {
-            true => Base::Retained(start),
-            false => match self.ledger_of(van, start, &mut sessions).await? {
-                Some(ledger) => Base::Rebuilt(start, ledger),
+        let base = match start {
+            Start::Retained(_) => Base::Retained(id),
+            Start::Unknown(_) => match self.ledger_of(van, id, &mut sessions).await? {
+                Some(ledger) => Base::Rebuilt(id, ledger),
                 None => return Ok(Err(NoDelta::NothingShared)),
             },
+            Start::Branch(_, ledger, session) => {
+                sessions.push(session);
+                Base::Rebuilt(id, ledger)
+            }
         };
         let mut attempt = attempt.lock_owned().await;
         let stored = self.stored_route_for(holdings).await?;
-        let is_built = stored
-            .as_ref()
-            .is_some_and(|it| it.start() == Some(start) && (!is_retained || it.steps.len() == 1));
+        let is_built = stored.as_ref().is_some_and(|it| {
+            it.start() == Some(id) && (matches!(base, Base::Rebuilt(..)) || it.steps.len() == 1)
+        });
         let bytes = stored.as_ref().map_or(0, |route| route.bytes);
         if let Some(earlier) = attempt.filter(|it| it.stands_for(head, stored.as_ref())) {
             return Ok(earlier.outcome);

@@ -20,6 +20,7 @@ use super::addresses::Addresses;
 use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
+use crate::exchange::route::OwnWork;
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::{CopyCheck, Policy, Recovery};
 use crate::{Error, Result};
@@ -116,7 +117,7 @@ tagged! {
         /// Answer: `Option<Package>`. Unless `whole`, the change may be patched against the commit's mainline.
         2 => Commit { 1 => id: CommitId, 2 => whole: bool },
         /// Answer: `Directions`. `arrived` is how much the asker has of each delta that it has not applied.
-        3 => Route { 1 => from: Vec<MainlineId>, 2 => arrived: Vec<(Hash, u64)> },
+        3 => Route { 1 => from: Vec<MainlineId>, 2 => arrived: Vec<(Hash, u64)>, 3 => own_work: Option<OwnWork> },
         /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
         4 => Plan { 1 => from: MainlineId },
         /// Answer: `(Step, [Hash; 4])`, the answerer's head and the roots of its mainline, which it keeps for a while

@@ -76,7 +76,10 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("notice renewed", encode(&Notice::Renewed(certificate.clone()))),
         ("request join", encode(&Request::Join { secret: [4; 32] })),
         ("request commit", encode(&Request::Commit { id, whole: true })),
-        ("request route", encode(&Request::Route { from: vec![from, to], arrived: Vec::new() })),
+        (
+            "request route",
+            encode(&Request::Route { from: vec![from, to], arrived: Vec::new(), own_work: None }),
+        ),
         ("request plan", encode(&Request::Plan { from })),
         ("request roots", encode(&Request::Roots { is_for_ledger: true })),
         ("request settle", encode(&Request::Settle)),

@@ -1,0 +1,61 @@
+# One way to choose how mainline reaches a van
+
+**The problem.** In 0.1 a good night cost about one delta, and ordinary bad ones cost from 3 to 3,000 times that. Each cliff sat at a
+threshold that had looked reasonable by itself. A step of over 4 million edits was encoded only on demand, by when its base was gone. The net
+change was counted only up to 20,000 keys. Deltas expired after 45 days. Each mainline had one step out of it, so a direct step threw away
+the one that a van was downloading.
+
+**The choice.** Steps form a graph, and nothing in it is replaced. A van says which mainlines it holds and which bytes have arrived, and gets
+the path with the fewest bytes left. Every other feature only adds an edge or a start: joined steps, direct steps, the version before a loss,
+the van's own branch. [Sync](../docs/sync.md#what-bad-nights-cost) has the figures. The options below were weighed by reasoning, and only the
+ones in bold were built.
+
+## Resuming
+
+| Option | Why not, or why |
+|---|---|
+| The van stores its step and insists on it | It would finish a 4 GB download whose values had since been deleted, and needs a rule for giving up |
+| Never change a stored route | The same waste, and no direct steps |
+| **Price each step by what is left of it** | Resuming and giving up are one comparison, and the van keeps no new state |
+
+## When a direct step is worth encoding
+
+Encoding is given a budget of five sixths of the route, and stops when it passes that. So a wrong guess costs time and never bytes. But the
+van waits meanwhile, so on an ordinary night the depot must not even try.
+
+| Guess at the net change | Trouble |
+|---|---|
+| Count differences up to a bound, as 0.1 did | The bound is the cliff |
+| Count differences in sampled ranges of keys | Crews work by street. Sixty-four ranges of 2 billion keys often miss most of a night, and the depot would then encode it for nothing |
+| **Sample 256 of the commits' edits, and see which are still there** | It needs the commits, which a depot has. It sees only values that are gone, and not a field that was changed and changed back among other edits |
+
+## A van from the other side of a split
+
+The new depot never had the van's mainline, but it has every commit in it.
+
+| Option | Why not, or why |
+|---|---|
+| Merge forward from where the depots parted | At full size that version is soon dropped. The depot cannot know to keep it, since it does not know of the fork until afterwards |
+| Fetch the other depot's steps | That depot's failure is the usual reason for the move |
+| Send the van the missing commits | Vans would have to merge as depots do, and keys would not travel as ranks |
+| **Undo, from the newest mainline, the commits that the van lacks** | It needs nothing old. The mainline's id checks the result |
+
+For nearly every key, the first undone write records the state to go back to. Where that write had not seen another that stays, the key is settled
+again by the code that merges. We first planned the forward merge, and dropped it on seeing that it fails whenever a collection has run.
+The same rebuilding serves a new or restored depot that has no steps, and a step from a van's own branch.
+
+## A wipe and its revert
+
+The step from before the wipe is built when the revert is published, and is announced as the head. Had it been built on request, vans that were
+linked would never have asked: they take the announced step. And a van that is weeks behind needs it too, when the depot has long dropped its base.
+The plain step from the wiped version is encoded as well, for vans that had no room to keep the old one. At full size that delays the revert's
+publication by as long as encoding all the data takes, which we have not measured.
+
+What counts as a loss is a threshold, and we could not remove it: a van has room for about one old version, and cannot keep one for every edit
+that might be reverted. Below it, a revert costs its own bytes, which is at most an eighth of the data.
+
+## A van's own upload
+
+A step from the van's branch is encoded for that van alone. Its neighbours cannot fetch it from the van, and the van then lacks the usual steps
+to serve a neighbour that has no depot. So it is kept for uploads that are large, and the ordinary day still comes back inside the shared steps,
+where it is one part in 800.
