@@ -41,6 +41,7 @@ impl Night {
             self.lay_kernel_links(tasks).await?;
             BTreeMap::new()
         } else {
+            tasks.spawn(self.clone().watch_for_lag());
             self.lay_relays(tasks)?
         };
         let options = |&dialler: &Member| {

@@ -77,7 +77,6 @@ impl Host {
         let (mut helpers, mut servers) = (Tasks::new(), Tasks::new());
         let mut peers = night.lay_links(&mut helpers).await?;
         helpers.spawn(night.clone().keep_log());
-        helpers.spawn(night.clone().watch_for_lag());
         for &member in night.replicas.keys() {
             let peers = peers.remove(&member).unwrap_or_default();
             servers.spawn(night.clone().supervise(member, peers, at));

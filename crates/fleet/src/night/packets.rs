@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     net::{Ipv4Addr, SocketAddr},
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, LazyLock, atomic::Ordering},
 };
 
 use anyhow::{Context, Result};
@@ -14,11 +14,12 @@ use larch_workload::Random;
 use rustix::net::sockopt::{set_socket_recv_buffer_size_force, set_socket_send_buffer_size_force};
 use tokio::{
     net::{UdpSocket, lookup_host},
+    runtime::{Builder, Runtime},
     sync::{mpsc, watch},
     time::{Instant, sleep_until},
 };
 
-use super::{Night, Tasks, sleep_seconds};
+use super::{Night, Tasks, first_error, sleep_seconds};
 use crate::{
     kernel::{self, Namespace, Radio},
     link::Shape,
@@ -28,6 +29,17 @@ use crate::{
 const LARGEST_PACKET: usize = 1500;
 /// Enough that a late runner delays a depot's packets, and does not lose them.
 const SOCKET_BUFFER: usize = 16 << 20;
+
+/// Packets have threads of their own, so that none waits for a write to the log. There are few, since waking
+/// another thread costs more than carrying a packet.
+static CARRIERS: LazyLock<Runtime> = LazyLock::new(|| {
+    let threads = rayon::current_num_threads().div_ceil(4).min(4);
+    Builder::new_multi_thread()
+        .worker_threads(threads)
+        .enable_all()
+        .build()
+        .expect("the system has threads to spare")
+});
 
 /// One direction of a link, as its sender's host sees it.
 struct Way {
@@ -40,6 +52,18 @@ struct Way {
 impl Night {
     /// Gives every replica its namespace and its links.
     pub(super) async fn lay_kernel_links(self: &Arc<Self>, tasks: &mut Tasks) -> Result<()> {
+        let night = self.clone();
+        let laid = CARRIERS.spawn(async move {
+            let mut carriers = Tasks::new();
+            carriers.spawn(night.clone().watch_for_lag());
+            night.lay_carriers(&mut carriers).await.map(|()| carriers)
+        });
+        let mut carriers = laid.await??;
+        tasks.spawn(async move { Err(first_error(&mut carriers).await) });
+        Ok(())
+    }
+
+    async fn lay_carriers(self: &Arc<Self>, tasks: &mut Tasks) -> Result<()> {
         let mut sockets = BTreeMap::new();
         for &member in self.replicas.keys() {
             let address = self.host.plan.bind_address(member);
