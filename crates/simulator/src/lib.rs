@@ -20,6 +20,7 @@ mod links;
 mod machine;
 mod membership;
 mod model;
+mod nights;
 mod revoked;
 mod salvage;
 mod scenario;
@@ -31,6 +32,7 @@ mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+pub use nights::Cost;
 use tokio::runtime::Builder;
 use tokio::task::LocalSet;
 pub use trace::{Outcome, Verbosity};
@@ -39,6 +41,11 @@ pub use violation::{Check, Violation};
 /// Runs one seed on this thread.
 pub fn run(seed: u64, verbosity: Verbosity) -> Outcome {
     simulate(verbosity, || scenario::play(seed))
+}
+
+/// Runs one seed's bad nights on this thread, and weighs each van's bytes.
+pub fn run_nights(seed: u64, verbosity: Verbosity) -> Outcome {
+    simulate(verbosity, || nights::play(seed))
 }
 
 fn simulate<F: Future<Output = ()>>(verbosity: Verbosity, play: impl FnOnce() -> F) -> Outcome {

@@ -8,13 +8,18 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use larch_simulator::{Outcome, Verbosity, run};
+use larch_simulator::{Cost, Outcome, Verbosity, run, run_nights};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Code that loops without yielding never lets simulated time pass, so only the real clock shows it.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
+/// A seed of nights does much more work.
+const NIGHTS_HUNG_AFTER: Duration = Duration::from_secs(600);
+
+/// A van whose night costs more than this many direct deltas is reported.
+const COSTLY: f64 = 1.5;
 
 /// Runs a small Larch fleet through seeded faults, and checks it against a model.
 #[derive(Parser)]
@@ -31,6 +36,18 @@ struct Arguments {
     /// How many to run at once.
     #[arg(long, default_value_t = thread::available_parallelism().map_or(1, usize::from))]
     threads: usize,
+    /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
+    #[arg(long)]
+    nights: bool,
+    /// Fails a seed in which a van's night costs more than this many direct deltas, beyond its handshakes.
+    #[arg(long, requires = "nights", value_name = "RATIO")]
+    most_over_direct: Option<f64>,
+}
+
+impl Arguments {
+    fn runner(&self) -> fn(u64, Verbosity) -> Outcome {
+        if self.nights { run_nights } else { run }
+    }
 }
 
 #[derive(Default)]
@@ -42,6 +59,9 @@ struct Totals {
     simulated: Duration,
     /// How often each kind of thing happened, and in how many seeds.
     counts: BTreeMap<String, (u64, u64)>,
+    /// Of every van's every night.
+    ratios: Vec<f64>,
+    most_over_direct: Option<f64>,
 }
 
 impl Totals {
@@ -53,23 +73,36 @@ impl Totals {
             let total = self.counts.entry(kind).or_default();
             *total = (total.0 + count, total.1 + 1);
         }
-        if let Some(violation) = outcome.violation {
-            self.failed += 1;
-            println!("seed {seed} fails {violation}");
-        }
+        self.ratios.extend(outcome.costs.iter().map(Cost::ratio));
+        let worst = outcome.costs.iter().max_by(|a, b| a.ratio().total_cmp(&b.ratio()));
+        let worst = worst.filter(|worst| worst.ratio() > self.most_over_direct.unwrap_or(COSTLY));
+        worst.inspect(|worst| println!("seed {seed} costs {worst}"));
+        outcome.violation.as_ref().inspect(|violation| println!("seed {seed} fails {violation}"));
+        self.failed += u64::from(outcome.violation.is_some() || worst.and(self.most_over_direct).is_some());
+    }
+
+    fn print_costs(&mut self) {
+        self.ratios.sort_by(f64::total_cmp);
+        let (count, Some(worst)) = (self.ratios.len(), self.ratios.last()) else { return };
+        let (median, costly) =
+            (self.ratios[count / 2], count - self.ratios.partition_point(|&ratio| ratio <= COSTLY));
+        println!(
+            "{costly} of {count} vans' nights cost over {COSTLY} times direct; the median is {median:.2}, and the worst {worst:.2}"
+        );
     }
 }
 
 fn main() -> ExitCode {
     let (arguments, started) = (Arguments::parse(), Instant::now());
-    let mut totals = Totals::default();
+    let mut totals = Totals { most_over_direct: arguments.most_over_direct, ..Totals::default() };
     if let Some(seed) = arguments.replay {
-        totals.add(seed, run(seed, Verbosity::Trace));
+        totals.add(seed, arguments.runner()(seed, Verbosity::Trace));
     } else {
         run_all(&arguments, &mut totals);
         println!("{:>10} {:>7}", "times", "seeds");
         totals.counts.iter().for_each(|(kind, (times, seeds))| println!("{times:>10} {seeds:>7}  {kind}"));
     }
+    totals.print_costs();
     let (hours, seconds) = (totals.simulated.as_secs_f64() / 3600.0, started.elapsed().as_secs_f64());
     println!(
         "{} of {} seeds failed; {hours:.1} simulated hours in {seconds:.1} s",
@@ -84,7 +117,7 @@ fn run_all(arguments: &Arguments, totals: &mut Totals) {
         (Arc::new(AtomicU64::new(arguments.from)), arguments.from.saturating_add(arguments.seeds));
     let (report, reports) = mpsc::channel();
     for _ in 0..arguments.threads.max(1) {
-        let (next, report) = (next.clone(), report.clone());
+        let (next, report, run) = (next.clone(), report.clone(), arguments.runner());
         thread::spawn(move || {
             for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < end) {
                 let _ = report.send((seed, None));
@@ -94,7 +127,8 @@ fn run_all(arguments: &Arguments, totals: &mut Totals) {
     }
     drop(report);
     let mut running = std::collections::BTreeSet::new();
-    while let Ok((seed, outcome)) = reports.recv_timeout(HUNG_AFTER) {
+    let patience = if arguments.nights { NIGHTS_HUNG_AFTER } else { HUNG_AFTER };
+    while let Ok((seed, outcome)) = reports.recv_timeout(patience) {
         running.insert(seed);
         if let Some(outcome) = outcome {
             running.remove(&seed);

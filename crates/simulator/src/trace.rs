@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use tracing::field::Field;
 use tracing::{Event, Metadata, Subscriber, span};
 
-use crate::{Check, Violation};
+use crate::{Check, Cost, Violation};
 
 /// Whether a run prints its trace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,6 +37,8 @@ pub struct Outcome {
     pub fingerprint: u64,
     /// How long it took in simulated time.
     pub simulated: Duration,
+    /// What each night cost each van, in a run of [`run_nights`](crate::run_nights).
+    pub costs: Vec<Cost>,
 }
 
 #[derive(Default)]
@@ -89,6 +91,11 @@ pub fn note(kind: &str, detail: impl Display) {
             println!("{:8.3} {:8} {kind} {detail}", at.as_secs_f64(), trace.speaker);
         }
     });
+}
+
+pub fn weigh(cost: Cost) {
+    note("cost: a van's night", &cost);
+    with(|trace| trace.outcome.costs.push(cost));
 }
 
 pub fn fingerprint(bytes: &[u8]) {

@@ -43,7 +43,6 @@ struct State {
     shape: Shape,
     /// By the end that writes.
     ways: [Way; 2],
-    held_until: Instant,
     broken: Option<Break>,
     cut_after: Option<(usize, Break)>,
     is_altered: bool,
@@ -56,6 +55,8 @@ struct Way {
     free_at: Instant,
     reader: Option<Waker>,
     altering: Option<Random>,
+    held_until: Instant,
+    delivered: u64,
 }
 
 pub struct End {
@@ -68,17 +69,15 @@ pub struct End {
 impl Wire {
     pub fn new(shape: Shape) -> (Wire, [End; 2]) {
         let now = Instant::now();
-        let ways =
-            [(); 2].map(|()| Way { flying: VecDeque::new(), free_at: now, reader: None, altering: None });
-        let state = State {
-            shape,
-            ways,
+        let ways = [(); 2].map(|()| Way {
+            flying: VecDeque::new(),
+            free_at: now,
+            reader: None,
+            altering: None,
             held_until: now,
-            broken: None,
-            cut_after: None,
-            is_altered: false,
-            carried: 0,
-        };
+            delivered: 0,
+        });
+        let state = State { shape, ways, broken: None, cut_after: None, is_altered: false, carried: 0 };
         let wire = Wire(Arc::new(Mutex::new(state)));
         let timer = || Box::pin(sleep_until(now));
         let ends = [0, 1].map(|side| End { wire: wire.clone(), side, arrival: timer(), room: timer() });
@@ -95,8 +94,18 @@ impl Wire {
     }
 
     pub fn hold_until(&self, until: Instant) {
-        let mut state = self.0.lock();
-        state.held_until = state.held_until.max(until);
+        (0..2).for_each(|side| self.hold_way_until(side, until));
+    }
+
+    /// Holds back only what that end writes.
+    pub fn hold_way_until(&self, side: usize, until: Instant) {
+        let way = &mut self.0.lock().ways[side];
+        way.held_until = way.held_until.max(until);
+    }
+
+    /// How much of what that end wrote has been read.
+    pub fn delivered(&self, side: usize) -> u64 {
+        self.0.lock().ways[side].delivered
     }
 
     /// Makes one end a bad relay, which now and then changes a bit of what it sends.
@@ -166,12 +175,13 @@ impl AsyncRead for End {
             (Some(Break::Silence), _) | (None, None) => return Poll::Pending,
             (None, Some(next)) => next,
         };
-        ready!(wait(&mut end.arrival, state.held_until.max(*at), context));
+        ready!(wait(&mut end.arrival, way.held_until.max(*at), context));
         let most = state.cut_after.map_or(usize::MAX, |(left, _)| left.max(1));
         let part = packet.split_to(packet.len().min(out.remaining()).min(most));
         if packet.is_empty() && !part.is_empty() {
             way.flying.pop_front();
         }
+        way.delivered += part.len() as u64;
         trace::fingerprint(&part);
         out.put_slice(&part);
         state.cut_after = state.cut_after.map(|(left, how)| (left.saturating_sub(part.len()), how));
