@@ -4,7 +4,8 @@
 //! `found` (one host only), `prepare`, and then `day`, `night` and `report` for each night. The hosts'
 //! [`Report`]s merge into a [`Summary`]. Hosts never talk to one another, except as Larch's replicas.
 //!
-//! The runner uses only the `larch` program, and shares no code with it, so it can judge any build.
+//! The runner drives only the `larch` program, and its checks share no code with it, so it can judge any build.
+//! It links the codec only to learn what a direct delta would take.
 
 mod day;
 pub mod files;

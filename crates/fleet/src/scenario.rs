@@ -37,6 +37,9 @@ pub struct Scenario {
     /// A night ends after this long; on one host it ends sooner, once all replicas agree
     #[arg(long, value_name = "SECONDS", default_value_t = 600.0, help_heading = "Fleet")]
     pub night_limit: f64,
+    /// Fail a night in which a van's bytes, beyond its handshakes, are over this many direct deltas
+    #[arg(long, value_name = "RATIO", help_heading = "Fleet")]
+    pub most_over_direct: Option<f64>,
 
     /// scattered, clustered, opaque, short, random-keys, text, wkb, tiny, large, features or titles
     #[arg(long, default_value_t = Kind::Scattered, help_heading = "Work")]
@@ -148,6 +151,8 @@ pub enum Fault {
     Split,
     /// A tenth of the vans are killed, and later restarted
     KillVans,
+    /// The same, and their links go silent meanwhile, as in a loss of power
+    UnplugVans,
     /// A tenth of the vans freeze, with their sockets open
     PauseVans,
 }
@@ -209,6 +214,7 @@ impl Scenario {
             ("depot-round-trip", self.depot_round_trip.1 as f64, self.depot_round_trip.0 as f64, 10_000.0),
             ("loss", self.loss, 0.0, 50.0),
             ("queue", self.queue as f64, 1.0, 1_000.0),
+            ("most-over-direct", optional(self.most_over_direct), 0.01, 1e6),
             ("night-limit", self.night_limit, 1.0, DAY),
             ("save-every", optional(self.save_every), 0.001, DAY),
             ("save-for", self.save_for, 0.0, DAY),

@@ -162,7 +162,8 @@ impl Scenario {
 
     /// Whether that night's fault cuts the link between two members.
     pub fn is_split(&self, night: usize, one: Member, other: Member) -> bool {
-        self.fault(night) == Fault::Split && self.home(one) % 3 != self.home(other) % 3
+        let is_unplugged = [one, other].iter().any(|&end| self.fault_of(night, end) == Fault::UnplugVans);
+        is_unplugged || self.fault(night) == Fault::Split && self.home(one) % 3 != self.home(other) % 3
     }
 
     /// The fault that strikes this member's process on that night.
@@ -170,7 +171,9 @@ impl Scenario {
         let struck = match self.fault(night) {
             Fault::KillLeader | Fault::PauseLeader | Fault::SlowLeader => member == Member::FOUNDER,
             Fault::ReplaceDepot | Fault::SlowDepot => member == Depot(self.depots - 1),
-            Fault::KillVans | Fault::PauseVans => matches!(member, Van(van) if van % 10 == 0),
+            Fault::KillVans | Fault::UnplugVans | Fault::PauseVans => {
+                matches!(member, Van(van) if van % 10 == 0)
+            }
             Fault::None | Fault::Split => false,
         };
         if struck { self.fault(night) } else { Fault::None }

@@ -72,3 +72,15 @@ fn kernel_links_carry_a_night_at_no_more_than_their_rate() {
     assert!(night["wire_ratio"]["download"].as_f64() > Some(0.9), "{night}");
     assert!(night["night_over_need"]["median"].as_f64() > Some(1.0), "{night}");
 }
+
+#[test]
+fn a_good_night_costs_about_one_direct_delta_and_a_tighter_limit_fails_it() {
+    let scenario = "--vans 4 --keys 100000 --edits 1000 --workload opaque --rate 20 --most-over-direct";
+    let night = &nights(&format!("{scenario} 1.5"))[0];
+    assert!(night["over_direct"]["median"].as_f64() > Some(0.9), "{night}");
+
+    let dir = tempfile::tempdir().expect("a folder");
+    let failed = fleet(dir.path(), &format!("{scenario} 0.5")).output().expect("the program starts");
+    assert_eq!(failed.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&failed.stdout).contains("times one direct delta"));
+}

@@ -4,10 +4,12 @@
 //! Keys are independent, so the model stores only who visits which key on which day, and replays a
 //! key's few writes when it is asked. It takes every earlier night to have converged.
 
+mod direct;
 mod source;
 
 use std::collections::{BTreeSet, HashSet};
 
+pub use direct::DirectRates;
 use rayon::prelude::*;
 pub use source::{Source, Span};
 

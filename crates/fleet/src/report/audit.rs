@@ -39,11 +39,7 @@ pub(super) struct Audit {
 }
 
 impl Host {
-    pub(super) fn audit(&self, members: &[Member], night: usize) -> Result<Vec<Audit>> {
-        if members.is_empty() {
-            return Ok(Vec::new());
-        }
-        let model = Model::new(self.scenario(), &self.source, night, None);
+    pub(super) fn audit(&self, model: &Model, members: &[Member], night: usize) -> Vec<Audit> {
         let spans = self.source.spans(rayon::current_num_threads().min(16) as u64);
         let all_here = self.scenario().present(night).count() == self.scenario().members().count();
         let expected_root = match &self.source {
@@ -60,13 +56,13 @@ impl Host {
                 expected_root: expected_root.clone(),
                 problems: Vec::new(),
             };
-            if let Err(error) = audit.compare(&self.larch(member), &self.source, &model, span) {
+            if let Err(error) = audit.compare(&self.larch(member), &self.source, model, span) {
                 audit.problems.push(format!("{error:#}"));
             }
             audit
         };
         let audit = |&member| spans.par_iter().map(|span| audit_span(member, span)).reduce_with(Audit::merge);
-        Ok(members.iter().filter_map(audit).collect())
+        members.iter().filter_map(audit).collect()
     }
 }
 

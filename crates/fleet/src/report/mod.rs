@@ -3,6 +3,7 @@
 mod audit;
 mod summary;
 mod table;
+mod waste;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -14,6 +15,7 @@ pub use table::table;
 use crate::{
     host::{Host, for_each},
     log::{self, Event},
+    model::{DirectRates, Model},
     server::Usage,
     topology::Member,
 };
@@ -26,6 +28,8 @@ pub struct Report {
     night: usize,
     replicas: BTreeMap<Member, Account>,
     audits: Vec<audit::Audit>,
+    /// From the founder's host.
+    direct_rates: Option<DirectRates>,
     lag_seconds: f64,
 }
 
@@ -68,6 +72,7 @@ impl Host {
             night: night + 1,
             replicas,
             audits: Vec::new(),
+            direct_rates: None,
             lag_seconds: 0.0,
         };
         for earlier in 0..night {
@@ -90,13 +95,15 @@ impl Host {
         for_each(&mut report.replicas, read_roots).await?;
 
         // Equal roots carry these verdicts to every other replica, so one host's work is enough.
-        let mut audited = Vec::new();
         if self.holds(Member::FOUNDER) {
-            audited.push(Member::FOUNDER);
-            audited.extend(self.present(night).pop().filter(|member| member.is_van()));
+            let van = self.present(night).pop().filter(|member| member.is_van());
+            let (host, audited) = (self.clone(), Vec::from_iter([Member::FOUNDER].into_iter().chain(van)));
+            let judge = move || {
+                let model = Model::new(host.scenario(), &host.source, night, None);
+                anyhow::Ok((host.audit(&model, &audited, night), Some(model.direct_rates()?)))
+            };
+            (report.audits, report.direct_rates) = tokio::task::spawn_blocking(judge).await??;
         }
-        let host = self.clone();
-        report.audits = tokio::task::spawn_blocking(move || host.audit(&audited, night)).await??;
         Ok(report)
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{Account, Report, audit::Audit};
+use super::{Account, Report, audit::Audit, waste};
 use crate::{
     link::payload_per_second,
     notes,
@@ -29,6 +29,9 @@ pub struct Summary {
     /// Each van's night time, over the time that its bytes need on its links.
     pub(super) night_over_need: Spread,
     pub(super) wire_ratio: Ratios,
+    /// Each van's bytes beyond its handshakes, over one direct delta of what it had to send and learn.
+    pub(super) over_direct: Spread,
+    pub(super) costliest_van: Option<Member>,
     pub(super) up_bytes: Spread,
     pub(super) down_bytes: Spread,
     pub(super) bytes_between_depots: u64,
@@ -106,6 +109,24 @@ impl Summary {
             account.seconds.filter(|_| bytes > 0).map(|seconds| seconds / need)
         };
         let total = |count: fn(&Account) -> usize| accounts.values().map(|account| count(account)).sum();
+        let rates =
+            reports.iter().find_map(|report| report.direct_rates).context("no report has the founder")?;
+        let saved = vans.values().map(|van| saved(van)).sum();
+        let over_direct = |van| {
+            let account = *vans.get(&Member::Van(van))?;
+            Some((
+                Member::Van(van),
+                waste::over_direct(scenario, night, (van, account), (audit, rates), saved)?,
+            ))
+        };
+        let over_direct: Vec<_> = (0..scenario.vans).filter_map(over_direct).collect();
+        let costliest = over_direct.iter().copied().max_by(|a, b| a.1.total_cmp(&b.1));
+        let mut problems = problems(scenario, &accounts, &audits);
+        if let Some((van, ratio)) =
+            costliest.filter(|it| scenario.most_over_direct.is_some_and(|most| it.1 > most))
+        {
+            problems.push(format!("{van}: its bytes were {ratio:.2} times one direct delta"));
+        }
         Ok(Summary {
             night: night + 1,
             fault: scenario.fault(night),
@@ -114,6 +135,8 @@ impl Summary {
             last_edit_in_mainline: depots.values().filter_map(|depot| depot.seconds).min_by(f64::total_cmp),
             night_over_need: spread(vans.iter().filter_map(over_need)),
             wire_ratio: ratios(scenario, &vans, audit),
+            over_direct: spread(over_direct.iter().map(|&(_, ratio)| ratio)),
+            costliest_van: costliest.map(|(van, _)| van),
             up_bytes: spread(vans.values().map(|van| van.traffic.up as f64)),
             down_bytes: spread(vans.values().map(|van| van.traffic.down as f64)),
             bytes_between_depots: depots.values().map(|depot| depot.traffic.up + depot.traffic.down).sum(),
@@ -126,7 +149,7 @@ impl Summary {
             collections: total(|account| account.collections),
             processes_struck: total(|account| account.strikes),
             runner_lag_seconds: reports.iter().map(|report| report.lag_seconds).fold(0.0, f64::max),
-            problems: problems(scenario, &accounts, &audits),
+            problems,
         })
     }
 }
@@ -169,9 +192,12 @@ fn problems(scenario: &Scenario, accounts: &Accounts, audits: &[&Audit]) -> Vec<
     problems.into_iter().unique().collect()
 }
 
+/// The raw bytes of a van's saves in the night.
+fn saved(van: &Account) -> u64 {
+    van.saves.iter().map(|key| (key.len() + notes::value(key).len()) as u64).sum()
+}
+
 fn ratios(scenario: &Scenario, vans: &Accounts, audit: &Audit) -> Ratios {
-    let saved =
-        |van: &Account| van.saves.iter().map(|key| (key.len() + notes::value(key).len()) as u64).sum::<u64>();
     let saved_by_all: u64 = vans.values().map(|van| saved(van)).sum();
     let [mut up, mut down, mut sent, mut learned] = [0.0; 4];
     for (van, raw) in (0..scenario.vans).zip(&audit.raw_bytes) {

@@ -6,7 +6,7 @@ use super::Summary;
 
 type Cell = fn(&Summary) -> String;
 
-const ROWS: [(&str, Cell); 21] = [
+const ROWS: [(&str, Cell); 23] = [
     ("night", |s| s.night.to_string()),
     ("vans present", |s| s.vans.to_string()),
     ("fault", |s| s.fault.to_possible_value().map(|fault| fault.get_name().to_owned()).unwrap_or_default()),
@@ -17,6 +17,8 @@ const ROWS: [(&str, Cell); 21] = [
     ("night over what its bytes need, p99", |s| figure(s.night_over_need.p99, 2)),
     ("wire ratio", |s| figure(s.wire_ratio.both, 3)),
     ("  upload / download", |s| pair(s.wire_ratio.upload, s.wire_ratio.download, 3)),
+    ("bytes over direct, median / worst", |s| pair(s.over_direct.median, s.over_direct.worst, 2)),
+    ("  the worst van", |s| s.costliest_van.map_or("-".into(), |van| van.to_string())),
     ("median van's KB, up / down", |s| pair(s.up_bytes.median / 1e3, s.down_bytes.median / 1e3, 0)),
     ("KB between depots", |s| figure(s.bytes_between_depots as f64 / 1e3, 0)),
     ("van CPU (s), median / worst", |s| pair(s.van.cpu_seconds.median, s.van.cpu_seconds.worst, 2)),

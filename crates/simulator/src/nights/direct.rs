@@ -31,7 +31,7 @@ impl Yardstick {
     }
 
     /// From the van's own branch to the mainline that it has now, with every side of its new conflicts.
-    pub fn to_learn(&mut self, evening: &Evening, van: &Replica) -> Result<u64> {
+    pub fn learned(&mut self, evening: &Evening, van: &Replica) -> Result<u64> {
         let morning = van.snapshot("main")?;
         let contents = self.copy(&morning)?;
         let mut bytes = self.between(evening.branch, contents)?;

@@ -113,7 +113,7 @@ async fn play_night(
         let is_carried = |other| layout.neighbours(van).contains(&other) && night.cuts_off(&layout, other);
         let carried = vans.iter().zip(&evenings).filter(|&(&other, _)| is_carried(other));
         let carried: u64 = carried.map(|(_, evening)| evening.to_send).sum();
-        let direct = evening.to_send + yardstick.to_learn(evening, &fleet.replica(van))? + 2 * carried;
+        let direct = evening.to_send + yardstick.learned(evening, &fleet.replica(van))? + 2 * carried;
         let missed = earlier.iter().rev().take_while(|night| night.away.contains(&van)).count();
         let story = format!(
             "{} in night {}, after {missed} away; {layout}; {night}",
