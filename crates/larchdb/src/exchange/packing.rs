@@ -3,53 +3,84 @@
 //! The first section brings the base up to the values that the change started from; it is empty
 //! unless the crew edited its own earlier edits. The second holds the edits, as patches. The next
 //! six hold the trees of the few updates that touch a conflict, each against the same tree of the base.
-//! The last holds the commit's marks. With an empty base nothing need be shared.
+//! Then come the commit's marks, and the values that it copied. With an empty base nothing need be shared.
+//! Bulk changes, and those whose base has merged them or is no mainline, take [two legs](two_legs) instead.
+
+mod base;
+mod copies;
+pub mod two_legs;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
+pub use self::base::{Base, is_tiny};
+use self::two_legs::Start;
 use super::Exchange;
 use super::parcels::{PACKED, Packed};
 use super::sections::{self, Reader, Section};
-use crate::Result;
-use crate::history::{Change, Commit, Counts, HeldCommit, Mainline, State, Update, Version, tables};
-use crate::replica::{HeadEdit, current, retained};
+use crate::history::{
+    Change, Commit, CommitId, Counts, HeldCommit, Mainline, State, Update, Version, tables,
+};
+use crate::replica::{HeadEdit, LARGEST_STEP, current};
 use crate::streams::batches;
+use crate::{Error, Result};
 
 /// The section of a commit's edits. A step has the edits to the contents under the same number.
 const EDITS: u8 = 1;
 
 impl Exchange {
     /// The commit's change as a parcel, which is encoded once however many ask.
-    pub fn pack_commit(&self, session: &Session, held: &HeldCommit, may_patch: bool) -> Result<Packed> {
-        let base = retained(session, held.commit.mainline)?.filter(|_| may_patch).map(|it| it.version);
-        let is_usable = |packed: &Packed| {
-            (if packed.is_patched { may_patch } else { base.is_none() }) && self.shelf.has(packed.parcel)
-        };
-        Ok(match PACKED.get(session, &held.id)?.filter(is_usable) {
-            Some(packed) => packed,
-            None => {
-                // Only this replica's own word on what it edited is taken without reading the base.
-                let is_ours = held.commit.certificate.key() == self.replica.key();
-                let sections = match base {
-                    Some(base) if is_ours && held.commit.parents.is_empty() && held.change.is_plain() => {
-                        sections_from(session, base, base.contents, held, Change::default())
-                    }
-                    _ => self.code(|| sections_of(session, base.unwrap_or_default(), held))?,
-                };
-                let blocks = sections::blocks(session, held.commit.summary.edits, sections);
-                let parcel = self.code(|| self.shelf.put(blocks))?;
-                let (packed, mut batch) = (
-                    Packed { is_patched: base.is_some(), parcel, made: self.replica.now() },
-                    Batch::default(),
-                );
-                PACKED.set(&mut batch, &held.id, &packed);
-                session.commit(batch)?;
-                packed
+    pub fn pack_commit(&self, session: &Session, held: &HeldCommit, base: Base) -> Result<Parcel> {
+        if let Some(parcel) = self.packed(session, held.id, base)? {
+            return Ok(parcel);
+        }
+        self.code(|| {
+            // A link that was cut may have left a job running, which this one has waited for.
+            if let Some(parcel) = self.packed(&self.replica.session()?, held.id, base)? {
+                return Ok(parcel);
             }
+            // However large a commit is, it may have a thin link to cross.
+            let edits = held.commit.summary.edits.min(LARGEST_STEP);
+            let parcel =
+                self.shelf.put(sections::blocks(session, edits, self.sections(session, held, base)?))?;
+            let mut batch = Batch::default();
+            note_packed(&mut batch, held.id, base, parcel, self.replica.now());
+            session.commit(batch)?;
+            Ok(parcel)
         })
+    }
+
+    pub fn packed(&self, session: &Session, id: CommitId, base: Base) -> Result<Option<Parcel>> {
+        let packed = PACKED.get(session, &base.record_of(id))?;
+        Ok(packed.filter(|it| it.is_patched && self.shelf.has(it.parcel)).map(|it| it.parcel))
+    }
+
+    fn sections<'a>(&self, session: &'a Session, held: &HeldCommit, base: Base) -> Result<Vec<Section<'a>>> {
+        let missing = || Error::NotRetained(format!("the base of commit {}", held.id.short()));
+        let mut mainline = base.mainline(session, &held.commit)?.ok_or_else(missing)?;
+        if let Base::Replaced(_) = base {
+            mainline.version = held.change.before;
+        }
+        if let Some(start) = start_of_two_legs(session, base, mainline, &held.commit)? {
+            return Ok(two_legs::sections(session, start, held));
+        }
+        // Only this replica's own word on what it edited is taken without reading the base.
+        let is_ours = held.commit.certificate.key() == self.replica.key();
+        let version = mainline.version;
+        let mut sections =
+            if base == Base::MadeOn && is_ours && held.commit.parents.is_empty() && held.change.is_plain() {
+                sections_from(session, version, version.contents, held, Change::default())
+            } else {
+                sections_of(session, version, held)?
+            };
+        // A depot holds too many commits to search.
+        let earlier = || {
+            if self.replica.is_depot() { Ok(Vec::new()) } else { copies::written_by_held_commits(session) }
+        };
+        copies::set_apart(session, &mut sections, version.contents, held, earlier)?;
+        Ok(sections)
     }
 
     /// The parcel of a step that adds one commit to the mainline that it was made on, if that commit's blocks are
@@ -160,34 +191,90 @@ pub fn unpack(
     let start = reader.apply(session, base.contents)?;
     let update =
         |Difference { key, old, new }| Update { key, old: State::Settled(old), new: State::Settled(new) };
-    let (mut change, mut counts) = (Change::default(), Counts::default());
-    let mut add = |updates: &mut dyn Iterator<Item = Result<Update>>| {
-        batches(updates, Update::weight).try_for_each(|batch| {
-            let batch = batch?;
-            batch.iter().for_each(|update| counts.add(update));
-            if counts.edits > commit.summary.edits {
-                return Err(commit.mismatch("change"));
-            }
-            change = change.with(session, &batch)?;
-            Ok(())
-        })
-    };
-    add(&mut reader.changes(session, start).map_ok(update))?;
+    let mut rebuilt = Rebuilt::default();
+    rebuilt.add(session, commit, reader.changes(session, start).map_ok(update))?;
     let mut conflicted = Change::default();
     for (tree, base) in conflicted.trees_mut().zip(base.trees().into_iter().cycle()) {
         *tree = read_selection(&mut reader, session, base)?;
     }
-    add(&mut conflicted.updates(session))?;
-    commit.check_change(change, counts, reader.apply(session, Tree::EMPTY)?)
+    rebuilt.add(session, commit, conflicted.updates(session))?;
+    let marks = reader.apply(session, Tree::EMPTY)?;
+    let sources = [base.contents, start, rebuilt.change.after.contents];
+    rebuilt.add(session, commit, copies::read(&mut reader, session, sources))?;
+    rebuilt.check(commit, marks)
+}
+
+/// The same for a parcel of any form. `mainline` is what `base` stands for here.
+pub fn unpack_from(
+    reader: Reader,
+    session: &Session,
+    base: Base,
+    mainline: Mainline,
+    commit: &Commit,
+) -> Result<(Change, Tree)> {
+    match start_of_two_legs(session, base, mainline, commit)? {
+        Some(start) => two_legs::unpack(reader, session, start, commit),
+        None => unpack(reader, session, mainline.version, commit),
+    }
+}
+
+/// `None` for the usual case: a change of a few keys, against a version that lacks it.
+fn start_of_two_legs(
+    session: &Session,
+    base: Base,
+    mainline: Mainline,
+    commit: &Commit,
+) -> Result<Option<Start>> {
+    Ok(match base {
+        Base::Replaced(_) => Some(Start::Replaced(mainline.version)),
+        Base::Other(_) if mainline.ledger.has_merged(session, commit.id())? => {
+            Some(Start::Later(mainline.version))
+        }
+        _ => commit.bulk.then_some(Start::Earlier(mainline.version)),
+    })
+}
+
+/// A sparse change, made afresh from its updates.
+#[derive(Default)]
+pub struct Rebuilt {
+    change: Change,
+    counts: Counts,
+}
+
+impl Rebuilt {
+    pub fn add(
+        &mut self,
+        session: &Session,
+        commit: &Commit,
+        updates: impl Iterator<Item = Result<Update>>,
+    ) -> Result<()> {
+        batches(updates, Update::weight).try_for_each(|batch| {
+            let batch = batch?;
+            batch.iter().for_each(|update| self.counts.add(update));
+            if self.counts.edits > commit.summary.edits {
+                return Err(commit.mismatch("change"));
+            }
+            self.change = self.change.with(session, &batch)?;
+            Ok(())
+        })
+    }
+
+    pub fn check(self, commit: &Commit, marks: Tree) -> Result<(Change, Tree)> {
+        commit.check_change(self.change, self.counts, marks)
+    }
 }
 
 /// Stores a commit that has been admitted and checked, with the parcel that it came in.
-pub fn keep_commit(session: &Session, held: &HeldCommit, packed: Option<Packed>) -> Result<()> {
+pub fn keep_commit(session: &Session, held: &HeldCommit, came_in: Option<(Base, Parcel)>) -> Result<()> {
     let mut batch = Batch::default();
     let is_merged = current(session)?.mainline.ledger.has_merged(session, held.id)?;
     HeadEdit::store_commit(&mut batch, held, !is_merged);
-    if let Some(packed) = packed {
-        PACKED.set(&mut batch, &held.id, &packed);
+    if let Some((base, parcel)) = came_in {
+        note_packed(&mut batch, held.id, base, parcel, held.arrived);
     }
     Ok(session.commit(batch)?)
+}
+
+fn note_packed(batch: &mut Batch, id: CommitId, base: Base, parcel: Parcel, made: u64) {
+    PACKED.set(batch, &base.record_of(id), &Packed { is_patched: true, parcel, made });
 }

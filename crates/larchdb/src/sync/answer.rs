@@ -12,7 +12,8 @@ use crate::{Error, Result};
 impl Node {
     pub(super) async fn answer(&self, peer: &Peer, request: Request) -> Result<Bytes> {
         Ok(match request {
-            Request::Commit { id, whole } => encode(&self.package(peer, id, whole).await?),
+            Request::Commit { id, whole, again } => encode(&self.package(peer, id, whole, again).await?),
+            Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
             Request::Safekeep { id, around } => {
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(move |node| node.package_for_safekeeping(id, around)).await?)

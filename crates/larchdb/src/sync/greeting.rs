@@ -8,7 +8,7 @@ use larch_trust::{Comparison, Fact, PublicKey, Refusal};
 use tokio::time::timeout;
 
 use super::conversation::next_known;
-use super::message::{Hello, Notice, PROTOCOL, Request, Welcome, tell};
+use super::message::{ABILITIES, Hello, Notice, PROTOCOL, Request, Welcome, tell};
 use super::peer::{Peer, Told};
 use super::{Event, Node};
 use crate::encoding::{decode, encode};
@@ -52,10 +52,11 @@ impl Node {
             clock,
             copy_check,
             is_brief: self.is_brief,
+            abilities: ABILITIES.iter().map(|&name| name.into()).collect(),
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
 
-        let Hello { certificate, facts: mut their_facts, ruling, clock, copy_check, is_brief } =
+        let Hello { certificate, facts: mut their_facts, ruling, clock, copy_check, is_brief, abilities } =
             self.hear_hello(link).await?;
         if ruling != view.roster.ruling().map(|it| it.rank()) {
             view.roster.authenticate(&certificate, link.peer)?;
@@ -88,7 +89,7 @@ impl Node {
             tell(&link.caller, &Notice::Renewed(renewed));
         }
         let told = Told { facts, twin, ..Told::default() };
-        Ok(Arc::new(Peer::new(certificate, link.caller.clone(), is_brief, told)))
+        Ok(Arc::new(Peer::new(certificate, link.caller.clone(), is_brief, abilities, told)))
     }
 
     async fn hear_hello(&self, link: &mut Link) -> Result<Hello> {

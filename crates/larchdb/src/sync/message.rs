@@ -1,6 +1,6 @@
 //! What peers say to each other. Pieces of parcels and whole trees have channels of their own.
 //!
-//! The protocol grows by [`tagged`] fields and requests, and by new notices. Types that are
+//! The protocol grows by [`tagged`] fields and requests, by new notices, and by [`Ability`]s. Types that are
 //! not tagged keep their layout for ever.
 
 pub(crate) mod tagged;
@@ -20,6 +20,7 @@ use super::addresses::Addresses;
 use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
+use crate::exchange::packing::Base;
 use crate::exchange::route::OwnWork;
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::{CopyCheck, Policy, Recovery};
@@ -50,6 +51,12 @@ pub enum Notice {
     Unknown,
 }
 
+/// Something that not every release can do. Check [`Peer::can`](super::peer::Peer::can) before relying on it.
+pub type Ability = &'static str;
+/// Answers [`Request::Safekeep`].
+pub const SAFEKEEPING: Ability = "safekeeping";
+pub const ABILITIES: &[Ability] = &[SAFEKEEPING];
+
 tagged! {
     pub struct Hello {
         1 => certificate: Certificate,
@@ -62,6 +69,7 @@ tagged! {
         5 => copy_check: Option<CopyCheck>,
         /// Whether the sender will hang up after one exchange.
         6 => is_brief: bool,
+        20 => abilities: BTreeSet<String>,
     }
 }
 
@@ -114,8 +122,9 @@ tagged! {
     pub enum Request {
         /// Redeems an invitation, in place of a `Hello`. Answer: `Result<Welcome, Refusal>`.
         1 => Join { 1 => secret: [u8; 32] },
-        /// Answer: `Option<Package>`. Unless `whole`, the change may be patched against the commit's mainline.
-        2 => Commit { 1 => id: CommitId, 2 => whole: bool },
+        /// Answer: `Option<Package>`. Unless `whole`, the change may be patched. `again` says that the last
+        /// answer's base was not here.
+        2 => Commit { 1 => id: CommitId, 2 => whole: bool, 3 => again: bool },
         /// Answer: `Directions`. `arrived` is how much the asker has of each delta that it has not applied.
         3 => Route { 1 => from: Vec<MainlineId>, 2 => arrived: Vec<(Hash, u64)>, 3 => own_work: Option<OwnWork> },
         /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
@@ -132,6 +141,8 @@ tagged! {
         /// Answer: `Option<Package>`, if no other depot has this commit of the answerer's own. A patched change refers
         /// to those mainlines.
         9 => Safekeep { 1 => id: CommitId, 2 => around: Option<Around> },
+        /// Answer: `Vec<MainlineId>`, the answerer's mainline and those of these that it keeps.
+        20 => Holds { 1 => among: Vec<MainlineId> },
     }
 }
 
@@ -148,14 +159,15 @@ tagged! {
         1 => commit: Commit,
         2 => signature: Signature,
         3 => cargo: Cargo,
+        4 => ledger_length: u64,
     }
 }
 
-/// How to get a commit's change.
+/// How to get a commit's change. One with no base refers to the mainlines that the request named.
 #[derive(Serialize, Deserialize)]
 pub enum Cargo {
-    Blocks { is_patched: bool, blocks: Vec<Bytes> },
-    Parcel { is_patched: bool, parcel: Parcel },
+    Blocks { base: Option<Base>, blocks: Vec<Bytes> },
+    Parcel { base: Option<Base>, parcel: Parcel },
     Trees([[Hash; 3]; 2]),
 }
 

@@ -173,6 +173,7 @@ impl Node {
             tasks.push(self.retrying("watching depots", || self.admit_lag()).boxed());
             tasks.push(self.retrying("announcing", || self.wake_vans()).boxed());
         } else {
+            tasks.push(self.pack_ahead().boxed());
             tasks.push(self.retrying("seeking commits", || self.help_search()).boxed());
             tasks.push(self.retrying("seeking commits", || self.speak_up_if_stranded()).boxed());
             tasks.push(self.retrying("fetching a commit", || self.keep_depots_commits()).boxed());

@@ -1,5 +1,8 @@
 //! Answering a peer that asks for a commit.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
 use itertools::Itertools;
 use larch_store::Session;
 use larch_transfer::Parcel;
@@ -7,21 +10,26 @@ use larch_transfer::Parcel;
 use super::Node;
 use super::message::{Cargo, Package};
 use super::peer::Peer;
+use super::view::View;
 use crate::Result;
-use crate::exchange::parcels::Packed;
+use crate::exchange::packing::{Base, is_tiny};
 use crate::history::{CommitId, HeldCommit, tables};
-use crate::replica::current;
+use crate::replica::{current, held};
 
 /// A parcel up to this size comes with its commit, which saves two round trips. A cut resends it whole.
 const LARGEST_INLINE: u64 = 32 << 10;
 
 impl Node {
-    pub(super) async fn package(&self, peer: &Peer, id: CommitId, whole: bool) -> Result<Option<Package>> {
+    pub(super) async fn package(
+        &self,
+        peer: &Peer,
+        id: CommitId,
+        whole: bool,
+        again: bool,
+    ) -> Result<Option<Package>> {
+        let theirs = if whole { Vec::new() } else { self.mainlines_of(peer, id, again).await? };
         // What a depot asks for is nearly always encoded already, and its vans may be waiting for it.
         let _turn = self.coders.turn(0, || peer.is_depot()).await;
-        // Depots keep the mainlines that they have passed. A van is likely to have only the one that it reported.
-        let their_mainline = peer.state().mainline();
-        let passed = if peer.is_depot() { peer.state().commits() } else { 0 };
         let is_sought = peer.state().sought.contains(&id);
         self.work(move |node| {
             let session = node.replica.session_for_sending(|it| *it == id)?;
@@ -34,26 +42,57 @@ impl Node {
             if !is_shared && !is_sought {
                 return Ok(None);
             }
-            let may_patch = !whole && (passed > held.ledger.len() || their_mainline == held.commit.mainline);
-            let cargo = if held.commit.bulk {
+            let cargo = if is_first_load(&held) || held.commit.bulk && whole {
                 Cargo::Trees(held.change.roots())
             } else {
-                node.cargo(&session, &held, may_patch)?
+                let base = if whole { Base::Nothing } else { node.choose_base(&session, &held, &theirs)? };
+                node.cargo(&session, &held, base)?
             };
-            Ok(Some(Package { commit: held.commit, signature: held.signature, cargo }))
+            Ok(Some(Package::of(held, cargo)))
         })
         .await
     }
 
-    pub(super) fn cargo(&self, session: &Session, held: &HeldCommit, may_patch: bool) -> Result<Cargo> {
-        let Packed { is_patched, parcel, .. } = self.pack_commit(session, held, may_patch)?;
-        self.cargo_of(parcel, is_patched)
+    /// Encodes a van's new commits before anyone asks, so that an upload starts as soon as a link is open.
+    pub(super) async fn pack_ahead(&self) -> Infallible {
+        let mut seen = BTreeSet::new();
+        loop {
+            let own = |view: &View| BTreeSet::from_iter(view.inbox_of(self.replica.name()));
+            let waiting = self.until(None, |view| Some(own(view)).filter(|it| !it.is_subset(&seen))).await;
+            for &id in waiting.difference(&seen) {
+                let packing = self.work(move |node| -> Result<()> {
+                    let session = node.replica.session()?;
+                    let held = held(&session, id)?;
+                    if !is_tiny(&session, &held) && !is_first_load(&held) {
+                        node.pack_commit(&session, &held, Base::MadeOn)?;
+                    }
+                    Ok(())
+                });
+                // Whoever asks for the commit meets the same failure, and reports it.
+                packing.await.inspect_err(|error| tracing::debug!(?id, %error, "cannot encode ahead")).ok();
+            }
+            seen = waiting;
+        }
     }
 
-    pub(super) fn cargo_of(&self, parcel: Parcel, is_patched: bool) -> Result<Cargo> {
+    pub(super) fn cargo(&self, session: &Session, held: &HeldCommit, base: Base) -> Result<Cargo> {
+        self.cargo_of(self.pack_commit(session, held, base)?, Some(base))
+    }
+
+    pub(super) fn cargo_of(&self, parcel: Parcel, base: Option<Base>) -> Result<Cargo> {
         if parcel.bytes > LARGEST_INLINE {
-            return Ok(Cargo::Parcel { is_patched, parcel });
+            return Ok(Cargo::Parcel { base, parcel });
         }
-        Ok(Cargo::Blocks { is_patched, blocks: self.shelf.blocks(parcel)?.try_collect()? })
+        Ok(Cargo::Blocks { base, blocks: self.shelf.blocks(parcel)?.try_collect()? })
+    }
+}
+
+fn is_first_load(held: &HeldCommit) -> bool {
+    held.commit.bulk && held.change.before.is_empty()
+}
+
+impl Package {
+    pub fn of(HeldCommit { commit, signature, ledger, .. }: HeldCommit, cargo: Cargo) -> Package {
+        Package { commit, signature, cargo, ledger_length: ledger.len() }
     }
 }

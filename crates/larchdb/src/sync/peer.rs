@@ -10,7 +10,9 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::message::{Intent, PlanStep};
+use super::bases::HeldByPeer;
+use super::ledgers::LastLedger;
+use super::message::{Ability, Intent, PlanStep};
 use super::roster_news::ToldFacts;
 use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId};
@@ -29,11 +31,14 @@ pub struct Peer {
     pub certificate: Certificate,
     pub caller: Caller,
     pub is_brief: bool,
+    abilities: BTreeSet<String>,
     pub since: Instant,
     pub told: Mutex<Told>,
     /// How much of the link's traffic is in the sightings already.
     pub counted: Mutex<Traffic>,
     pub changed: Notify,
+    pub mainlines: HeldByPeer,
+    pub last_ledger: LastLedger,
     state: Mutex<PeerState>,
 }
 
@@ -143,12 +148,21 @@ pub struct PeerStatus {
 }
 
 impl Peer {
-    pub fn new(certificate: Certificate, caller: Caller, is_brief: bool, told: Told) -> Peer {
+    pub fn new(
+        certificate: Certificate,
+        caller: Caller,
+        is_brief: bool,
+        abilities: BTreeSet<String>,
+        told: Told,
+    ) -> Peer {
         let (changed, state) = (Notify::new(), Mutex::default());
         Peer {
             certificate,
             caller,
             is_brief,
+            abilities,
+            mainlines: HeldByPeer::default(),
+            last_ledger: LastLedger::default(),
             since: Instant::now(),
             told: Mutex::new(told),
             counted: Mutex::default(),
@@ -159,6 +173,10 @@ impl Peer {
 
     pub fn name(&self) -> &str {
         self.certificate.name()
+    }
+
+    pub fn can(&self, ability: Ability) -> bool {
+        self.abilities.contains(ability)
     }
 
     pub fn is_depot(&self) -> bool {

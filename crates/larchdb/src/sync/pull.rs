@@ -9,30 +9,17 @@ use larch_transfer::fetch_tree;
 use larch_tree::{Hash, Tree};
 use tokio::time::sleep;
 
-use super::message::{Cargo, Package, Request, ask};
 use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::peer::Peer;
-use super::safekeeping::Around;
+use super::receive::Form;
 use super::{Event, Node};
-use crate::exchange::packing::{keep_commit, unpack};
-use crate::exchange::parcels::Packed;
-use crate::exchange::sections::Reader;
-use crate::history::{Change, Commit, CommitId, HeldCommit, Inbox, Ledger, Version, tables};
-use crate::replica::{current, retained};
+use crate::history::{Commit, CommitId, Inbox, Version, tables};
+use crate::replica::current;
 use crate::{Error, Result};
 
 /// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
 const AT_ONCE: usize = 192;
 const LOOK_FOR_ACCEPTED_EVERY: std::time::Duration = std::time::Duration::from_secs(3);
-
-/// How to ask for a commit's change.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Form {
-    /// Against the mainline that it was made on, if the peer sees fit.
-    Patched,
-    Whole,
-    ForSafekeeping(Option<Around>),
-}
 
 impl Node {
     pub(super) async fn keep_pulling(&self, peer: &Peer) -> Infallible {
@@ -100,16 +87,13 @@ impl Node {
             return Ok(());
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
-        let mut form = Form::Patched;
-        while !self.fetch_commit(peer, id, form).await? {
-            tracing::debug!(?id, "a commit's base is not here, so it is fetched whole");
-            if std::mem::replace(&mut form, Form::Whole) == Form::Whole {
-                return Err(Error::Malformed(
-                    "answer: it is patched, though a whole change was asked for".into(),
-                ));
+        for form in [Form::Patched, Form::PatchedAgain, Form::Whole] {
+            if self.fetch_commit(peer, id, form).await? {
+                return Ok(());
             }
+            tracing::debug!(?id, "a commit's base is not here, so it is asked for again");
         }
-        Ok(())
+        Err(Error::Malformed("answer: it is patched, though a whole change was asked for".into()))
     }
 
     fn lacks(&self, id: CommitId, is_wanted_anyway: bool) -> Result<bool> {
@@ -128,97 +112,8 @@ impl Node {
         Ok(false)
     }
 
-    /// False if the change came patched against a mainline that is not here.
-    pub(super) async fn fetch_commit(&self, peer: &Peer, id: CommitId, form: Form) -> Result<bool> {
-        let (request, around) = match form {
-            Form::ForSafekeeping(around) => (Request::Safekeep { id, around }, around),
-            form => (Request::Commit { id, whole: form == Form::Whole }, None),
-        };
-        let package: Option<Package> = ask(&peer.caller, &request).await?;
-        let Package { commit, signature, cargo } = package.ok_or(Error::MissingChange(id))?;
-        if commit.id() != id {
-            return Err(Error::Malformed(format!("answer: it is not commit {}", id.short())));
-        }
-        commit.check(self.replica.fleet(), &signature)?;
-        self.check_author(peer, &commit).await?;
-
-        let session = self.replica.session()?;
-        let mut sessions = Vec::new();
-        let mine = current(&session)?.mainline;
-        let ledger = match tables::LEDGERS.get(&session, &commit.ledger)? {
-            Some(kept) => commit.check_ledger(&session, kept.ledger, kept.ledger).map(|()| kept.ledger)?,
-            None => {
-                let ledger =
-                    Ledger(self.fetch_tree(peer, commit.ledger, mine.ledger.0, &mut sessions).await?);
-                let (commit, session) = (commit.clone(), session.clone());
-                self.work(move |_| commit.check_ledger(&session, ledger, mine.ledger))
-                    .await
-                    .map(|()| ledger)?
-            }
-        };
-        let mut held = HeldCommit {
-            id,
-            commit,
-            signature,
-            arrived: self.replica.now(),
-            change: Change::default(),
-            ledger,
-            marks: Tree::EMPTY,
-        };
-
-        let (is_patched, parcel) = match cargo {
-            Cargo::Trees(roots) if held.commit.bulk && Change::digest(&roots) == held.commit.change => {
-                if let Some(root) = held.commit.marks {
-                    held.marks = self.fetch_tree(peer, root, Tree::EMPTY, &mut sessions).await?;
-                }
-                let before = self.fetch_version(peer, roots[0], mine.version, &mut sessions).await?;
-                let nearest = if before.is_empty() { mine.version } else { before };
-                let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
-                // The job owns every session, since it carries on if the link closes.
-                let keeping = self.write(move |_| {
-                    let keeper = sessions.last().unwrap_or(&session);
-                    (held.change, held.marks) =
-                        held.commit.check_bulk_change(keeper, Change { before, after }, held.marks)?;
-                    keep_commit(keeper, &held, None)
-                });
-                return keeping.await.map(|()| true);
-            }
-            Cargo::Trees(_) => {
-                return Err(Error::Malformed(format!("commit {}: its trees do not match it", id.short())));
-            }
-            Cargo::Blocks { is_patched, .. } | Cargo::Parcel { is_patched, .. }
-                if is_patched && around.is_none() && retained(&session, held.commit.mainline)?.is_none() =>
-            {
-                return Ok(false);
-            }
-            Cargo::Blocks { is_patched, blocks } => {
-                (is_patched, self.work(|node| node.shelf.put(blocks.into_iter().map(Ok))).await?)
-            }
-            Cargo::Parcel { is_patched, parcel } => {
-                (is_patched, self.swarm.fetch(parcel, peer.name()).await.map(|()| parcel)?)
-            }
-        };
-        let _turn = self.coders.turn(held.commit.summary.edits, || self.is_intended(id)).await;
-        // A second source may have brought it meanwhile.
-        if self.view().inbox.contains_key(&id) {
-            return Ok(true);
-        }
-        self.write(move |node| {
-            let base = retained(&session, held.commit.mainline)?.filter(|_| is_patched).unwrap_or_default();
-            let keeper = sessions.last().unwrap_or(&session);
-            let reader = Reader::new(node.shelf.blocks(parcel)?);
-            if let Some(around) = around.filter(|_| is_patched) {
-                (held.change, held.marks) = node.code(|| around.unpack(reader, keeper, &held.commit))?;
-                return keep_commit(keeper, &held, None).map(|()| true);
-            }
-            (held.change, held.marks) = node.code(|| unpack(reader, keeper, base.version, &held.commit))?;
-            keep_commit(keeper, &held, Some(Packed { is_patched, parcel, made: held.arrived })).map(|()| true)
-        })
-        .await
-    }
-
     /// A van carries a barred commit that a depot seeks, since the depot's operator may have accepted it.
-    async fn check_author(&self, peer: &Peer, commit: &Commit) -> Result<()> {
+    pub(super) async fn check_author(&self, peer: &Peer, commit: &Commit) -> Result<()> {
         let (id, author, commit) = (commit.id(), commit.certificate.clone(), commit.clone());
         if !self.replica.is_depot() && self.is_sought(id) && commit.summary.author != self.replica.name() {
             return Ok(());

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::Node;
-use super::message::Package;
+use super::message::{Package, SAFEKEEPING};
 use super::peer::Peer;
-use super::pull::Form;
+use super::receive::Form;
+use crate::exchange::packing::Base;
 use crate::exchange::references::{
     LARGEST_UNREFERRED, references, resolve_references, room_for, worth_keeping,
 };
@@ -51,6 +52,7 @@ impl Node {
 
     /// Asks `depots` for those of their own commits that this van's mainline has gained since it last asked.
     pub(super) async fn take_for_safekeeping(&self, depots: &[&Peer]) -> Result<()> {
+        let depots = depots.iter().filter(|depot| depot.can(SAFEKEEPING)).collect_vec();
         let names = depots.iter().map(|depot| depot.name().to_owned()).collect_vec();
         let asking = self.work(move |node| -> Result<_> {
             let session = node.replica.session()?;
@@ -95,11 +97,13 @@ impl Node {
             }
         }
         let cargo = match around.map(|it| it.mainlines(&session)).transpose()?.flatten() {
-            Some(ends) => self.cargo_of(self.shelf.put(references(&session, ends, &held)?)?, true)?,
-            None if held.commit.summary.edits <= LARGEST_UNREFERRED => self.cargo(&session, &held, false)?,
+            Some(ends) => self.cargo_of(self.shelf.put(references(&session, ends, &held)?)?, None)?,
+            None if held.commit.summary.edits <= LARGEST_UNREFERRED => {
+                self.cargo(&session, &held, Base::Nothing)?
+            }
             None => return Ok(None),
         };
-        Ok(Some(Package { commit: held.commit, signature: held.signature, cargo }))
+        Ok(Some(Package::of(held, cargo)))
     }
 }
 

@@ -27,6 +27,7 @@ fn unknown_things_are_skipped_or_refused_and_the_link_lives() {
 
     let mut greeting = hello(&fleet.van);
     (greeting.facts, greeting.copy_check) = (Default::default(), None);
+    greeting.abilities.insert("a later ability".into());
     tell(&caller, &Notice::Hello(PROTOCOL, encode(&with_a_later_field(&greeting))));
     caller.notify(CONTROL, later_notice.clone());
     caller.notify(UNUSED_CHANNEL, later_notice);

@@ -8,6 +8,7 @@ use larch_trust::Refusal;
 use super::support::frozen::Thawed;
 use super::support::{key, main_of};
 use crate::encoding::encode;
+use crate::exchange::packing::Base;
 use crate::exchange::packing::sections_of;
 use crate::exchange::sections;
 use crate::exchange::step::HEAD;
@@ -41,6 +42,7 @@ pub fn hello(replica: &Replica) -> Hello {
         clock: 4,
         copy_check: Some(crate::replica::CopyCheck { life: 3, height: 4 }),
         is_brief: true,
+        abilities: ABILITIES.iter().map(|&name| name.into()).collect(),
     }
 }
 
@@ -67,7 +69,8 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
         coming: Some(vec![head]),
     };
-    let package = |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo }));
+    let package =
+        |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo, ledger_length: 3 }));
     let parcel = head.claim.parcel.unwrap();
     vec![
         ("notice hello", encode(&Notice::Hello(PROTOCOL, encode(&hello(van))))),
@@ -75,13 +78,14 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("notice news", encode(&Notice::News(Box::new(news)))),
         ("notice renewed", encode(&Notice::Renewed(certificate.clone()))),
         ("request join", encode(&Request::Join { secret: [4; 32] })),
-        ("request commit", encode(&Request::Commit { id, whole: true })),
+        ("request commit", encode(&Request::Commit { id, whole: true, again: false })),
         (
             "request route",
             encode(&Request::Route { from: vec![from, to], arrived: Vec::new(), own_work: None }),
         ),
         ("request plan", encode(&Request::Plan { from })),
         ("request roots", encode(&Request::Roots { is_for_ledger: true })),
+        ("request holds", encode(&Request::Holds { among: vec![from, to] })),
         ("request settle", encode(&Request::Settle)),
         ("request history", encode(&Request::History { key: key(1).into(), after: None })),
         ("request write", encode(&Request::Write { id, key: key(1).into(), part: 0 })),
@@ -89,9 +93,13 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
             "answer join",
             encode(&Ok::<_, Refusal>(Welcome { certificate, facts, recovery: depot.recovery().unwrap() })),
         ),
-        ("answer commit in blocks", package(Cargo::Blocks { is_patched: true, blocks })),
-        ("answer commit in a parcel", package(Cargo::Parcel { is_patched: false, parcel })),
+        ("answer commit in blocks", package(Cargo::Blocks { base: Some(Base::MadeOn), blocks })),
+        ("answer commit in a parcel", package(Cargo::Parcel { base: Some(Base::Nothing), parcel })),
         ("answer commit in trees", package(Cargo::Trees(change.roots()))),
+        (
+            "answer commit against what it replaced",
+            package(Cargo::Parcel { base: Some(Base::Replaced(change.before.roots())), parcel }),
+        ),
         ("answer route", encode(&Directions { steps: vec![head], why_none: Vec::new() })),
         ("answer plan", encode(&Some(vec![PlanStep { from, to, commits: vec![id] }]))),
         ("answer roots", encode(&(head, mainline.roots()))),

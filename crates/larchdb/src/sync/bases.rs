@@ -1,0 +1,71 @@
+//! Finding out which mainlines a peer holds, so that a commit is patched against one of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::Node;
+use super::message::{Request, ask};
+use super::peer::Peer;
+use crate::Result;
+use crate::exchange::packing::is_tiny;
+use crate::history::{CommitId, MainlineId, tables};
+use crate::replica::{current, retained};
+
+const MOST_ASKED: usize = 64;
+const MOST_REMEMBERED: usize = 256;
+
+type Answer = Arc<OnceCell<Vec<MainlineId>>>;
+
+/// The peer's answers. The many commits that were made on one mainline share one question.
+#[derive(Default)]
+pub struct HeldByPeer(Mutex<BTreeMap<[MainlineId; 2], Answer>>);
+
+impl Node {
+    /// Those that `peer` holds of the mainline that the commit was made on, ours, and its own.
+    pub(super) async fn mainlines_of(
+        &self,
+        peer: &Peer,
+        id: CommitId,
+        is_stale: bool,
+    ) -> Result<Vec<MainlineId>> {
+        let reading = self.work(move |node| -> Result<_> {
+            let session = node.replica.session()?;
+            let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
+            Ok(Some((held.commit.mainline, held.ledger.len(), is_tiny(&session, &held))))
+        });
+        let Some((made_on, length, is_tiny)) = reading.await? else { return Ok(Vec::new()) };
+        let (reported, among) = (peer.state().mainline(), [made_on, self.view().mainline]);
+        // Depots move in step, so one still has the mainline that it has just passed.
+        let has_passed = self.replica.is_depot() && peer.is_depot() && peer.state().commits() > length;
+        // A clone does not report its mainline until it is finished.
+        let is_there = reported == made_on && (peer.state().head.is_some() || self.view().commits == 0);
+        if !is_stale && (is_there || is_tiny) {
+            return Ok(vec![reported]);
+        } else if !is_stale && has_passed {
+            return Ok(vec![made_on, reported]);
+        }
+        let answer = {
+            let mut answers = peer.mainlines.0.lock();
+            if is_stale || answers.len() > MOST_REMEMBERED {
+                answers.clear();
+            }
+            answers.entry(among).or_default().clone()
+        };
+        let request = Request::Holds { among: among.into() };
+        let held = answer.get_or_try_init(|| ask(&peer.caller, &request)).await?;
+        Ok(held.iter().copied().take(MOST_ASKED).chain((!is_stale).then_some(reported)).collect())
+    }
+
+    /// The current mainline, and those `among` that are kept here.
+    pub(super) fn mainlines_held(&self, among: Vec<MainlineId>) -> Result<Vec<MainlineId>> {
+        let session = self.replica.session()?;
+        let mut held = vec![current(&session)?.mainline.id()];
+        for id in among.into_iter().take(MOST_ASKED) {
+            held.extend(retained(&session, id)?.filter(|_| !held.contains(&id)).map(|_| id));
+        }
+        Ok(held)
+    }
+}

@@ -1,0 +1,142 @@
+//! Asking a peer for one commit, and checking, decoding and storing what comes.
+
+use larch_store::Session;
+use larch_transfer::Parcel;
+use larch_tree::{Hash, Tree};
+
+use super::Node;
+use super::message::{Cargo, Package, Request, ask};
+use super::peer::Peer;
+use super::safekeeping::Around;
+use crate::exchange::packing::Base;
+use crate::exchange::packing::two_legs::guess_replaced;
+use crate::exchange::packing::{keep_commit, unpack_from};
+use crate::exchange::sections::Reader;
+use crate::history::{Change, CommitId, HeldCommit, Mainline, Version};
+use crate::replica::current;
+use crate::{Error, Result};
+
+/// How to ask for a commit's change.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Form {
+    /// Against the nearest version that both ends hold.
+    Patched,
+    /// The same, after the peer chose one that is gone.
+    PatchedAgain,
+    Whole,
+    ForSafekeeping(Option<Around>),
+}
+
+/// A commit whose change is still to come, and the sessions that keep the trees which it has so far.
+struct Arriving {
+    held: HeldCommit,
+    sessions: Vec<Session>,
+}
+
+impl Node {
+    /// False if the change came patched against a version that is not here.
+    pub(super) async fn fetch_commit(&self, peer: &Peer, id: CommitId, form: Form) -> Result<bool> {
+        let (request, around) = match form {
+            Form::ForSafekeeping(around) => (Request::Safekeep { id, around }, around),
+            form => {
+                (Request::Commit { id, whole: form == Form::Whole, again: form == Form::PatchedAgain }, None)
+            }
+        };
+        let package: Option<Package> = ask(&peer.caller, &request).await?;
+        let Package { commit, signature, cargo, ledger_length } = package.ok_or(Error::MissingChange(id))?;
+        if commit.id() != id {
+            return Err(Error::Malformed(format!("answer: it is not commit {}", id.short())));
+        }
+        commit.check(self.replica.fleet(), &signature)?;
+        self.check_author(peer, &commit).await?;
+
+        let (session, ledger) = self.ledger_named_by(peer, &commit, ledger_length).await?;
+        let (arrived, change, marks) = (self.replica.now(), Change::default(), Tree::EMPTY);
+        let held = HeldCommit { id, commit, signature, arrived, change, ledger, marks };
+        let mut arriving = Arriving { held, sessions: vec![session.clone()] };
+
+        let base = match &cargo {
+            Cargo::Trees(roots) => return self.take_trees(peer, arriving, *roots).await.map(|()| true),
+            Cargo::Blocks { base, .. } | Cargo::Parcel { base, .. } => *base,
+        };
+        let Some(mut start) = base.unwrap_or(Base::Nothing).mainline(&session, &arriving.held.commit)? else {
+            return Ok(false);
+        };
+        let parcel = match cargo {
+            Cargo::Blocks { blocks, .. } => {
+                self.work(|node| node.shelf.put(blocks.into_iter().map(Ok))).await?
+            }
+            Cargo::Parcel { parcel, .. } => self.swarm.fetch(parcel, peer.name()).await.map(|()| parcel)?,
+            Cargo::Trees(_) => unreachable!("trees were taken above"),
+        };
+        if let Some(Base::Replaced(roots)) = base {
+            start = match self.fetch_replaced(peer, &mut arriving, parcel, roots).await {
+                // The peer lends those trees only for a while, and asking again renews that.
+                Err(Error::Transfer(_)) if !peer.caller.is_closed() => return Ok(false),
+                fetched => Mainline { version: fetched?, ..start },
+            };
+        }
+
+        let _turn = self.coders.turn(arriving.held.commit.summary.edits, || self.is_intended(id)).await;
+        // A second source may have brought it meanwhile.
+        if self.view().inbox.contains_key(&id) {
+            return Ok(true);
+        }
+        // The job owns every session, since it carries on if the link closes.
+        self.write(move |node| {
+            let Arriving { mut held, sessions: _sessions } = arriving;
+            let reader = Reader::new(node.shelf.blocks(parcel)?);
+            (held.change, held.marks) = node.code(|| match (base, around) {
+                (Some(base), _) => unpack_from(reader, &session, base, start, &held.commit),
+                (None, Some(around)) => around.unpack(reader, &session, &held.commit),
+                (None, None) => Err(held.commit.mismatch("base")),
+            })?;
+            keep_commit(&session, &held, base.map(|base| (base, parcel))).map(|()| true)
+        })
+        .await
+    }
+
+    /// The values that the commit replaced: this replica's own, mended where the peer's differ.
+    async fn fetch_replaced(
+        &self,
+        peer: &Peer,
+        arriving: &mut Arriving,
+        parcel: Parcel,
+        roots: [Hash; 3],
+    ) -> Result<Version> {
+        let (session, commit) = (arriving.sessions[0].clone(), arriving.held.commit.clone());
+        let turn = self.coders.turn(0, || false).await;
+        let guessing = self.work(move |node| {
+            let (reader, own) =
+                (Reader::new(node.shelf.blocks(parcel)?), current(&session)?.mainline.version);
+            guess_replaced(reader, &session, own, &commit)
+        });
+        let guess = guessing.await?;
+        drop(turn);
+        self.fetch_version(peer, roots, guess, &mut arriving.sessions).await
+    }
+
+    /// A first load has no history to be patched against, so its trees are compared with mainline's.
+    async fn take_trees(&self, peer: &Peer, arriving: Arriving, roots: [[Hash; 3]; 2]) -> Result<()> {
+        let Arriving { mut held, mut sessions } = arriving;
+        if !held.commit.bulk || Change::digest(&roots) != held.commit.change {
+            return Err(Error::Malformed(format!("commit {}: its trees do not match it", held.id.short())));
+        }
+        if roots[0] != Version::default().roots() {
+            tracing::warn!(id = ?held.id, peer = peer.name(), "a commit comes by comparing trees, since no base was found");
+        }
+        if let Some(root) = held.commit.marks {
+            held.marks = self.fetch_tree(peer, root, Tree::EMPTY, &mut sessions).await?;
+        }
+        let mine = current(&sessions[0])?.mainline.version;
+        let before = self.fetch_version(peer, roots[0], mine, &mut sessions).await?;
+        let nearest = if before.is_empty() { mine } else { before };
+        let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
+        self.write(move |_| {
+            (held.change, held.marks) =
+                held.commit.check_bulk_change(&sessions[0], Change { before, after }, held.marks)?;
+            keep_commit(&sessions[0], &held, None)
+        })
+        .await
+    }
+}
