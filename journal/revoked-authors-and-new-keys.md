@@ -44,3 +44,14 @@ the roster, and a cursor for each peer would be wrong after a restore. The two e
 differing ones are small. With 2,000 revocations (705 KB, so 1.4 MB both ways in 0.1), one more costs 2,049 bytes both ways
 together, and three round trips beyond the greeting. Equal rosters cost no round trip. The figures are encoded sizes without TLS,
 from `cargo test -p larch-trust --test rosters_swap_differences -- --nocapture`.
+
+## A barred commit that nothing waited for
+
+At first a depot named a barred commit only if other work waited for it. Once the simulator took real backups, one seed in
+500 showed the gap. A van's commit reached a depot and waited there for a parent. The van was restored from an older backup and then
+given a new key, which revoked the old one. The new key could not adopt a commit that it had never heard of, so the depot took that
+commit out of its inbox, and told nobody. It was delivered work, and had gone in silence.
+
+Merging it is not an option, since nothing tells it from a thief's. So a depot now names every barred commit that it had
+taken, until an operator accepts it or writes it off. Commits that it turned away at the door are still named only if work waits for
+them: otherwise a thief could fill the list.

@@ -233,6 +233,12 @@ fn a_commit_that_was_waiting_already_is_barred_by_the_revocation() {
     fleet.depot.integrate().unwrap();
     assert_eq!(on_main(&fleet.depot), ["value 1", "honest"]);
     assert!(fleet.depot.status().unwrap().inbox.is_empty());
+
+    // Nothing waits for it, but the depot had taken it, so an operator has the last word.
+    let [barred] = &fleet.depot.membership().unwrap().barred[..] else { panic!("one is barred") };
+    fleet.depot.write_off(&[barred.id]).unwrap();
+    assert!(fleet.depot.membership().unwrap().barred.is_empty());
+    assert_eq!(on_main(&fleet.depot), ["value 1", "honest"]);
 }
 
 #[test]

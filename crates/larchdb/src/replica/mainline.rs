@@ -92,9 +92,12 @@ impl Replica {
                 let reason = "is too high for any crew to have made; revoke the van whose commit names it";
                 return Err(Error::Invalid(format!("commit {} {reason}", id.short())));
             }
-            if tables::COMMITS.has(&edit.session, id)? && !self.is_barred(&edit.session, *id)?
-                || !waiting.iter().any(|(_, needs)| needs.contains(id))
-            {
+            let can_go = if tables::COMMITS.has(&edit.session, id)? {
+                self.is_barred(&edit.session, *id)? && !ledger.lists(&edit.session, *id)?
+            } else {
+                waiting.iter().any(|(_, needs)| needs.contains(id))
+            };
+            if !can_go {
                 return Err(Error::Invalid(format!(
                     "commit {} is not one that this depot lacks and waits for",
                     id.short()

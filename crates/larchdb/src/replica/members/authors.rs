@@ -22,7 +22,7 @@ plain_record!(Author, PublicKey);
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 struct Author(String);
 
-/// A revoked member's commit, which other work at this depot waits for.
+/// A revoked member's commit, which this depot had taken or which other work here waits for.
 #[derive(Clone, Debug)]
 pub struct Barred {
     /// The commit.
@@ -185,13 +185,19 @@ impl Replica {
         BARRED.has(session, &id)
     }
 
-    /// The barred commits that others wait for.
+    /// The barred commits that need an operator: others wait for them, or their authors were told that they arrived.
     pub(super) fn barred(&self, session: &Session) -> Result<Vec<Barred>> {
         if !self.is_depot() || BARRED.all(session).next().is_none() {
             return Ok(Vec::new());
         }
-        let waiting = Inbox::read(session, current(session)?.mainline.ledger)?.waiting;
-        let needed: BTreeSet<_> = waiting.into_iter().flat_map(|(_, needs)| needs).collect();
+        let ledger = current(session)?.mainline.ledger;
+        let waiting = Inbox::read(session, ledger)?.waiting;
+        let mut needed: BTreeSet<_> = waiting.into_iter().flat_map(|(_, needs)| needs).collect();
+        for id in BARRED.keys(session)? {
+            if tables::COMMITS.has(session, &id)? && !ledger.lists(session, id)? {
+                needed.insert(id);
+            }
+        }
         let barred = |id| Ok(BARRED.get(session, &id)?.map(|Author(author)| Barred { id, author }));
         needed.into_iter().map(barred).filter_map(Result::transpose).collect()
     }

@@ -38,7 +38,7 @@ pub struct Membership {
     pub recovery_key: Option<PublicKey>,
     /// The file with that key's secret, if it is still where this replica wrote it.
     pub recovery_key_file: Option<PathBuf>,
-    /// Revoked members' commits that other work waits for.
+    /// Revoked members' commits that this depot had taken, or that other work waits for.
     pub barred: Vec<Barred>,
     /// All that needs an operator, the above included, in sentences.
     pub warnings: Vec<String>,
@@ -81,8 +81,8 @@ impl Replica {
         }
         warnings.extend(barred.iter().map(|Barred { id, author }| {
             format!(
-                "Work waits for a commit by {author}, who is revoked. `larch integrate --write-off {id}` merges \
-                 that work without it, and `larch accept {id}` with it"
+                "A commit by {author} is barred, since its key is revoked, and any work built on it waits. \
+                 `larch integrate --write-off {id}` goes on without it, and `larch accept {id}` with it"
             )
         }));
         if self.is_depot() {
