@@ -64,6 +64,15 @@ With those mended, seeds 0 to 99,999 at `7be3ae9` took 582 s on 24 threads of a 
 | 49073, 86329 | A revert of a commit that is written off leaves that commit's field inside a later record. |
 | 61535, 79667, 93692 | The oracle's own mistakes. It required a field that may never have been written, and forgot that a written-off creation stays too. |
 
+With those mended, seeds 0 to 99,999 passed, but they had guided the fixes. The next 100,000 gave two more:
+
+| Seed | What it was |
+|---|---|
+| 106101 | A put-back that deleted a record counted only at the inner field that had been built on. A later write over a plain text replaced it there, and the conflict lacked the deletion. |
+| 167988 | A van that reverted a join, long since resolved away, showed the key as absent until a depot had merged. Mainline was right. |
+
+So a fresh hundred thousand may still find one or two. Both were by field, and needed a copy and a withdrawal together.
+
 ## Wrong guesses
 
 - **Judging mainline is enough.** It missed a van that shows a conflict between two fields: the crew resolves it, and then

@@ -1,14 +1,17 @@
 //! Everything that goes wrong.
 
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use larch_store::{Disk, MemoryDisk};
 use larchdb::{Edit, Role};
 use tokio::time::Instant;
 
 use crate::audit::Known;
 use crate::links::Connection;
-use crate::machine::EPOCH;
+use crate::machine::{DIR, EPOCH, Machine};
 use crate::trace;
 use crate::violation::Problem;
 use crate::wire::Break;
@@ -34,6 +37,7 @@ pub enum Fault {
     Clock,
     RestoreVan,
     RestoreDepot,
+    Twin,
     EmptyDisk,
     Revoke,
     Retire,
@@ -109,6 +113,7 @@ impl World {
             }
             Fault::Revoke => self.revoke(Role::Van)?,
             Fault::Retire => self.revoke(Role::Depot)?,
+            Fault::Twin => self.start_twin()?,
             Fault::Rekey => self.rekey()?,
             Fault::Feud => self.feud()?,
             Fault::LoseHead => self.lose_head(index)?,
@@ -207,6 +212,40 @@ impl World {
         }
     }
 
+    /// Runs the `backup` command, and sets aside a disk that has the backup in the replica's place.
+    pub fn take_backup(&mut self, index: usize) -> Option<()> {
+        let replica = self.machines[index].replica.clone().filter(|_| self.audit(index))?;
+        trace::speak_as(&self.machines[index].name);
+        trace::note("machine: takes a backup", "");
+        let dir = PathBuf::from(format!("/backup-{}", self.machines[index].disk.operations()));
+        let taken = replica.back_up(&dir).map(drop);
+        let is_sound = self.judge(index, taken.map_err(Problem::from)).is_some() && self.audit(index);
+        let machine = &mut self.machines[index];
+        if is_sound && let Ok(disk) = put_in_place(&machine.disk, &dir) {
+            machine.backup = Some((disk, Known { is_unused_copy: true, ..machine.known.clone() }));
+        }
+        self.end_turn(index, "backing up");
+        Some(())
+    }
+
+    /// Starts a second machine from a copy of a van's files, while the first works on.
+    fn start_twin(&mut self) -> Option<()> {
+        let original = self.any(|it| it.role == Role::Van && it.is_member)?;
+        if self.machines[original].backup.is_none() {
+            self.back_up(original);
+        }
+        let machine = &self.machines[original];
+        let (copy, known) =
+            machine.backup.clone().filter(|_| self.all(|it| it.name == machine.name).len() == 1)?;
+        let mut twin = Machine::new(machine.name.clone(), Role::Van, machine.serves, machine.is_remote);
+        (twin.disk, twin.known) = (copy.raw_copy(), Known { is_copy: true, is_unused_copy: true, ..known });
+        (twin.key, twin.all_keys) = (machine.key, machine.all_keys.clone());
+        trace::note("fault: a copy of a van runs beside it", &twin.name);
+        self.machines.push(twin);
+        self.boot(self.machines.len() - 1);
+        Some(())
+    }
+
     /// Copies the disk as a power loss would leave it.
     pub fn back_up(&mut self, index: usize) {
         if !self.audit(index) {
@@ -259,4 +298,17 @@ impl World {
             }
         }
     }
+}
+
+/// A copy of `disk` on which the files of `backup` are the replica's.
+fn put_in_place(disk: &MemoryDisk, backup: &Path) -> io::Result<MemoryDisk> {
+    let disk = disk.copy();
+    disk.set_capacity(None);
+    let (kept, gone): (Vec<_>, Vec<_>) = disk.files().into_iter().partition(|file| file.starts_with(backup));
+    gone.iter().try_for_each(|file| disk.remove(file))?;
+    for file in kept {
+        disk.rename(&file, &Path::new(DIR).join(file.strip_prefix(backup).unwrap_or(&file)))?;
+    }
+    [Path::new(DIR), &Path::new(DIR).join("segments")].into_iter().try_for_each(|dir| disk.sync_dir(dir))?;
+    Ok(disk)
 }

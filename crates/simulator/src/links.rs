@@ -51,7 +51,12 @@ impl World {
     pub fn uplink(&mut self, index: usize) -> Option<usize> {
         let machine = &self.machines[index];
         let serving = |role| self.all(|it| it.role == role && it.serves && !it.has_left);
-        let earlier = |role| serving(role).into_iter().filter(|&other| other < index).collect::<Vec<_>>();
+        let earlier = |role| {
+            serving(role)
+                .into_iter()
+                .filter(|&other| other < index && self.machines[other].name != machine.name)
+                .collect::<Vec<_>>()
+        };
         let choices = match machine.role {
             Role::Depot => earlier(Role::Depot),
             Role::Van if machine.is_remote && !earlier(Role::Van).is_empty() => earlier(Role::Van),

@@ -89,7 +89,7 @@ impl Plan {
         }
         let faults_in_four = 1 + random.below(3);
         let merges_fields = random.below(4) == 0;
-        Plan {
+        let mut plan = Plan {
             depots: random.pick(&[1, 2, 2, 3]),
             vans: random.pick(&[2, 2, 2, 3, 3, 4, 5, 6]),
             serving_vans_in_four: random.pick(&[1, 3, 3, 4]),
@@ -107,7 +107,14 @@ impl Plan {
             longest_gap_ms: random.pick(&[300, 2000, 2000, 6000]),
             tasks: [vec![Task::Save; 4], some(random, &TASKS, 3)].concat(),
             faults: some(random, &FAULTS, faults_in_four),
+        };
+        // The operator here looks after one machine for each key, so twins come only where no key changes.
+        let changes_keys = [Fault::EmptyDisk, Fault::Revoke, Fault::Rekey, Fault::Feud];
+        if plan.faults.contains(&Fault::RestoreVan) && !changes_keys.iter().any(|it| plan.faults.contains(it))
+        {
+            plan.faults.extend([Fault::Twin; 3]);
         }
+        plan
     }
 }
 
@@ -178,7 +185,8 @@ impl World {
                 let fault = self.choose(self.plan.faults.clone())?;
                 self.inflict(fault)?;
             }
-            20..26 if restores => self.back_up(index),
+            20..22 if restores => self.take_backup(index)?,
+            22..26 if restores => self.back_up(index),
             26 => {
                 let (role, most) = self.random.pick(&[(Role::Depot, MOST_DEPOTS), (Role::Van, MOST_VANS)]);
                 (self.all(|it| it.role == role).len() < most).then(|| self.enlist(role))?;

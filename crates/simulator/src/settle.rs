@@ -100,7 +100,9 @@ impl World {
                 inbox.filter(|id| machine.role == Role::Depot || !self.is_by_revoked(id)).collect_vec();
             let origin = status.branch.origin();
             let is_ahead = origin.commits.iter().any(|id| !self.is_by_revoked(id));
+            let barred = self.judge(index, replica.membership().map_err(Problem::from))?.barred;
             let reasons = [
+                (barred.iter().any(|it| owed.contains(&it.id)), "has barred a commit that it had taken"),
                 (!inbox.is_empty(), "has commits that are not merged"),
                 (machine.known.mainline != mainline, "is on another mainline"),
                 (origin.has_saves, "has saves that are not shared"),
@@ -118,7 +120,7 @@ impl World {
         if unsettled.as_ref().is_some_and(|reason| !reason.ends_with("syncing")) {
             self.sync_idle_vans();
             if self.progressed.elapsed() > OPERATOR_AFTER {
-                self.accept_barred();
+                self.accept_barred(&(&needed | owed));
                 self.write_off_lost(needed);
             }
         }
@@ -136,12 +138,13 @@ impl World {
         }
     }
 
-    /// An operator accepts a revoked member's commit that other work waits for, if a survivor can supply it.
-    fn accept_barred(&mut self) {
+    /// An operator accepts a revoked member's commit that is `wanted`, if a survivor can supply it.
+    fn accept_barred(&mut self, wanted: &BTreeSet<CommitId>) {
         let Some(depot) = self.any_working_depot() else { return };
         let Some(replica) = self.machines[depot].replica.clone() else { return };
         let mut accept = || -> Checked {
-            let barred = replica.membership()?.barred.into_iter().map(|it| it.id);
+            let barred =
+                replica.membership()?.barred.into_iter().map(|it| it.id).filter(|id| wanted.contains(id));
             let barred = barred.filter(|id| self.survivors().any(|(.., it)| holds(it, *id))).collect_vec();
             if !barred.is_empty() {
                 trace::speak_as(replica.name());
