@@ -46,6 +46,7 @@ struct Ahead {
 pub struct Pacing {
     pub small_steps: Budget,
     last_step: u64,
+    largest_tonight: u64,
     /// What an edit has lately cost.
     merging_seconds: f64,
     encoding_seconds: f64,
@@ -64,6 +65,7 @@ impl Pacing {
         Pacing {
             small_steps: Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY),
             last_step: 0,
+            largest_tonight: 0,
             merging_seconds,
             encoding_seconds,
             bytes,
@@ -91,7 +93,8 @@ impl Pacing {
 
     fn largest_step(&self) -> u64 {
         let in_time = self.van_rate.map_or(f64::MAX, |rate| LONGEST_STEP.as_secs_f64() * rate / self.bytes);
-        let grown = if self.is_idle(Instant::now()) { 0 } else { self.last_step.saturating_mul(MOST_GROWTH) };
+        let grown =
+            if self.is_idle(Instant::now()) { 0 } else { self.largest_tonight.saturating_mul(MOST_GROWTH) };
         grown.min(in_time as u64)
     }
 
@@ -145,10 +148,10 @@ impl Pacing {
     pub fn merged(&mut self, commits: u64, edits: u64, took: Duration) {
         if self.is_idle(Instant::now() - took) {
             // Tonight's vans may be others, on other links.
-            self.van_rate = None;
+            (self.van_rate, self.largest_tonight) = (None, 0);
             self.ahead.clear();
         }
-        self.last_step = edits;
+        (self.last_step, self.largest_tonight) = (edits, self.largest_tonight.max(edits));
         self.merging_seconds = took.as_secs_f64() / edits.max(1) as f64;
         // A bulk load is not encoded until a van asks, and its stated size could be anything.
         let edits = if edits > LARGEST_STEP { 0 } else { edits };

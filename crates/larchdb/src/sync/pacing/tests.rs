@@ -98,3 +98,17 @@ async fn small_edits_after_large_ones_do_not_spoil_the_next_night() {
     assert_eq!(pacing.next_step(DAY), SMALLEST_STEP);
     assert!(!pacing.may_hold_back(1_000_000) && !pacing.are_vans_busy());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_step_in_the_middle_of_a_night_does_not_start_it_again() {
+    let (mut pacing, each) = (Pacing::new(), Duration::from_micros(3));
+    for (commits, edits) in [(1, 10_000), (2, 30_000), (3, 1_000_000), (4, 10_000)] {
+        pacing.merged(commits, edits, each * edits as u32);
+        pacing.published(commits, BYTES * edits, each * edits as u32);
+    }
+    for (commits, edits) in [(1, 10_000), (2, 30_000)] {
+        tokio::time::advance(seconds((BYTES * edits) as f64 / THREE_LINKS)).await;
+        pacing.vans_reached(Some(commits));
+    }
+    assert!(pacing.next_step(DAY) > 2_000_000);
+}
