@@ -90,10 +90,12 @@ impl Budget {
     }
 }
 
-/// What recalled rows are compressed after: `earlier`, and then the block's keys and old values.
+/// What recalled rows are compressed after: `earlier`, and then the block's old values.
+///
+/// The rows hold no key that the base has, so leaving those out keeps old and new values in step.
 pub fn recalled(earlier: &[u8], sites: &[Site]) -> Vec<u8> {
     let edited = sites.iter().filter(|site| !site.action.adds_key());
-    let old = edited.flat_map(|site| [&site.key[..], &site.value]);
+    let old = edited.map(|site| &site.value[..]);
     [earlier].into_iter().chain(old).collect::<Vec<_>>().concat()
 }
 

@@ -79,7 +79,7 @@ fn a_range_that_is_copied_or_renamed_is_not_sent_again() -> Result<()> {
 #[test]
 fn a_part_of_another_old_value_is_not_sent() -> Result<()> {
     let size = repeats::attachments_passed_on(500)?.round_trip(Effort::Strong)?;
-    assert!(size < 500 * 12, "{size} bytes");
+    assert!(size < 500 * 6, "{size} bytes");
     Ok(())
 }
 
