@@ -1,7 +1,7 @@
 # Keys as ranks, values from the base, and the size of a block
 
 Figures come from the `table` example of `larch-delta`, on a shared 32-core AMD EPYC virtual machine.
-Ratios are over raw bytes: keys plus new values.
+Ratios are over raw bytes: keys plus new values. [delta-geometry.md](delta-geometry.md) tells what was added later.
 
 ## The problem
 

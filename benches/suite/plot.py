@@ -65,7 +65,7 @@ def wire(rows: Rows, path: Path) -> None:
         tools = ["Larch sends", "SQLite patchset", "zstd against old", "zstd", "git", "rsync"]
         ratios = [median(row[tool]) for tool in tools]
         axes.bar_label(axes.barh(tools, ratios, color=[LARCH] + [FAINT] * 5), fmt="%.3g", padding=2)
-        axes.set(title=name, xscale="log", xlim=(0.01, 100))
+        axes.set(title=name, xscale="log", xlim=(0.002, 100))
     panels[0].invert_yaxis()
     figure.supxlabel("Bytes on the wire over raw bytes of the change (log scale; less is better)", size=10)
     figure.savefig(path, dpi=110)
