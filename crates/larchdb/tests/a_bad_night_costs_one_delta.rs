@@ -11,6 +11,7 @@ use std::thread::spawn;
 
 use larch_tree::{MemoryNodes, Tree};
 use larch_workload::{Kind, Workload};
+use larchdb::bundle::Scope;
 use larchdb::{Edit, Environment, KeyRange, Replica, Role, Settings, Snapshot};
 use support::*;
 
@@ -157,20 +158,29 @@ fn a_van_changes_depot_after_a_split() {
 #[test]
 fn a_wipe_and_its_revert_cost_only_the_work_around_them() {
     let (fleet, workload) = fleet_of(Kind::Scattered, 120_000);
-    let [away, took_it, crew] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
+    let [away, took_it, crew, unlinked] = ["van-1", "van-2", "van-3", "van-4"].map(|name| fleet.van(name));
     work_a_day(&crew, &workload, 0, 2000);
     fleet.sync(&crew);
     let whole = Vec::from_iter(main_of(&crew).range(KeyRange::ALL).map(Result::unwrap));
     wipe(&fleet.depot);
     publish(&fleet, &crew);
-    fleet.sync(&took_it);
-    collect(&took_it);
+    for van in [&took_it, &unlinked] {
+        fleet.sync(van);
+        collect(van);
+    }
     assert_eq!(main_of(&took_it).len(), 0);
     home(&fleet.depot).save(whole.into_iter().map(|(key, value)| Edit::put(key, value))).unwrap();
     publish(&fleet, &crew);
 
     let (received, all_data) = catch_up(&took_it, &fleet.served);
     assert!(received < all_data / 100, "{received} of {all_data} bytes");
+    let request = unlinked.write_bundle(&Scope::Commits, Vec::new()).unwrap();
+    let mut reply = Vec::new();
+    fleet.depot.write_bundle(&Scope::Reply(request.into()), &mut reply).unwrap();
+    assert!((reply.len() as u64) < all_data / 100, "a bundle of {} bytes", reply.len());
+    unlinked.apply_bundle(&reply[..]).unwrap();
+    assert_eq!(main_of(&unlinked).root(), main_of(&fleet.depot).root());
+
     work_a_day(&crew, &workload, 1, 2000);
     fleet.sync(&crew);
     collect(&fleet.depot);

@@ -12,8 +12,12 @@ use super::safekeeping::Safekept;
 use super::stream::Writer;
 use crate::encoding::encode;
 use crate::exchange::sections::{self, blocks_between};
-use crate::exchange::step::HEAD;
-use crate::exchange::{Exchange, packing::sections_of, route::newest_first};
+use crate::exchange::step::{HEAD, Step};
+use crate::exchange::{
+    Exchange,
+    packing::sections_of,
+    route::{Holdings, likeliest_starts, newest_first},
+};
 use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
 use crate::replica::{Policy, current, held, retained};
 use crate::{Error, Replica, Result};
@@ -73,7 +77,7 @@ impl Replica {
         let newest = recipient.and_then(|old| roster.member(&old.key()).filter(|it| it.certificate != old));
         let safekept = Safekept::choose(self, &session, &legs)?;
         let header = Header {
-            mainlines: [mine.id()]
+            mainlines: likeliest_starts(&session)?
                 .into_iter()
                 .chain(newest_first(&session)?)
                 .unique_by(|id| id.0)
@@ -146,6 +150,9 @@ fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<Conte
     if recipient.is_some_and(|it| it.makers_commits >= own_commits) {
         return Ok(Contents { commits, known, legs: Vec::new() });
     }
+    if let Some(legs) = legs_from_an_older_mainline(exchange, session, &starts)? {
+        return Ok(Contents { commits, known, legs });
+    }
     for start in starts {
         if let Some(legs) = legs_from(exchange, session, start)? {
             return Ok(Contents { commits, known, legs });
@@ -163,7 +170,25 @@ fn legs_from(exchange: &Exchange, session: &Session, from: MainlineId) -> Result
         return Ok(Some(vec![Leg { from, step: head }]));
     }
     let steps = exchange.chain(session, from, head.claim.to)?;
-    Ok(steps.map(|steps| steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()))
+    Ok(steps.map(legs_of))
+}
+
+/// The stored route, if the cheapest one starts from an older mainline of the recipient's, as after a revert.
+fn legs_from_an_older_mainline(
+    exchange: &Exchange,
+    session: &Session,
+    starts: &[MainlineId],
+) -> Result<Option<Vec<Leg>>> {
+    let starts = starts.iter().copied().filter(|id| *id != Mainline::default().id()).collect_vec();
+    let Some(&newest) = starts.first() else { return Ok(None) };
+    let route = exchange.route_to_head(session, &Holdings { starts, ..Holdings::default() })?;
+    Ok(route
+        .filter(|route| route.start().is_some_and(|start| start != newest))
+        .map(|route| legs_of(route.steps)))
+}
+
+fn legs_of(steps: Vec<Step>) -> Vec<Leg> {
+    steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()
 }
 
 fn write_commit(

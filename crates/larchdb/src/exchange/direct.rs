@@ -105,7 +105,11 @@ impl Exchange {
         };
         tracing::debug!(?id, commits = undone.len(), "a van's mainline is rebuilt");
         let rebuilt = rewind(session, target, ledger, &undone)?;
-        Ok(Some(rebuilt).filter(|it| it.id() == id).ok_or(NoDelta::NotRebuilt))
+        if rebuilt.id() != id {
+            tracing::debug!(?id, "a rebuilt mainline is not the van's");
+            return Ok(Err(NoDelta::NotRebuilt));
+        }
+        Ok(Ok(rebuilt))
     }
 
     /// Encodes, signs and keeps a step, but gives up once it would cost `budget` bytes.
