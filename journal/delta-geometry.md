@@ -101,6 +101,21 @@ None of these was kept, and they were tried as uncommitted changes.
 
 Taking `<tag>` as a field's name did work: 8% on land records as GML.
 
+## Time
+
+Microseconds of processor time to decode an edit, with the two codecs taking turns in one process. The machine was overloaded:
+0.1 took 6.1 on scattered edits when it was quieter. No idle machine was measured.
+
+| Median of three, and the range | 0.1 | Now |
+|---|--:|--:|
+| scattered | 13.5 (13.1 to 14.0) | 14.6 (14.6 to 15.3) |
+| wkb | 38 (33 to 50) | 15 (13 to 19) |
+| Cambridge | 28 (27 to 32) | 28 (26 to 30) |
+| held out: features | 32 (31 to 33) | 29 (27 to 34) |
+| held out: titles | 33 (33 to 60) | 40 (28 to 43) |
+
+Encoding scattered edits went from 17 to 20, for the searches that find nothing there.
+
 ## The miss
 
 The aim for text records like parcels was 0.87 of 0.1's bytes. The three such shapes that I wrote and tuned on came to 0.81 to 0.87.
