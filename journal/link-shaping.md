@@ -34,3 +34,24 @@ No saving of bytes is worth as much as that one socket option.
 - A van's radio is shared by links that it dials and links that others dial, possibly from other hosts. Rather than
   have hosts talk, a van that can be dialled has a second relay in front of its server, on its own host. Resends are
   counted only at the end that dialled, so a van's inbound links are undercounted by the loss rate.
+
+## Packets after all
+
+The relays play one well-behaved TCP stream. They could not show what the real one does on a far, lossy link, nor carry UDP, and both became the question when
+the tail of the night turned out to be the vans at 600 ms. So the runner has a second kind of link, which needs root.
+
+| Option | Why not, or why |
+|---|---|
+| `netem` on veth pairs | The kernels that we could run on are built without it |
+| Delay between machines, and `tbf` on each | Links within a machine would have none, and nothing could be rehearsed on one machine |
+| `tbf` on the replica's own device | It shapes only what is sent, and a local queue pushes back on the socket where a real one drops |
+| **A router's namespace for each rate, with `tbf` both ways; the runner adds delay and loss** | Works the same on one machine and on 156 |
+
+For 0.1 with three links, the far vans' links were 0.09 full in the first 10 s and never over 0.85.
+Counts come from the routers' devices, after the queues, so a dropped packet is not counted as carried.
+
+A closed link drops packets, and we did not hold early dials back until it opened: a SYN that waited would have taught TCP a round trip of seconds. Vans start 0.8 s before the opening
+instead, so that their first repeat falls just after it.
+
+The carrying is not free. In a rehearsal, on the runner's general threads, it took a depot 76 s of processor for 1.1 million packets. On two threads of its own it took 176 s for 8.9 million.
+The loads differed, so that is not a clean comparison.

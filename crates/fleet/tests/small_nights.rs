@@ -84,3 +84,11 @@ fn a_good_night_costs_about_one_direct_delta_and_a_tighter_limit_fails_it() {
     assert_eq!(failed.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&failed.stdout).contains("times one direct delta"));
 }
+
+#[test]
+fn a_van_that_loses_power_catches_up() {
+    let fault = "--faults unplug-vans --fault-at 0.3 --fault-for 1";
+    let night =
+        &nights(&format!("--vans 3 --van-links 2 --keys 5000 --edits 500 --workload opaque {fault}"))[0];
+    assert_eq!(night["processes_struck"], 1);
+}

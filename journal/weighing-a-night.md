@@ -1,0 +1,35 @@
+# Weighing a night
+
+Every cliff on the wire in 0.1 was a fallback that gave the right answer at 3 to 3,000 times the bytes. The simulator took those paths in tens of thousands of seeds and passed them all,
+because nothing asked what they cost. `docs/night-costs.md` describes the guard that now does.
+
+## Why a second kind of run
+
+The obvious place for the check was the existing seeds. But their crews fight over one to five keys, so a direct delta is a few dozen bytes and a comparison of whole trees
+is hardly more: any bound would have been all handshake. Giving them real amounts of data would have slowed the audit that follows every write. So `--nights` has a small world of its own, with thousands of
+keys, no failing disks and no audit.
+
+## The yardstick
+
+| Option | Why not, or why |
+|---|---|
+| A bundle made by the replica | It takes the same route through steps as a link, so a bad choice of base would be in both figures |
+| A fixed share of the raw bytes | It is 0.1 for parcels and 0.95 for random values, and moves with the codec |
+| **The codec, called on copies of the two versions** | It knows nothing of steps, retention or routes |
+
+The price is time. Most of a seed is spent in the codec, and with 20,000 keys one seed with a wipe and its revert took 131 s on a busy machine, and was reported as hanging. Seeds now have 8,000 keys.
+
+Bytes that a van passes to a neighbour are counted only at the neighbour. Counting both ends would put every good night on a ring at 1.67.
+
+The yardstick is lenient in one place: after a revert it is a delta from the wiped version, though a van that kept the one before needs almost nothing.
+
+## What it found first
+
+Seeds 0 to 39 at 90c4766 all converged. Of 735 vans' nights, 98 cost over 1.5 times direct. The median was 1.23 and the worst 3.9. The traces that we read showed:
+
+- A van back from two nights away sent 58 KB for three commits, where other vans sent 5 KB for one. Most of the costliest nights were of returning vans.
+- A van whose depot was killed in mid-download received 54 KB in a night of 33.
+- Small steps came both from the depot and from a neighbour.
+- A van that had been away for a wipe and its revert received 190 KB, where its whole night needed 76.
+
+None of these is a thousandfold, and all are at a scale where a step is a few kilobytes. They say where to look, and not what a real night would lose.
