@@ -46,8 +46,9 @@ alternating every 100 saves, medians of three rounds of 5,000. The machine's 32 
 
 That build looked up three names both before and after each commit. We guessed that those were most of the 19 µs, and cut them to
 three in all. At a load of 90 the gap on tmpfs was still 18 to 20 µs (on 98 to 135), and on ext4 a save took 1.9 to 3.8 ms against
-1.3 to 2.6. The rest has not been profiled; the candidates are byte locks, which cost more than `flock`, the write to
-`acknowledged`, and reading back the last frame's header.
+1.3 to 2.6. A later profile on tmpfs found no single cause. Fourteen calls for byte locks take 7% of a save, the three names 5%, and reading back
+the last frame's header before each of six appends about 2%. Checking that header once a commit would let frames be written into a file that
+something else has replaced, so it stays. The way to win the time back is to append a save's nodes together, and that is not built.
 
 ## Full disks
 
