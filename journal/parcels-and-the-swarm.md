@@ -7,7 +7,7 @@ should cost one piece, and everything but the data should cost under 1%.
 Most figures here are simulated: production code and real TLS in paused time, over pipes that model rate, delay,
 slow start and the stall after a lost packet. Vans form a ring, and each also has a link to the depot. *Time* is the
 worst van's, over the time that the parcels' bytes need on one link. *Download* and *upload* are the worst van's, over
-those bytes. `cargo run --release -p larch-transfer --example parcel_nights` prints this table, for 170 MB and 5 vans:
+those bytes. `cargo run --release -p larch-transfer --example parcel_nights` printed this table in 0.1, for 170 MB and 5 vans:
 
 | Links | Round trip, ms | Time: no loss, 1% | Download | Upload: no loss, 1% |
 |---|---|---|---|---|

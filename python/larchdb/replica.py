@@ -193,7 +193,9 @@ class Replica:
         """Syncs both ways with the server at `host:port`, and merges mainline into the default branch."""
         return self._writer().sync(address)
 
-    def serve(self, listen: str | None = None, *, peers: Sequence[str] = (), discover: str | None = None) -> Server:
+    def serve(
+        self, listen: str | None = None, *, peers: Sequence[str] = (), discover: str | None = None
+    ) -> Server:
         """Starts to take connections at `listen`, and to stay connected to `peers`. Port 0 picks a free one.
 
         Use it in a `with` block. A peer may be several addresses with commas between, which are alternatives.

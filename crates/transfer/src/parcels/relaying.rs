@@ -18,7 +18,7 @@ const MAX_DEBT: f64 = (3 * PIECE) as f64;
 const MAX_CREDIT: f64 = (64 * PIECE) as f64;
 /// If a trial after a hasty measure has not earned this much in this time, the measure is doubted.
 const CLEAR_CREDIT: f64 = (16 * PIECE) as f64;
-const DOUBT_AFTER: Span = Span(Duration::from_secs(10), 64);
+const DOUBT_AFTER: Span = Span(Duration::from_secs(10), 32);
 /// Vans are not dropped before they have sent what the depot sends in this many stalls.
 const HEARING: u32 = 4;
 /// What is asked of a van when its trial fails was uploaded for nothing.
@@ -29,10 +29,10 @@ const FULL: f64 = 0.75;
 /// The rates here rest on this many pieces at most.
 const MEMORY: usize = 64;
 /// Either verdict is tested again after a term, and each term is four times the one before.
-const FIRST_TERM: Span = Span(Duration::from_secs(60), 384);
+const FIRST_TERM: Span = Span(Duration::from_secs(60), 160);
 const MAX_TERMS: u32 = 2;
-/// Links that carry this many times the depot's rate skip their first test, which idles them for seconds.
-const CLEAR_GAIN: f64 = 2.0;
+/// Links that carry this many times the most that the depot ever did skip their first test, which idles them for seconds.
+const CLEAR_GAIN: f64 = 1.5;
 
 /// A time, or what the depot needs for so many pieces if that is longer, since evidence comes in pieces.
 struct Span(Duration, usize);
@@ -47,6 +47,8 @@ pub struct Relaying {
     /// The rate of all links lately, with vans sending.
     all_links: Rate<8>,
     all_links_lasting: Rate<MEMORY>,
+    /// Unlike a hasty `alone`, this is seldom far below what the link can carry.
+    depots_peak: f64,
     /// Bytes from vans since the depot's last piece.
     relayed: usize,
     relayed_in_trial: usize,
@@ -121,6 +123,10 @@ impl Relaying {
         self.last_relayed = Some(Instant::now());
     }
 
+    pub fn depot_peaked_at(&mut self, rate: f64) {
+        self.depots_peak = rate;
+    }
+
     /// A piece came from the depot in slow start, so what vans sent beside it says nothing.
     pub fn depot_sent_cold(&mut self) {
         self.relayed = 0;
@@ -190,7 +196,7 @@ impl Relaying {
             self.stop_vans(Phase::Off { until: self.end_of_term() });
         } else if now >= until {
             self.terms_served += 1;
-            if self.terms_served == 1 && self.all_links_lasting.per_second() >= CLEAR_GAIN * alone {
+            if self.terms_served == 1 && self.all_links_lasting.per_second() >= CLEAR_GAIN * self.depots_peak {
                 self.phase = Phase::On { credit, until: self.end_of_term(), doubt_at };
             } else {
                 self.stop_vans(Phase::Glancing);

@@ -151,6 +151,7 @@ impl Plan {
             (true, None) if !peer.pace.is_warm(round_trip) => self.relaying.depot_sent_cold(),
             // Of several depots, the first stands for all.
             (true, other) if peer.pace.is_warm(round_trip) && other.is_none_or(|other| id < other) => {
+                self.relaying.depot_peaked_at(peer.pace.expected_rate());
                 self.relaying.depot_sent(bytes, took, round_trip, sending(false).is_some());
             }
             _ => {}
