@@ -18,7 +18,7 @@ Now the depot's horizon begins at the first piece that **no neighbour** has. Sec
 | 0.1, 50 ms | 152 | 151 | 150 | 147 | 141 | 123 to 125 |
 | **Now** | 152 | 141 | 131 | 127 | 124 | 123 to 125 |
 | 0.1, 600 ms, 1% loss | 167 | 164 | 157 | 149 | 136 | 132 to 136 |
-| **Now** | 165 | 147 | 141 | 138 | 131 | 129 to 132 |
+| **Now** | 165 | 149 | 141 | 139 | 131 | 129 to 132 |
 
 A neighbour must lose 10 s, for a third of its links, and loses 17. We did not find the other seven. Pieces are not left to a neighbour that is under a quarter
 of the depot's speed, since the first bytes would wait for it while later ones piled up unapplied.
@@ -55,7 +55,11 @@ for about 6 s, on every van that does have three. Vans on three links are the ma
 Keeping a long measure from one night to the next would escape the choice. That is not built.
 
 The account did show a fault in the trials. At 0.25 Mbit/s it took 0.38 of one link's time and they took 0.53, because "16 pieces of credit within 10 s" assumed 2 Mbit/s.
-Their times now stretch to a number of pieces, which gives 0.38 too, and halves such a radio's upload, to 0.06. Links that clearly gain skip the test after the first minute.
+Their times now stretch to a number of pieces, which gives 0.38 too, and cuts such a radio's upload from 0.12 to 0.08.
+
+Links that clearly gain now skip the test after the first minute. We first called a gain clear at twice the depot's measured rate. That measure can be half the truth, so on
+80 MB one van of a lossy radio relayed all night (0.67, against 0.1's 0.09). It is now 1.5 times the depot's *peak*. Three such radios give 0.04, 0.10 and 0.34, where 0.1 gave
+0.05, 0.10 and 0.09, so this still costs a radio something. At 1.8 times, hardly any van on three lossy links skipped the test.
 
 ## Yards
 
@@ -64,6 +68,15 @@ every van that has announced a share, and the horizon grows with their number. 2
 
 Discovery uses `mdns-sd`, which needs no daemon on the van. Names are random, so an announcement tells a listener nothing about the crew, and of each pair the
 name that sorts first dials. The interface must be named because a van's other interfaces are paid for by the byte, or are not its own network.
+
+With real processes and the kernel's shaping (`larch-fleet --kernel-links --vans 12 --yard 12 --workload opaque --keys 300000 --edits 8000`, one run each on a
+busy machine, with a third of the keys edited), the worst van took 19.7 s, against 75.7 s with 0.1. The last edit reached mainline after 11 and 9 s.
+
+## What real links did not show
+
+Short nights on the kernel's links at 600 ms with 1% loss (`--kernel-links --vans 6 --van-links 2 --paths 600:1 --workload opaque --keys 600000 --edits 10000`) show no gain.
+The worst van took 57.9 and 60.4 s, and 54.4 and 50.5 s with 0.1. With the new horizon and windows switched off in the same build, they took 57.7 and 64.3 s, so they are
+not the cause. That build was not a release build, 0.1's was, and the machine's load was over 100 on 32 cores. All of these are over three times what their 10 MB need, far worse than the simulation, and we have not found why.
 
 ## Cuts
 

@@ -196,7 +196,8 @@ impl Relaying {
             self.stop_vans(Phase::Off { until: self.end_of_term() });
         } else if now >= until {
             self.terms_served += 1;
-            if self.terms_served == 1 && self.all_links_lasting.per_second() >= CLEAR_GAIN * self.depots_peak {
+            if self.terms_served == 1 && self.all_links_lasting.per_second() >= CLEAR_GAIN * self.depots_peak
+            {
                 self.phase = Phase::On { credit, until: self.end_of_term(), doubt_at };
             } else {
                 self.stop_vans(Phase::Glancing);
