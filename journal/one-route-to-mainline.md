@@ -51,6 +51,9 @@ linked would never have asked: they take the announced step. And a van that is w
 The plain step from the wiped version is encoded as well, for vans that had no room to keep the old one. At full size that delays the revert's
 publication by as long as encoding all the data takes, which we have not measured.
 
+A step has one base, so a van that took the wipe downloads again the work that was merged between the wipe and the revert. In the simulator's
+nights that made 2.7 times a direct delta for a van that came back a few seconds before the revert merged. A delta that could refer to two versions would avoid it.
+
 What counts as a loss is a threshold, and we could not remove it: a van has room for about one old version, and cannot keep one for every edit
 that might be reverted. Below it, a revert costs its own bytes, which is at most an eighth of the data.
 
