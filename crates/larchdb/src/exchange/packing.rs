@@ -46,7 +46,12 @@ impl Exchange {
             let parcel =
                 self.shelf.put(sections::blocks(session, edits, self.sections(session, held, base)?))?;
             let mut batch = Batch::default();
-            note_packed(&mut batch, held.id, base, parcel, self.replica.now());
+            let made = self.replica.now();
+            note_packed(&mut batch, held.id, base, parcel, made);
+            // The record under the commit's own id also tells a van what its upload cost, whatever the base.
+            if base != Base::MadeOn && !PACKED.has(session, &held.id)? {
+                PACKED.set(&mut batch, &held.id, &Packed { is_patched: false, parcel, made });
+            }
             session.commit(batch)?;
             Ok(parcel)
         })
