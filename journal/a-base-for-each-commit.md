@@ -34,11 +34,11 @@ another has a mainline which it has just passed, and nobody asks about a change 
 
 ## A new depot's history
 
-A seeded depot pulled 2.0 MB for a store of 50,000 parcels whose later history was 93 KB. The founding import was under the size of
+A seeded depot pulled about as much as its seed held: 2.0 MB for a store of 50,000 parcels whose later history was 93 KB. The founding import was under the size of
 a bulk load, so it came whole. It now comes backwards: its new values as places in the mainline that the clone already has, and
 its old values as patches against those.
 
-Our first attempt changed nothing. The import was made on the empty mainline, which every replica holds, so "the mainline that it was
+That figure is of our first attempt, which changed nothing; the second pulls 176 KB. The import was made on the empty mainline, which every replica holds, so "the mainline that it was
 made on" won. Holding a version is not the same as it being near.
 
 ## One route

@@ -236,3 +236,38 @@ fn depots_that_merged_apart_and_dropped_what_they_shared() {
     assert_near("between depots that share no mainline", traffic.sent + traffic.received, ours + theirs);
     assert_eq!(second.integrate().unwrap().main.root(), fleet.depot.integrate().unwrap().main.root());
 }
+
+#[test]
+fn vans_that_all_meet_before_any_reaches_a_depot() {
+    let workload = Workload::new(Kind::Scattered, 200_000, 10);
+    let fleet = fleet_of(workload);
+    let vans = Vec::from_iter((0..12).map(|number| fleet.van(&format!("van-{number}"))));
+    let direct: u64 = vans.iter().zip(0..).map(|(van, crew)| work_a_day(van, workload, crew, 1000)).sum();
+
+    let (runtime, mut addresses) = (tokio::runtime::Runtime::new().unwrap(), Vec::<String>::new());
+    let nodes = Vec::from_iter(vans.iter().map(|van| {
+        let (tell, told) = std::sync::mpsc::channel();
+        let node = Node::new(van, Arc::new(move |event| drop(tell.send(event)))).unwrap();
+        let peers = Vec::from_iter(addresses.last().cloned());
+        let options = ServeOptions { listen: Some("127.0.0.1:0".into()), peers, ..Default::default() };
+        let serving = node.clone();
+        runtime.spawn(async move { serving.serve(&options).await.unwrap() });
+        let Event::Listening { address } = told.recv().unwrap() else { panic!("it did not listen") };
+        addresses.push(address.to_string());
+        node
+    }));
+    let is_carried = |van: &Replica| {
+        vans.iter().any(|other| other.name() != van.name() && other.snapshot(van.default_branch()).is_ok())
+    };
+    eventually("each day is on a second van", || vans.iter().all(is_carried));
+    let both_ways = |traffic: larchdb::sync::Traffic| traffic.sent + traffic.received;
+    let met = |node: Node| node.peer_statuses().iter().map(|peer| both_ways(peer.traffic)).sum::<u64>();
+    let mut bytes = Vec::from_iter(nodes.into_iter().map(met));
+    drop(runtime);
+
+    for _ in 0..2 {
+        bytes.iter_mut().zip(&vans).for_each(|(bytes, van)| *bytes += both_ways(fleet.sync(van).traffic));
+    }
+    println!("BYTES after meeting: {bytes:?} against {direct}");
+    assert!(bytes.iter().all(|&bytes| bytes <= direct * 3 / 2 + 4 * FIXED), "{bytes:?} against {direct}");
+}

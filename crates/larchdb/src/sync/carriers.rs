@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::announce::DEPOT_GRACE;
 use super::peer::{UNREACHED, VAN_PATIENCE};
+use crate::encoding::digest;
 use crate::history::CommitId;
 
 /// With no depot in anyone's reach, work spreads by one van in this time, since any of them may be the first to find one.
@@ -91,9 +92,11 @@ impl Route {
             vans.iter().filter(is_carrier).filter(|van| is_reached && van.distance <= own.distance),
         );
         let unused = vans.iter().filter(|van| !is_carrier(van) && van.name != author);
+        // Among equals each van has its own favourite, or a whole yard would choose the same one.
+        let liking = |van: &Neighbour| digest("larch carrier", &(own.name, van.name));
         let best = unused
             .filter(|van| !is_reached || van.distance < own.distance)
-            .min_by_key(|van| (van.distance, van.name));
+            .min_by_key(|van| (van.distance, liking(van)));
 
         let newest = vans.iter().find(|van| self.carriers.last().is_some_and(|name| name == van.name));
         if let Some(van) = newest.filter(|van| !self.holders.contains(van.name)) {
@@ -153,31 +156,48 @@ mod tests {
 
     #[test]
     fn links_that_keep_dropping_neither_delay_a_commit_nor_give_it_a_second_route() {
-        let (it, now) = (&mut Carriers::default(), &mut Instant::now());
+        let (it, now, both) = (&mut Carriers::default(), &mut Instant::now(), [("b", 1), ("c", 1)]);
+        let mut first = String::new();
         for _ in 0..3 {
-            run(it, now, 2, "a", &[("b", 1), ("c", 1)]);
+            first = run(it, now, 2, "a", &both);
             run(it, now, 1, "a", &[]);
         }
-        assert_eq!(run(it, now, 2, "a", &[("c", 1)]), "b");
-        it.note_taken("b", &[ID]);
-        assert_eq!(run(it, now, 200, "a", &[("b", 1), ("c", 1)]), "b");
-        assert_eq!(run(it, now, 200, "a", &[("b", 1), ("c", 1)]), "bc");
+        assert_eq!(first.len(), 1);
+        assert_eq!(run(it, now, 2, "a", &[(if first == "b" { "c" } else { "b" }, 1)]), first);
+        it.note_taken(&first, &[ID]);
+        assert_eq!(run(it, now, 200, "a", &both), first);
+        assert_eq!(run(it, now, 200, "a", &both).len(), 2);
     }
 
     #[test]
     fn a_carrier_that_stalls_or_leaves_is_replaced() {
         let (it, now) = (&mut Carriers::default(), &mut Instant::now());
-        assert_eq!(run(it, now, 20, "a", &[("b", 1), ("c", 1), ("d", 1)]), "b");
-        assert_eq!(run(it, now, 10, "a", &[("b", 1), ("c", 1), ("d", 1)]), "bc");
-        assert_eq!(run(it, now, 6, "a", &[("d", 1)]), "bcd");
+        assert_eq!(run(it, now, 20, "a", &[("b", 1), ("c", 1)]).len(), 1);
+        assert_eq!(run(it, now, 10, "a", &[("b", 1), ("c", 1)]).len(), 2);
+        assert_eq!(run(it, now, 2, "a", &[("d", 1)]).len(), 2);
+        assert!(run(it, now, 4, "a", &[("d", 1)]).ends_with('d'));
     }
 
     #[test]
     fn with_no_depot_in_reach_carried_work_spreads_slowly_until_a_van_finds_one() {
         let (it, now) = (&mut Carriers::default(), &mut Instant::now());
-        let yard = [("b", UNREACHED), ("c", UNREACHED), ("d", UNREACHED)];
+        let yard = [("b", UNREACHED), ("c", UNREACHED)];
         assert_eq!(run(it, now, 60, "b", &yard), "");
         assert_eq!(run(it, now, 10, "b", &yard), "c");
         assert_eq!(run(it, now, 1, "b", &[("c", UNREACHED), ("d", 1)]), "cd");
+    }
+
+    #[test]
+    fn a_yard_spreads_its_work_over_the_vans_that_reach_a_depot() {
+        let (now, vans) =
+            (Instant::now(), ["b", "c", "d"].map(|name| Neighbour { name, distance: 1, sent: 0 }));
+        let choose = |name: String| {
+            let (mut it, own) = (Carriers::default(), Neighbour { name: &name, distance: 2, sent: 0 });
+            for now in [now, now + DEPOT_GRACE] {
+                it.review(now, &own, &vans, &[(ID, own.name)].into());
+            }
+            it.routes[&ID].carriers.concat()
+        };
+        assert_eq!(BTreeSet::from_iter((0..22).map(|number| choose(format!("van-{number}")))).len(), 3);
     }
 }
