@@ -56,7 +56,10 @@ impl Exchange {
         let mut bytes = 0;
         for held in &pending {
             if tables::INBOX.has(session, &held.id)? {
-                bytes += PACKED.get(session, &held.id)?.map_or(0, |packed| packed.parcel.bytes);
+                // A record's name has the commit's height whatever its base. Counting a carried commit of that
+                // height by mistake costs only a question.
+                let records = PACKED.starting_with(session, &held.id.height.to_be_bytes());
+                bytes += records.map_ok(|(_, packed)| packed.parcel.bytes).fold_ok(0, u64::max)?;
             }
         }
         if bytes < least_bytes || pending.len() > MOST_OWN_COMMITS {
