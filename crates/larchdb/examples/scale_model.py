@@ -26,6 +26,8 @@ from pathlib import Path
 SHARE_EDITED = 0.004
 SHARE_IN_MEMORY = 1 / 50
 OWN_MEMORY = 1280 << 20
+# The kernel cannot always shrink a group to less.
+LEAST_MEMORY = 12 << 20
 REAL_EDITS = 8_000_000
 VAN_CORES = 4
 READ_BYTES_A_SECOND, WRITTEN_BYTES_A_SECOND = 500e6, 450e6
@@ -107,7 +109,7 @@ class Replica:
     @contextmanager
     def started(self, words: tuple[Word, ...], label: str | None) -> Iterator[subprocess.Popen[str]]:
         if label:
-            self.machine.make_room(max(int(size(self.directory) * SHARE_IN_MEMORY), 4 << 20))
+            self.machine.make_room(max(int(size(self.directory) * SHARE_IN_MEMORY), LEAST_MEMORY))
         before, start = self.machine.traffic(), time.monotonic()
         # Words for a profiler, such as "perf record -o FILE", go before each command that has this label.
         wrapper = os.environ.get(f"WRAP_{label}".upper().replace(" ", "_"), "").split()
@@ -157,6 +159,8 @@ class Fleet:
         ) as base:
             load = larch, "-C", self.depot.directory, "import", "-", "--format", "jsonl"
             subprocess.run(load, stdin=base.stdout, check=True, stdout=subprocess.DEVNULL)
+        if base.returncode != 0:
+            raise SystemExit(f"failed: {base.args!r}")
         self.depot.run("integrate")
         with self.depot.serving(None) as address:
             for van in self.van, self.crew:
