@@ -143,6 +143,8 @@ impl Packed<'_> {
 
 #[derive(Clone, Copy)]
 enum Method {
+    /// With no trial to go by: a template if that halves the leaf, and otherwise zstd.
+    Untried,
     /// It is squeezed if it takes more than this many 256ths of a leaf's size.
     Template {
         limit: usize,
@@ -159,13 +161,19 @@ pub(super) struct Chooser {
 
 impl Chooser {
     pub fn for_batch(nodes: usize) -> Chooser {
-        Chooser { method: (nodes < WORTH_A_TRIAL).then_some(Method::Template { limit: 128 }) }
+        Chooser { method: (nodes < WORTH_A_TRIAL).then_some(Method::Untried) }
     }
 
     pub fn pack<'a>(&mut self, node: &'a Node) -> io::Result<Packed<'a>> {
         let bytes = node.canonical();
         let packed = match self.method {
             _ if node.level() > 0 => Packed::Branches(Field(branches::pack(node).into())),
+            Some(Method::Untried) => match template::pack(node) {
+                Some(template) if template.len() <= bytes.len() / 2 => {
+                    Packed::Template(Field(template.into()))
+                }
+                _ => Packed::zstd(bytes)?,
+            },
             Some(Method::Template { limit }) => {
                 template_within(node, bytes.len() * limit / 256).map_or_else(|| Packed::zstd(bytes), Ok)?
             }
