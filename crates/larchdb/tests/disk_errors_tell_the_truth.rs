@@ -7,29 +7,29 @@ use larch_store::MemoryDisk;
 use larchdb::{Edit, ErrorKind};
 use support::*;
 
+/// Saves `keys` keys on a disk that fails at that operation. `None` if the save never came to it, and otherwise
+/// whether its outcome was called unknown.
+fn save_failing_at(operation: u64, keys: usize) -> Option<bool> {
+    let disk = MemoryDisk::new();
+    let depot = in_memory(&disk);
+    let failing = disk.operations() + operation;
+    disk.fail_after(operation);
+    let edits = (0..keys).map(|n| Edit::put(key(n), larchdb::Hash::of(key(n).as_bytes()).to_string()));
+    let Err(error) = home(&depot).save(edits) else { return (disk.operations() > failing).then_some(false) };
+    assert_eq!(error.kind(), ErrorKind::Disk);
+    assert!(error.is_outcome_unknown() || main_of(&in_memory(&disk.copy())).is_empty(), "{error}");
+    Some(error.is_outcome_unknown())
+}
+
 #[test]
 fn a_failed_save_has_either_changed_nothing_or_calls_its_outcome_unknown() {
-    // The larger save goes into a segment of its own.
+    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    // The larger save goes into segments of its own.
     for keys in [1, 60_000] {
-        let mut unknown = 0;
-        for operation in 0.. {
-            let disk = MemoryDisk::new();
-            let depot = in_memory(&disk);
-            let failing = disk.operations() + operation;
-            disk.fail_after(operation);
-            let edits =
-                (0..keys).map(|n| Edit::put(key(n), larchdb::Hash::of(key(n).as_bytes()).to_string()));
-            let Err(error) = home(&depot).save(edits) else {
-                if disk.operations() <= failing {
-                    break;
-                }
-                continue;
-            };
-            assert_eq!(error.kind(), ErrorKind::Disk);
-            unknown += usize::from(error.is_outcome_unknown());
-            assert!(error.is_outcome_unknown() || main_of(&in_memory(&disk.copy())).is_empty(), "{error}");
-        }
-        assert!(unknown > 0);
+        let sweep = || Vec::from_iter((0..).map_while(|operation| save_failing_at(operation, keys)));
+        // With many threads the number of writes varies, so only this sweep is sure to reach the last ones.
+        assert!(one_thread.install(sweep).contains(&true));
+        sweep();
     }
 }
 
