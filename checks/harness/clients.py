@@ -1,4 +1,4 @@
-"""The same three requests through the command line, HTTP and Python, each recorded in one form."""
+"""The same requests through the command line, HTTP and Python, each recorded in one form."""
 
 import http.client
 import json
@@ -35,6 +35,19 @@ class Client(ABC):
 
     @abstractmethod
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer: ...
+
+    @abstractmethod
+    def _wait(self, until: str, timeout: float) -> Answer: ...
+
+    def wait(self, until: str, timeout: float, depot: Replica) -> Event:
+        """Ends as "ok" only if the goal was reached. `depot` is the only one in the van's reach."""
+        with self.replica.record.timing(
+            self.replica.event("wait", self.face, until=until, depot=depot.name)
+        ) as event:
+            event.outcome, event.got = self._wait(until, timeout)
+            if event.ok and not event.got["reached"]:
+                event.outcome = "waiting"
+        return event
 
     def get(self, key: str, branch: str | None = None) -> Event:
         with self.replica.record.timing(
@@ -134,6 +147,10 @@ class CommandLine(Client):
             )
         return outcome, _last(answer)
 
+    def _wait(self, until: str, timeout: float) -> Answer:
+        outcome, lines = self._run(None, "wait", f"--{until}", "--timeout", f"{timeout:g}")
+        return outcome, _last(lines) | {"reached": outcome == "ok"}
+
 
 class Http(Client):
     face = "http"
@@ -184,6 +201,9 @@ class Http(Client):
         condition = {"If_Match": f'"{root}"'} if root else {}
         return self.request("POST", "save", {"branch": branch, "resolve": "true"}, lines, **condition)
 
+    def _wait(self, until: str, timeout: float) -> Answer:
+        return self.request("POST", "wait", {"until": until, "timeout": f"{timeout:g}"})
+
     def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
         if not beside and stamp[-1] in "13579":
             # Half of the lone swaps name the whole version, if it is still the one that was read.
@@ -207,7 +227,7 @@ class Python(Client):
     face = "python"
     _process: Process | None = None
 
-    def _call(self, **request: object) -> Answer:
+    def call(self, **request: object) -> Answer:
         if self._process is None or self._process.poll() is not None:
             script = str(Path(__file__).with_name("python_client.py"))
             with self.replica.log.open("ab") as log:
@@ -226,13 +246,16 @@ class Python(Client):
         return outcome, answer
 
     def _get(self, key: str, branch: str | None) -> Answer:
-        return self._call(request="get", key=key, branch=branch)
+        return self.call(request="get", key=key, branch=branch)
 
     def _scan(self, prefix: str, branch: str | None) -> Answer:
-        return self._call(request="scan", prefix=prefix, branch=branch)
+        return self.call(request="scan", prefix=prefix, branch=branch)
 
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
-        return self._call(request="save", rows=parse_lines(lines), branch=branch, root=root)
+        return self.call(request="save", rows=parse_lines(lines), branch=branch, root=root)
+
+    def _wait(self, until: str, timeout: float) -> Answer:
+        return self.call(request="wait", until=until, timeout=timeout)
 
 
 FACES: dict[str, type[Client]] = {"cli": CommandLine, "http": Http, "python": Python}

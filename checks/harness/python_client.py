@@ -9,6 +9,7 @@ import larchdb
 ERRORS: dict[type, str] = {
     larchdb.InvalidError: "invalid",
     larchdb.NotFoundError: "not_found",
+    larchdb.ExpiredError: "expired",
     larchdb.HeadMovedError: "head_moved",
     larchdb.ConflictError: "conflict",
     larchdb.RefusedError: "refused",
@@ -26,7 +27,19 @@ def _row(value: bytes | None) -> dict[str, Any]:
     return row
 
 
+def _change(change: larchdb.Change) -> dict[str, Any]:
+    old, new = _row(change.old), _row(change.new)
+    return {"key": change.key.decode(), "old": old.get("value"), "new": new.get("value")} | new
+
+
 def _answer(replica: larchdb.Replica, request: dict[str, Any]) -> tuple[str, dict[str, Any]]:
+    if request["request"] == "wait":
+        return "ok", {"reached": replica.wait(request["until"], request["timeout"])}
+    if request["request"] == "watch":
+        moved = replica.branch().watch(since=request["since"]).wait(request["timeout"])
+        if moved is None:
+            return "hung", {}
+        return "ok", {"lines": [_change(change) for change in moved.changes()], "cursor": moved.cursor}
     if request["request"] == "save":
         branch = replica.branch(request["branch"]) if request["branch"] else replica.branch()
         guarded = branch.expecting(request["root"]) if request["root"] else branch

@@ -29,6 +29,7 @@ ERRORS = {
     9: "disk",
     10: "conflict",
     11: "waiting",
+    12: "expired",
 }
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("LARCH_")}
 # Unbuffered, Python drops the rest of a long line when a pause interrupts the write.

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from checks.rules import conflicts, durable, health, linearizable, versions, waves
+from checks.rules import conflicts, delivery, durable, health, linearizable, versions, watches, waves
 from checks.rules.common import Record
 
 RULES: list[Callable[[Record], Iterator[str]]] = [
@@ -19,6 +19,9 @@ RULES: list[Callable[[Record], Iterator[str]]] = [
     versions.all_end_alike,
     conflicts.shared_keys_hold_their_latest_writes,
     conflicts.conflicts_are_reported,
+    delivery.delivered_work_outlives_its_van,
+    delivery.a_current_van_has_what_its_depot_had,
+    watches.resumed_watches_miss_nothing,
     health.nothing_fails_without_a_cause,
     health.unfinished_clones_answer_no_reads,
     health.claims_hold,

@@ -7,6 +7,9 @@ from math import inf
 from checks.rules.common import Record, of_kind
 
 ORDINARY = ("ok", "absent", "head_moved", "unknown", "unsent", "peer")
+ANSWERS = {"wait": ["waiting"], "watch": ["expired"]}
+"""Errors that are a request's way of saying no. Other rules judge whether it was right to."""
+
 SIGNS_OF_DAMAGE = re.compile("damaged|corrupt|checksum|panic", re.IGNORECASE)
 
 
@@ -15,7 +18,7 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
     excused: dict[str, list[str]] = {}
     first_restore = min((event.start for event in of_kind(record, "restore")), default=inf)
     for event in record:
-        allowed = excused.get(event.replica, [])
+        allowed = excused.get(event.replica, []) + ANSWERS.get(event.kind, [])
         if event.kind == "sync" and event.end > first_restore:
             # A restore can lose commits that later work was built on, and `sync` must then say that it waits.
             allowed = [*allowed, "waiting"]

@@ -6,6 +6,7 @@ from checks.harness.stage import Stage
 from checks.scenarios import (
     crews,
     cuts,
+    delivery,
     failover,
     fleet,
     full_disk,
@@ -16,6 +17,7 @@ from checks.scenarios import (
     rot,
     steps,
     transfers,
+    watches,
 )
 
 SCENARIOS: dict[str, Callable[[Stage], None]] = {
@@ -30,6 +32,8 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "merges": merges.run,
     "crews": crews.run,
     "restores": restores.run,
+    "delivery": delivery.run,
+    "watches": watches.run,
     "manual": manual.run,
 }
 

@@ -89,6 +89,28 @@ def _conditions_see_new_conflicts(stage: Stage, depot: Replica, van: Replica) ->
     van.stop()
 
 
+def _a_stamp_covers_conflicts(stage: Stage, depot: Replica, van: Replica) -> None:
+    """Two vans each read their own side. The conflict leaves the root of one of them as it was."""
+    claim, key = stage.record.claim, "stamped"
+    vans = [van, stage.join(depot, "van-stamp")]
+    stage.sync(van, depot)
+    for replica, stamp in zip(vans, "ab", strict=True):
+        CommandLine(replica).save({key: stamp})
+    before = {replica: replica.must("root")[0] for replica in vans}
+    for replica in vans * 2:
+        stage.sync(replica, depot)
+    now = van.must("root")[0]
+    unmoved = [replica for replica in vans if before[replica]["root"] == now["root"]]
+    claim("one van's root does not show the conflict", len(unmoved), equals=1)
+    for replica in unmoved:
+        for guard, outcome in (("stamp", "head_moved"), ("root", "conflict")):
+            refusal = replica.execute(["delete", key, "--resolve", "--expect", before[replica][guard]])[0]
+            claim(f"a {guard} from before the conflict is refused", refusal, equals=outcome)
+    settled = van.execute(["delete", key, "--resolve", "--expect", now["stamp"]])[0]
+    claim("the stamp of the sides that were read settles them", settled, equals="ok")
+    stage.sync(van, depot)
+
+
 def _an_unedited_export_changes_nothing(stage: Stage, depot: Replica, van: Replica) -> None:
     """The round trip of docs/crews.md, in which only records that differ count as edits."""
     for replica, stamp in ((depot, "a"), (van, "b")):
@@ -194,6 +216,7 @@ CASES: list[Callable[[Stage, Replica, Replica], None]] = [
     _only_members_get_in,
     _bad_input_changes_nothing,
     _conditions_see_new_conflicts,
+    _a_stamp_covers_conflicts,
     _an_unedited_export_changes_nothing,
     _collection_keeps_what_is_retained,
     _bundles_carry_a_sync_or_nothing,

@@ -46,10 +46,10 @@ def _the_only_depot_takes_its_vans_work_back(stage: Stage, depot: Replica, vans:
         _sync(stage, van, depot)
     depot.restore(copy)
     depot.serve()
-    for van in vans * 2:
-        # The first van's work may wait for the second's.
-        stage.record.note("excuse", van.name, errors=["waiting"])
-        stage.sync(van, depot)
+    # The first van's work may wait for the second's, but only until that has come.
+    stage.sync(vans[0], depot)
+    for van in vans[1:] + vans:
+        stage.record.claim("nothing waits once all have called", stage.sync(van, depot).outcome, equals="ok")
     stage.record.claim(
         "the depot has the vans' work again", depot.must("root"), equals=vans[-1].must("root", "main")
     )

@@ -62,5 +62,17 @@ def mainline(start: float, name: str, ledger: list[str], replica: str = "van") -
     return event
 
 
+def wait(start: float, until: str, outcome: str = "ok") -> Event:
+    return Event("wait", "van", 0, "cli", start, start + 1, outcome, {"until": until, "depot": "depot"})
+
+
+def move(start: float, *changes: tuple[str, str | None, list[str]]) -> Event:
+    return Event("watch", "van", 0, "cli", start, start + 1, got={"changes": changes})
+
+
+def look(start: float, **sides: list[str]) -> Event:
+    return Event("look", "van", 0, "cli", start, start + 1, got={"sides": sides})
+
+
 def doctored(event: Event, outcome: str | None = None, **got: object) -> Event:
     return replace(event, outcome=outcome or event.outcome, got=event.got | got)

@@ -5,7 +5,20 @@ import pytest
 from checks.harness.values import expand, stamp_of
 from checks.record import Event
 from checks.rules import RULES, judge
-from checks.tests.events import doctored, final, get, glimpse, mainline, note, save, scan, swap
+from checks.tests.events import (
+    doctored,
+    final,
+    get,
+    glimpse,
+    look,
+    mainline,
+    move,
+    note,
+    save,
+    scan,
+    swap,
+    wait,
+)
 
 A, B = {"once/van.0/a": "a"}, {"once/van.0/b": "b"}
 OLD, NEW = {"group/g/0": "1", "group/g/1": "1"}, {"group/g/0": "2", "group/g/1": "2"}
@@ -191,6 +204,42 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
         [RESTORE],
         doctored(SYNC, "waiting"),
         Event("sync", "van", 0, "cli", 3, 4, "waiting"),
+    ),
+    "delivered work is lost with its van": (
+        "delivered_work_outlives_its_van",
+        [save(0, A), save(2.5, B), wait(3, "delivered"), note("restore", 6, copied_at=0)],
+        final(A),
+        final({}),
+    ),
+    "a wait succeeds for work that no depot has": (
+        "delivered_work_outlives_its_van",
+        [save(0, A), note("restore", 6, copied_at=0), final({})],
+        wait(3, "delivered", "waiting"),
+        wait(3, "delivered"),
+    ),
+    "a current van lacks its depot's news": (
+        "a_current_van_has_what_its_depot_had",
+        [save(0, A, replica="depot"), scan(2, A, "depot"), wait(4, "current")],
+        scan(6, A),
+        scan(6, {}),
+    ),
+    "a watch misses a conflict that kept the value": (
+        "resumed_watches_miss_nothing",
+        [look(0, k=["a"]), move(2, ("j", None, ["b"]))],
+        look(4, k=["a"], j=["b"]),
+        look(4, k=["a", "c"], j=["b"]),
+    ),
+    "a watch skips a move": (
+        "resumed_watches_miss_nothing",
+        [look(0, k=["a"])],
+        move(2, ("k", "a", ["c"])),
+        move(2, ("k", "b", ["c"])),
+    ),
+    "a cursor expires for nothing": (
+        "resumed_watches_miss_nothing",
+        [note("gc", 1), look(2), note("gc", 6)],
+        doctored(move(7), "expired"),
+        doctored(move(4), "expired"),
     ),
     "a client crashes": ("nothing_fails_without_a_cause", [], save(0, A, "unknown"), save(0, A, "crashed")),
     "a plain save is refused": ("nothing_fails_without_a_cause", [], save(0, A), save(0, A, "head_moved")),
