@@ -85,10 +85,18 @@ def reads_show_only_what_was_saved(record: Record) -> Iterator[str]:
         if save.outcome not in WITHOUT_EFFECT:
             for row in rows_of(save).items():
                 written.setdefault(row, save.start)
+    # A raw copy's saves replace nothing, so a key that one of them created keeps its absence as a side.
+    disks = Disks(record)
+    copied = {
+        key for save in of_kind(record, "save") if disks.was_copied_after(save) for key in rows_of(save)
+    }
+    first_restore = min((restore.start for restore in of_kind(record, "restore")), default=0.0)
     for read in of_kind(record, "get", "scan", "final"):
         rows = list(rows_of(read).items())
         if read.kind == "get" and read.ok:
-            rows += [(read.sent["key"], side) for side in read.got["sides"]]
+            key, sides = read.sent["key"], read.got["sides"]
+            may_be_absent = len(sides) > 1 and key in copied and read.end > first_restore
+            rows += [(key, side) for side in sides if side is not None or not may_be_absent]
         if strange := [row for row in rows if written.get(row, read.end + 1) > read.end]:
             yield f"nobody had saved {strange[0]}, in {read}"
         if read.got.get("ordered") is False:
