@@ -75,7 +75,11 @@ impl Node {
             ended = self.watch_files() => ended,
             never = self.keep_sightings() => Ok(never),
             never = self.keep_reporting() => Ok(never),
-            Some(Err(failed)) = tasks.join_next() => std::panic::resume_unwind(failed.into_panic()),
+            Some(Err(failed)) = tasks.join_next() => match failed.try_into_panic() {
+                Ok(panic) => std::panic::resume_unwind(panic),
+                // Only a runtime that is shutting down cancels them, and it is about to drop this task too.
+                Err(_) => std::future::pending().await,
+            },
         }
     }
 
