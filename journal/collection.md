@@ -36,6 +36,18 @@ A separate, thorough mode for `larch gc` was considered and not built: a van tha
 Roots wait until a round is full, so that thousands of small changes share one. `verify` still finishes each tree before the next, so
 that damage is blamed on the same record as before.
 
+A depot with 4 million keys and ten nights of four steps (850 to 880 MB), from a cold page cache, on an idle virtual machine with 32 AMD EPYC cores. Seconds, as the median and range of three
+alternating runs of `crates/larchdb/examples/time_upkeep.sh`. The collection had just been run, so it only marks.
+
+| | cd4d6d8 | 65e7b66 |
+|---|--:|--:|
+| `gc` | 1.15 (0.97 to 1.24) | 0.26 (0.23 to 0.28) |
+| `verify` | 4.02 (3.95 to 4.20) | 1.05 (1.01 to 1.25) |
+| `backup` | 5.84 (5.71 to 6.20) | 2.87 (2.84 to 3.04) |
+
+That is 4 times quicker on 32 cores, and not 32, and it costs more processor: 1.3 times as much to mark, 1.8 to verify and 2.4 to back up. We did not
+profile why, nor measure what that disk can do. A backup still writes and syncs one segment at a time.
+
 ## When not to run
 
 A van looked idle if mainline had not moved for 10 s and nothing was downloading. That is also true of a van that is applying a large step.
