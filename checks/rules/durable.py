@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from math import inf
 
 from checks.record import Event
 from checks.rules.common import WITHOUT_EFFECT, Disks, Record, final_rows, grouped, of_kind, rows_of
@@ -79,23 +80,35 @@ def saves_reach_the_final_mainline(record: Record) -> Iterator[str]:
                 yield f"the final mainline has {final.get(key)} for {key}, from before {newest}"
 
 
+def _creations_in_copies(record: Record) -> dict[str, float]:
+    """A raw copy's uncommitted saves replace nothing, so a key that one of them created keeps its absence as
+    a side. Gives the time from which it may."""
+    since: dict[str, float] = {}
+    saves, commits = of_kind(record, "save"), [each for each in of_kind(record, "commit") if each.ok]
+    for restore in of_kind(record, "restore"):
+        name, copied_at = restore.replica, restore.got["copied_at"]
+        sealed = [each for each in commits if each.replica == name and each.end <= copied_at]
+        sealed_at = max((each.start for each in sealed if each.life == restore.life), default=-inf)
+        for save in saves:
+            is_in_copy = save.replica == name and save.start <= copied_at and save.end >= sealed_at
+            if is_in_copy and save.outcome not in WITHOUT_EFFECT and None in save.sent.get("saw", [None]):
+                for key in rows_of(save):
+                    since.setdefault(key, restore.start)
+    return since
+
+
 def reads_show_only_what_was_saved(record: Record) -> Iterator[str]:
     written: dict[tuple[str, str | None], float] = {}
     for save in of_kind(record, "save"):
         if save.outcome not in WITHOUT_EFFECT:
             for row in rows_of(save).items():
                 written.setdefault(row, save.start)
-    # A raw copy's saves replace nothing, so a key that one of them created keeps its absence as a side.
-    disks = Disks(record)
-    copied = {
-        key for save in of_kind(record, "save") if disks.was_copied_after(save) for key in rows_of(save)
-    }
-    first_restore = min((restore.start for restore in of_kind(record, "restore")), default=0.0)
+    absent_since = _creations_in_copies(record)
     for read in of_kind(record, "get", "scan", "final"):
         rows = list(rows_of(read).items())
         if read.kind == "get" and read.ok:
             key, sides = read.sent["key"], read.got["sides"]
-            may_be_absent = len(sides) > 1 and key in copied and read.end > first_restore
+            may_be_absent = len(sides) > 1 and read.end > absent_since.get(key, inf)
             rows += [(key, side) for side in sides if side is not None or not may_be_absent]
         if strange := [row for row in rows if written.get(row, read.end + 1) > read.end]:
             yield f"nobody had saved {strange[0]}, in {read}"

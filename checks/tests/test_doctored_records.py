@@ -247,6 +247,12 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
         doctored(get(8, S, "a"), sides=[None, "a"], conflict=True),
         doctored(get(8, R, "b"), sides=[None, "b"], conflict=True),
     ),
+    "a key is absent on one side though the copy only changed it": (
+        "reads_show_only_what_was_saved",
+        [save(0, {S: "a"}, replica="depot"), swap(0, S, ["a"], "b"), RESTORE],
+        doctored(get(8, S, "b"), sides=["a", "b"], conflict=True),
+        doctored(get(8, S, "b"), sides=[None, "b"], conflict=True),
+    ),
     "a client crashes": ("nothing_fails_without_a_cause", [], save(0, A, "unknown"), save(0, A, "crashed")),
     "a plain save is refused": ("nothing_fails_without_a_cause", [], save(0, A), save(0, A, "head_moved")),
     "half a clone answers": (
