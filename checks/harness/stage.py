@@ -74,7 +74,13 @@ class Stage:
         depot = self.replica(name, parent)
         depot.must("init", "--name", name)
         self.read_token(depot)
+        self.hide(depot)
         return depot
+
+    def hide(self, depot: Replica) -> None:
+        """Vans learn the depots' addresses, and would go round the links that a scenario shapes and cuts."""
+        nowhere = self.network.add(Link((depot.name, depot.name), lambda: None, 1e9, 0.0))
+        depot.must("settings", "--public-address", nowhere.address)
 
     def load(self, replica: Replica, prefix: str, keys: int, size: int = 200) -> Event:
         return CommandLine(replica).save({f"{prefix}{n:06}": f"{prefix}{n}" for n in range(keys)}, size)
@@ -96,6 +102,8 @@ class Stage:
         joiner = self.replica(name, parent)
         joiner.must("clone", f"127.0.0.1:{depot.port}", "--invite", "-", data=self.invite(depot, joiner))
         self.read_token(joiner)
+        if joiner.is_depot:
+            self.hide(joiner)
         return joiner
 
     def sync(self, replica: Replica, peer: Replica, link: Link | None = None) -> Event:

@@ -145,6 +145,8 @@ class Fleet:
             clone = replica.run("clone", f"127.0.0.1:{depot.port}", "--invite", "-", data=invitation)
             self.stage.record.claim(f"{replica.name} joins again: {clone.got}", clone.outcome, equals="ok")
             self.stage.read_token(replica)
+            if replica.is_depot:
+                self.stage.hide(replica)
             self.stage.keep_least(replica)
             replica.must("branch", SIDE_BRANCH)
             self.copies[replica.name] = replica.copy()
