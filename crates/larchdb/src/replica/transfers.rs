@@ -103,7 +103,7 @@ impl LinkReport {
     }
 }
 
-/// A van's own work that mainline lacks.
+/// A van's own work that mainline lacks, with any that it has merged.
 pub struct OwnWork {
     /// The saves since the last commit, if there are any.
     pub saves: Option<Change>,
@@ -114,19 +114,22 @@ pub struct OwnWork {
 impl OwnWork {
     pub fn read(replica: &Replica, session: &Session) -> Result<OwnWork> {
         let head = tables::BRANCHES.get(session, &replica.default_branch().into())?;
+        // Its own commits cannot merge without those of other crews that they were built on.
+        let built_on = head.as_ref().map(|head| head.pending(session, &[])).transpose()?.unwrap_or_default();
         let saves =
             head.filter(|head| head.has_saves()).map(|it| Change { before: it.sealed, after: it.working });
         let Inbox { ready, waiting } = Inbox::read(session, current(session)?.mainline.ledger)?;
         let holders = Underway::read(session)?.holders;
         let all = ready.into_iter().chain(waiting.into_iter().map(|(held, _)| held));
-        let commits = all.filter(|held| held.commit.summary.author == replica.name()).map(|held| {
-            let place = match holders.get(&held.id).map(|holder| holder.role) {
-                None => Whereabouts::OnlyHere,
-                Some(Role::Van) => Whereabouts::WithVan,
-                Some(Role::Depot) => Whereabouts::AtDepot,
-            };
-            (held.id, (place, held.commit.summary.edits))
-        });
+        let commits =
+            all.filter(|held| held.author() == replica.name() || built_on.contains(&held.id)).map(|held| {
+                let place = match holders.get(&held.id).map(|holder| holder.role) {
+                    None => Whereabouts::OnlyHere,
+                    Some(Role::Van) => Whereabouts::WithVan,
+                    Some(Role::Depot) => Whereabouts::AtDepot,
+                };
+                (held.id, (place, held.commit.summary.edits))
+            });
         Ok(OwnWork { saves, commits: commits.collect() })
     }
 

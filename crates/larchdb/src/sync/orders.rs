@@ -6,7 +6,7 @@ use super::Node;
 use super::message::{Notice, Request, Settled, ask, tell};
 use super::peer::Peer;
 use super::view::View;
-use crate::{Error, Refusal, Result};
+use crate::{Error, MainlineId, Refusal, Result};
 
 impl Node {
     pub(super) fn apply_link_settings(&self, peer: &Peer) {
@@ -49,9 +49,12 @@ impl Node {
         let answer = async {
             let Settled { news_sent } = ask::<Result<_, Refusal>>(&peer.caller, &Request::Settle).await??;
             peer.until(|| (peer.state().news_heard >= news_sent).then_some(())).await;
-            let commits = peer.state().commits();
-            self.until(Some(&peer), |view| (view.commits > commits || has_all_of(&peer, view)).then_some(()))
-                .await;
+            let (mainline, commits) = {
+                let state = peer.state();
+                (state.mainline(), state.commits())
+            };
+            let has_passed = |view: &View| view.commits > commits && has_passed_through(view, mainline);
+            self.until(Some(&peer), |view| (has_passed(view) || has_all_of(&peer, view)).then_some(())).await;
             Ok::<_, Error>(commits)
         };
         let is_open_depot = |it: &Arc<Peer>| it.is_depot() && !it.caller.is_closed();
@@ -73,10 +76,15 @@ impl Node {
 /// Whether this van has the peer's mainline, and the peer knows of no longer one.
 fn has_all_of(peer: &Peer, view: &View) -> bool {
     let state = peer.state();
-    let has_mainline = view.reached.contains(&state.mainline()) || view.commits > state.commits();
+    let has_mainline = has_passed_through(view, state.mainline());
     let has_more_coming =
         state.is_behind || state.coming.iter().any(|step| step.claim.commits > view.commits);
     state.news_heard > 0 && has_mainline && !has_more_coming
+}
+
+/// A longer mainline is not enough: after a split it may lack the other's commits.
+fn has_passed_through(view: &View, mainline: MainlineId) -> bool {
+    view.mainline == mainline || view.reached.contains(&mainline) && !view.has_fork
 }
 
 pub fn peer_is_paused() -> Error {
