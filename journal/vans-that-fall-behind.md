@@ -82,3 +82,10 @@ not the cause. That build was not a release build, 0.1's was, and the machine's 
 
 A closed link was forgotten at once, together with answers that had arrived and were still waiting for their tasks. A dropped fetch did the same. The faster the link, the more
 were waiting. Both now linger until those pieces are stored. What remains is the piece that was cut in two: 16 KB of every 200 on average, and 1.09 times in all.
+
+## One wrong verdict for the rest of the night
+
+In a night of 745 vans on separate machines, twelve vans at 600 ms with 1% loss stopped sharing at about 120 s, and had not finished at 420 s.
+By reading, each had served a term with its neighbours, failed the hasty trial that follows, and was then switched off for the next term's
+length: 240 s. The count of terms did not tell terms of gain from terms without. Now a failure after a term of gain leads to a careful
+measure and a second trial, and the terms start again from the shortest. The cause was not confirmed from a trace.

@@ -58,6 +58,8 @@ pub struct Relaying {
     terms_served: u32,
     /// Only one trial is repeated at once for a depot that slowed, since each costs a shared radio its uploads.
     was_excused: bool,
+    /// Whether vans have added speed for a whole term since they last failed a trial.
+    has_gained: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -190,11 +192,12 @@ impl Relaying {
             self.stop_vans(Phase::Measuring);
         } else if has_failed {
             tracing::debug!("other vans add no speed; fetching from the depot alone");
-            self.stop_vans(Phase::Off { until: self.end_of_term() });
+            self.drop_vans();
         } else if doubt_at.is_some_and(|at| now >= at) {
             // The longer measure calls them back if they did as well as it.
-            self.stop_vans(Phase::Off { until: self.end_of_term() });
+            self.drop_vans();
         } else if now >= until {
+            self.has_gained = true;
             self.terms_served += 1;
             if self.terms_served == 1 && self.all_links_lasting.per_second() >= CLEAR_GAIN * self.depots_peak
             {
@@ -214,6 +217,16 @@ impl Relaying {
         );
         (self.together, self.relayed_in_trial, self.worst_delay) = Default::default();
         self.phase = Phase::On { credit: 0.0, until: self.end_of_term(), doubt_at };
+    }
+
+    /// On a lossy link one trial is often wrong, so vans that have served a term get a careful second one.
+    fn drop_vans(&mut self) {
+        if std::mem::take(&mut self.has_gained) {
+            self.terms_served = 0;
+            self.stop_vans(Phase::Measuring);
+        } else {
+            self.stop_vans(Phase::Off { until: self.end_of_term() });
+        }
     }
 
     fn stop_vans(&mut self, phase: Phase) {
