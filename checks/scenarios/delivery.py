@@ -116,6 +116,52 @@ def _become_current(stage: Stage, depot: Replica) -> Replica:
     return van
 
 
+def _fail_over_to_a_shorter_mainline(stage: Stage, depot: Replica) -> None:
+    """The van has more commits than its second depot, but not the same ones."""
+    other, van = stage.join(depot, "depot-2"), stage.join(depot, "van-split")
+    other.serve()
+    first, second = stage.link(van, depot), stage.link(van, other, THIN, 0.1)
+    second.cut, van.peers = True, [f"{first.address},{second.address}"]
+    van.serve()
+    client, prefix = CommandLine(van), f"once/{other.writer}/"
+    for number in range(3):
+        stage.load(depot, f"once/{depot.writer}/ahead-{number}/", 1)
+        depot.run("integrate")
+    _reaches(client, "current", depot, PATIENCE / 2)
+    stage.load(other, prefix, 500)
+    other.run("integrate")
+    CommandLine(other).scan(prefix)
+    first.cut, second.cut = True, False
+    eventually(lambda: van.must("status")[0]["peers"] == [other.name])
+    # While the depots are apart, there may be no mainline with both sets of commits, so this may fail.
+    _reaches(client, "current", other, 5 * BRIEFLY)
+    client.scan(prefix)
+    stage.sync(other, depot)
+    reached = _reaches(client, "current", other, PATIENCE / 2)
+    client.scan(prefix)
+    stage.record.claim("a van becomes current once its depots have met", reached, equals=True)
+    van.stop()
+    stage.sync(other, depot)
+    other.stop()
+
+
+def _build_on_another_crews_work(stage: Stage, depot: Replica) -> None:
+    """The van's own commit is small. It cannot merge without the larger one that the van carries."""
+    van, other = stage.join(depot, "van-merger"), stage.join(depot, "van-merged")
+    _work(stage, other)
+    van.serve()
+    stage.sync(other, van)
+    van.stop()
+    other.restore(None)
+    van.must("merge", f"crew/{other.name}")
+    stage.load(van, f"once/{van.writer}/", 1)
+    van.peers = [stage.link(van, depot, THIN / 4, 0.05).address]
+    van.serve()
+    reached = _reaches(CommandLine(van), "delivered", depot, PATIENCE / 2)
+    van.restore(None)
+    stage.record.claim("work that is built on another crew's is delivered", reached, equals=True)
+
+
 def run(stage: Stage) -> None:
     with cached_disk(stage, "depot-disk") as disk:
         depot = stage.found(parent=disk)
@@ -126,6 +172,8 @@ def run(stage: Stage) -> None:
             if number >= 2 * (len(stage.options.faces) + 1) and time.monotonic() > deadline:
                 break
             _deliver_and_destroy(stage, depot, number, disk is not None)
+        _build_on_another_crews_work(stage, depot)
+        _fail_over_to_a_shorter_mainline(stage, depot)
         reader = _become_current(stage, depot)
         stage.sync(reader, depot)
         stage.conclude([depot, reader])
