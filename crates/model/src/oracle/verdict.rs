@@ -26,7 +26,7 @@ pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Check
     let case = Case::new(entries, |id| commits.contains(id));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
     claims.iter().try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter()))?;
-    if found.is_conflict() && case.has_holes { Ok(()) } else { allow_only(found, &claims) }
+    if found.is_conflict() && case.has_holes { case.allow_written(found) } else { allow_only(found, &claims) }
 }
 
 pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: Option<&Sides>) -> Checked {
@@ -86,6 +86,16 @@ impl<'a> Case<'a> {
         } else {
             WHOLE..WHOLE + 1
         }
+    }
+
+    /// A write-off excuses a side that was replaced, but not one that never was.
+    fn allow_written(&self, found: &Sides) -> Checked {
+        self.fields().try_for_each(|field| {
+            let states = self.entries.iter().flat_map(|it| [&it.deed.shown, &it.deed.written]);
+            let known: BTreeSet<_> = states.flat_map(|state| state.field(field).0).collect();
+            Fault::FalseConflict
+                .unless(found.field(field).0.is_subset(&known), || format!("{found}, which nobody wrote"))
+        })
     }
 
     /// The writes that may hold their values, given which entries `gone` has and which take something back.
