@@ -225,3 +225,20 @@ line when a pause interrupts its write, so `python_client.py` sent a scan that w
 that is paused half way arrives cut short with that variable, and whole without it. `f9115da` removes it from the environment of
 the harness's children. The check is as strict as it was: no rule, limit, fault or workload changed, the client still
 flushes every answer, and a garbled line still fails the run.
+
+## Checking `wait` and watches from outside
+
+The first version of `delivery` had one depot and independent crews, and found nothing: each van was destroyed, and its depot lost
+power, as soon as `wait --delivered` returned. Every fault came from asking what the wait meets. On `7ba38de`:
+
+| Meeting | What happened | Outcome |
+|---|---|---|
+| A split between depots | `--current` took a longer ledger for a larger one, and succeeded in 0.4 s without the second depot's commit | Fixed in `b45b962`, and in the scenario |
+| A merge of another crew's branch | `--delivered` succeeded while the commit under the van's own was still uploading | The same |
+| A relay with a silent link | `--current` succeeded in 0.1 s, from what the relay had last heard | A stated limit |
+| A restored depot | `--delivered` succeeded at once, from the van's own ledger, while the van was sending the work again | A stated limit |
+| A reader that dies in the middle of a move | It kept the move's first key. The key changed back, so the resumed watch never named it | The manual now says when a move is whole |
+
+The harness had a fault too. Vans now learn the depots' addresses, so after its first cut the van in `steps` went round the relay that
+counts and holds its bytes, and the scenario stalled. A van in `fleet` could leave a partition the same way, and that would have
+passed unnoticed. Each depot now gives out an address that leads nowhere.
