@@ -183,9 +183,10 @@ impl World {
         }
         let is_struck = self.struck.contains(&self.machines[index].key);
         let out: BTreeSet<PublicKey> = revoked_keys(self.machines[depot].replica.as_ref()?).ok()?;
-        if is_struck && (self.machines[index].role == Role::Depot || self.one_in(2)) {
+        // A depot cannot invite itself, even if it has replaced the key that a thief struck.
+        if depot == index || (is_struck && (self.machines[index].role == Role::Depot || self.one_in(2))) {
             self.recover_at(depot)
-        } else if depot != index && !out.contains(&self.machines[depot].key) {
+        } else if !out.contains(&self.machines[depot].key) {
             trace::note("operator: gives a new key to a member that is shut out", &self.machines[index].name);
             self.rekey_from(index, depot)
         } else {

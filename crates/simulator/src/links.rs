@@ -123,8 +123,8 @@ impl World {
         self.end_turn(index, "recovering");
         let Some(node) = node.filter(|_| self.machines[index].is_on) else { return };
         let Some(link) = self.dial(index, self.machines[index].key, to) else { return };
-        let is_barred =
-            [(index, to), (to, index)].iter().any(|&(at, of)| self.has_shut_out(at, self.machines[of].key));
+        let ends = [(index, self.machines[to].key), (to, self.machines[index].key)];
+        let barred = Vec::from_iter(ends.into_iter().filter(|&(at, key)| self.has_shut_out(at, key)));
         let (world, machine) = (self.shared(), &mut self.machines[index]);
         machine.syncing_since = Some(Instant::now());
         let sealed = machine.known.branches.get(node.replica().default_branch());
@@ -134,6 +134,8 @@ impl World {
             let synced = node.exchange(link).await;
             let world = &mut *world.borrow_mut();
             world.machines[index].syncing_since = None;
+            // A ruling may have let the key back in while a slow link was opening.
+            let is_barred = barred.iter().any(|&(at, key)| world.has_shut_out(at, key));
             let is_refused = !is_barred || synced.is_err();
             world.judge(
                 index,
