@@ -71,7 +71,15 @@ With those mended, seeds 0 to 99,999 passed, but they had guided the fixes. The 
 | 106101 | A put-back that deleted a record counted only at the inner field that had been built on. A later write over a plain text replaced it there, and the conflict lacked the deletion. |
 | 167988 | A van that reverted a join, long since resolved away, showed the key as absent until a depot had merged. Mainline was right. |
 
-So a fresh hundred thousand may still find one or two. Both were by field, and needed a copy and a withdrawal together.
+Both were by field, and needed a copy and a withdrawal together. Seeds 300,000 to 399,999, on dde8253, then gave four, so the search has not
+run dry. None of them is closed:
+
+| Seed | What is known |
+|---|---|
+| 314437 | A needless conflict. A resolution happens to equal the state before the crew's own write, so it is taken for a put-back, and mainline's equal side survives. The rule itself says this, so the rule must change. |
+| 369271 | An import and a cherry-pick cancel out before a seal, and the oracle counts the second as a write. Probably the oracle, since saves fold. |
+| 384414 | A cherry-pick leaves a key alone where the oracle expects it to bring a value. Not analysed. |
+| 389552 | A restored van takes back its own later commits, and then undoes a save that those had already undone. In one form the second put-back withdrew the first and carried no value: that is mended. In another, mainline ends one undo further back than the van showed. |
 
 ## Wrong guesses
 

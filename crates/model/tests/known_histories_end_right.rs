@@ -119,3 +119,9 @@ fn reverting_a_join_that_was_resolved_away_leaves_a_later_record_alone() {
     let resolved = "records; v1 set j C..; v1 image; v1 restore; v1 send d1; d1 keep j 2; d1 integrate";
     ends("j=Cyp", &format!("{resolved}; d1 set j .y.; d1 fields on; v1 load d1; v1 set j C..; v1 revert 2"));
 }
+
+#[test]
+fn undoing_again_after_a_restore_keeps_the_first_put_back() {
+    let built_on = "d2 set k B; v1 set k -; v1 backup; v1 twin; v1+ load d2; v1+ keep k 1";
+    ends("k=A|B", &format!("{built_on}; v1 undo; v1 send v2; v1 restore; v2 send v1; v1 undo"));
+}
