@@ -108,9 +108,32 @@ On one machine, at 37ecd70, the fault then passed its one run with 84 saves and 
 (`larch-fleet --vans 12 --depots 3 --keys 5000000 --edits 10000 --round-trip 50..600 --congestion steady --save-every 5 --save-for 30 --gc-every 15 --faults replace-depot --fault-at 3 --fault-for 5`).
 Serving a clone is not cheap: the busiest depot spent 275 s of processor that night, against under 100 in the others.
 
+## Three links for the whole fleet
+
+Random values give a day's bytes with a tenth of its edits, so five vans fit on two cores. We asked for 168 machines and got 156, which made 745 vans. The links were the kernel's
+(`link-shaping.md`). We expected the work on sharing and on steps since 0.1 to shorten the night. It did not: 292 s at the 99th percentile against 275, one run each.
+
+**Far vans are still the tail.** The share of their three links that they filled, in each 10 s from the start:
+
+| | 1st | 2nd | 3rd | 4th | 5th | 10th | 20th |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.1 | 0.09 | 0.32 | 0.46 | 0.54 | 0.64 | 0.75 | 0.84 |
+| e835d0d | 0.13 | 0.39 | 0.37 | 0.51 | 0.64 | 0.78 | 0.84 |
+
+They take minutes to get up to speed, which slow start alone does not explain. We did not find why.
+
+**The same day took 4% more bytes.** The leader made 14 steps against 9, but a night in which it made 24 took no more. It follows the conflicts. With 8 vans of 5,000 random values on one machine, c7e0c41 downloads 271 KB
+more than 0.1 for 2,040 conflicts, and 36 KB more for 216: about one value each. The cause is not yet found. A sparse day hides it.
+
+**The machines were too small to be fair.** Vans spent 56 s of processor against 46, on machines that were already 85% busy. With 0.1, the median near van took 198 s on the idlest quarter of the machines and 210 s on the busiest.
+
+**A night failed.** At 567720e, with the leader paused for 30 s, 12 vans at 600 ms were unfinished when the limit of 420 s came. Nothing was wrong or lost. The five that we traced had stopped sharing at about 125 s, with their neighbours
+still linked, and were fetching the rest over one link. A van tests again, after a minute, whether its neighbours add speed. From the code, one wrong verdict on a lossy link then switched them off for four minutes.
+Since c7e0c41, neighbours that have served a term get a second trial. The same night on that build passed, in its one run: 301 s at the 99th percentile, and 333 s for the worst van.
+
 ## Left as it is
 
 - **Short nights.** A start and an end of 8 to 12 s do not shrink with more links. Three links gave 0.65 of the one-link night with 60 vans, 0.48 with a day of 3 million edits, and about 0.4 only on a whole day.
-- **Three links with 800 vans** would need 800 machines of four cores.
+- **Three links with 800 vans, on parcels,** would need 800 machines of four cores.
 
 For slow depots and the end of a split, see `slow-depots-and-splits.md`.

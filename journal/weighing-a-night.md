@@ -30,6 +30,8 @@ Seeds 0 to 39 at 90c4766 all converged. Of 735 vans' nights, 98 cost over 1.5 ti
 - A van back from two nights away sent 58 KB for three commits, where other vans sent 5 KB for one. Most of the costliest nights were of returning vans.
 - A van whose depot was killed in mid-download received 54 KB in a night of 33.
 - Small steps came both from the depot and from a neighbour.
-- A van that had been away for a wipe and its revert received 190 KB, where its whole night needed 76.
+- A van that had been away for a wipe and its revert received 190 KB, where its whole night needed 76. It had come back before the revert was merged.
 
 None of these is a thousandfold, and all are at a scale where a step is a few kilobytes. They say where to look, and not what a real night would lose.
+
+Once commits were patched against the nearest version that both ends hold, the count fell only to 85. `docs/night-costs.md` has that run.
