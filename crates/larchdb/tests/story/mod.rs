@@ -69,7 +69,9 @@ impl Story {
                     branch.save([Edit { key: KEY.into(), value: value(word).map(Into::into) }]).unwrap();
                     let commit = branch.commit("").unwrap();
                     if let ["as", name] = name {
-                        self.commits.insert((*name).into(), commit.unwrap().short());
+                        // A serving depot may have sealed the save first.
+                        let newest = || branch.snapshot().unwrap().log().unwrap().next().unwrap().unwrap().id;
+                        self.commits.insert((*name).into(), commit.unwrap_or_else(newest).short());
                     }
                 }
                 ["revert", name] => drop(branch.revert(&self.commits[name]).unwrap()),
