@@ -48,16 +48,18 @@ impl Theme {
 
 /// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
 /// `V` and `W` are vans, `D` and `E` depots, `K` is a key, and each `X` is some value.
-const MOTIFS: [(Option<Theme>, &str); 9] = [
-    (None, "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
-    (Some(Theme::WriteOffs), "E set K X; V load E; V set K X; V send D; D write-off"),
-    (Some(Theme::WriteOffs), "W set K X; W sync E; V load E; V set K X; V send D; D write-off; V load D"),
-    (Some(Theme::Crews), "W set K X; W send V; V adopt W"),
-    (Some(Theme::Branches), "V/t set K X; V merge t"),
-    (Some(Theme::Backups), "V backup; V set K X; V sync D; V restore"),
-    (Some(Theme::Backups), "D backup; D set K X; V sync D; D restore"),
-    (Some(Theme::Images), "V set K X; V image; V set K X; V sync D; V restore"),
-    (Some(Theme::Twins), "V set K X; V twin; V+ set K X"),
+const MOTIFS: [(&[Theme], &str); 11] = [
+    (&[], "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
+    (&[Theme::WriteOffs], "E set K X; V load E; V set K X; V send D; D write-off"),
+    (&[Theme::WriteOffs], "W set K X; W sync E; V load E; V set K X; V send D; D write-off; V load D"),
+    (&[Theme::Crews], "W set K X; W send V; V adopt W"),
+    (&[Theme::Branches], "V/t set K X; V merge t"),
+    (&[Theme::Backups], "V backup; V set K X; V sync D; V restore"),
+    (&[Theme::Backups], "D backup; D set K X; V sync D; D restore"),
+    (&[Theme::Images], "V set K X; V image; V set K X; V sync D; V restore"),
+    (&[Theme::Twins], "V set K X; V twin; V+ set K X"),
+    (&[Theme::Undo, Theme::Backups], "V set K X; V backup; V undo; V send W; V restore; W send V; V undo"),
+    (&[Theme::Undo, Theme::Twins], "V set K X; V commit; V twin; V+ undo; V+ set K X; V+ send V; V undo"),
 ];
 
 /// The words that one history draws from.
@@ -100,7 +102,7 @@ pub fn invent(seed: u64, themes: &[Theme]) -> History {
         Step { place, action, words }
     });
     let mut steps = steps.collect_vec();
-    for (_, motif) in MOTIFS.iter().filter(|(theme, _)| theme.is_none_or(has)) {
+    for (_, motif) in MOTIFS.iter().filter(|(themes, _)| themes.iter().copied().all(has)) {
         if random.below(3) == 0 {
             cast.weave(random, motif, &mut steps);
         }

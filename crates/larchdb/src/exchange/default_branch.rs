@@ -25,6 +25,9 @@ impl Exchange {
         }
         edit.seal("")?;
         edit.join(mainline, &tips)?;
+        if tips.iter().any(|tip| edit.head.tips.contains(tip)) {
+            edit.stop_undo()?;
+        }
         edit.finish().map(drop)
     }
 

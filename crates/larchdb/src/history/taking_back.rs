@@ -108,9 +108,7 @@ impl<'a> Draft<'a> {
                     continue;
                 }
                 let mut targets = Vec::new();
-                // An earlier put-back to this state stays, since this commit then changes nothing and so has no value.
-                let says_the_same = |act: &Act| act.kind == Kind::PutBack && act.new.reads_like(&before);
-                for act in self.own(&acts).filter(|act| act.id == commit || !says_the_same(act)) {
+                for act in self.own(&acts) {
                     targets.extend((act.id == commit || self.sight.saw(act.id, commit)?).then_some(act.id));
                 }
                 marked.push((update.key.clone(), Mark::PutBack(targets)));

@@ -85,7 +85,8 @@ impl Branch {
     ///
     /// A merge is taken back as if it had never been made. That is refused once the branch has committed, sent
     /// the merged commits or moved to another mainline. A save is refused once the branch's mainline has it.
-    /// [`revert`](Branch::revert) takes such work back for the whole fleet.
+    /// [`revert`](Branch::revert) takes such work back for the whole fleet. Undo also stops where a restored van
+    /// took back its own later commits.
     pub fn undo(&self) -> Result<Snapshot> {
         self.update(|edit| {
             let place = (self.name.clone(), edit.head.moves.wrapping_sub(1));
@@ -101,6 +102,14 @@ impl Branch {
             MOVES.remove(&mut edit.batch, &place);
             Ok(())
         })
+    }
+}
+
+impl HeadEdit<'_> {
+    /// For a branch that has taken on commits which another copy of the replica made. The log has no moves for
+    /// them, so undoing an older save would withdraw their work too, or repeat an undo that they hold.
+    pub(crate) fn stop_undo(&mut self) -> Result<()> {
+        forget_after_seal(self)
     }
 }
 
