@@ -137,19 +137,22 @@ pub fn holds(replica: &Replica, id: CommitId) -> bool {
     replica.show(&id.to_string()).is_ok_and(|commit| commit.base().is_some())
 }
 
-/// The keys whose values a commit changed. A join leaves the old sides beside its own.
+/// The keys whose values a commit changed. A join leaves the old sides beside its own, and is a write even if the
+/// key already had that side.
 fn change_of(replica: &Replica, id: CommitId) -> Checked<Change> {
     let commit = replica.show(&id.to_string())?;
     let updates = commit.updates(KeyRange::ALL)?.map_ok(|it| (it.key, ((&it.old).into(), (&it.new).into())));
     let mut change: Change = updates.try_collect()?;
+    let mut joined = BTreeSet::new();
     for marked in commit.marks(KeyRange::ALL)? {
         if let (key, Mark::Join) = marked?
             && let Some((old, new)) = change.get_mut(&key)
         {
             new.0.extend(old.0.iter().cloned());
+            joined.insert(key);
         }
     }
-    change.retain(|_, (old, new)| old != new);
+    change.retain(|key, (old, new)| old != new || joined.contains(key));
     Ok(change)
 }
 

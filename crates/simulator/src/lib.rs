@@ -5,6 +5,8 @@
 
 mod audit;
 mod bundles;
+#[cfg(test)]
+mod copy_lessons;
 mod crew;
 #[cfg(test)]
 mod deadlines;

@@ -1,0 +1,26 @@
+//! Scripts in which a disk is copied while it has saves. Each is held to all the same checks as a seed.
+
+use larchdb::Edit;
+
+use crate::lessons::{fleet, rehearse, then};
+
+/// The copy's commit adds no value to the conflict that it was made on, and the copy takes back the original's
+/// commit of the same save in the same turn. It is a side all the same.
+#[test]
+fn a_copied_resolution_is_a_side_beside_a_later_write() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..8,
+        "restored from a copy",
+        async |world, _| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 5.0, |it| (it.commit(0, "key", "a"), it.commit(1, "key", "b"))).await;
+            then(world, 10.0, |it| it.sync(1, 0)).await;
+            then(world, 0.0, |it| it.save(1, "crew/van-1", vec![Edit::put("key", "a")]).unwrap()).await;
+            then(world, 10.0, |it| (it.back_up(1), it.sync(1, 0))).await;
+            then(world, 30.0, |it| it.restore(1)).await;
+            then(world, 10.0, |it| it.commit(0, "key", "c")).await;
+            then(world, 10.0, |it| it.sync(1, 0)).await;
+        },
+    );
+}
