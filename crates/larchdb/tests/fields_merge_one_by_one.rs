@@ -95,3 +95,26 @@ fn a_withdrawn_creation_does_not_come_back_from_under_whole_writes() {
     story.fleet.depot.set_merges_fields(true).unwrap();
     story.then("v1 get; d revert made; v1 put Aw").ends_as("Aw");
 }
+
+#[test]
+fn a_pending_revert_hides_no_edit_when_another_plain_value_arrives() {
+    for (first, last) in [("-", "text"), ("text", "-"), ("text", "other")] {
+        let edits = format!("d put {first} as wrong; d put Ay; v1 get; v1 revert wrong; v1 put Ax");
+        let sides = if last == "-" { "-|Ax".into() } else { format!("{last}|Ax") };
+        Story::by_field(&format!("{edits}; d put {last}; v1 get; v1 shows {sides}")).ends_as(&sides);
+    }
+}
+
+#[test]
+fn a_pending_revert_hides_no_edit_inside_a_nested_object() {
+    let lot = |land: &str| format!(r#"{{"owner":"A","land":{land}}}"#);
+    let used = |used: &str| lot(&format!(r#"{{"area":1,"use":"{used}"}}"#));
+    let (x, y, z, none, sold) = (used("x"), used("y"), used("z"), lot("null"), lot("false"));
+
+    let edits = format!("d put {x} as added; d put {y}; v1 get; v1 put {z}; v1 revert added");
+    Story::tell(true, &none, &format!("{edits}; v1 shows {z}")).ends_as(&z);
+
+    let edits = format!("d put {none} as wrong; d put {y}; v1 get; v1 revert wrong; v1 put {x}");
+    Story::tell(true, &x, &format!("{edits}; d put {sold}; v1 get; v1 shows {sold}|{x}"))
+        .ends_as(&format!("{sold}|{x}"));
+}

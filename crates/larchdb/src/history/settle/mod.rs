@@ -7,6 +7,7 @@ mod replacing;
 mod sides;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 pub use act::{Act, Kind};
 pub use fields::may_be_object;
@@ -96,24 +97,37 @@ impl<'a> Case<'a> {
             self.claims.remove(side);
             return;
         }
-        // A creation that has been edited stays. A joined record is whole, so if it is not a side it has gone.
-        let is_past = side.is_none() && (self.creates(act, 0) || self.acts[act].adds_sides());
-        let (mut restored, mut is_rewound) = (vec![false; self.fields.len()], false);
+        // A joined record is whole, so if it is not a side it has gone.
+        let is_past = side.is_none() && self.acts[act].adds_sides();
+        let (mut restored, mut rewound) = (vec![false; self.fields.len()], vec![false; self.fields.len()]);
         for field in (0..restored.len()).filter(|&it| !is_past && self.covers(act, it)).collect_vec() {
+            let own = own.iter().map(|parts| (parts, self.written_with(act, parts, field))).collect_vec();
+            let is_own = |claim: &&mut Claim| {
+                own.iter().any(|(parts, span)| parts[span.clone()] == claim.parts[span.clone()])
+            };
             let start = self.claims[start.clone()].iter_mut().filter(|claim| claim.covers[field]);
-            let (gone, rest): (Vec<_>, Vec<_>) =
-                start.partition(|claim| own.iter().any(|parts| parts[field] == claim.parts[field]));
-            is_rewound |= !gone.is_empty();
-            restored[field] = rest.is_empty();
+            let (gone, rest): (Vec<_>, Vec<_>) = start.partition(is_own);
+            (rewound[field], restored[field]) = (!gone.is_empty(), rest.is_empty());
             gone.into_iter().for_each(|claim| claim.covers[field] = false);
         }
-        // If somebody has replaced it, it has nothing more to say here.
-        self.claims.retain(|claim| is_rewound || claim.act != Some(act));
+        // Where somebody has replaced it, it has nothing more to say.
+        let own = self.claims_of(Some(act));
+        for claim in &mut self.claims[own] {
+            claim.covers.iter_mut().zip(&rewound).for_each(|(covers, is_rewound)| *covers &= is_rewound);
+        }
+        self.claims.retain(|claim| claim.act != Some(act) || rewound.contains(&true));
         for side in self.acts[act].old.sides(None) {
             let parts = self.fields.split(&side.value);
             self.claims.insert(0, Claim { act: None, side, parts, covers: restored.clone() });
         }
         self.claims.retain(|claim| claim.act.is_some() || claim.covers.contains(&true));
+    }
+
+    /// The fields that must all be as `act` left them, in `parts`, before `field` can be taken for its work. An
+    /// object that it created stays once it has been edited, and any two values that are no objects lack the same fields.
+    fn written_with(&self, act: usize, parts: &Parts, field: usize) -> Range<usize> {
+        let is_whole = |outer: &usize| !parts[*outer].is_object() || self.creates(act, *outer);
+        self.fields.around(field).find(is_whole).map_or(field..field + 1, |outer| self.fields.within(outer))
     }
 
     /// The key's state. `is_buried` tells the acts that are known to be replaced, whatever their values.
@@ -131,7 +145,7 @@ impl<'a> Case<'a> {
     }
 
     /// The positions of an act's claims.
-    fn claims_of(&self, act: Option<usize>) -> std::ops::Range<usize> {
+    fn claims_of(&self, act: Option<usize>) -> Range<usize> {
         self.claims.partition_point(|it| it.act < act)..self.claims.partition_point(|it| it.act <= act)
     }
 
