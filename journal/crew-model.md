@@ -81,6 +81,20 @@ run dry. None of them is closed:
 | 384414 | A cherry-pick leaves a key alone where the oracle expects it to bring a value. Not analysed. |
 | 389552 | A restored van takes back its own later commits, and then undoes a save that those had already undone. In one form the second put-back withdrew the first and carried no value: that is mended. In another, mainline ends one undo further back than the van showed. |
 
+## What the simulator found and the model missed
+
+Seed 5557 of the simulator, at `6e6a1b9`, had a van whose branch hid its own edit. The van had reverted a merged write of a plain
+value, and mainline then took another plain value. The van takes a reverted write out of mainline's value field by field, and any two values that are
+no objects lack the same fields. So it put the fields of an old record under the new value, and found nothing in dispute. Mainline was right.
+Reading for the same kind found a second way, in a nested object that was created, edited and then reverted.
+
+The model's oracle refuses the first history at once, when it is played by hand. Chance never made it. It takes both of the model's plain values, which one cast
+in nine has, and a revert that is still pending when mainline moves, and an edit that returns a field to its old letter. That sequence is now
+woven in. The model cannot reach the second, since its nested object is always there, so a test of `larchdb` covers it.
+
+Seed 2253 looked the more like a loss, and was the simulator's mistake. A raw copy sealed a resolution as a join, which rightly stood as a side
+beside a later deletion. That join added no value to its conflict, so the simulator read the commit as empty.
+
 ## Wrong guesses
 
 - **Judging mainline is enough.** It missed a van that shows a conflict between two fields: the crew resolves it, and then
