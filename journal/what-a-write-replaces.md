@@ -91,6 +91,24 @@ choice rests on the examples.
 The third has a price by field, which the small program never meets. An edit on a written-off creation is an edit of one field, and
 not the resolution of a conflict, so it needs that creation. See the last item under "What went wrong".
 
+## A put-back must not rest on a later merge
+
+The first rule took a save for a put-back whenever withdrawing the crew's writes made the branch show the saved value. The crew model
+found where that misleads. Mainline holds `B`. A crew changes it to `A`, and merges an old local branch that wrote `B` over `A`. A depot
+also changes it to `A`. The van learns that, and the crew saves `B`. With the crew's `A` withdrawn the branch shows `B`, but only because
+a van must guess by values that the old branch's write replaced mainline's `A`. A depot knows that it did not, so mainline ended as
+`A|B`, though the crew had seen `A` and replaced it.
+
+| Option | Verdict |
+|---|---|
+| A resolution is never a put-back | Too narrow. The same happens with no conflict in sight, if the crew first resolves to `A` |
+| No put-back if the save's old state has mainline's value | Too wide. It refuses the plain case of a crew that merges another's `A` to `B`, writes `A`, and puts `B` back |
+| **The branch must show the value both with and without the pending writes that the first withdrawn write had not seen** | Kept. Where nothing has come since, the two tests are one |
+
+Refusing a put-back is the safe side, since the save is then a write that replaces exactly what it was shown. The rule went into the small
+program first. Its oracle had allowed either result here, so that was tightened, and then caught the old rule in both forms. The new rule passed
+all 168,246 histories of up to five steps and 30,000 random ones. Only sealing changes, so stored commits merge as before.
+
 ## Commits of 0.1
 
 `python -m checks.upgrade` found no difference from 0.1's program in 60 histories: 1,452 commits, 118 write-offs, 259 resolutions and

@@ -53,6 +53,15 @@ fn work_that_is_taken_back_leaves_no_side() {
 }
 
 #[test]
+fn a_save_is_no_put_back_if_only_a_later_merge_hides_mainlines_value() {
+    for order in ["v1 set k A; v1 commit; v1/t set k B", "v1/t set k B; v1/t commit; v1 set k A"] {
+        let merged = format!("v1 fork; d1 set k B; v1 sync d1; {order}; v1 merge t");
+        ends("k=B", &format!("{merged}; d1 set k A; v1 load d1; v1 set k B"));
+        ends("k=B", &format!("{merged}; v1 set k A; d1 set k A; v1 load d1; v1 set k B"));
+    }
+}
+
+#[test]
 fn undoing_a_merge_erases_nothing() {
     ends("k=B", "v2 put k B; v1 meet v2; v1 adopt v2; v1 undo");
     ends("k=B", "v1 fork; d1 put k B; v1 sync d1; v1/t merge main; v1/t undo; v1 merge t");

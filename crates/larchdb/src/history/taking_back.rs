@@ -83,7 +83,17 @@ impl<'a> Draft<'a> {
         for first in self.own(&acts).rev().filter(|act| act.is_plain() && act.old.reads_like(&saved)) {
             let mark =
                 Mark::PutBack(self.own(&acts).map(|act| act.id).filter(|id| *id >= first.id).collect());
-            if self.shows(&reader, acts.clone(), &mark, saved.clone())?.reads_like(&saved) {
+            let gives_saved = |acts| -> Result<bool> {
+                Ok(self.shows(&reader, acts, &mark, saved.clone())?.reads_like(&saved))
+            };
+            // A write that has come to the branch since may seem to replace mainline's value, and yet not have seen it.
+            let mut earlier = Vec::new();
+            for act in &acts {
+                if mark.targets().contains(&act.id) || self.sight.saw(first.id, act.id)? {
+                    earlier.push(act.clone());
+                }
+            }
+            if (earlier.len() == acts.len() || gives_saved(earlier)?) && gives_saved(acts.clone())? {
                 return Ok(Some((update.key.clone(), mark)));
             }
         }

@@ -168,7 +168,9 @@ impl Entry {
             if is_one_line && is_undisturbed && is_clear {
                 return Bounds { may: run.clone(), must: run };
             }
-            if run != self.pending || on_mainline.is_none_or(|held| *held == self.deed.written) {
+            // With no other pending write under the first, only mainline's value can be left.
+            let rests_on_pending = !first.pending.is_disjoint(&self.pending);
+            if rests_on_pending || on_mainline.is_none_or(|held| *held == self.deed.written) {
                 may.extend(run);
             }
         }
