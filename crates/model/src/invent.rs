@@ -48,7 +48,7 @@ impl Theme {
 
 /// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
 /// `V` and `W` are vans, `D` and `E` depots, `K` is a key, and each `X` is some value.
-const MOTIFS: [(&[Theme], &str); 11] = [
+const MOTIFS: [(&[Theme], &str); 12] = [
     (&[], "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
     (&[Theme::WriteOffs], "E set K X; V load E; V set K X; V send D; D write-off"),
     (&[Theme::WriteOffs], "W set K X; W sync E; V load E; V set K X; V send D; D write-off; V load D"),
@@ -60,6 +60,10 @@ const MOTIFS: [(&[Theme], &str); 11] = [
     (&[Theme::Twins], "V set K X; V twin; V+ set K X"),
     (&[Theme::Undo, Theme::Backups], "V set K X; V backup; V undo; V send W; V restore; W send V; V undo"),
     (&[Theme::Undo, Theme::Twins], "V set K X; V commit; V twin; V+ undo; V+ set K X; V+ send V; V undo"),
+    (
+        &[Theme::Revert, Theme::Fields],
+        "D set K -; D integrate; D set K X; V sync D; V revert 1; V set K X; D set K T; D integrate; V load D",
+    ),
 ];
 
 /// The words that one history draws from.
