@@ -72,14 +72,14 @@ With those mended, seeds 0 to 99,999 passed, but they had guided the fixes. The 
 | 167988 | A van that reverted a join, long since resolved away, showed the key as absent until a depot had merged. Mainline was right. |
 
 Both were by field, and needed a copy and a withdrawal together. Seeds 300,000 to 399,999, on dde8253, then gave four, so the search has not
-run dry. None of them is closed:
+run dry:
 
 | Seed | What is known |
 |---|---|
 | 314437 | A needless conflict. A resolution happens to equal the state before the crew's own write, so it is taken for a put-back, and mainline's equal side survives. The rule itself says this, so the rule must change. |
 | 369271 | An import and a cherry-pick cancel out before a seal, and the oracle counts the second as a write. Probably the oracle, since saves fold. |
 | 384414 | A cherry-pick leaves a key alone where the oracle expects it to bring a value. Not analysed. |
-| 389552 | A restored van takes back its own later commits, and then undoes a save that those had already undone. In one form the second put-back withdrew the first and carried no value: that is mended. In another, mainline ends one undo further back than the van showed. |
+| 389552 | A wrong value, now mended. A restored van took back its own later commits, and then undid a save that those had already undone. Undo [now stops there](undoing-a-merge.md#undo-after-a-copys-commits-come-back). |
 
 ## What the simulator found and the model missed
 

@@ -23,3 +23,18 @@ can no longer reach, and the rest go with old mainlines.
 **Moves of format 1** do not say whether they were merges, and hold no earlier head. Refusing them all would have taken undo from every
 van on the day of its upgrade. One is undone only if it brought no value that a merge could have brought: none from a pending commit of
 another branch, and on a local branch none of mainline's. That wrongly refuses a save that typed mainline's value back in on a local branch, which loses nothing.
+
+## Undo after a copy's commits come back
+
+A restored van takes back the commits that its lost disk made. They join its branch with no move in the log, and undo withdraws all of the crew's
+writes from the undone save on. So it withdrew work that the log had never heard of. If that work was itself an undo of the same save, the new commit
+changed nothing, had no value to be a side with, and mainline could end on another value than the van had shown.
+
+| Option | Verdict |
+|---|---|
+| Leave an earlier put-back to the same state standing (074f3f9) | It mended one history, and the model found another. It still withdrew the copy's ordinary writes |
+| Forget the log on noticing a copy | The original of two twins never notices one, and a restore alone harms no undo |
+| Let a put-back carry a value though it changes nothing | A new stored form, for an undo that should not happen |
+| **Forget the log when the branch takes on such commits** | Every other way for commits to reach a branch is a move, or ends undo already |
+
+We wove undo, put-backs, reverts and another crew's edits around a backup, an image or a twin. The old build failed 5 of the first 1,500 such histories, and the new one none of 5,000.
