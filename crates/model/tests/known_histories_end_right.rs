@@ -134,3 +134,9 @@ fn undoing_again_after_a_restore_keeps_the_first_put_back() {
     let built_on = "d2 set k B; v1 set k -; v1 backup; v1 twin; v1+ load d2; v1+ keep k 1";
     ends("k=A|B", &format!("{built_on}; v1 undo; v1 send v2; v1 restore; v2 send v1; v1 undo"));
 }
+
+#[test]
+fn a_pending_revert_of_a_deletion_hides_no_edit_when_a_text_arrives() {
+    let reverted = "fields; d1 set k -; d1 integrate; d1 set k Ayp; v1 sync d1; v1 revert 1";
+    ends("k=Axp|T", &format!("{reverted}; v1 set k .x.; d1 set k T; d1 integrate; v1 load d1"));
+}
