@@ -95,8 +95,7 @@ fn a_serving_van_gives_them_to_a_depot_that_was_away() {
     let fleet = Fleet::with_keys(3);
     let (van, second) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));
     let linked = serve(&van, &[&fleet.served.address]);
-    home(&fleet.depot).put(key(1), "office").unwrap();
-    let commit = home(&fleet.depot).commit("").unwrap().unwrap().to_string();
+    let commit = commit_edit(&home(&fleet.depot), larchdb::Edit::put(key(1), "office")).to_string();
     eventually("the van keeps the commit", || {
         van.show(&commit).is_ok_and(|it| it.updates(larchdb::KeyRange::ALL).is_ok())
     });

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::{Edit, Replica, State};
 
-use super::support::{Fleet, home, main_of};
+use super::support::{Fleet, commit_edit, home, main_of};
 
 pub const KEY: &str = "k";
 
@@ -66,12 +66,12 @@ impl Story {
             match words[1..] {
                 [verb @ ("put" | "resolve"), word, ref name @ ..] => {
                     let branch = if verb == "resolve" { branch.resolving() } else { branch };
-                    branch.save([Edit { key: KEY.into(), value: value(word).map(Into::into) }]).unwrap();
-                    let commit = branch.commit("").unwrap();
+                    let edit = Edit { key: KEY.into(), value: value(word).map(Into::into) };
                     if let ["as", name] = name {
-                        // A serving depot may have sealed the save first.
-                        let newest = || branch.snapshot().unwrap().log().unwrap().next().unwrap().unwrap().id;
-                        self.commits.insert((*name).into(), commit.unwrap_or_else(newest).short());
+                        self.commits.insert((*name).into(), commit_edit(&branch, edit).short());
+                    } else {
+                        branch.save([edit]).unwrap();
+                        branch.commit("").unwrap();
                     }
                 }
                 ["revert", name] => drop(branch.revert(&self.commits[name]).unwrap()),

@@ -85,6 +85,15 @@ pub fn home(replica: &Replica) -> larchdb::Branch {
     replica.branch(replica.default_branch()).unwrap()
 }
 
+/// Saves an edit that must change something, and gives its commit. A serving replica may be the one that seals it.
+pub fn commit_edit(branch: &larchdb::Branch, edit: Edit) -> larchdb::CommitId {
+    let newest = || branch.snapshot().unwrap().log().unwrap().next().map(|entry| entry.unwrap().id);
+    let before = newest();
+    branch.save([edit]).unwrap();
+    let commit = branch.commit("").unwrap();
+    commit.or_else(|| newest().filter(|&id| Some(id) != before)).expect("the edit made a commit")
+}
+
 pub fn main_of(replica: &Replica) -> Snapshot {
     replica.snapshot("main").unwrap()
 }
