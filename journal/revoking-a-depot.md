@@ -70,6 +70,14 @@ the signer is out and its revocation not kept, so both now report it, and either
 
 The simulator's first rule, that a ruling lets in only the thief's victims, was wrong: it also restores whoever those victims admitted meanwhile.
 
+**A refusal is hearsay, and goes stale.** A revoked replica is refused before it is told any facts, so it remembers the refusal itself. At first
+only a depot's admission erased that. A fleet's last depot meets no other, so it reported `shut_out` for ever after `recover`. Erasing the record in `recover`
+would have missed a van that hears the ruling from a neighbour. The record now names the peer and the ruling under which it judged, and counts only while both stand.
+
+The simulator hid this, and failed two seeds for a related reason. It called a fleet settled once all had the same mainline, even with its only depot
+shut out. Its operator then never ruled, and the vans rightly went on refusing that depot, which it took for a fleet that never goes quiet. A fleet now
+counts as settled only when no survivor reports `shut_out`, and a depot must not report it after its own ruling.
+
 **Where the recovery key goes.** `init` must go on working in scripts.
 
 | Option | Why not |

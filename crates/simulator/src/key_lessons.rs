@@ -45,3 +45,18 @@ fn a_van_with_a_new_key_and_a_full_disk_still_delivers() {
         },
     );
 }
+
+/// All hold the same mainline throughout, so only the depot's own report shows that the operator must rule.
+#[test]
+fn the_last_depot_is_refused_by_its_vans_until_a_ruling_and_then_says_that_it_is_in() {
+    rehearse(
+        || Plan { most_extra_links: 2, ..fleet(2, 3, 4) },
+        0..8,
+        "operator: rules",
+        async |world, _| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 5.0, |it| it.strike(0, &[1]).and(it.revoke_at(1, 0))).await;
+            then(world, 5.0, |it| it.owes_ruling = false).await;
+        },
+    );
+}

@@ -158,6 +158,8 @@ impl World {
         self.rulings.push(out.clone().unwrap_or_default());
         trace::note("operator: rules with the recovery key", format_args!("{:?}", recovered?));
         self.owes_ruling = false;
+        let shut_out = depot.membership()?.shut_out;
+        Check::Converges.require(shut_out.is_none(), || format!("after its ruling it says {shut_out:?}"))?;
         let is_in = |it: &&Machine| {
             members.iter().any(|member| member.key == it.key.to_string())
                 && out.as_ref().is_some_and(|out| !out.contains(&it.key))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
-use larchdb::{CommitId, Replica, Role};
+use larchdb::{CommitId, Membership, Replica, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::holds;
@@ -100,8 +100,10 @@ impl World {
                 inbox.filter(|id| machine.role == Role::Depot || !self.is_by_revoked(id)).collect_vec();
             let origin = status.branch.origin();
             let is_ahead = origin.commits.iter().any(|id| !self.is_by_revoked(id));
-            let barred = self.judge(index, replica.membership().map_err(Problem::from))?.barred;
+            let Membership { barred, shut_out, .. } =
+                self.judge(index, replica.membership().map_err(Problem::from))?;
             let reasons = [
+                (shut_out.is_some(), "is shut out"),
                 (barred.iter().any(|it| owed.contains(&it.id)), "has barred a commit that it had taken"),
                 (!inbox.is_empty(), "has commits that are not merged"),
                 (machine.known.mainline != mainline, "is on another mainline"),

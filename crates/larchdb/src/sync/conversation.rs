@@ -92,7 +92,7 @@ impl Node {
             Notice::Renewed(certificate) => {
                 self.write(|node| node.replica.adopt_certificate(certificate)).await
             }
-            Notice::Refused(refusal) => Err(self.hear_refusal(peer.name(), refusal).await),
+            Notice::Refused(refusal) => Err(self.hear_refusal(&peer.certificate, refusal).await),
             Notice::Paused => Err(peer_is_paused()),
             Notice::Unknown => Ok(()),
             Notice::Hello(..) | Notice::Ruling(_) | Notice::Outline(_) => {
@@ -124,8 +124,9 @@ impl Node {
         }
         let roster = self.view().roster.clone();
         roster.standing(&peer.certificate)?;
-        if peer.is_depot() && peer.state().news_heard == 0 {
-            self.work(|node| node.replica.note_admission()).await?;
+        if peer.state().news_heard == 0 {
+            let by = peer.certificate.clone();
+            self.work(move |node| node.replica.note_admission(&by)).await?;
         }
         if let Some(policy) = policy.filter(|&policy| peer.is_depot() && policy > self.view().policy) {
             self.write(move |node| node.replica.update_policy(|old| old.max(policy))).await?;

@@ -73,7 +73,7 @@ impl Node {
         let [for_vans, of_all] = comparisons;
         let ours = (&*view.roster, if both_depots { of_all } else { for_vans });
         let outline = std::mem::take(&mut their_facts[usize::from(both_depots)]);
-        let facts = self.compare_rosters(link, certificate.name(), ours, outline).await?;
+        let facts = self.compare_rosters(link, &certificate, ours, outline).await?;
         let theirs = certificate.clone();
         let (renewed, twin) = self
             .write(move |node| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use larch_net::Link;
-use larch_trust::{Comparison, Fact, FactId, Outline, Rank, Roster};
+use larch_trust::{Certificate, Comparison, Fact, FactId, Outline, Rank, Roster};
 
 use super::Node;
 use super::conversation::next_known;
@@ -64,7 +64,7 @@ impl Node {
     pub(super) async fn compare_rosters(
         &self,
         link: &mut Link,
-        peer: &str,
+        peer: &Certificate,
         (ours, mut comparison): (&Roster, Comparison),
         mut theirs: Outline,
     ) -> Result<ToldFacts> {
@@ -85,8 +85,8 @@ impl Node {
     }
 
     /// Remembers an admitted peer's refusal, for `status`, and returns it.
-    pub(super) async fn hear_refusal(&self, peer: &str, refusal: larch_trust::Refusal) -> Error {
-        let (peer, noted) = (peer.to_owned(), refusal.clone());
+    pub(super) async fn hear_refusal(&self, peer: &Certificate, refusal: larch_trust::Refusal) -> Error {
+        let (peer, noted) = (peer.clone(), refusal.clone());
         if let Err(error) = self.work(move |node| node.replica.note_refusal(&peer, &noted)).await {
             self.report_failure("noting a refusal", &error);
         }

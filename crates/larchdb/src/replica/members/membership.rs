@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use larch_store::{Batch, Session};
-use larch_trust::{PublicKey, Refusal};
+use larch_trust::{Certificate, PublicKey, Rank, Refusal, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::Barred;
@@ -23,8 +23,22 @@ const DOUBT_ROSTER_FOR_DAYS: u32 = 7;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct TurnedAway {
-    by: String,
+    by: Certificate,
     refusal: Refusal,
+    /// The ruling that both ends had, since it crosses a link before either judges the other.
+    under: Option<Rank>,
+}
+
+impl TurnedAway {
+    /// The last refusal, unless a ruling has settled the matter since, or the peer's word has lost its weight.
+    fn standing(session: &Session, roster: &Roster) -> Result<Option<TurnedAway>> {
+        let stands = |it: &TurnedAway| it.under == ruling_of(roster) && roster.standing(&it.by).is_ok();
+        Ok(TURNED_AWAY.get(session, &())?.filter(stands))
+    }
+}
+
+fn ruling_of(roster: &Roster) -> Option<Rank> {
+    roster.ruling().map(|ruling| ruling.rank())
 }
 
 /// How a replica stands in its fleet.
@@ -112,31 +126,39 @@ impl Replica {
     pub(crate) fn own_standing(&self, session: &Session) -> Result<(Option<String>, bool)> {
         let own = self.identity(session)?.certificate;
         let way_back = if self.is_depot() { ". If a thief did it, `larch recover` undoes it" } else { "" };
-        let shut_out = match (self.roster(session)?.standing(&own), TURNED_AWAY.get(session, &())?) {
+        let roster = self.roster(session)?;
+        let shut_out = match (roster.standing(&own), TurnedAway::standing(session, &roster)?) {
             (Err(refusal), _) => Some(format!("{refusal}{way_back}")),
-            (_, Some(TurnedAway { by, refusal })) => Some(format!("Refused by {by}: {refusal}{way_back}")),
+            (_, Some(TurnedAway { by, refusal, .. })) => {
+                Some(format!("Refused by {}: {refusal}{way_back}", by.name()))
+            }
             _ => None,
         };
         Ok((shut_out, self.doubts_clock(&own)))
     }
 
     /// Remembers that the member `by` refused this replica for what its certificate is.
-    pub(crate) fn note_refusal(&self, by: &str, refusal: &Refusal) -> Result<()> {
+    pub(crate) fn note_refusal(&self, by: &Certificate, refusal: &Refusal) -> Result<()> {
         use Refusal::{Expired, IssuerRevoked, Revoked};
         let is_ours = matches!(refusal, Revoked { name } | Expired { name } | IssuerRevoked { name, .. } if name == self.name());
         let (session, mut batch) = (self.session()?, Batch::default());
-        let new = TurnedAway { by: by.into(), refusal: refusal.clone() };
-        if is_ours && TURNED_AWAY.get(&session, &())?.is_none_or(|old| old.refusal != new.refusal) {
+        let roster = self.roster(&session)?;
+        let new = TurnedAway { by: by.clone(), refusal: refusal.clone(), under: ruling_of(&roster) };
+        if is_ours && TurnedAway::standing(&session, &roster)?.is_none_or(|old| old.refusal != new.refusal) {
             TURNED_AWAY.set(&mut batch, &(), &new);
         }
         commit_if_any(&session, batch)
     }
 
-    /// A depot has admitted this replica, and told it all that it knows of the members.
-    pub(crate) fn note_admission(&self) -> Result<()> {
+    /// The member `by` has admitted this replica, and told it all that it knows of the members. A van speaks only
+    /// for itself, since it may not have heard what another peer has.
+    pub(crate) fn note_admission(&self, by: &Certificate) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
-        if TURNED_AWAY.has(&session, &())? || RESTORED.has(&session, &())? {
+        let is_by_depot = by.require_depot().is_ok();
+        if TURNED_AWAY.get(&session, &())?.is_some_and(|it| is_by_depot || it.by.key() == by.key()) {
             TURNED_AWAY.remove(&mut batch, &());
+        }
+        if is_by_depot && RESTORED.has(&session, &())? {
             RESTORED.remove(&mut batch, &());
         }
         commit_if_any(&session, batch)
