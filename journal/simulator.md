@@ -90,3 +90,6 @@ The last row is a weak spot: few seeds get as far as a van dropping its own chan
 - A save whose fsync failed can take effect a minute later, with the next write of any kind. The fleet may therefore
   settle twice.
 - A van that has merged a revoked crew's commit keeps it on its branch, and no depot takes it until the van commits on top.
+- We required a branch that has gained a commit to have no saves. An undo of a sealed save makes both in one step: a commit
+  withdraws the keys that go back to their state before that save's commit, and the others are saved. The simulator's crew commits
+  them next, which hid this until the power failed in between (seeds 3812 and 5440 at `6e6a1b9`). Both branches showed exactly the state before the undone save.

@@ -11,7 +11,7 @@ use larch_trust::PublicKey;
 use larchdb::{CommitId, Hash, KeyRange, MainlineId, Mark, Origin, Replica, Role, Snapshot};
 
 use crate::model::{BranchModel, Change, Commits, Contents, History, Seen};
-use crate::violation::Checked;
+use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
 
 /// What a disk is known to hold. A copy of the disk takes a copy of this with it.
@@ -41,24 +41,30 @@ impl Known {
         // Any branch may hold a commit that was just made on another, so all are recorded first.
         let mut moved = Vec::new();
         for name in names {
-            let seen = self.audit_saves(replica, &name, history)?;
-            moved.extend(seen.map(|seen| (name, seen)));
+            let branch = self.audit_saves(replica, &name, history)?;
+            moved.extend(branch.map(|branch| (name, branch)));
         }
         let has_moved = self.audit_mainline(replica, machine, history)? || !moved.is_empty();
-        for (name, seen) in moved {
+        for (name, branch) in moved {
+            let seen = &branch.sealed;
             trace::note(
                 "work: a branch moves",
                 format_args!("{name} {:?} {:?}", seen.origin.mainline, seen.origin.commits),
             );
-            history.check_view(&seen)?;
+            history.check_view(seen)?;
             let may_vanish = self.branches.get(&name).is_some_and(|branch| branch.may_vanish);
-            self.branches.insert(name, BranchModel { may_vanish, ..BranchModel::new(seen) });
+            self.branches.insert(name, BranchModel { may_vanish, ..branch });
         }
         Ok(has_moved)
     }
 
     /// Returns the branch if it is new or has moved.
-    fn audit_saves(&mut self, replica: &Replica, name: &str, history: &mut History) -> Checked<Option<Seen>> {
+    fn audit_saves(
+        &mut self,
+        replica: &Replica,
+        name: &str,
+        history: &mut History,
+    ) -> Checked<Option<BranchModel>> {
         let snapshot = replica.snapshot(name)?;
         let origin = snapshot.origin();
         let mark = (origin.clone(), snapshot.root());
@@ -75,11 +81,11 @@ impl Known {
             other => other,
         };
 
-        Check::SavesSurvive.require(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
         let log: Vec<_> = snapshot.log()?.try_collect()?;
         let (merged, pending) =
             log.iter().partition_map(|it| if it.in_mainline { Left(it.id) } else { Right(it.id) });
         let commits = Rc::new(log.iter().map(|entry| entry.id).collect());
+        let mut sealed = (!origin.has_saves).then(|| contents.clone());
         if let Some(branch) = branch {
             if !branch.may_shrink {
                 history.check_covers(&branch.sealed.commits, &commits)?;
@@ -91,9 +97,13 @@ impl Known {
             for id in own.map(|entry| entry.id).filter(is_new).sorted() {
                 made.push((id, change_of(replica, id)?));
             }
+            sealed = sealed.or_else(|| branch.under_saves(&origin, &made));
             branch.check_sealing(history, replica.name(), self.is_copy, made, &commits)?;
         }
-        Ok(Some(Seen { origin, sight: Sight { merged, pending }, commits, contents }))
+        let unexplained = || Problem::of(Check::SavesSurvive, format!("{name} has saves that nobody made"));
+        let (sight, sealed) = (Sight { merged, pending }, sealed.ok_or_else(unexplained)?);
+        let sealed = BranchModel::new(Seen { origin, sight, commits, contents: sealed });
+        Ok(Some(BranchModel { working: contents, ..sealed }))
     }
 
     fn audit_mainline(&mut self, replica: &Replica, machine: usize, history: &mut History) -> Checked<bool> {

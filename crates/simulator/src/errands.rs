@@ -112,3 +112,46 @@ fn repeat_all(changes: &[Deed], before: &Contents, after: &Contents, by_field: b
         |change: &Deed| repeat(change, sides(before, &change.key), sides(after, &change.key), by_field);
     Ok(changes.iter().filter_map(|change| deed(change).transpose()).collect::<Result<_, _>>()?)
 }
+
+#[cfg(test)]
+mod tests {
+    use larchdb::Edit;
+
+    use crate::crew::Task;
+    use crate::lessons::{fleet, rehearse, then};
+    use crate::world::World;
+
+    /// The undo withdraws `new` in a commit, and saves the earlier value of `twice`.
+    #[test]
+    fn an_undo_of_a_sealed_save_is_whole_or_absent_after_a_power_cut() {
+        let shown = |world: &World| {
+            let replica = world.machines[1].replica.as_ref().unwrap();
+            let snapshot = replica.snapshot(replica.default_branch()).unwrap();
+            ["twice", "new"].map(|key| snapshot.get(key).unwrap())
+        };
+        let (kept, undone) = ([Some("b".into()), Some("c".into())], [Some("a".into()), None]);
+        rehearse(
+            || fleet(1, 1, 0),
+            0..24,
+            "leaves saves on its commits",
+            async |world, operations| {
+                then(world, 5.0, |_| ()).await;
+                then(world, 9.0, |it| {
+                    for edits in [&[("twice", "a")][..], &[("twice", "b"), ("new", "c")]] {
+                        let edits = edits.iter().map(|&(key, value)| Edit::put(key, value)).collect();
+                        it.save(1, "crew/van-1", edits).unwrap();
+                    }
+                    it.work(1, Task::Commit);
+                    it.machines[1].is_ailing = true;
+                    it.machines[1].disk.power_off_after(operations / 2);
+                    it.work(1, Task::Undo);
+                    if it.machines[1].is_on {
+                        it.cut_power(1);
+                    }
+                })
+                .await;
+                assert!([&kept, &undone].contains(&&shown(&world.borrow())));
+            },
+        );
+    }
+}

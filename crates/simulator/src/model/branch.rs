@@ -92,6 +92,20 @@ impl BranchModel {
         }
     }
 
+    /// What a branch holds under the saves that a command left with its commits, which are `made`.
+    ///
+    /// An undo of a sealed save can do both in one step: it withdraws the keys that go back to their state before
+    /// the commit, and saves the others. The crew commits those next, unless the disk fails first.
+    pub fn under_saves(&self, origin: &Origin, made: &[(CommitId, Change)]) -> Option<Contents> {
+        let is_explained = self.unpredicted().next().is_some() && !made.is_empty();
+        (is_explained && origin.mainline == self.sealed.origin.mainline).then_some(())?;
+        trace::note("work: a command leaves saves on its commits", "");
+        let mut contents = self.sealed.contents.clone();
+        let changes = made.iter().flat_map(|(_, change)| change);
+        contents.extend(changes.map(|(key, (_, new))| (key.clone(), new.clone())));
+        Some(contents)
+    }
+
     /// A branch that moved has first sealed its saves. `made` are its commits that are new to the fleet.
     pub fn check_sealing(
         &self,
