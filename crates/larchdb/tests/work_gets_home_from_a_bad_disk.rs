@@ -129,6 +129,14 @@ fn rot_in_a_commit_costs_nothing_while_the_branch_has_its_values() {
     for_each_spoilt_byte(prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
 }
 
+/// Whether one of the ranges in the text of [`Error::EditsLost`] holds the key.
+fn is_named(ranges: &str, key: &str) -> bool {
+    ranges.split(", and to ").any(|range| {
+        let bound = |word: &str| range.split_once(word)?.1.split('"').next();
+        bound("after \"") < Some(key) && bound("up to \"").is_none_or(|last| key <= last)
+    })
+}
+
 #[test]
 fn rot_in_the_only_copy_costs_a_range_which_is_named() {
     let losses = std::cell::Cell::new(0);
@@ -136,16 +144,62 @@ fn rot_in_the_only_copy_costs_a_range_which_is_named() {
         let Err(Error::EditsLost(named)) = sent else {
             return assert_eq!((sent.unwrap(), missing), ((), vec![]));
         };
-        let bound = |word: &str| Some(named.split_once(word)?.1.split('"').next()?.to_owned());
-        let (after, through) = (bound("after \""), bound("up to \""));
-        assert!(
-            missing
-                .iter()
-                .all(|key| after.as_ref() < Some(key) && through.as_ref().is_none_or(|last| key <= last))
-        );
+        assert!(missing.iter().all(|key| is_named(&named, key)), "{missing:?} {named}");
         losses.set(losses.get() + usize::from((1..EDITS / 4).contains(&missing.len())));
     });
     assert!(losses.get() > 5);
+}
+
+/// One to three bytes anywhere in what only the van has. Its day also deletes keys, the last ones among them.
+#[test]
+fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
+    let rounds = std::env::var("ROT_ROUNDS").map_or(60, |rounds| rounds.parse().unwrap());
+    for commits_half in [false, true] {
+        let depot_disk = MemoryDisk::new();
+        let depot = in_memory(&depot_disk);
+        home(&depot).save((0..4000).map(|n| Edit::put(key(n), format!("value {n}")))).unwrap();
+        let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+        let (disk, own) = van_after_a_day(&fleet, "van-1", |van| {
+            commits_half.then(|| commit(van));
+            home(van)
+                .save((0..4000).filter(|n| n % 90 == 3 || *n > 3900).map(key).map(Edit::delete))
+                .unwrap();
+            save_a_thousand_times(van);
+        });
+        let saved = states(&home(&open(&disk.copy())).snapshot().unwrap());
+        let bytes = own.iter().flat_map(|path| (0..disk.file_len(path).unwrap()).map(move |at| (path, at)));
+        let (bytes, mut random) = (Vec::from_iter(bytes), larch_workload::Random::new(7));
+        let (mut losses, mut split_losses) = (0, 0);
+        for round in 0..rounds {
+            let disk = disk.copy();
+            for _ in 0..=round % 3 {
+                let (path, at) = random.pick(&bytes);
+                if random.below(3) == 0 { disk.spoil(path, at) } else { disk.flip(path, at) }.unwrap();
+            }
+            let store = Store::open(Arc::new(disk.clone()), Path::new("/van")).unwrap();
+            if store.verify().unwrap().damaged.iter().any(|damage| damage.record.is_empty()) {
+                continue;
+            }
+            let (van, depot, mut bundle) = (open(&disk), in_memory(&depot_disk.copy()), Vec::new());
+            van.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+            depot.apply_bundle(&bundle[..]).unwrap();
+            depot.integrate().unwrap();
+            let arrived = states(&main_of(&depot));
+            let mut lost =
+                saved.keys().chain(arrived.keys()).filter(|key| saved.get(*key) != arrived.get(*key));
+            match van.report_lost_edits() {
+                Err(Error::EditsLost(named)) => {
+                    let unnamed = lost.find(|key| !is_named(&named, str::from_utf8(key).unwrap()));
+                    assert_eq!(unnamed, None, "round {round}: {named}");
+                    losses += 1;
+                    split_losses += usize::from(named.contains(", and to "));
+                }
+                told => assert_eq!((told.unwrap(), lost.next()), ((), None), "round {round}"),
+            }
+        }
+        println!("{losses} rounds lost keys, {split_losses} of them in several ranges");
+        assert!(losses > rounds / 10 && split_losses > 0);
+    }
 }
 
 #[test]

@@ -110,14 +110,15 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Whether the way to the node's last key leads through the same node in the base.
+    /// Whether the way to the node's last key leads through the same node in the base. A sound copy of it
+    /// at another place does not count, since a diff may still open this one.
     fn is_in_base(&self, wanted: &Link, keys: &Gap) -> Result<bool> {
         let mut next = self.base.root();
         while let Some(link) = next {
             let is_above =
                 link.kind != Kind::Value && (link.level > wanted.level || wanted.kind == Kind::Value);
             let Some(key) = keys.through.as_ref().filter(|_| is_above) else {
-                return Ok(link.hash == wanted.hash);
+                return Ok((link.hash, link.place) == (wanted.hash, wanted.place));
             };
             let node = self.nodes.read(&link)?;
             next = (0..node.entry_count())
