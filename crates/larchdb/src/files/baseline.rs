@@ -18,6 +18,7 @@ use super::ExportOptions;
 use crate::encoding::digest;
 use crate::history::{Stored, Table, tables};
 use crate::replica::{HeadEdit, Replica, commit_if_any};
+use crate::streams::join;
 use crate::{Error, Result};
 
 const BASELINES: Table<Hash, Baseline> = Table::new("baseline/");
@@ -122,6 +123,33 @@ impl Baseline {
     ) -> Result<Baseline> {
         let overrides = sorted.map_ok(|Edit { key, value }| Edit::put(key, value.unwrap_or(ABSENT.into())));
         Ok(Baseline { overrides: self.overrides.apply(session, overrides)?, ..self })
+    }
+
+    /// The keys of `range` that the file had and `contents` lacks, in order.
+    pub fn keys_gone_from<'a>(
+        &'a self,
+        session: &'a Session,
+        contents: Tree,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<Bytes>> + 'a {
+        let changed = self.version.diff(session, contents, range.clone()).map_ok(|it| it.key);
+        let overridden = self.overrides.range(session, range).map_ok(|(key, _)| key);
+        let is_gone = move |key: &Bytes| -> Result<bool> {
+            let is_absent = self.range().contains(key) && contents.get_unloaded(session, key)?.is_none();
+            Ok(is_absent && self.get(session, key)?.is_some())
+        };
+        join(changed, overridden, Ord::cmp)
+            .map(move |pair| {
+                let key = pair?.into_left();
+                Ok(is_gone(&key)?.then_some(key))
+            })
+            .flatten_ok()
+    }
+
+    /// For an import that changed nothing, and so is no move. Undoing the move before it may take its edits away.
+    pub fn after_last_move(mut self) -> Baseline {
+        self.import.iter_mut().for_each(|import| import.move_number = import.move_number.wrapping_sub(1));
+        self
     }
 
     /// Stores it as the newest, in place of any that is just the same.

@@ -47,8 +47,7 @@ impl Replica {
         let how = WriteOptions { format: options.format, layout: layouts::find(from.nodes(), range)? };
         let keys = larch_formats::write(&how, &source, out, leave_out)?;
         // A replica on a full or read-only disk must still give up its data.
-        let failure =
-            if keys > 0 { self.note_export(&from, revision, options, keys, absent).err() } else { None };
+        let failure = self.note_export(&from, revision, options, keys, absent).err();
         let notes = Vec::from_iter(failure.map(|error| {
             format!(
                 "the export could not be noted, so importing this file would undo any later work: {error}"

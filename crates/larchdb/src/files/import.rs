@@ -1,5 +1,6 @@
 //! Saving a file's edits.
 
+use bytes::Bytes;
 use itertools::{Either, EitherOrBoth, Itertools};
 use larch_formats::fit::{Overlay, Shape};
 use larch_formats::{Import, Sorted, Sorter};
@@ -94,7 +95,10 @@ impl Branch {
             .collect_vec();
         (tally.resolves, tally.has_marks) = (edit.resolves, file.has_marks);
 
-        let rows = with_lacking(session, contents, edits, options.replace.clone()).map(|row| {
+        let rows = with_lacking(session, contents, edits, options.replace.clone());
+        let likeliest = ranked.first().map(|origin| &origin.baseline).zip(options.replace.clone());
+        let gone = likeliest.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range));
+        let rows = with_deletions(rows, gone).map(|row| {
             each_row()?;
             row
         });
@@ -126,11 +130,17 @@ impl Branch {
             overlay.map(|overlay| overlay.absent_columns(&judge.shape)).unwrap_or_default(),
             is_edition,
         );
-        if options.dry_run || tally.counts.is_idle() {
+        if options.dry_run {
             return Ok(());
         }
+        // An edit that the branch had already is saved too, and must not count again once other work replaces it.
+        let is_idle = tally.counts.is_idle();
         for (at, own_edits) in std::mem::take(&mut tally.own_edits) {
-            returned[at].clone().with(session, own_edits.finish()?)?.store(session, &mut edit.batch)?;
+            let baseline = returned[at].clone().with(session, own_edits.finish()?)?;
+            if is_idle { baseline.after_last_move() } else { baseline }.store(session, &mut edit.batch)?;
+        }
+        if is_idle {
+            return Ok(());
         }
         if let Some(span) = tally.span().filter(|_| is_edition || 2 * tally.counts.added > tally.rows) {
             layouts::keep(
@@ -192,13 +202,18 @@ fn with_lacking(
     edits: Sorted,
     replaced: Option<KeyRange>,
 ) -> impl Iterator<Item = Result<Row>> {
-    let Some(range) = replaced else {
-        return Either::Left(edits.map(|edit| Ok(Row { edit: edit?, is_in_file: true })));
-    };
-    Either::Right(join(contents.range(session, range), edits, |old, new| old.0.cmp(&new.key)).map(|pair| {
-        Ok(match pair? {
-            EitherOrBoth::Left((key, _)) => Row { edit: Edit::delete(key), is_in_file: false },
-            EitherOrBoth::Both(_, edit) | EitherOrBoth::Right(edit) => Row { edit, is_in_file: true },
-        })
-    }))
+    let rows = edits.map(|edit| Ok(Row { edit: edit?, is_in_file: true }));
+    let Some(range) = replaced else { return Either::Left(rows) };
+    Either::Right(with_deletions(rows, contents.range(session, range).map(|entry| Ok(entry?.0))))
+}
+
+/// The rows, and a deletion for each of `keys` that has none.
+fn with_deletions(
+    rows: impl Iterator<Item = Result<Row>>,
+    keys: impl Iterator<Item = Result<Bytes>>,
+) -> impl Iterator<Item = Result<Row>> {
+    join(keys, rows, |key, row| key.cmp(&row.edit.key)).map_ok(|pair| match pair {
+        EitherOrBoth::Left(key) => Row { edit: Edit::delete(key), is_in_file: false },
+        EitherOrBoth::Both(_, row) | EitherOrBoth::Right(row) => row,
+    })
 }

@@ -75,7 +75,10 @@ impl Judge<'_> {
         for Row { edit, .. } in rows.iter().filter(|row| row.is_in_file) {
             let stored = contents.get(self.session, &edit.key)?;
             if stored != edit.value {
-                stored.inspect(|stored| shape.add(stored));
+                // The record that was exported may be the last of its kind.
+                let origin = self.origin_of(&edit.key).map(|at| &self.origins[at].baseline);
+                let exported = origin.map(|it| it.get(self.session, &edit.key)).transpose()?.flatten();
+                stored.iter().chain(&exported).dedup().for_each(|value| shape.add(value));
                 first_edited.get_or_insert(&edit.key);
             }
         }
@@ -95,6 +98,10 @@ impl Judge<'_> {
         Ok(shape)
     }
 
+    fn origin_of(&self, key: &[u8]) -> Option<usize> {
+        self.origins.iter().position(|origin| origin.baseline.range().contains(key))
+    }
+
     /// With `earlier`, the row is taken for an edit of that value, whatever the origins show.
     pub fn outcome(
         &self,
@@ -103,8 +110,7 @@ impl Judge<'_> {
         earlier: Option<Option<Bytes>>,
     ) -> Result<Outcome> {
         let (key, by_field) = (&edit.key, self.overlay.is_some());
-        let origin = self.origins.iter().position(|origin| origin.baseline.range().contains(key));
-        let origin = origin.filter(|_| earlier.is_none());
+        let origin = self.origin_of(key).filter(|_| earlier.is_none());
         let base = match origin {
             Some(at) => self.origins[at].baseline.get(self.session, key)?,
             None => earlier.unwrap_or_else(|| current.clone()),

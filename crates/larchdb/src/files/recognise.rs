@@ -22,7 +22,10 @@ const MOST_CANDIDATES: usize = 64;
 #[derive(Clone, Copy, Default)]
 struct Fit {
     fields: Agreement,
+    /// The rows that both it and the file have.
     rows: u64,
+    /// The keys in its range that the file has, or would delete.
+    covered: u64,
     edited_rows: u64,
     /// How many more edits the file has against this baseline than against the branch.
     cost: i64,
@@ -34,6 +37,8 @@ pub struct Recogniser<'a> {
     overlay: Option<&'a Overlay>,
     baselines: Vec<Baseline>,
     fits: Vec<Fit>,
+    /// Neither the file nor the range that it replaces has shown a key.
+    is_blank: bool,
 }
 
 /// A baseline that a file may have come from.
@@ -60,15 +65,18 @@ impl<'a> Recogniser<'a> {
         overlay: Option<&'a Overlay>,
         baselines: Vec<Baseline>,
     ) -> Self {
-        Recogniser { session, contents, overlay, fits: vec![Fit::default(); baselines.len()], baselines }
+        let fits = vec![Fit::default(); baselines.len()];
+        Recogniser { session, contents, overlay, baselines, fits, is_blank: true }
     }
 
     pub fn add(&mut self, batch: &[Row]) -> Result<()> {
+        self.is_blank = false;
         for part in in_parts(batch, |part| self.compare(part))? {
             for (total, fit) in self.fits.iter_mut().zip(part) {
                 total.fields.same += fit.fields.same;
                 total.fields.edited += fit.fields.edited;
                 total.rows += fit.rows;
+                total.covered += fit.covered;
                 total.edited_rows += fit.edited_rows;
                 total.cost += fit.cost;
             }
@@ -93,6 +101,7 @@ impl<'a> Recogniser<'a> {
             for at in covering.take(MOST_CANDIDATES) {
                 let (base, fit) = (self.baselines[at].get(self.session, &edit.key)?, &mut fits[at]);
                 let then = if base == current { now } else { against(&base) };
+                fit.covered += 1;
                 fit.cost += then.edited as i64 - now.edited as i64;
                 if edit.value.is_some() && base.is_some() {
                     // A file of ids alone has nothing else to agree in.
@@ -113,16 +122,21 @@ impl<'a> Recogniser<'a> {
             2 * fit.rows >= baseline.keys && !(baseline.is_dump && self.overlay.is_some())
         };
         let mut fitting: Vec<_> = self.baselines.iter().zip(&self.fits).collect();
-        fitting.retain(|(baseline, Fit { fields, rows, .. })| {
-            (*rows > 0 && is_named(baseline))
+        fitting.retain(|(baseline, Fit { fields, covered, .. })| {
+            ((*covered > 0 || self.is_blank) && is_named(baseline))
                 || (fields.same > 0 && fields.edited <= EDITS_PER_AGREEMENT * fields.same)
         });
+        // A file that is imported under its export's name is still that export, until the name is exported again.
+        let last_export = self.baselines.iter().find(|it| it.import.is_none() && is_named(it));
+        let is_export = |baseline: &Baseline| {
+            baseline.import.is_none() || last_export.is_some_and(|export| export.number < baseline.number)
+        };
         fitting.sort_by_cached_key(|(baseline, fit)| {
             // A file that has newer values than an export is not that export, whatever it is called.
-            let has_its_name = baseline.import.is_none() && is_named(baseline) && fit.cost <= 0;
+            let has_its_name = is_export(baseline) && is_named(baseline) && fit.cost <= 0;
             let cost = fit.cost - if has_its_name { MOST_RETYPED as i64 } else { 0 };
             let cost = if self.has_moved_on(baseline, name) { i64::MAX } else { cost };
-            (cost, !is_like(baseline, fit), Reverse(baseline.number))
+            (cost, !has_its_name && !is_like(baseline, fit), Reverse(baseline.number))
         });
         let is_rewritten = fitting.first().is_some_and(|(_, fit)| 2 * fit.edited_rows > fit.rows);
         let origin = |(baseline, fit): (&Baseline, &Fit)| Origin {

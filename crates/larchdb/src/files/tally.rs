@@ -125,7 +125,7 @@ impl<'a> Tally<'a> {
         let settles = outcome.is_in_conflict && self.resolves;
         let chooses_provisional = settles && is_in_file && !self.has_marks && !outcome.is_stale;
         if !outcome.is_changed && !chooses_provisional {
-            self.counts.unchanged += 1;
+            self.counts.unchanged += u64::from(is_in_file || outcome.was_present);
             return Ok(None);
         }
         *match (outcome.was_present, &outcome.value) {
