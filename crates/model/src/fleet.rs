@@ -124,6 +124,7 @@ impl Fleet {
         let names = self.machines.keys().cloned().collect_vec();
         let (depots, vans): (Vec<_>, Vec<_>) = names.iter().partition(|name| self.machines[*name].is_depot());
         self.wake(LATE_DEPOT)?;
+        self.let_all_back_in(&names)?;
         let entrusted = self.machines.values().flat_map(|machine| &machine.entrusted);
         let mut owed: Commits = entrusted.filter(|id| !self.witness.has_spread(id)).copied().collect();
         let mut behind = names.clone();
@@ -154,8 +155,56 @@ impl Fleet {
             if round > 0 && !lost.is_empty() {
                 self.say("d1 write-off")?;
             }
+            if round > 0 {
+                self.accept_stranded()?;
+            }
         }
         Err(Fault::Stuck.with(format_args!("{} never settled", behind.join(", "))))
+    }
+
+    /// The operator rules at the one depot whose key no step has touched, and gives a new key to each machine whose
+    /// own is spent. From then on nobody may be refused.
+    fn let_all_back_in(&mut self, names: &[String]) -> Checked {
+        if self.witness.keys.are_untouched() {
+            return Ok(());
+        }
+        for _ in 0..MOST_ROUNDS {
+            let before = self.machines[LATE_DEPOT].members(|it| !it.revoked)?;
+            let mut is_calm = true;
+            for name in names {
+                if self.witness.keys.spent.contains(&self.machines[name].key()) {
+                    self.say(&format!("{name} rekey {LATE_DEPOT}"))?;
+                }
+                is_calm &= self.take(&format!("{name} sync {LATE_DEPOT}").parse().expect("it is a step"))?;
+            }
+            let (judge, keys) = (&self.machines[LATE_DEPOT], &self.witness.keys);
+            let is_wronged = !judge.members(|it| it.revoked)?.is_subset(&keys.spent);
+            if is_wronged || (!is_calm && !keys.revoked.is_empty()) {
+                self.say(&format!("{LATE_DEPOT} recover"))?;
+            } else if is_calm && before == judge.members(|it| !it.revoked)? {
+                self.witness.keys.revoked.clear();
+                return Ok(());
+            }
+        }
+        Err(Fault::Stuck.with("the recovery key and new keys did not let every machine back in"))
+    }
+
+    /// Accepts the commits that a spent key signed, unless their author took them along to its new key.
+    fn accept_stranded(&mut self) -> Checked {
+        let (depot, keys) = (&self.machines[DEPOTS[0]], &self.witness.keys);
+        let members = depot.replica.members()?;
+        let has_spent_key = |name| {
+            members.iter().any(|it| it.name == name && keys.spent.iter().any(|key| key.to_string() == it.key))
+        };
+        let is_carried = |id| self.machines.values().any(|machine| machine.carried_over.contains(&id));
+        let barred = depot.replica.membership()?.barred.into_iter();
+        let stranded = barred.filter(|it| has_spent_key(it.author.clone()) && !is_carried(it.id));
+        let stranded = stranded.map(|it| it.id).collect_vec();
+        if !stranded.is_empty() {
+            depot.replica.accept(&stranded)?;
+            self.say("d1 integrate")?;
+        }
+        Ok(())
     }
 
     /// The machines that have work which the first depot lacks, and the depots that differ from it.

@@ -37,6 +37,12 @@ pub enum Theme {
     Twins,
     /// Writing off commits that a depot waits for.
     WriteOffs,
+    /// Exports that are edited and imported later.
+    Files,
+    /// Keys that are replaced.
+    Keys,
+    /// Revocations, and rulings with the recovery key.
+    Recovery,
 }
 
 impl Theme {
@@ -48,10 +54,14 @@ impl Theme {
 
 /// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
 /// `V` and `W` are vans, `D` and `E` depots, `K` is a key, and each `X` is some value.
-const MOTIFS: [(&[Theme], &str); 12] = [
+const MOTIFS: [(&[Theme], &str); 16] = [
     (&[], "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
     (&[Theme::WriteOffs], "E set K X; V load E; V set K X; V send D; D write-off"),
     (&[Theme::WriteOffs], "W set K X; W sync E; V load E; V set K X; V send D; D write-off; V load D"),
+    (&[Theme::Files], "V export; D set K X; V sync D; V reimport K X; V reimport K X"),
+    (&[Theme::Files], "V tabulate; V reimport K X; V sync D; D set K X; V sync D; V reimport K X"),
+    (&[Theme::Keys], "V set K X; V send W; W adopt V; V rekey D; W sync D"),
+    (&[Theme::Recovery], "V set K X; D revoke E; E revoke D; V sync E; D recover; V sync D"),
     (&[Theme::Crews], "W set K X; W send V; V adopt W"),
     (&[Theme::Branches], "V/t set K X; V merge t"),
     (&[Theme::Backups], "V backup; V set K X; V sync D; V restore"),

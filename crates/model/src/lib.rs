@@ -8,6 +8,7 @@ mod actions;
 mod fleet;
 mod history;
 mod invent;
+mod keys;
 mod machine;
 mod notebook;
 pub mod oracle;

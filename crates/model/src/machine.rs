@@ -1,5 +1,6 @@
 //! A replica on a disk in memory, and the link between two.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -7,9 +8,9 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use larch_store::MemoryDisk;
-use larch_trust::{PublicKey, SecretKey};
-use larchdb::sync::{CloneOptions, Link, Node, clone_over};
-use larchdb::{CommitId, Environment, Error, Hash, Replica, Result, Role};
+use larch_trust::{PublicKey, RecoveryKey, SecretKey};
+use larchdb::sync::{CloneOptions, Link, Node, clone_over, rekey_over};
+use larchdb::{CommitId, Environment, Error, Hash, Member, Replica, Result, Role};
 use tokio::io::duplex;
 
 use crate::notebook::Notebooks;
@@ -47,58 +48,94 @@ impl Clock {
 pub struct Image {
     disk: MemoryDisk,
     dir: PathBuf,
-    key: PublicKey,
 }
 
 pub struct Machine {
     pub replica: Replica,
     disk: MemoryDisk,
-    key: PublicKey,
     pub notebooks: Notebooks,
     pub spare: Option<(Image, Notebooks)>,
     pub has_collected: bool,
     /// On a van: depots' own commits, which it learned from their authors.
     pub entrusted: Commits,
+    /// Its own commits that were unsent when it took a new key.
+    pub carried_over: Commits,
+    /// The keys that it has revoked since it was started.
+    pub has_revoked: BTreeSet<PublicKey>,
+}
+
+/// The secret that the operator keeps.
+pub fn recovery_key(replica: &Replica) -> RecoveryKey {
+    RecoveryKey::new(replica.fleet(), [7; 32])
 }
 
 impl Machine {
-    fn new(replica: Replica, disk: MemoryDisk, key: PublicKey) -> Machine {
-        let (notebooks, entrusted) = Default::default();
-        Machine { replica, disk, key, notebooks, spare: None, has_collected: false, entrusted }
+    fn new(replica: Replica, disk: MemoryDisk) -> Machine {
+        let (notebooks, entrusted, carried_over, has_revoked) = Default::default();
+        Machine {
+            replica,
+            disk,
+            notebooks,
+            spare: None,
+            has_collected: false,
+            entrusted,
+            carried_over,
+            has_revoked,
+        }
     }
 
     pub fn found(name: &str, clock: &Clock) -> Result<Machine> {
         let disk = MemoryDisk::new();
         let replica = Replica::init_in(clock.environment(&disk), DIR.as_ref(), name)?;
-        let key = replica.members()?[0].key.parse::<Hash>().expect("a key has 32 bytes");
-        Ok(Machine::new(replica, disk, PublicKey(key.0)))
+        replica.trust_recovery_key(recovery_key(&replica).public(), false)?;
+        Ok(Machine::new(replica, disk))
     }
 
     /// A new member, cloned from this depot.
     pub fn enlist(&self, name: &str, role: Role, clock: &Clock) -> Result<Machine> {
         let (disk, invitation) = (MemoryDisk::new(), self.replica.invite(name, role)?);
-        let mut key = self.key;
         let replica = self.serve(async |dial| {
-            let connect = async |secret: SecretKey| {
-                key = secret.public();
-                Ok(dial(key))
-            };
+            let connect = async |secret: SecretKey| Ok(dial(secret.public()));
             clone_over(clock.environment(&disk), DIR.as_ref(), &invitation, CloneOptions::default(), connect)
                 .await
         })?;
-        Ok(Machine::new(replica, disk, key))
+        Ok(Machine::new(replica, disk))
+    }
+
+    /// Takes a new key by the depot's invitation. [`reopen`](Machine::reopen) then puts it to use.
+    pub fn rekey_at(&self, depot: &Machine) -> Result<()> {
+        let invitation = depot.replica.invite_keeping_old_key(self.replica.name(), self.replica.role())?;
+        depot.serve(async |dial| {
+            let connect = async |secret: SecretKey| Ok(dial(secret.public()));
+            rekey_over(&self.replica, &invitation, connect).await.map(drop)
+        })
+    }
+
+    pub fn reopen(&mut self, clock: &Clock) -> Result<()> {
+        self.replica = Replica::open_in(clock.environment(&self.disk), self.replica.dir())?;
+        Ok(())
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.replica.key()
+    }
+
+    /// The keys of the members that it knows, and that pass the test.
+    pub fn members(&self, test: impl Fn(&Member) -> bool) -> Result<BTreeSet<PublicKey>> {
+        let members = self.replica.members()?.into_iter().filter(test);
+        Ok(members.map(|it| PublicKey(it.key.parse::<Hash>().expect("a key has 32 bytes").0)).collect())
     }
 
     /// Starts from a fresh copy of the files.
     pub fn open(image: &Image, notebooks: Notebooks, clock: &Clock) -> Result<Machine> {
         let disk = image.disk.copy();
         let replica = Replica::open_in(clock.environment(&disk), &image.dir)?;
-        Ok(Machine { notebooks, ..Machine::new(replica, disk, image.key) })
+        Ok(Machine { notebooks, ..Machine::new(replica, disk) })
     }
 
     /// The very same files, which the replica cannot tell from those that it had.
     pub fn image(&self) -> Image {
-        Image { disk: self.disk.copy(), dir: self.replica.dir().into(), key: self.key }
+        Image { disk: self.disk.copy(), dir: self.replica.dir().into() }
     }
 
     /// The files as `cp -a` would copy them.
@@ -130,7 +167,7 @@ impl Machine {
     /// One `sync` with `server`, which serves for just that long.
     pub fn sync(&self, server: &Machine) -> Result<()> {
         let node = Node::brief(&self.replica, Arc::new(drop))?;
-        server.serve(async |dial| node.exchange(dial(self.key)).await.map(drop))
+        server.serve(async |dial| node.exchange(dial(self.key())).await.map(drop))
     }
 
     fn serve<T>(&self, visit: impl AsyncFnOnce(&dyn Fn(PublicKey) -> Link) -> Result<T>) -> Result<T> {
@@ -142,7 +179,7 @@ impl Machine {
             let dial = |visitor| {
                 let ((near, far), node) = (duplex(1 << 16), node.clone());
                 tokio::task::spawn_local(async move { node.converse(Link::over(far, visitor)).await });
-                Link::over(near, self.key)
+                Link::over(near, self.key())
             };
             tokio::select! { biased;
                 never = node.run() => match never {},

@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use larchdb::{CommitId, Origin};
 
-use crate::Sides;
 use crate::oracle::{Commits, Deed, Intent, Sight};
+use crate::{Sides, Value};
 
 pub const KEYS: [&str; 2] = ["j", "k"];
 
@@ -29,6 +29,18 @@ pub struct Notebook {
     pub errand: Vec<Deed>,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
+    /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
+    pub file: Option<File>,
+}
+
+pub type Rows = BTreeMap<&'static str, Value>;
+
+#[derive(Clone)]
+pub struct File {
+    pub is_table: bool,
+    /// As it was exported, or last imported.
+    pub saved: Rows,
+    pub rows: Rows,
 }
 
 #[derive(Clone)]
@@ -46,12 +58,11 @@ pub enum Move {
         before: Sides,
         after: Sides,
         seal: Seal,
+        /// If the save was an import of the file: what had been saved of it before.
+        file_had: Option<Rows>,
     },
     /// With the commits that it brought, and those of them that it was the first to offer to mainline.
-    Merge {
-        brought: Commits,
-        offered: Commits,
-    },
+    Merge { brought: Commits, offered: Commits },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -71,6 +82,7 @@ impl Notebook {
             saves: BTreeMap::new(),
             errand: Vec::new(),
             moves: Vec::new(),
+            file: None,
         }
     }
 
@@ -98,8 +110,34 @@ impl Notebook {
         let before = self.shows(key).clone();
         if before != after {
             self.save(key, after.clone());
-            self.moves.push(Move::Save { key, before, after, seal: Seal::NotYet });
+            self.moves.push(Move::Save { key, before, after, seal: Seal::NotYet, file_had: None });
         }
+    }
+
+    /// The same for an import of the file, of which `rows` had been saved before.
+    pub fn save_import(&mut self, key: &'static str, after: Sides, rows: Rows) {
+        self.save_as_move(key, after);
+        if let Some(Move::Save { file_had, .. }) = self.moves.last_mut() {
+            *file_had = Some(rows);
+        }
+    }
+
+    /// Once an import is undone, its edits are unsaved again.
+    pub fn forget_last_move(&mut self) {
+        if let (Some(Move::Save { key, file_had: Some(rows), .. }), Some(file)) =
+            (self.moves.pop(), &mut self.file)
+        {
+            file.saved.insert(key, rows[key].clone());
+        }
+    }
+
+    pub fn replace_file(&mut self, file: File) {
+        for step in &mut self.moves {
+            if let Move::Save { file_had, .. } = step {
+                *file_had = None;
+            }
+        }
+        self.file = Some(file);
     }
 
     /// Ends the saves so far, and gives what they come to.

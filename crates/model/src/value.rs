@@ -15,7 +15,7 @@ const NO_FIELD: u8 = b'_';
 pub enum Value {
     /// The key is not there. It prints as `-`.
     Absent,
-    /// A JSON object with a letter in each field. `Axp` is `{"owner":"A","site":{"use":"x","area":"p"}}`.
+    /// A JSON object with a letter in each field. `Axp` is `{"owner":"A","site":{"use":"x","zone":"p"}}`.
     Record([u8; FIELDS]),
     /// Anything else. It has no fields, so it never merges.
     Opaque(Bytes),
@@ -40,10 +40,10 @@ impl Value {
             Value::Absent => None,
             Value::Opaque(bytes) => Some(bytes.clone()),
             Value::Record(letters) => {
-                let [owner, usage, area] = letters.map(char::from);
-                let area =
-                    if letters[2] == NO_FIELD { String::new() } else { format!(r#","area":"{area}""#) };
-                Some(format!(r#"{{"owner":"{owner}","site":{{"use":"{usage}"{area}}}}}"#).into())
+                let [owner, usage, zone] = letters.map(char::from);
+                let zone =
+                    if letters[2] == NO_FIELD { String::new() } else { format!(r#","zone":"{zone}""#) };
+                Some(format!(r#"{{"owner":"{owner}","site":{{"use":"{usage}"{zone}}}}}"#).into())
             }
         }
     }

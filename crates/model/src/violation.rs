@@ -19,6 +19,8 @@ pub enum Fault {
     Order,
     /// Work that survives never reaches mainline.
     Stuck,
+    /// A depot talked to a key that it had revoked, though no ruling had been made.
+    LetIn,
     /// A command failed, or panicked, with no cause.
     Failed,
 }

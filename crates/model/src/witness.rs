@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use larchdb::{CommitId, MainlineId, Replica, Snapshot};
 
+use crate::keys::Keys;
 use crate::machine::Machine;
 use crate::notebook::{Contents, KEYS, Notebook};
 use crate::oracle::{Commits, Grain, Intent, Occasion, Oracle, Sight};
@@ -20,6 +21,7 @@ pub struct Witness {
     /// Those that a default branch has held, and that no undo has taken off it again.
     pub offered: Commits,
     pub written_off: Commits,
+    pub keys: Keys,
     /// The commits that each depot has ever merged, on any of its disks.
     merged_at: BTreeMap<String, Commits>,
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,

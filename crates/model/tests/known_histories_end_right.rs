@@ -1,14 +1,8 @@
 //! Short histories whose right end is plain. Most of them once went wrong.
 
-use larch_model::{History, play};
+mod support;
 
-/// `end` is a key and what it must hold, such as `k=B|C`.
-#[track_caller]
-fn ends(end: &str, history: &str) {
-    let played = play(&history.parse::<History>().expect("it is well formed"), true);
-    assert_eq!(played.violation, None, "{history}");
-    assert_eq!(format!("{}={}", &end[..1], played.end[&end[..1]]), end, "{history}");
-}
+use support::ends;
 
 #[test]
 fn writes_replace_what_they_saw_and_no_more() {

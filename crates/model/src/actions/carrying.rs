@@ -2,10 +2,12 @@
 
 use crate::witness::sight_of;
 use larchdb::bundle::Scope;
-use larchdb::{Replica, Role};
+use larchdb::{Error, Replica, Role};
 
 use super::Scene;
+use super::membership::unless_shut_out;
 use super::scene::unless_refused;
+use crate::Fault;
 use crate::violation::Checked;
 
 /// The two replicas, unless they are one member of the fleet.
@@ -19,7 +21,14 @@ pub fn sync(scene: &mut Scene) -> Checked<bool> {
     let Some([near, far]) = ends(scene) else { return Ok(false) };
     let machines = &scene.fleet.machines;
     let known = scene.fleet.witness.mainline(&machines[scene.name])?.0.clone();
-    machines[scene.name].sync(&machines[scene.peer])?;
+    let [caller, server] = [scene.name, scene.peer].map(|name| &machines[name]);
+    let is_barred = !scene.fleet.witness.keys.has_ruling
+        && (caller.has_revoked.contains(&server.key()) || server.has_revoked.contains(&caller.key()));
+    let outcome = caller.sync(server);
+    if unless_shut_out(scene, outcome)?.is_none() {
+        return Ok(false);
+    }
+    Fault::LetIn.unless(!is_barred, || "a depot synced with a key that it had revoked".into())?;
     if (near.role(), far.role()) == (Role::Van, Role::Depot) {
         let written = sight_of(&near.snapshot("main")?, far.name(), far.default_branch())?.1;
         scene.machine().entrusted.extend(&written - &known);
@@ -29,24 +38,31 @@ pub fn sync(scene: &mut Scene) -> Checked<bool> {
 
 /// The peer is given a bundle of the commits that mainline lacks. Nothing comes back.
 pub fn send(scene: &mut Scene) -> Checked<bool> {
-    ends(scene).map_or(Ok(false), |[near, far]| carry(&near, &Scope::Commits, &far))
+    ends(scene).map_or(Ok(false), |[near, far]| carry(scene, &near, &Scope::Commits, &far))
 }
 
 /// The peer makes a bundle of whatever this machine lacks. Nothing goes the other way.
 pub fn get(scene: &mut Scene) -> Checked<bool> {
     let Some([near, far]) = ends(scene) else { return Ok(false) };
     let request = near.write_bundle(&Scope::Commits, std::io::sink())?;
-    carry(&far, &Scope::Reply(Box::new(request)), &near)
+    carry(scene, &far, &Scope::Reply(Box::new(request)), &near)
 }
 
 /// The peer's whole mainline arrives in a bundle.
 pub fn load(scene: &mut Scene) -> Checked<bool> {
-    ends(scene).map_or(Ok(false), |[near, far]| carry(&far, &Scope::Whole, &near))
+    ends(scene).map_or(Ok(false), |[near, far]| carry(scene, &far, &Scope::Whole, &near))
 }
 
-fn carry(from: &Replica, scope: &Scope, to: &Replica) -> Checked<bool> {
+fn carry(scene: &mut Scene, from: &Replica, scope: &Scope, to: &Replica) -> Checked<bool> {
     let mut bytes = Vec::new();
-    from.write_bundle(scope, &mut bytes)?;
-    let applied = unless_refused(to.apply_bundle(&bytes[..]))?;
+    if unless_shut_out(scene, from.write_bundle(scope, &mut bytes))?.is_none() {
+        return Ok(false);
+    }
+    let applied = match to.apply_bundle(&bytes[..]) {
+        // A bundle's maker cannot hear that the depot which signed its mainline has lost that key.
+        Err(Error::Refused(_)) if to.members()?.iter().any(|it| it.revoked && it.role == Role::Depot) => None,
+        outcome @ Err(Error::Refused(_)) => unless_shut_out(scene, outcome)?,
+        outcome => unless_refused(outcome)?,
+    };
     Ok(applied.is_some_and(|applied| applied.commits_taken + applied.commits_gained > 0))
 }

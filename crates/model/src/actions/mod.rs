@@ -2,6 +2,8 @@
 
 mod branches;
 mod carrying;
+mod files;
+mod membership;
 mod scene;
 mod taking_back;
 mod upkeep;
@@ -60,6 +62,9 @@ pub const ACTIONS: &[Action] = {
         action(Branch,  "keep",      &[Key, Number], 2,  &[],                writing::keep),
         action(Branch,  "import",    &[Key, Value],  3,  &[Joins],           writing::import),
         action(Branch,  "pick",      &[Number],      2,  &[Joins],           writing::pick),
+        action(Branch,  "export",    &[],            2,  &[Files],           files::export),
+        action(Branch,  "tabulate",  &[],            2,  &[Files],           files::tabulate),
+        action(Branch,  "reimport",  &[Key, Value],  8,  &[Files],           files::reimport),
         action(Branch,  "commit",    &[],            3,  &[],                writing::commit),
         action(Branch,  "undo",      &[],            5,  &[Undo],            taking_back::undo),
         action(Branch,  "revert",    &[Number],      4,  &[Revert],          taking_back::revert),
@@ -79,6 +84,10 @@ pub const ACTIONS: &[Action] = {
         action(Machine, "image",     &[],            2,  &[Images],          upkeep::image),
         action(Machine, "restore",   &[],            3,  &[Backups, Images], upkeep::restore),
         action(Machine, "twin",      &[],            1,  &[Twins],           upkeep::twin),
+        action(Machine, "rekey",     &[Depot],       2,  &[Keys],            membership::rekey),
+        action(Depot,   "rotate",    &[],            1,  &[Keys],            membership::rotate),
+        action(Depot,   "revoke",    &[Machine],     2,  &[Recovery],        membership::revoke),
+        action(Depot,   "recover",   &[],            2,  &[Recovery],        membership::recover),
     ]
 };
 

@@ -16,10 +16,10 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
     let Some(undone) = (if is_due { Some(outcome?) } else { unless_refused(outcome)? }) else {
         return Ok(false);
     };
-    scene.notebook().moves.pop();
+    scene.notebook().forget_last_move();
     match last {
         Move::Save { key, before, seal: Seal::NotYet, .. } => scene.notebook().save(key, before),
-        Move::Save { key, before, after, seal: Seal::Done(commit) } => {
+        Move::Save { key, before, after, seal: Seal::Done(commit), .. } => {
             let oracle = &scene.fleet.witness.oracle;
             let is_first_in = |id: &_| oracle.writes_of(*id).any(|it| it.key == key && it.shown == before);
             let change = Deed { key: key.into(), intent: Intent::Put, shown: after, written: before.clone() };

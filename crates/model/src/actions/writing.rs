@@ -1,6 +1,6 @@
 //! Steps that write values.
 
-use larchdb::files::{ReadOptions, read};
+use larchdb::files::{IfStale, ImportOptions, ReadOptions, read};
 use larchdb::rows::{Row, value_row};
 use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, Snapshot, State};
 
@@ -63,11 +63,15 @@ pub fn import(scene: &mut Scene) -> Checked<bool> {
     follow(scene, &saved, &[Deed { key: key.into(), intent: Intent::Put, shown, written: value.into() }])
 }
 
-/// Imports a file of one row.
+/// Imports a file of one row. If the replica takes it for an old export, the crew says that the value is meant.
 pub fn import_row(branch: &Branch, key: &[u8], value: &Value) -> larchdb::Result<Snapshot> {
     let text = value_row(Row::new().bytes("key", key), value.stored().as_ref()).finish();
-    let file = read(&text[..], &ReadOptions::default(), &std::env::temp_dir())?;
-    Ok(branch.import_file(file, false, || Ok(()))?.saved)
+    let import = |if_stale, dry_run| {
+        let file = read(&text[..], &ReadOptions::default(), &std::env::temp_dir())?;
+        branch.import_with(file, &ImportOptions { if_stale, dry_run, ..Default::default() }, || Ok(()))
+    };
+    let looks_stale = import(IfStale::Merge, true)?.counts.stale > 0;
+    Ok(import(if looks_stale { IfStale::Overwrite } else { IfStale::default() }, false)?.saved)
 }
 
 /// Cherry-picks a commit.
@@ -88,14 +92,23 @@ pub fn follow(scene: &mut Scene, saved: &Snapshot, changes: &[Deed]) -> Checked<
         let key = known_key(&change.key);
         deeds.extend(repeat(change, &before[key], &after[key], by_field)?);
     }
+    note_repeats(scene, saved, deeds)?;
+    Ok(before != after)
+}
+
+/// Notes the deeds that such a command came to.
+pub fn note_repeats(scene: &mut Scene, saved: &Snapshot, mut deeds: Vec<Deed>) -> Checked {
     let notebook = scene.notebook();
-    if saved.origin().commits == notebook.origin.commits && deeds.iter().all(|it| it.intent == Intent::Put) {
-        deeds.into_iter().for_each(|deed| notebook.save(known_key(&deed.key), deed.written));
-    } else {
+    let has_sealed = saved.origin().commits != notebook.origin.commits;
+    // A plain write folds with the saves before it, even if the command also joins a conflict on another key.
+    for deed in deeds.extract_if(.., |deed| !has_sealed && deed.intent == Intent::Put) {
+        notebook.save(known_key(&deed.key), deed.written);
+    }
+    if has_sealed || !deeds.is_empty() {
         scene.seal_errand(deeds)?;
     }
     scene.notebook().moves.clear();
-    Ok(before != after)
+    Ok(())
 }
 
 pub fn commit(scene: &mut Scene) -> Checked<bool> {

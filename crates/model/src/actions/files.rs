@@ -1,0 +1,112 @@
+//! Steps that export a branch, and import the edited file later.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use larchdb::KeyRange;
+use larchdb::files::{ExportOptions, Format, ImportOptions, ReadOptions, read};
+use larchdb::rows::{Row, value_row};
+
+use super::scene::unless_refused;
+use super::writing::note_repeats;
+use super::{Scene, Slot};
+use crate::notebook::{File, KEYS};
+use crate::oracle::{Deed, Intent, repeat};
+use crate::violation::Checked;
+use crate::witness::contents_of;
+use crate::{Fault, Sides, Value};
+
+/// Exports the whole branch as JSON Lines, in place of the crew's last file.
+pub fn export(scene: &mut Scene) -> Checked<bool> {
+    export_as(scene, false)
+}
+
+/// The same as CSV, if every value is a record.
+pub fn tabulate(scene: &mut Scene) -> Checked<bool> {
+    export_as(scene, true)
+}
+
+fn export_as(scene: &mut Scene, wants_table: bool) -> Checked<bool> {
+    let snapshot = scene.handle()?.snapshot()?;
+    let rows: BTreeMap<_, _> = KEYS
+        .into_iter()
+        .map(|key| Ok((key, Value::read(snapshot.state(key)?.value()))))
+        .collect::<Checked<_>>()?;
+    let is_table = wants_table && rows.values().any(Value::is_record) && rows.values().all(fits_a_table);
+    let (format, name) = format_and_name(scene, is_table);
+    let options = ExportOptions { format, range: KeyRange::ALL, name };
+    scene.replica().export(&scene.branch, &options, std::io::sink(), drop)?;
+    scene.notebook().replace_file(File { is_table, saved: rows.clone(), rows });
+    Ok(true)
+}
+
+/// Edits or removes one row of the file, and imports it in place of the whole branch. Only the crew's edits may count.
+pub fn reimport(scene: &mut Scene) -> Checked<bool> {
+    let (key, word) = (scene.key(), scene.word(Slot::Value));
+    let before = scene.notebook().contents();
+    let Some(mut file) = scene.notebook().file.clone() else { return Ok(false) };
+    file.rows.insert(key, Value::spelled(word, &file.rows[key]));
+    // A new row's cells are only text, unless a stored record shows their types.
+    let adds_a_row = KEYS.iter().any(|key| file.rows[key].is_record() && !file.saved[key].is_record());
+    let has_types = before.values().any(|shown| shown.0.iter().all(Value::is_record));
+    if file.is_table && (!file.rows.values().all(fits_a_table) || (adds_a_row && !has_types)) {
+        return Ok(false);
+    }
+    scene.notebook().file = Some(file.clone());
+    let (format, name) = format_and_name(scene, file.is_table);
+    let how =
+        ReadOptions { format: Some(format), key: file.is_table.then(|| "key".into()), ..Default::default() };
+    let rows = read(&text_of(&file)[..], &how, &std::env::temp_dir()).map_err(larchdb::Error::from)?;
+    let options = ImportOptions { replace: Some(KeyRange::ALL), force: true, name, ..Default::default() };
+    let Some(imported) = unless_refused(scene.handle()?.import_with(rows, &options, || Ok(())))? else {
+        return Ok(false);
+    };
+
+    let after = contents_of(&imported.saved)?;
+    let mut deeds = Vec::new();
+    for key in KEYS {
+        let [old, new] = [&file.saved, &file.rows].map(|rows| Sides::from(rows[key].clone()));
+        let (shown, found) = (&before[key], &after[key]);
+        let detail = || format!("a row that went from {old} to {new} took {key} from {shown} to {found}");
+        Fault::CameBack.unless(old != new || found == shown, detail)?;
+        Fault::FalseConflict.unless(*shown != old || *found == new, detail)?;
+        let change = Deed { key: key.into(), intent: Intent::Put, shown: old, written: new };
+        deeds.extend(repeat(&change, shown, found, file.is_table)?);
+    }
+    let notebook = scene.notebook();
+    notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
+    match &deeds[..] {
+        [] if file.saved == file.rows => {}
+        [deed]
+            if deed.intent == Intent::Put && imported.saved.origin().commits == notebook.origin.commits =>
+        {
+            notebook.save_import(super::scene::known_key(&deed.key), deed.written.clone(), file.saved);
+        }
+        _ => note_repeats(scene, &imported.saved, deeds)?,
+    }
+    Ok(before != after)
+}
+
+fn fits_a_table(value: &Value) -> bool {
+    !matches!(value, Value::Opaque(_))
+}
+
+/// A crew keeps using one name, as crews do.
+fn format_and_name(scene: &Scene, is_table: bool) -> (Format, Option<String>) {
+    let (format, extension) = if is_table { (Format::Csv, "csv") } else { (Format::JsonLines, "jsonl") };
+    (format, Some(format!("{}.{extension}", scene.branch.replace('/', "-"))))
+}
+
+fn text_of(file: &File) -> Vec<u8> {
+    let rows = file.rows.iter().filter_map(|(key, value)| Some((key, value.stored()?)));
+    if !file.is_table {
+        let lines = rows.map(|(key, value)| value_row(Row::new().with("key", key), Some(&value)).finish());
+        return lines.collect_vec().join(&b'\n');
+    }
+    let lines = rows.map(|(key, record)| {
+        let record = String::from_utf8_lossy(&record);
+        let (owner, site) = record.split_once(r#"","site":"#).expect("a record has both");
+        format!("{key},{},\"{}\"\n", &owner[owner.len() - 1..], site[..site.len() - 1].replace('"', "\"\""))
+    });
+    format!("key,owner,site\n{}", lines.format("")).into()
+}
