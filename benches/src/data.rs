@@ -84,7 +84,9 @@ impl Model {
 
     /// The next crew's day. It shares no key with any earlier day, because the peers cannot finish a
     /// merge with conflicts, so crews work on until they have enough keys of their own.
+    /// `Scattered` suits any base, and `Clustered` only the reference parcels.
     pub fn day(&mut self, kind: Kind, edits: usize) -> Vec<Change> {
+        let kind = if kind == Kind::Scattered { self.base.kind } else { kind };
         let (workload, mut day) = (Workload { kind, ..self.base }, Vec::new());
         while day.len() < edits {
             self.days += 1;

@@ -17,6 +17,9 @@ pub struct Options {
     engine: Name,
     /// A directory that is empty, or that an earlier run filled with as many keys.
     dir: PathBuf,
+    /// The kind of records, such as `text`, `random-keys`, `tiny` or `large`.
+    #[arg(long, default_value = "scattered")]
+    shape: Kind,
     #[arg(long, default_value_t = 5_000_000)]
     keys: u64,
     #[arg(long, default_value_t = 256)]
@@ -34,7 +37,7 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let Options { engine, dir, keys, cache_mib, .. } = options;
-    let workload = data::workload(Kind::Scattered, *keys);
+    let workload = data::workload(options.shape, *keys);
     let open = || engine.open(dir, cache_mib << 20, options.doltlite.as_deref());
     if dir.read_dir()?.next().is_none() {
         match engine {

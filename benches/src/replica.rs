@@ -26,6 +26,9 @@ pub struct Options {
     engine: Name,
     /// An empty directory.
     dir: PathBuf,
+    /// The kind of records, such as `text`, `random-keys`, `tiny` or `large`.
+    #[arg(long, default_value = "scattered")]
+    shape: Kind,
     #[arg(long, default_value_t = 5_000_000)]
     keys: u64,
     /// In one crew's day.
@@ -37,7 +40,7 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let workload = data::workload(Kind::Scattered, options.keys);
+    let workload = data::workload(options.shape, options.keys);
     let open = |cache| options.engine.open(&options.dir, cache, options.doltlite.as_deref());
     let (base, engine) = (data::base(workload), open(DEFAULT_CACHE)?);
     report("import_per_s", options.keys as f64 / seconds(|| engine.import(&base))?);
@@ -52,8 +55,10 @@ pub fn run(options: &Options) -> Result<()> {
     }
     let engine = &*open(DEFAULT_CACHE)?;
     let mut model = Model::new(workload);
-    for kind in [Kind::Scattered, Kind::Clustered] {
-        days(engine, &mut model, kind, options.edits, kind.name())?;
+    days(engine, &mut model, Kind::Scattered, options.edits, "scattered")?;
+    // Only the reference parcels have days that cluster.
+    if options.shape == Kind::Scattered {
+        days(engine, &mut model, Kind::Clustered, options.edits, "clustered")?;
     }
     if let Some(versions) = engine.versions() {
         report("collect_s", seconds(|| versions.collect())?);

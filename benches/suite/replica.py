@@ -8,7 +8,7 @@ from pathlib import Path
 from .programs import BENCH, run
 from .results import Table
 
-ENGINES = ["larch", "doltlite", "prolly-map", "prolly-map-4k", "redb"]
+ENGINES = ["larch", "doltlite", "prolly-map", "prolly-map-4k", "redb", "lmdb", "rocksdb", "sqlite"]
 DOLTLITE = Path(sysconfig.get_path("platlib"), "doltlite/_lib/libdoltlite.so")
 
 

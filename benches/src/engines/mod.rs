@@ -1,10 +1,14 @@
 //! The engines, behind one interface. Each has the same cache, and every save is durable when it returns.
 
+mod c_api;
 mod doltlite;
 mod larch;
+mod lmdb;
 mod prolly_map;
 mod redb;
+mod rocksdb;
 mod sqlite;
+mod sqlite_api;
 
 use std::path::Path;
 
@@ -55,6 +59,9 @@ pub enum Name {
     #[value(name = "prolly-map-4k")]
     ProllyMap4k,
     Redb,
+    Lmdb,
+    Rocksdb,
+    Sqlite,
 }
 
 impl Name {
@@ -67,6 +74,9 @@ impl Name {
             Name::ProllyMap => Box::new(prolly_map::ProllyMap::open(dir, cache, 128)?),
             Name::ProllyMap4k => Box::new(prolly_map::ProllyMap::open(dir, cache, 16)?),
             Name::Redb => Box::new(redb::Redb::open(dir, cache)?),
+            Name::Lmdb => Box::new(lmdb::Lmdb::open(dir)?),
+            Name::Rocksdb => Box::new(rocksdb::RocksDb::open(dir, cache)?),
+            Name::Sqlite => Box::new(sqlite::Sqlite::open(dir, cache)?),
         })
     }
 }

@@ -1,140 +1,88 @@
-//! The little of SQLite's C API that DoltLite needs, from a library that is loaded at run time.
+//! SQLite, which keeps no versions, through its C API with prepared statements.
 
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::path::Path;
-use std::ptr::{null, null_mut};
 
-use anyhow::{Result, bail};
-use libloading::Library;
+use anyhow::Result;
+use larch_workload::Change;
+use parking_lot::Mutex;
 
-const ROW: c_int = 100;
-const DONE: c_int = 101;
-const NULL: c_int = 5;
+use super::Engine;
+use super::sqlite_api::Connection;
+use crate::data::Record;
 
-type Handle = *mut c_void;
+/// It has one writer at a time, so threads share one connection and its cache.
+pub struct Sqlite(pub Mutex<Connection>);
 
-macro_rules! api {
-    ($($name:ident($($argument:ty),*) -> $result:ty;)*) => {
-        struct Api { $($name: unsafe extern "C" fn($($argument),*) -> $result,)* _library: Library }
-
-        impl Api {
-            fn load(path: &Path) -> Result<Api> {
-                // SAFETY: these are the signatures in sqlite3.h, and the library lives as long as they do.
-                unsafe {
-                    let library = Library::new(path)?;
-                    Ok(Api {
-                        $($name: *library.get(concat!("sqlite3_", stringify!($name)).as_bytes())?,)*
-                        _library: library,
-                    })
-                }
-            }
-        }
-    };
-}
-
-api! {
-    open(*const c_char, *mut Handle) -> c_int;
-    close(Handle) -> c_int;
-    errmsg(Handle) -> *const c_char;
-    prepare_v2(Handle, *const c_char, c_int, *mut Handle, *mut *const c_char) -> c_int;
-    bind_blob(Handle, c_int, *const u8, c_int, *const c_void) -> c_int;
-    step(Handle) -> c_int;
-    reset(Handle) -> c_int;
-    finalize(Handle) -> c_int;
-    column_type(Handle, c_int) -> c_int;
-    column_blob(Handle, c_int) -> *const u8;
-    column_bytes(Handle, c_int) -> c_int;
-}
-
-pub struct Connection(Api, Handle);
-// SAFETY: SQLite lets a connection move between threads.
-unsafe impl Send for Connection {}
-
-pub struct Statement<'a>(&'a Connection, Handle);
-
-/// A statement that is on a row.
-pub struct Row<'a>(&'a Statement<'a>);
-
-impl Connection {
-    pub fn open(library: &Path, file: &Path) -> Result<Connection> {
-        let mut connection = Connection(Api::load(library)?, null_mut());
-        let file = CString::new(file.as_os_str().as_encoded_bytes())?;
-        // SAFETY: the name ends in a zero byte.
-        let code = unsafe { (connection.0.open)(file.as_ptr(), &mut connection.1) };
-        connection.check(code, 0)?;
-        Ok(connection)
+impl Sqlite {
+    /// At its quickest: a save is one sync of the write-ahead log, reads are mapped, and no other process may open it.
+    pub fn open(dir: &Path, cache_bytes: usize) -> Result<Sqlite> {
+        let settings = [
+            "pragma locking_mode = exclusive",
+            "pragma journal_mode = wal",
+            "pragma mmap_size = 1099511627776",
+        ];
+        Sqlite::open_with("libsqlite3.so.0".as_ref(), &dir.join("sqlite.db"), cache_bytes, &settings)
     }
 
-    pub fn prepare(&self, sql: &str) -> Result<Statement<'_>> {
-        let (mut handle, length) = (null_mut(), sql.len().try_into()?);
-        // SAFETY: the connection is open, and the text has that length.
-        self.check(
-            unsafe { (self.0.prepare_v2)(self.1, sql.as_ptr().cast(), length, &mut handle, null_mut()) },
-            0,
-        )?;
-        Ok(Statement(self, handle))
+    pub fn open_with(library: &Path, file: &Path, cache_bytes: usize, settings: &[&str]) -> Result<Sqlite> {
+        let connection = Connection::open(library, file)?;
+        connection.execute(settings)?;
+        connection.execute(&[
+            &format!("pragma cache_size = -{}", cache_bytes >> 10),
+            "pragma synchronous = full",
+            "create table if not exists t (k blob primary key, v blob) without rowid",
+        ])?;
+        Ok(Sqlite(Mutex::new(connection)))
     }
 
     pub fn execute(&self, statements: &[&str]) -> Result<()> {
-        statements.iter().try_for_each(|sql| self.prepare(sql)?.run(&[], |_| {}))
+        self.0.lock().execute(statements)
     }
 
-    fn check(&self, code: c_int, expected: c_int) -> Result<()> {
-        if code != expected {
-            // SAFETY: the message is a C string that lasts until the next call.
-            bail!("{:?}", unsafe { CStr::from_ptr((self.0.errmsg)(self.1)) });
-        }
-        Ok(())
-    }
-}
-
-impl Statement<'_> {
-    /// Runs the statement with all of its parameters.
-    pub fn run(&mut self, parameters: &[&[u8]], mut visit: impl FnMut(Row)) -> Result<()> {
-        let Statement(connection @ Connection(api, _), handle) = *self;
-        // SAFETY: the parameters outlive the run, and the next run binds them all again.
-        unsafe {
-            for (index, blob) in (1..).zip(parameters) {
-                connection.check(
-                    (api.bind_blob)(handle, index, blob.as_ptr(), blob.len().try_into()?, null()),
-                    0,
-                )?;
+    fn write<'a>(&self, edits: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Result<()> {
+        let connection = self.0.lock();
+        let mut put = connection.prepare("insert or replace into t values (?, ?)")?;
+        let mut delete = connection.prepare("delete from t where k = ?")?;
+        connection.execute(&["begin"])?;
+        for (key, value) in edits {
+            match value {
+                Some(value) => put.run(&[key, value], |_| {})?,
+                None => delete.run(&[key], |_| {})?,
             }
-            let mut code = (api.step)(handle);
-            while code == ROW {
-                visit(Row(self));
-                code = (api.step)(handle);
-            }
-            connection.check(code, DONE)?;
-            connection.check((api.reset)(handle), 0)
         }
+        connection.execute(&["commit"])
     }
 }
 
-impl Row<'_> {
-    pub fn get(&self, column: c_int) -> Option<&[u8]> {
-        let &Statement(Connection(api, _), handle) = self.0;
-        // SAFETY: a column's bytes last until the next step, and a row does not outlive that.
-        unsafe {
-            let start = (api.column_blob)(handle, column);
-            if start.is_null() {
-                return ((api.column_type)(handle, column) != NULL).then_some(&[]);
+impl Engine for Sqlite {
+    fn import(&self, records: &[Record]) -> Result<()> {
+        self.write(records.iter().map(|&(key, value)| (key, Some(value))))
+    }
+
+    fn save(&self, changes: &[Change]) -> Result<()> {
+        self.write(changes.iter().map(|change| (&change.key[..], change.new.as_deref())))
+    }
+
+    fn read(&self, keys: &[Vec<u8>], visit: &mut dyn FnMut(Option<&[u8]>)) -> Result<()> {
+        let connection = self.0.lock();
+        let mut select = connection.prepare("select v from t where k = ?")?;
+        connection.execute(&["begin"])?;
+        for key in keys {
+            let mut is_found = false;
+            select.run(&[key], |row| {
+                is_found = true;
+                visit(row.get(0));
+            })?;
+            if !is_found {
+                visit(None);
             }
-            Some(std::slice::from_raw_parts(start, (api.column_bytes)(handle, column) as usize))
         }
+        connection.execute(&["commit"])
     }
-}
 
-impl Drop for Statement<'_> {
-    fn drop(&mut self) {
-        // SAFETY: the handle is not used again.
-        unsafe { (self.0.0.finalize)(self.1) };
-    }
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        // SAFETY: every statement borrows the connection, so none is left.
-        unsafe { (self.0.close)(self.1) };
+    fn scan(&self, visit: &mut dyn FnMut(&[u8], &[u8])) -> Result<()> {
+        let connection = self.0.lock();
+        let mut select = connection.prepare("select k, v from t order by k")?;
+        select.run(&[], |row| visit(row.get(0).unwrap_or_default(), row.get(1).unwrap_or_default()))
     }
 }
