@@ -74,11 +74,10 @@ With those mended, seeds 0 to 99,999 passed, but they had guided the fixes. The 
 Both were by field, and needed a copy and a withdrawal together. Seeds 300,000 to 399,999, on dde8253, then gave four, so the search has not
 run dry:
 
-| Seed | What is known |
+| Seed | What it was |
 |---|---|
-| 314437 | A needless conflict. A resolution happens to equal the state before the crew's own write, so it is taken for a put-back, and mainline's equal side survives. The rule itself says this, so the rule must change. |
-| 369271 | An import and a cherry-pick cancel out before a seal, and the oracle counts the second as a write. Probably the oracle, since saves fold. |
-| 384414 | A cherry-pick leaves a key alone where the oracle expects it to bring a value. Not analysed. |
+| 314437 | A needless conflict that followed from the rule itself. A save was taken for a put-back because a write merged later seemed to replace mainline's value. [The rule changed](what-a-write-replaces.md#a-put-back-must-not-rest-on-a-later-merge), and the oracle is stricter for it. |
+| 369271, 384414 | The oracle's own mistake, one for both. A cherry-pick cancelled an unsealed save on one key and joined a conflict on the other. Saves fold, so the commit had no change to the first key, but the oracle noted two writes. It then missed the second on mainline, or expected a pick of that commit to repeat the first. |
 | 389552 | A wrong value, now mended. A restored van took back its own later commits, and then undid a save that those had already undone. Undo [now stops there](undoing-a-merge.md#undo-after-a-copys-commits-come-back). |
 
 ## What the simulator found and the model missed

@@ -56,6 +56,15 @@ fn a_save_is_no_put_back_if_only_a_later_merge_hides_mainlines_value() {
 }
 
 #[test]
+fn a_pick_that_joins_one_key_still_folds_with_a_save_of_another() {
+    let resolved = "v2 set j C; d1 set k B; v3 set j A; v3 sync d1; v2 sync d1; v2 set k A; v2 set j B";
+    let picked = "v2 sync d2; v2 set j A; d2 send v2; d1 sync d2; v2 import k B; v2 pick 1";
+    ends("k=B", &format!("{resolved}; {picked}; d2 set k B"));
+    let deleted = "v2 set j B; v2 set k B; v2 sync d1; v2 set k A; v2 commit; v2 set j -; v2 set k B";
+    ends("j=-", &format!("{deleted}; v2 commit; d1 set k -; v2 sync d1; v2 set j B; v2 pick 1; v2 pick 0"));
+}
+
+#[test]
 fn undoing_a_merge_erases_nothing() {
     ends("k=B", "v2 put k B; v1 meet v2; v1 adopt v2; v1 undo");
     ends("k=B", "v1 fork; d1 put k B; v1 sync d1; v1/t merge main; v1/t undo; v1 merge t");
