@@ -17,12 +17,29 @@ We reasoned about these and built only the last.
 ## What "current" means
 
 The easy rule compares the van's mainline with what its depot last announced. That is wrong just when it matters: a depot that froze ten
-seconds ago, or one with a save that it has yet to publish, both look caught up. So a wait takes a numbered ticket, and the server answers it with the
-same request that ends a `sync`. That request hurries the depot's merging, and 800 waiting drivers would keep it from ever forming a large step. The server
+seconds ago, or one with a save that it has yet to publish, both look caught up. So a wait takes a numbered ticket, and the server answers it by asking a depot.
+For "current" that hurries the depot's merging, and 800 waiting drivers would keep it from ever forming a large step. The server
 therefore asks only when the van has all that it knows of. We have not run a night in which every van waits.
 
-"Delivered" needs no round trip, since a depot's word that it holds a commit does not go stale. It does ask the server to seal saves at once, where
-it might otherwise rest for a minute.
+## Two wrong guesses, and receipts
+
+We first held that "delivered" needs no round trip, since a depot's word that it holds a commit does not go stale. It does, when the depot is restored from a
+backup: the wait ended at once, and wiping the van then lost the work. We also let a neighbour answer "current" from what it had last heard, which is wrong
+for the 15 seconds that a silent link takes to close. And the answer was a count of commits, which says nothing after a split. All three were one mistake: the answer
+was neither fresh nor the depot's.
+
+| Option | For | Against |
+|---|---|---|
+| Forget a depot's word when its link reopens | No new message | A commit that has come back in mainline has no word to forget, and relays are still trusted |
+| Ask whether the depot has had the van's mainline | One hash | After a split or a restore it never has, so a van could not switch off until the depots had met |
+| Always list the van's commits | Exact | A scan of the ledger, and every commit that the crew ever made, for each wait |
+| **The hash first, and the list only if the depot does not know it** | Exact, and one small round trip on a usual night | Two forms of question |
+
+We reasoned about these and built the last. The depot signs the question with its answer, and the question has a nonce, so vans can pass it on unchanged.
+A depot holds a question for up to ten seconds while its commits are arriving, so the wait ends one trip after the upload does.
+The price is that `wait --delivered` no longer succeeds on a van with no link, even if all its work was delivered last week. `status` still says what was last heard.
+
+A wait also makes the server seal saves at once, where it might otherwise rest for a minute. The waiting process reads only its ticket.
 
 An upload's size is shown only once the commit has been encoded. Edits times a usual size would be out a thousandfold for large values.
 

@@ -57,7 +57,8 @@ fn save_noise(scratch: &Scratch, dir: &str) {
 fn work_is_followed_from_the_van_to_mainline() {
     let (scratch, _depot, address) = fleet();
     scratch.add_van("van-2", &address);
-    scratch.ok("-C van-1 wait --delivered --timeout 0");
+    assert_eq!(status(&scratch)["work"], "in_mainline");
+    scratch.fails(11, "-C van-1 wait --delivered --timeout 0", "nothing serves this van");
     scratch.ok("-C van-1 put a 1");
     let alone = status(&scratch);
     assert_eq!([&alone["work"], &alone["peers"]], [&json!("only_here"), &Value::Null]);
@@ -102,8 +103,26 @@ fn current_means_what_the_depot_has_now_and_not_what_was_last_heard() {
 }
 
 #[test]
-fn a_van_behind_a_neighbour_can_wait_too() {
-    let (scratch, _depot, address) = fleet();
+fn work_that_a_restored_depot_lost_is_delivered_again_before_a_wait_ends() {
+    let (scratch, depot, address) = fleet();
+    scratch.ok("backup old");
+    save_noise(&scratch, "van-1");
+    scratch.ok(&format!("-C van-1 sync {address}"));
+    drop(depot);
+    assert_eq!(status(&scratch)["work"], "in_mainline");
+    scratch.fails(11, "-C van-1 wait --delivered --timeout 0.2", "no word from a depot");
+
+    let (_restored, address) = scratch.serve("old");
+    let van = linked(&scratch, "van-1", &address);
+    scratch.ok("-C van-1 wait --delivered --timeout 120");
+    drop(van);
+    scratch.ok("-C old integrate");
+    assert_eq!(scratch.ok("-C old count main"), "100");
+}
+
+#[test]
+fn a_van_behind_a_neighbour_waits_for_the_depots_own_word() {
+    let (scratch, depot, address) = fleet();
     scratch.add_van("van-2", &address);
     let mut neighbour =
         scratch.start(&format!("-C van-2 serve --listen 127.0.0.1:0 --peer {address} --json"));
@@ -112,6 +131,15 @@ fn a_van_behind_a_neighbour_can_wait_too() {
     scratch.ok("-C van-1 put a 1");
     scratch.ok("-C van-1 wait --current --timeout 120");
     assert_eq!(scratch.ok("get a main"), "1");
+
+    depot.signal("STOP");
+    for goal in ["--current", "--delivered"] {
+        scratch.fails(11, &format!("-C van-1 wait {goal} --timeout 2"), "the time ran out");
+    }
+    depot.signal("CONT");
+    scratch.ok("put office 2");
+    scratch.ok("-C van-1 wait --current --timeout 120");
+    assert_eq!(scratch.ok("-C van-1 get office"), "2");
 }
 
 #[test]

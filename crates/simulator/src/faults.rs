@@ -29,6 +29,7 @@ pub enum Fault {
     Alter,
     Split,
     Pause,
+    PausedLinks,
     Slow,
     Kill,
     Power,
@@ -76,6 +77,7 @@ impl World {
                 let duration = self.some_time(30_000);
                 self.pause(index, duration);
             }
+            Fault::PausedLinks => self.pause_links(index)?,
             Fault::Slow => {
                 let duration = self.some_time(120_000);
                 self.slow_down(index, duration);
@@ -265,6 +267,7 @@ impl World {
         let role = self.machines[index].role;
         trace::note(&format!("fault: a {role} is restored from a copy"), "");
         self.has_lost_a_depot |= role == Role::Depot;
+        self.machines[index].lost_disks += 1;
         self.kill(index);
         // An image of the whole disk looks like the original to the replica, and copied files do not.
         let is_unused_copy = self.one_in(2) || known.is_unused_copy;

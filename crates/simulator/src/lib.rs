@@ -29,6 +29,7 @@ mod scenario;
 mod settle;
 mod trace;
 mod violation;
+mod waits;
 mod wire;
 mod world;
 

@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::audit::Known;
+use crate::faults::Fault;
 use crate::revoked::revoked_keys;
 use crate::violation::{Checked, Problem};
 use crate::wire::Break;
@@ -46,6 +47,8 @@ pub struct Machine {
     pub has_left: bool,
     pub known: Known,
     pub backup: Option<(MemoryDisk, Known)>,
+    /// How often it has been restored or emptied.
+    pub lost_disks: u64,
 
     pub is_on: bool,
     pub replica: Option<Replica>,
@@ -81,6 +84,7 @@ impl Machine {
             has_left: false,
             known: Known::default(),
             backup: None,
+            lost_disks: 0,
             is_on: false,
             replica: None,
             node: None,
@@ -163,6 +167,9 @@ impl World {
         machine.all_keys.insert(machine.key);
         if machine.serves {
             self.serve(index, &replica)?;
+        }
+        if self.plan.faults.contains(&Fault::PausedLinks) && replica.link_settings()?.is_paused {
+            self.resume_later(index);
         }
         self.audit(index);
         Ok(())

@@ -99,6 +99,7 @@ impl World {
         let machine = &mut self.machines[index];
         (machine.disk, machine.known, machine.backup) = (MemoryDisk::new(), Known::default(), None);
         (machine.is_member, machine.invitation) = (false, None);
+        machine.lost_disks += 1;
         self.kill(index);
     }
 

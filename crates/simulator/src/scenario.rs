@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larch_model::oracle::Grain;
 use larch_workload::Random;
-use larchdb::{Edit, Role};
+use larchdb::{Edit, Goal, Role};
 use tokio::time::sleep;
 
 use crate::crew::Task;
@@ -35,11 +35,12 @@ const TASKS: [(Task, usize); 15] = [
     (Task::Integrate, 3),
     (Task::Collect, 4),
 ];
-const FAULTS: [(Fault, usize); 19] = [
+const FAULTS: [(Fault, usize); 20] = [
     (Fault::Cut, 3),
     (Fault::Alter, 1),
     (Fault::Split, 3),
     (Fault::Pause, 2),
+    (Fault::PausedLinks, 2),
     (Fault::Slow, 2),
     (Fault::Kill, 2),
     (Fault::Power, 3),
@@ -191,6 +192,10 @@ impl World {
                 let (role, most) = self.random.pick(&[(Role::Depot, MOST_DEPOTS), (Role::Van, MOST_VANS)]);
                 (self.all(|it| it.role == role).len() < most).then(|| self.enlist(role))?;
                 trace::note(&format!("machine: a {role} is added late"), "");
+            }
+            50..58 if self.machines[index].role == Role::Van && self.machines[index].serves => {
+                let goal = self.random.pick(&[Goal::Delivered, Goal::Delivered, Goal::Current]);
+                self.start_wait(index, goal)?;
             }
             27..50 if !self.machines[index].serves || self.one_in(8) => {
                 let peer = self.neighbour(index)?;

@@ -19,6 +19,8 @@ pub enum Check {
     ChangesAreKept,
     /// A sync that succeeds has delivered the replica's commits.
     SyncDelivers,
+    /// After a wait succeeds, depots have all the van's work unless one was lost meanwhile, and a current van has a depot's.
+    WaitsAreTrue,
     /// A bundle brings its maker's commits, a fresh reply fits, and one that is refused changes nothing.
     BundlesDeliver,
     /// A key that a replica knows to be revoked has no power there, unless a ruling names it.

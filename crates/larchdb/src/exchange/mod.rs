@@ -15,6 +15,7 @@ mod own_step;
 pub mod packing;
 pub mod parcels;
 mod publish;
+pub mod receipt;
 pub mod references;
 pub mod route;
 pub mod sections;

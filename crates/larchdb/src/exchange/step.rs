@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
-use larch_trust::{Identity, PublicKey, Refusal, Roster, Signature};
+use larch_trust::{Certificate, Identity, PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
@@ -62,11 +62,21 @@ impl Step {
 
     /// Only a depot in good standing may move `main`.
     pub fn check(&self, roster: &Roster) -> Result<(), Refusal> {
-        let unknown =
-            || Refusal::NotOwner { name: self.signer.to_string(), branch: crate::names::MAIN.into() };
-        let signer = roster.member(&self.signer).ok_or_else(unknown)?.certificate;
-        signer.require_depot()?;
-        roster.standing(signer)?;
-        signer.verify(SIGNED_AS, &encode(&self.claim), &self.signature)
+        check_depots_word(roster, self.signer, SIGNED_AS, &encode(&self.claim), &self.signature).map(drop)
     }
+}
+
+/// Checks that `signer` is a depot in good standing, and signed `message` for `purpose`.
+pub fn check_depots_word<'a>(
+    roster: &'a Roster,
+    signer: PublicKey,
+    purpose: &str,
+    message: &[u8],
+    signature: &Signature,
+) -> Result<&'a Certificate, Refusal> {
+    let unknown = || Refusal::NotOwner { name: signer.to_string(), branch: crate::names::MAIN.into() };
+    let signer = roster.member(&signer).ok_or_else(unknown)?.certificate;
+    signer.require_depot()?;
+    roster.standing(signer)?;
+    signer.verify(purpose, message, signature).map(|()| signer)
 }

@@ -34,6 +34,11 @@ pub fn current(session: &Session) -> Result<Retained> {
     Ok(tables::MAINLINE.get(session, &())?.unwrap_or_default())
 }
 
+/// The inbox, as it stands to the current mainline.
+pub fn inbox(session: &Session) -> Result<Inbox> {
+    Inbox::read(session, current(session)?.mainline.ledger)
+}
+
 /// The commits of the inbox that the next mainline should take: enough to make `wanted` edits.
 pub fn next_step(session: &Session, mainline: Mainline, wanted: u64) -> Result<Vec<HeldCommit>> {
     Ok(first_step(Inbox::read(session, mainline.ledger)?.ready, wanted))

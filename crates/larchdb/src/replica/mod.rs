@@ -53,7 +53,7 @@ pub use local_work::LocalWork;
 pub use log::{CommitView, LogEntry};
 pub(crate) use losses::{BEFORE_LOSS, before_losses, is_large_for};
 pub use mainline::Integrated;
-pub(crate) use mainline::{LARGEST_STEP, NEXT, current, first_step, next_step};
+pub(crate) use mainline::{LARGEST_STEP, NEXT, current, first_step, inbox, next_step};
 pub use members::{Barred, Member, Membership, Recovered};
 pub(crate) use members::{Recovery, inherit_recovery};
 pub(crate) use migration::migrated;

@@ -7,7 +7,7 @@ use larch_trust::{FleetId, Role};
 
 use super::local_work::local_work;
 use super::{
-    Ahead, Holder, LinkSettings, LocalWork, LogEntry, Replica, Snapshot, Transfers, Underway, current,
+    Ahead, Holder, LinkSettings, LocalWork, LogEntry, Replica, Snapshot, Transfers, Underway, current, inbox,
 };
 use crate::Result;
 use crate::exchange::no_delta::TreeComparisons;
@@ -85,7 +85,9 @@ impl Replica {
         let branch = self.snapshot(self.default_branch())?;
         let session = branch.session.clone();
         let newest = current(&session)?;
-        let Inbox { ready, waiting } = Inbox::read(&session, newest.mainline.ledger)?;
+        let sorted = inbox(&session)?;
+        let transfers = (!self.is_depot()).then(|| self.transfers_in(&session, &sorted)).transpose()?;
+        let Inbox { ready, waiting } = sorted;
         let mut inbox: Vec<_> =
             ready.iter().chain(waiting.iter().map(|(held, _)| held)).map(LogEntry::pending).collect();
         inbox.sort_by_key(|entry| entry.id);
@@ -105,7 +107,7 @@ impl Replica {
                 .count(&session)?,
             tree_comparisons: TreeComparisons::read(&session)?,
             holders,
-            transfers: self.transfers()?,
+            transfers,
             links: LinkSettings::read(&session)?,
             ahead,
             local_work: local_work(&session, self.default_branch())?,

@@ -12,7 +12,7 @@ use larch_store::Session;
 use larch_trust::Role;
 use serde::{Deserialize, Serialize};
 
-use super::{Replica, Underway, current};
+use super::{Replica, Underway, current, inbox};
 use crate::Result;
 use crate::encoding::{decode_start, encode};
 use crate::history::{Change, CommitId, Inbox, tables};
@@ -113,14 +113,17 @@ pub struct OwnWork {
 
 impl OwnWork {
     pub fn read(replica: &Replica, session: &Session) -> Result<OwnWork> {
+        OwnWork::among(&inbox(session)?, replica, session)
+    }
+
+    fn among(Inbox { ready, waiting }: &Inbox, replica: &Replica, session: &Session) -> Result<OwnWork> {
         let head = tables::BRANCHES.get(session, &replica.default_branch().into())?;
         // Its own commits cannot merge without those of other crews that they were built on.
         let built_on = head.as_ref().map(|head| head.pending(session, &[])).transpose()?.unwrap_or_default();
         let saves =
             head.filter(|head| head.has_saves()).map(|it| Change { before: it.sealed, after: it.working });
-        let Inbox { ready, waiting } = Inbox::read(session, current(session)?.mainline.ledger)?;
         let holders = Underway::read(session)?.holders;
-        let all = ready.into_iter().chain(waiting.into_iter().map(|(held, _)| held));
+        let all = ready.iter().chain(waiting.iter().map(|(held, _)| held));
         let commits =
             all.filter(|held| held.author() == replica.name() || built_on.contains(&held.id)).map(|held| {
                 let place = match holders.get(&held.id).map(|holder| holder.role) {
@@ -146,14 +149,18 @@ impl Replica {
             return Ok(None);
         }
         let session = self.session()?;
-        let (own, report) = (OwnWork::read(self, &session)?, LinkReport::read(self));
+        self.transfers_in(&session, &inbox(&session)?).map(Some)
+    }
+
+    pub(super) fn transfers_in(&self, session: &Session, inbox: &Inbox) -> Result<Transfers> {
+        let (own, report) = (OwnWork::among(inbox, self, session)?, LinkReport::read(self));
         let (work, is_served) = (own.whereabouts(), report.is_some());
         let LinkReport { peers, sending, mut receiving, commits_after } = report.unwrap_or_default();
         let undelivered = own.commits.values().filter(|(place, _)| *place < Whereabouts::AtDepot);
-        let saved = own.saves.map(|saves| saves.count(&session)).transpose()?.unwrap_or(0);
+        let saved = own.saves.map(|saves| saves.count(session)).transpose()?.unwrap_or(0);
         let edits = undelivered.fold(saved, |sum, (_, edits)| sum.saturating_add(*edits));
         // The report may be a second older than the store.
-        let commits = current(&session)?.mainline.ledger.len();
+        let commits = current(session)?.mainline.ledger.len();
         if commits_after.is_some_and(|after| after <= commits) {
             (receiving.edits, receiving.bytes) = (0, Some(0));
         }
@@ -163,6 +170,6 @@ impl Replica {
             Whereabouts::AtDepot | Whereabouts::InMainline => Some(0),
         };
         let (peers, sending) = (is_served.then_some(peers), Remaining { edits, bytes, ..sending });
-        Ok(Some(Transfers { work, peers, sending, receiving }))
+        Ok(Transfers { work, peers, sending, receiving })
     }
 }

@@ -1,8 +1,9 @@
 //! Waiting until a van may be switched off.
 //!
-//! What a van last heard proves nothing about now. So a wait for mainline takes a ticket, and the process that
-//! serves the van answers it by asking a depot afresh.
+//! What a van last heard proves nothing about now. So a wait takes a ticket, and the process that serves the van
+//! closes it once a depot has given a fresh [receipt](crate::exchange::receipt).
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
@@ -10,34 +11,44 @@ use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
 use super::transfers::OwnWork;
-use super::{Replica, Whereabouts};
-use crate::history::{Table, plain_record, tables};
+use super::{Replica, current};
+use crate::history::{CommitId, Table, plain_record, tables};
 use crate::{Error, Result};
 
-const TICKETS: Table<(), Tickets> = Table::new("tickets");
+const TICKETS: Table<(), Tickets> = Table::new("waits");
 plain_record!(Tickets);
 
+/// A queue for each [`Goal`].
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tickets {
-    /// How many waits have asked for saves to be sealed without the usual delay.
-    pub seals: u64,
-    /// How many have asked for mainline, and how many of those have been answered.
-    pub asked: u64,
-    pub answered: u64,
-    /// The last answer: how many commits mainline had.
-    pub commits: u64,
+pub struct Tickets([Queue; 2]);
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Queue {
+    taken: u64,
+    closed: u64,
 }
 
 impl Tickets {
     pub fn read(session: &Session) -> Result<Tickets> {
         Ok(TICKETS.get(session, &())?.unwrap_or_default())
     }
+
+    /// How many waits there have ever been.
+    pub fn taken(&self) -> u64 {
+        self.0.iter().map(|queue| queue.taken).sum()
+    }
+
+    /// The newest ticket for `goal`, unless it is closed. Closing it closes all before it.
+    pub fn open(&self, goal: Goal) -> Option<u64> {
+        let Queue { taken, closed } = self.0[goal as usize];
+        (taken > closed).then_some(taken)
+    }
 }
 
 /// What to wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
-    /// A depot holds all the work of the default branch.
+    /// At some moment during the wait, a depot held all the work of the default branch.
     Delivered,
     /// That work is in mainline too, and the default branch has all the mainline that a depot had at some
     /// moment during the wait.
@@ -59,8 +70,8 @@ impl FromStr for Goal {
 /// A wait under way, for callers that show progress meanwhile.
 pub struct Wait {
     replica: Replica,
-    /// `None` if delivery is enough.
-    ticket: Option<u64>,
+    goal: Goal,
+    ticket: u64,
 }
 
 impl Wait {
@@ -80,13 +91,7 @@ impl Wait {
     }
 
     fn is_over(&self) -> Result<bool> {
-        let session = self.replica.session()?;
-        let work = OwnWork::read(&self.replica, &session)?.whereabouts();
-        let Some(ticket) = self.ticket else { return Ok(work >= Whereabouts::AtDepot) };
-        let Tickets { answered, commits, .. } = Tickets::read(&session)?;
-        let head = tables::BRANCHES.get(&session, &self.replica.default_branch().into())?;
-        let has_mainline = answered >= ticket && head.is_some_and(|it| it.mainline.ledger.len() >= commits);
-        Ok(has_mainline && work == Whereabouts::InMainline)
+        Ok(Tickets::read(&self.replica.session()?)?.0[self.goal as usize].closed >= self.ticket)
     }
 }
 
@@ -103,17 +108,30 @@ impl Replica {
         if self.is_depot() {
             return Err(Error::Invalid("only a van waits for a depot, and this is a depot".into()));
         }
-        let has_saves = OwnWork::read(self, &self.session()?)?.saves.is_some();
-        let tickets = self.update_tickets(|tickets| {
-            tickets.seals += u64::from(has_saves);
-            tickets.asked += u64::from(goal == Goal::Current);
-        });
-        // Work gets home from a full disk too, if a little later.
-        let ticket = if goal == Goal::Current { Some(tickets?.asked) } else { None };
-        Ok(Wait { replica: self.clone(), ticket })
+        let take = |tickets: &mut Tickets| tickets.0[goal as usize].taken += 1;
+        let tickets = self.despite_full_disk(|| self.update_record(&TICKETS, take))?;
+        Ok(Wait { replica: self.clone(), goal, ticket: tickets.0[goal as usize].taken })
     }
 
-    pub(crate) fn update_tickets(&self, update: impl FnOnce(&mut Tickets)) -> Result<Tickets> {
-        self.update_record(&TICKETS, update)
+    /// Ends the waits up to `ticket`, given a receipt for `delivered`. False if the crew has worked on meanwhile.
+    pub(crate) fn close_wait(&self, goal: Goal, ticket: u64, delivered: &BTreeSet<CommitId>) -> Result<bool> {
+        let session = self.session()?;
+        let OwnWork { saves, commits } = OwnWork::read(self, &session)?;
+        let is_reached = match goal {
+            Goal::Delivered => commits.keys().all(|id| delivered.contains(id)),
+            Goal::Current => {
+                let head = tables::BRANCHES.get(&session, &self.default_branch().into())?;
+                commits.is_empty()
+                    && head.map(|it| it.mainline.id()) == Some(current(&session)?.mainline.id())
+            }
+        };
+        if !is_reached || saves.is_some() {
+            return Ok(false);
+        }
+        self.update_record(&TICKETS, |tickets| {
+            let queue = &mut tickets.0[goal as usize];
+            queue.closed = queue.closed.max(ticket);
+        })?;
+        Ok(true)
     }
 }

@@ -14,6 +14,7 @@ impl Node {
         Ok(match request {
             Request::Commit { id, whole, again } => encode(&self.package(peer, id, whole, again).await?),
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
+            Request::Receipt { question, hops } => encode(&self.receipt(peer, question, hops).await?),
             Request::Safekeep { id, around } => {
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(move |node| node.package_for_safekeeping(id, around)).await?)

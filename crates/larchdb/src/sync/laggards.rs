@@ -11,8 +11,8 @@ use super::Node;
 use super::pulse::{BEAT, Pulse};
 use super::view::View;
 use crate::Result;
-use crate::history::{HeldCommit, Inbox};
-use crate::replica::current;
+use crate::history::HeldCommit;
+use crate::replica::inbox;
 
 /// Beats with work to merge and nothing to do, beyond the busy ones. So a leader must be twice as slow to lose by it.
 const MOST_IDLE_BEATS: u32 = 6;
@@ -47,7 +47,7 @@ impl Node {
             return Ok(false);
         }
         let session = self.replica.session()?;
-        let ready = Inbox::read(&session, current(&session)?.mainline.ledger)?.ready;
+        let ready = inbox(&session)?.ready;
         Ok(!ready.is_empty() && !self.pacing.lock().may_hold_back(HeldCommit::edits_in(&ready)))
     }
 

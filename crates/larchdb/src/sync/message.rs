@@ -21,6 +21,7 @@ use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
 use crate::exchange::packing::Base;
+use crate::exchange::receipt::Question;
 use crate::exchange::route::OwnWork;
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::{CopyCheck, Policy, Recovery};
@@ -143,6 +144,8 @@ tagged! {
         9 => Safekeep { 1 => id: CommitId, 2 => around: Option<Around> },
         /// Answer: `Vec<MainlineId>`, the answerer's mainline and those of these that it keeps.
         20 => Holds { 1 => among: Vec<MainlineId> },
+        /// Answer: `Option<Receipt>`. A van passes it on towards a depot, over at most `hops` more links.
+        21 => Receipt { 1 => question: Question, 2 => hops: u8 },
     }
 }
 

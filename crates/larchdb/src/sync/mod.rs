@@ -46,6 +46,7 @@ mod plan;
 mod publish;
 mod pull;
 mod pulse;
+mod receipts;
 mod receive;
 mod rejoin;
 mod rekey;

@@ -30,7 +30,7 @@ use super::view::View;
 use super::{Event, Observer};
 use crate::exchange::{Exchange, loans};
 use crate::history::CommitId;
-use crate::{Error, Replica, Result};
+use crate::{Error, Goal, Replica, Result};
 
 /// Other processes write to the replica too, and only polling shows it.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -178,7 +178,9 @@ impl Node {
             tasks.push(self.retrying("seeking commits", || self.speak_up_if_stranded()).boxed());
             tasks.push(self.retrying("fetching a commit", || self.keep_depots_commits()).boxed());
             tasks.push(self.retrying("sharing saves", || self.seal_for_waiters()).boxed());
-            tasks.push(self.retrying("comparing mainlines", || self.confirm_for_waiters()).boxed());
+            for goal in [Goal::Delivered, Goal::Current] {
+                tasks.push(self.retrying("asking a depot", move || self.confirm_for_waiters(goal)).boxed());
+            }
             tasks.push(self.retrying("following mainline", || self.follow()).boxed());
         }
         join_all(tasks).await;

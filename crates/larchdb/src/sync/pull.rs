@@ -13,8 +13,8 @@ use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::peer::Peer;
 use super::receive::Form;
 use super::{Event, Node};
-use crate::history::{Commit, CommitId, Inbox, Version, tables};
-use crate::replica::current;
+use crate::history::{Commit, CommitId, Version, tables};
+use crate::replica::{current, inbox};
 use crate::{Error, Result};
 
 /// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
@@ -71,7 +71,7 @@ impl Node {
     pub(super) async fn needed(&self) -> Result<Vec<CommitId>> {
         self.work(|node| {
             let session = node.replica.session()?;
-            let waiting = Inbox::read(&session, current(&session)?.mainline.ledger)?.waiting;
+            let waiting = inbox(&session)?.waiting;
             Ok(waiting.into_iter().flat_map(|(_, needs)| needs).collect())
         })
         .await

@@ -11,8 +11,8 @@ use super::message::{Request, Settled, ask};
 use super::peer::Peer;
 use super::view::View;
 use crate::Result;
-use crate::history::{Inbox, MainlineId};
-use crate::replica::current;
+use crate::history::MainlineId;
+use crate::replica::inbox;
 
 /// What one exchange did.
 #[derive(Clone, Debug)]
@@ -124,7 +124,7 @@ impl Node {
         }
         self.work(|node| {
             let session = node.replica.session()?;
-            Ok(Inbox::read(&session, current(&session)?.mainline.ledger)?.waiting.len())
+            Ok(inbox(&session)?.waiting.len())
         })
         .await
     }
@@ -191,7 +191,7 @@ impl Node {
             self.wake();
             let ready = self.work(|node| {
                 let session = node.replica.session()?;
-                let ready = Inbox::read(&session, current(&session)?.mainline.ledger)?.ready;
+                let ready = inbox(&session)?.ready;
                 Ok::<_, crate::Error>(BTreeSet::from_iter(ready.iter().map(|held| held.id)))
             });
             let ready = ready.await?;

@@ -142,6 +142,14 @@ impl Running {
     pub fn signal(&self, name: &str) {
         let kill = format!("kill -{name} {}", self.child.id());
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        // `kill` returns at once, and a process runs on until each of its threads has had a turn to stop.
+        let is_running = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("status")).is_ok_and(|it| !it.contains("(stopped)"))
+        };
+        let threads = || std::fs::read_dir(format!("/proc/{}/task", self.child.id())).unwrap().flatten();
+        while name == "STOP" && threads().any(is_running) {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
     }
 
     pub fn terminate(mut self) -> ExitStatus {

@@ -43,7 +43,11 @@ pub fn wait(context: &mut Context, Wait { current, timeout, .. }: Wait) -> Resul
     while !wait.at_most(left().min(SHOW_EVERY))? {
         let (standing, obstacle) = (standing(&replica)?, obstacle(&replica)?);
         if left().is_zero() {
-            let all = [format!("the time ran out. {standing}")].into_iter().chain(obstacle.map(Into::into));
+            let all = [format!(
+                "the time ran out with no word from a depot that it is done. When last heard: {standing}"
+            )]
+            .into_iter()
+            .chain(obstacle.map(Into::into));
             return Err(Waiting(all.format("; ").to_string()).into());
         }
         if let Some(obstacle) = obstacle.filter(|_| !std::mem::replace(&mut has_warned, true)) {

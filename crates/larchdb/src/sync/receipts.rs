@@ -1,0 +1,152 @@
+//! Getting a depot's receipt for those who wait, directly or through other vans.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Node;
+use super::message::{Request, ask};
+use super::peer::{Peer, UNREACHED, VAN_PATIENCE};
+use super::view::View;
+use crate::exchange::receipt::{Finding, Question, Receipt};
+use crate::history::MainlineId;
+use crate::{Goal, Result};
+
+/// How long a depot holds a question while its commits may still arrive, so that a long upload costs few questions.
+const HELD_FOR: Duration = Duration::from_secs(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// Makes one attempt to answer the newest wait for `goal`.
+    pub(super) async fn confirm_for_waiters(&self, goal: Goal) -> Result<()> {
+        let turn = self.until(None, |view| view.tickets.open(goal)).await;
+        let lot = (self.replica.environment().random)()[0];
+        let (ticket, peer) = self
+            .until(None, |view| {
+                let peer = self.way_to_depot(lot).filter(|_| !view.has_saves())?;
+                // Asking for the newest hurries a depot's merging, so a van first takes all that it knows of.
+                let is_ready = goal == Goal::Delivered
+                    || view.inbox_of(self.replica.name()).next().is_none() && has_all_of(&peer, view);
+                is_ready.then(|| (view.tickets.open(goal).unwrap_or(turn), peer))
+            })
+            .await;
+        // A neighbour may never answer, so it gives way to a depot, or to another neighbour.
+        let depot_in_reach = self.until(None, |_| self.way_to_depot(lot).filter(|it| it.is_depot()));
+        let is_answered = tokio::select! { biased;
+            () = peer.caller.closed() => false,
+            answered = self.confirm(&peer, goal, ticket) => answered?,
+            _ = timeout(3 * VAN_PATIENCE, depot_in_reach), if !peer.is_depot() => false,
+        };
+        if !is_answered {
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+        Ok(())
+    }
+
+    async fn confirm(&self, peer: &Peer, goal: Goal, ticket: u64) -> Result<bool> {
+        for in_full in [false, true] {
+            let question = self.work(move |node| node.question(goal == Goal::Current, in_full)).await?;
+            let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
+            let Some(receipt) = ask::<Option<Receipt>>(&peer.caller, &request).await? else { break };
+            let (finding, depot) = receipt.check(&question, &self.view().roster)?;
+            match finding {
+                Finding::HasAll { mainline, commits } => {
+                    // So `status` agrees with the wait.
+                    self.underway
+                        .lock()
+                        .holders
+                        .extend(question.commits.iter().map(|id| (*id, depot.clone())));
+                    self.store_underway().await;
+                    if goal == Goal::Current && !self.passes_through(mainline, commits).await {
+                        break;
+                    }
+                    return self.write(move |node| node.close_wait(goal, ticket, &question)).await;
+                }
+                Finding::UnknownMainline if peer.is_depot() => self.offer_everything(peer).await?,
+                Finding::UnknownMainline => {}
+                Finding::Lacks => break,
+            }
+        }
+        Ok(false)
+    }
+
+    /// False if this van jumps over `mainline`, which has that many commits, or is long in getting there.
+    async fn passes_through(&self, mainline: MainlineId, commits: u64) -> bool {
+        let has_passed =
+            |view: &View| Some(has_passed_through(view, mainline)).filter(|&it| it || view.commits > commits);
+        timeout(VAN_PATIENCE, self.until(None, has_passed)).await.unwrap_or(false)
+    }
+
+    fn close_wait(&self, goal: Goal, ticket: u64, question: &Question) -> Result<bool> {
+        self.replica.despite_full_disk(|| {
+            if goal == Goal::Current {
+                self.update_branch(false)?;
+            }
+            self.replica.close_wait(goal, ticket, &question.commits)
+        })
+    }
+
+    /// A depot answers, and a van passes the question on. `None` if it has no way to a depot.
+    pub(super) async fn receipt(&self, peer: &Peer, question: Question, hops: u8) -> Result<Option<Receipt>> {
+        if !self.replica.is_depot() {
+            let next = self.way_to_depot(question.nonce[0]).zip(hops.min(UNREACHED).checked_sub(1));
+            let Some((next, hops)) = next else { return Ok(None) };
+            return Ok(ask(&next.caller, &Request::Receipt { question, hops }).await.unwrap_or(None));
+        }
+        let question = Arc::new(question);
+        let finding = self.look_into(peer, &question).await?;
+        self.work(move |node| node.sign_receipt(&question, finding)).await.map(Some)
+    }
+
+    async fn look_into(&self, peer: &Peer, question: &Arc<Question>) -> Result<Finding> {
+        let deadline = Instant::now() + HELD_FOR;
+        loop {
+            let (asked, before) = (question.clone(), self.view().mainline);
+            let Some(lacking) = self.work(move |node| node.lacking(&asked)).await? else {
+                return Ok(Finding::UnknownMainline);
+            };
+            if lacking.is_empty() {
+                break;
+            }
+            let may_have_all = |view: &View| {
+                (view.mainline != before || lacking.iter().all(|id| view.inbox.contains_key(id)))
+                    .then_some(())
+            };
+            if Instant::now() >= deadline
+                || timeout_at(deadline, self.until(None, may_have_all)).await.is_err()
+            {
+                return Ok(Finding::Lacks);
+            }
+        }
+        if question.wants_newest {
+            self.settle(peer).await?;
+        }
+        let view = self.view();
+        let (mainline, commits) =
+            view.head.map_or((view.mainline, view.commits), |head| (head.claim.to, head.claim.commits));
+        Ok(Finding::HasAll { mainline, commits })
+    }
+
+    /// A depot if one is linked, or else a van that is nearer to one. `lot` chooses among equals.
+    fn way_to_depot(&self, lot: u8) -> Option<Arc<Peer>> {
+        let mut ways = self.upstream();
+        ways.retain(|peer| !peer.caller.is_closed() && peer.state().news_heard > 0);
+        let has_depot = ways.iter().any(|peer| peer.is_depot());
+        ways.retain(|peer| peer.is_depot() == has_depot);
+        ways.get(usize::from(lot).checked_rem(ways.len())?).cloned()
+    }
+}
+
+/// Whether this van has the peer's mainline, and the peer knows of no longer one.
+fn has_all_of(peer: &Peer, view: &View) -> bool {
+    let state = peer.state();
+    let has_more_coming =
+        state.is_behind || state.coming.iter().any(|step| step.claim.commits > view.commits);
+    has_passed_through(view, state.mainline()) && !has_more_coming
+}
+
+/// A longer mainline is not enough: after a split it may lack the other's commits.
+fn has_passed_through(view: &View, mainline: MainlineId) -> bool {
+    view.mainline == mainline || view.reached.contains(&mainline) && !view.has_fork
+}
