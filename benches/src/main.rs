@@ -10,6 +10,7 @@ mod reads;
 mod replica;
 mod save_singly;
 mod scale;
+mod writes;
 
 use clap::Parser;
 
@@ -23,6 +24,8 @@ enum Command {
     Replica(replica::Options),
     /// Reads and scans alone, on one engine.
     Reads(reads::Options),
+    /// Imports, days and single saves alone, on one engine.
+    Writes(writes::Options),
     /// Larch alone, on data that is streamed, warm and cold.
     Scale(scale::Options),
     /// The least that memory and the disk take, with no engine.
@@ -37,6 +40,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Replica(options) => replica::run(&options),
         Command::Reads(options) => reads::run(&options),
+        Command::Writes(options) => writes::run(&options),
         Command::Scale(options) => scale::run(&options),
         Command::Floors(options) => floors::run(&options),
         Command::Generate(options) => generate::run(&options),
