@@ -82,6 +82,10 @@ impl Node {
             return Ok(());
         }
         let _claim = self.claim(peer, id).await;
+        // A barred commit may be held here already, and a new offer of it must not put it back in the inbox.
+        if let Some(commit) = self.work(move |node| node.replica.held_but_barred(id)).await? {
+            self.check_author(peer, &commit).await?;
+        }
         let is_wanted_anyway = peer.state().twin == Some(id) || self.is_sought(id);
         if !self.write(move |node| node.lacks(id, is_wanted_anyway)).await? {
             return Ok(());

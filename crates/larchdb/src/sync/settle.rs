@@ -192,6 +192,7 @@ impl Node {
             let ready = self.work(|node| {
                 let session = node.replica.session()?;
                 let ready = inbox(&session)?.ready;
+                let ready = node.replica.without_barred(&session, ready)?;
                 Ok::<_, crate::Error>(BTreeSet::from_iter(ready.iter().map(|held| held.id)))
             });
             let ready = ready.await?;

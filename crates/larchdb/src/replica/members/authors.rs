@@ -185,6 +185,12 @@ impl Replica {
         BARRED.has(session, &id)
     }
 
+    pub(crate) fn held_but_barred(&self, id: CommitId) -> Result<Option<Commit>> {
+        let session = self.session()?;
+        let held = self.is_barred(&session, id)?.then(|| tables::COMMITS.get(&session, &id)).transpose()?;
+        Ok(held.flatten().map(|held| held.commit))
+    }
+
     /// The barred commits that need an operator: others wait for them, or their authors were told that they arrived.
     pub(super) fn barred(&self, session: &Session) -> Result<Vec<Barred>> {
         if !self.is_depot() || BARRED.all(session).next().is_none() {

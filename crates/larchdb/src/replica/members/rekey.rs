@@ -7,7 +7,7 @@ use larch_trust::{Fact, Identity, SecretKey};
 
 use super::membership::TURNED_AWAY;
 use crate::history::{held, tables};
-use crate::replica::IDENTITY;
+use crate::replica::{IDENTITY, current};
 use crate::{Error, Replica, Result};
 
 impl Replica {
@@ -64,6 +64,13 @@ impl Replica {
         let mut unsent = BTreeSet::from_iter(tables::INBOX.keys(session)?);
         for item in tables::BRANCHES.all(session).chain(tables::TAGS.all(session)) {
             unsent.extend(item?.1.pending(session, &[])?);
+        }
+        // The one depot that merged a van's commit may yet be restored from before that.
+        if !self.is_depot() {
+            let ledger = current(session)?.mainline.ledger;
+            for id in tables::COMMITS.keys(session)? {
+                unsent.extend(ledger.has_merged(session, id)?.then_some(id));
+            }
         }
         let own = |id| Ok((held(session, id)?.author() == self.name()).then_some(id.hash.0));
         unsent.into_iter().map(own).filter_map(Result::transpose).collect()
