@@ -168,7 +168,9 @@ impl Fleet {
         if self.witness.keys.are_untouched() {
             return Ok(());
         }
-        for _ in 0..MOST_ROUNDS {
+        // Only a ruling that was made after everybody was heard settles everything, and it takes a round to spread.
+        let mut was_calm = false;
+        for _ in 0..=MOST_ROUNDS {
             let before = self.machines[LATE_DEPOT].members(|it| !it.revoked)?;
             let mut is_calm = true;
             for name in names {
@@ -177,14 +179,15 @@ impl Fleet {
                 }
                 is_calm &= self.take(&format!("{name} sync {LATE_DEPOT}").parse().expect("it is a step"))?;
             }
-            let (judge, keys) = (&self.machines[LATE_DEPOT], &self.witness.keys);
-            let is_wronged = !judge.members(|it| it.revoked)?.is_subset(&keys.spent);
-            if is_wronged || (!is_calm && !keys.revoked.is_empty()) {
-                self.say(&format!("{LATE_DEPOT} recover"))?;
-            } else if is_calm && before == judge.members(|it| !it.revoked)? {
+            let is_calm = is_calm && before == self.machines[LATE_DEPOT].members(|it| !it.revoked)?;
+            if is_calm && was_calm {
                 self.witness.keys.revoked.clear();
                 return Ok(());
             }
+            if !self.witness.keys.revoked.is_empty() {
+                self.say(&format!("{LATE_DEPOT} recover"))?;
+            }
+            was_calm = is_calm;
         }
         Err(Fault::Stuck.with("the recovery key and new keys did not let every machine back in"))
     }

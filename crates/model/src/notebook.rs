@@ -31,6 +31,8 @@ pub struct Notebook {
     pub moves: Vec<Move>,
     /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
     pub file: Option<File>,
+    /// Every state in which a file of the crew's was exported or imported.
+    pub earlier_files: Vec<Rows>,
 }
 
 pub type Rows = BTreeMap<&'static str, Value>;
@@ -83,6 +85,7 @@ impl Notebook {
             errand: Vec::new(),
             moves: Vec::new(),
             file: None,
+            earlier_files: Vec::new(),
         }
     }
 
@@ -137,6 +140,7 @@ impl Notebook {
                 *file_had = None;
             }
         }
+        self.earlier_files.push(file.rows.clone());
         self.file = Some(file);
     }
 

@@ -1,4 +1,4 @@
-//! Short histories with exports, new keys and rulings. Those with files once went wrong.
+//! Short histories with exports, new keys and rulings. Most of them once went wrong.
 
 mod support;
 
@@ -54,4 +54,17 @@ fn unsent_work_outlives_its_key() {
 #[test]
 fn a_ruling_brings_back_the_work_of_both_sides_of_a_quarrel() {
     ends("k=B|C", "d1 set k B; d2 set k C; d1 revoke d2; d2 revoke d1; v1 sync d2; v1 sync d1; d1 recover");
+}
+
+#[test]
+fn a_barred_commit_that_is_offered_again_holds_up_no_sync() {
+    ends("k=A", "d2 set k B; v1 sync d2; d1 sync d2; d1 revoke d2; v1 set k A; v1 sync d1");
+    let relayed = "d2 set k B; v1 sync d2; d1 set k -; v1 sync d1; v1 set k -; v1 send v2; v2 send d2";
+    ends("k=C", &format!("{relayed}; v1 sync d1; v1 set k C; v1 rekey d2"));
+}
+
+#[test]
+fn a_new_key_answers_for_work_that_a_restored_depot_has_lost() {
+    ends("j=A", "v1 set j A; v1 send v2; d1 backup; v1 rekey d1; d1 restore; v1 rekey d1");
+    ends("k=B", "v2 set k B; v2 send v1; d1 backup; v2 rekey d1; v2 rekey d1; v1 sync d1; d1 restore");
 }

@@ -59,10 +59,14 @@ fn carry(scene: &mut Scene, from: &Replica, scope: &Scope, to: &Replica) -> Chec
         return Ok(false);
     }
     let applied = match to.apply_bundle(&bytes[..]) {
-        // A bundle's maker cannot hear that the depot which signed its mainline has lost that key.
-        Err(Error::Refused(_)) if to.members()?.iter().any(|it| it.revoked && it.role == Role::Depot) => None,
+        // A mainline counts only on the word of a key in good standing, and a bundle cannot ask for a new word.
+        Err(Error::Refused(_)) if knows_of_a_lost_depot_key(from)? || knows_of_a_lost_depot_key(to)? => None,
         outcome @ Err(Error::Refused(_)) => unless_shut_out(scene, outcome)?,
         outcome => unless_refused(outcome)?,
     };
     Ok(applied.is_some_and(|applied| applied.commits_taken + applied.commits_gained > 0))
+}
+
+fn knows_of_a_lost_depot_key(replica: &Replica) -> Checked<bool> {
+    Ok(replica.members()?.iter().any(|it| it.revoked && it.role == Role::Depot))
 }

@@ -74,7 +74,11 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         deeds.extend(repeat(&change, shown, found, file.is_table)?);
     }
     let notebook = scene.notebook();
-    notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
+    // Nothing tells an edit that changes nothing from an older file of this name, if the two are just the same.
+    let is_ambiguous =
+        deeds.is_empty() && file.rows != file.saved && notebook.earlier_files.contains(&file.rows);
+    notebook.file = (!is_ambiguous).then(|| File { saved: file.rows.clone(), ..file.clone() });
+    notebook.earlier_files.push(file.rows.clone());
     match &deeds[..] {
         [] if file.saved == file.rows => {}
         [deed]

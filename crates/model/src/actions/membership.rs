@@ -66,9 +66,10 @@ pub fn revoke(scene: &mut Scene) -> Checked<bool> {
     Ok(true)
 }
 
-/// Rules for this depot, and for every key that it knows to be revoked and that was never replaced.
+/// Rules for this depot, and for every key that it knows, that was revoked anywhere, and that was never replaced.
 pub fn recover(scene: &mut Scene) -> Checked<bool> {
-    let (out, replica) = (scene.machine().members(|it| it.revoked)?, scene.replica());
+    let (known, replica) = (scene.machine().members(|_| true)?, scene.replica());
+    let out = &known & &scene.fleet.witness.keys.revoked;
     let wronged = out.difference(&scene.fleet.witness.keys.spent).map(ToString::to_string).collect_vec();
     let ruled = replica.recover(&recovery_key(&replica), &wronged.iter().map(String::as_str).collect_vec());
     let has_ruled = unless_shut_out(scene, ruled)?.is_some();
