@@ -94,6 +94,24 @@ woven in. The model cannot reach the second, since its nested object is always t
 Seed 2253 looked the more like a loss, and was the simulator's mistake. A raw copy sealed a resolution as a join, which rightly stood as a side
 beside a later deletion. That join added no value to its conflict, so the simulator read the commit as empty.
 
+## What files and keys added
+
+Exports that come back, new keys and rulings were the last actions to be added. The oracle needed no new rule for keys, since they
+must change no value. For a file it keeps two rows for each key: the one that was last saved, and the one that the crew has now.
+The first 4,000 histories found these, and `tests/files_and_keys_cost_no_write.rs` has a history for each.
+
+| Fault | Cause |
+|---|---|
+| A file that had lost all its exported rows, or an export of an empty range, deleted later work with no conflict | An export was recognised only by the rows that it shared with the file. Its name is now enough. |
+| An edit that the branch had already came back later as a conflict | An import that changed nothing noted nothing. Nor was a key that both had deleted ever looked at. |
+| An edit replaced another crew's value with no conflict | An older export of the same name outranked the record of the file's last import. |
+| A table's nested cell became text | Types came only from records that were still stored. |
+| A sync never ended | A depot put a barred commit back in its inbox when it was offered again, and then waited to merge it. |
+| A van's work waited for an operator after two new keys and a depot's restore | An adoption lapses with its key, and the next key listed only unsent commits. |
+
+Two things stay, and the docs give both as limits. A file that is edited until it equals an earlier one of its name cannot be told from
+it, so the model's crew drops such a file if the import changed nothing. A bundle whose mainline bears a replaced key's signature is refused.
+
 ## Wrong guesses
 
 - **Judging mainline is enough.** It missed a van that shows a conflict between two fields: the crew resolves it, and then
