@@ -3,17 +3,14 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
-use std::time::Instant;
+use std::path::Path;
 
-use anyhow::{Result, ensure};
-use larch_workload::{Change, Kind, Random, Workload};
+use anyhow::{Context, Result, ensure};
+use larch_workload::{Change, Kind, Workload};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::engines::Engine;
-use crate::measure::TIME_PER_ROW;
-
-const READS_PER_SNAPSHOT: usize = 5000;
 
 pub type Record = (&'static [u8], &'static [u8]);
 
@@ -30,44 +27,56 @@ pub fn base(workload: Workload) -> Vec<Record> {
     (0..workload.keys).into_par_iter().map(|index| leak(workload.record(index))).collect()
 }
 
-/// Keys to read, with the hashes of their values.
-pub struct Reads {
-    pub keys: Vec<Vec<u8>>,
-    hashes: Vec<u64>,
+/// Sorted records, of which any one can be had on its own.
+pub trait Records: Copy + Sync {
+    fn count(self) -> u64;
+    fn key_at(self, index: u64) -> Vec<u8>;
+    fn write_at(self, index: u64, key: &mut Vec<u8>, value: &mut Vec<u8>);
+
+    fn hash_at(self, index: u64) -> u64 {
+        let (mut key, mut value) = Default::default();
+        self.write_at(index, &mut key, &mut value);
+        xxh3_64(&value)
+    }
 }
 
-impl Reads {
-    pub fn uniform(workload: Workload, count: usize, seed: u64) -> Reads {
-        let mut random = Random::new(seed);
-        Reads::of(workload, (0..count).map(|_| random.below(workload.keys)).collect())
+impl Records for Workload {
+    fn count(self) -> u64 {
+        self.keys
     }
 
-    /// Zipf's law with exponent 1. The popular keys lie all over the base, so they share no leaves.
-    pub fn skewed(workload: Workload, count: usize, seed: u64) -> Reads {
-        let mut random = Random::new(seed);
-        let ranks = (0..count).map(|_| (workload.keys as f64).powf(random.fraction()) as u64);
-        Reads::of(workload, ranks.map(|rank| xxh3_64(&rank.to_le_bytes()) % workload.keys).collect())
+    fn key_at(self, index: u64) -> Vec<u8> {
+        self.key(index)
     }
 
-    fn of(workload: Workload, indexes: Vec<u64>) -> Reads {
-        let records = indexes.into_par_iter().map(|index| workload.record(index));
-        let (keys, hashes) = records.map(|(key, value)| (key, xxh3_64(&value))).unzip();
-        Reads { keys, hashes }
+    fn write_at(self, index: u64, key: &mut Vec<u8>, value: &mut Vec<u8>) {
+        self.write_record(index, key, value);
+    }
+}
+
+impl Records for &[Record] {
+    fn count(self) -> u64 {
+        self.len() as u64
     }
 
-    /// Reads the keys, or as many as there is time for, and returns the reads a second.
-    pub fn check(&self, engine: &dyn Engine) -> Result<f64> {
-        let (start, mut expected) = (Instant::now(), self.hashes.iter());
-        let (mut asked, mut right) = (0, 0);
-        for keys in self.keys.chunks(READS_PER_SNAPSHOT).take_while(|_| start.elapsed() < TIME_PER_ROW) {
-            engine.read(keys, &mut |value| {
-                right += usize::from(value.map(xxh3_64) == expected.next().copied())
-            })?;
-            asked += keys.len();
-        }
-        ensure!(right == asked, "only {right} of {asked} reads were right");
-        Ok(asked as f64 / start.elapsed().as_secs_f64())
+    fn key_at(self, index: u64) -> Vec<u8> {
+        self[index as usize].0.into()
     }
+
+    fn write_at(self, index: u64, key: &mut Vec<u8>, value: &mut Vec<u8>) {
+        self[index as usize].0.clone_into(key);
+        self[index as usize].1.clone_into(value);
+    }
+}
+
+/// The text rows that `larch export` wrote. They are never freed.
+pub fn exported(file: &Path) -> Result<&'static [Record]> {
+    let record = |line: &str| {
+        let row: serde_json::Value = serde_json::from_str(line)?;
+        let part = |name| row[name].as_str().map(|it| &*Vec::from(it).leak()).context("a row is not text");
+        Ok((part("key")?, part("value")?))
+    };
+    Ok(std::fs::read_to_string(file)?.lines().map(record).collect::<Result<Vec<_>>>()?.leak())
 }
 
 /// What the current branch must hold: the base, under the edits so far.
@@ -86,12 +95,23 @@ impl Model {
     /// merge with conflicts, so crews work on until they have enough keys of their own.
     /// `Scattered` suits any base, and `Clustered` only the reference parcels.
     pub fn day(&mut self, kind: Kind, edits: usize) -> Vec<Change> {
+        self.day_of(kind, edits, |_| true)
+    }
+
+    /// A scattered day that neither adds nor deletes a key.
+    pub fn day_of_updates(&mut self, edits: usize) -> Vec<Change> {
+        self.day_of(Kind::Scattered, edits, |change| change.old.is_some() && change.new.is_some())
+    }
+
+    fn day_of(&mut self, kind: Kind, edits: usize, is_wanted: fn(&Change) -> bool) -> Vec<Change> {
         let kind = if kind == Kind::Scattered { self.base.kind } else { kind };
         let (workload, mut day) = (Workload { kind, ..self.base }, Vec::new());
         while day.len() < edits {
             self.days += 1;
             for change in workload.day(self.days, 0, edits - day.len(), |key| self.base.base_value(key)) {
-                if let Entry::Vacant(slot) = self.edits.entry(change.key.clone()) {
+                if is_wanted(&change)
+                    && let Entry::Vacant(slot) = self.edits.entry(change.key.clone())
+                {
                     slot.insert(change.new.clone());
                     day.push(change);
                 }
@@ -108,26 +128,30 @@ impl Model {
         Ok(())
     }
 
-    /// Checks every byte of every entry, and their order.
     pub fn check_everything(&self, engine: &dyn Engine) -> Result<()> {
-        let (mut sum, mut last, mut ascends) = (0u64, Vec::new(), true);
-        engine.scan(&mut |key, value| {
-            sum = sum.wrapping_add(hash_entry(key, value));
-            ascends &= *last < *key;
-            key.clone_into(&mut last);
-        })?;
         let mut expected = sum_over(self.base, 0..self.base.keys, hash_entry);
         for (key, new) in &self.edits {
             let hash = |value: Option<&[u8]>| value.map_or(0, |value| hash_entry(key, value));
             expected = expected.wrapping_sub(hash(self.base.base_value(key).as_deref()));
             expected = expected.wrapping_add(hash(new.as_deref()));
         }
-        ensure!(ascends && sum == expected, "a scan gave the wrong entries");
-        Ok(())
+        check_entries(engine, expected)
     }
 }
 
-fn hash_entry(key: &[u8], value: &[u8]) -> u64 {
+/// Checks every byte of every entry, and their order, given the sum of their hashes.
+pub fn check_entries(engine: &dyn Engine, expected: u64) -> Result<()> {
+    let (mut sum, mut last, mut ascends) = (0u64, Vec::new(), true);
+    engine.scan(&mut |key, value| {
+        sum = sum.wrapping_add(hash_entry(key, value));
+        ascends &= *last < *key;
+        key.clone_into(&mut last);
+    })?;
+    ensure!(ascends && sum == expected, "a scan gave the wrong entries");
+    Ok(())
+}
+
+pub fn hash_entry(key: &[u8], value: &[u8]) -> u64 {
     xxh3_64_with_seed(value, xxh3_64(key))
 }
 
@@ -136,9 +160,9 @@ pub fn glance(key: &[u8], value: &[u8]) -> u64 {
     [key, value].iter().map(|bytes| bytes.len() as u64 * u64::from(bytes[bytes.len() / 2])).sum()
 }
 
-pub fn sum_over(workload: Workload, indexes: Range<u64>, weigh: fn(&[u8], &[u8]) -> u64) -> u64 {
+pub fn sum_over(records: impl Records, indexes: Range<u64>, weigh: fn(&[u8], &[u8]) -> u64) -> u64 {
     let weights = indexes.into_par_iter().map_init(<(Vec<u8>, Vec<u8>)>::default, |(key, value), index| {
-        workload.write_record(index, key, value);
+        records.write_at(index, key, value);
         weigh(key, value)
     });
     weights.reduce(|| 0, u64::wrapping_add)

@@ -11,8 +11,8 @@ use larch_workload::{Change, Kind, Random};
 
 use crate::data::{self, Record};
 use crate::engines::Engine;
+use crate::lookups::{READS, read, scan};
 use crate::measure::{quantile, report, seconds};
-use crate::replica::{READS, read, scan};
 
 const CACHE_LINE: usize = 64;
 const LOADS: usize = 2_000_000;

@@ -5,6 +5,7 @@ mod engines;
 mod files;
 mod floors;
 mod generate;
+mod lookups;
 mod measure;
 mod reads;
 mod replica;

@@ -4,22 +4,20 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use larch_workload::{Change, Kind, Random, Workload};
+use larch_workload::{Change, Kind, Random};
 
-use crate::data::{self, Model, Reads};
+use crate::data::{self, Model};
 use crate::engines::{DEFAULT_CACHE, Engine, Name, Versions};
 use crate::files::megabytes;
+use crate::lookups::{READS, read, scan};
 use crate::measure::{TIME_PER_ROW, quantile, report, report_tail, seconds};
 
 /// A cache that holds all the data, several times over.
 const AMPLE_CACHE: usize = 8 << 30;
-pub const READS: usize = 500_000;
 const WRITERS: usize = 16;
 const SAVES_PER_TURN: usize = 320;
 /// Small days are brief, so each figure is the median of as many as make this many edits.
 const FEWEST_EDITS: usize = 360;
-/// Small data is scanned again until about this many keys have gone by.
-const FEWEST_SCANNED: u64 = 2_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -68,32 +66,21 @@ pub fn run(options: &Options) -> Result<()> {
     model.check_everything(engine)
 }
 
-pub fn scan(engine: &dyn Engine, workload: Workload, label: &str) -> Result<()> {
-    let (passes, mut sum) = (FEWEST_SCANNED.div_ceil(workload.keys), 0);
-    let pass = |_| engine.scan(&mut |key, value| sum += data::glance(key, value));
-    report(
-        &format!("{label}scan_per_s"),
-        (passes * workload.keys) as f64 / seconds(|| (0..passes).try_for_each(pass))?,
-    );
-    ensure!(sum == passes * data::sum_over(workload, 0..workload.keys, data::glance), "a scan was wrong");
-    Ok(())
-}
-
-/// Each kind of read first fills the cache, with other keys from the same distribution.
-pub fn read(engine: &dyn Engine, workload: Workload, count: usize, label: &str) -> Result<()> {
-    for (row, make) in [("uniform", Reads::uniform as fn(_, _, _) -> _), ("skewed", Reads::skewed)] {
-        let (warming, timed) = (make(workload, count, 1), make(workload, count, 2));
-        warming.check(engine)?;
-        report(&format!("{label}{row}_reads_per_s"), timed.check(engine)?);
-    }
-    Ok(())
-}
-
 /// Two crews each work a day from the same version, and the second's is merged into the first's.
 pub fn days(engine: &dyn Engine, model: &mut Model, kind: Kind, edits: usize, label: &str) -> Result<()> {
+    days_of(engine, model, edits, label, |model| model.day(kind, edits))
+}
+
+pub fn days_of(
+    engine: &dyn Engine,
+    model: &mut Model,
+    edits: usize,
+    label: &str,
+    day: impl Fn(&mut Model) -> Vec<Change>,
+) -> Result<()> {
     let mut times: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
     for _ in 0..FEWEST_EDITS.div_ceil(edits) {
-        let (ours, theirs) = (model.day(kind, edits), model.day(kind, edits));
+        let (ours, theirs) = (day(model), day(model));
         let mut note = |row, time| times.entry(row).or_default().push(time);
         match engine.versions() {
             Some(versions) => versioned_days(engine, versions, &ours, &theirs, &mut note)?,

@@ -8,11 +8,12 @@ use larch_workload::{Kind, Workload};
 use larchdb::Edit;
 use rayon::prelude::*;
 
-use crate::data::{self, Model, Reads};
+use crate::data::{self, Model};
 use crate::engines::{DEFAULT_CACHE, Engine, Larch, Versions};
 use crate::files::{cold, megabytes};
+use crate::lookups::{Reads, read};
 use crate::measure::{report, report_tail, seconds};
-use crate::replica::{days, read, save_each, shuffled_day, single_saves};
+use crate::replica::{days, save_each, shuffled_day, single_saves};
 
 const CHUNK: u64 = 1 << 16;
 const DAY: usize = 10_000;
