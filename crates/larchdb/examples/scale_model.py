@@ -59,9 +59,12 @@ class Machine:
         cap = f"{(whole_disk / 'dev').read_text().strip()} {iops}"
         (self.disk / "blkio.throttle.read_iops_device").write_text(cap)
 
+    def limit_memory(self, limit: int) -> None:
+        (self.memory / "memory.limit_in_bytes").write_text(str(limit))
+
     def make_room(self, page_cache: int) -> None:
-        for limit in page_cache, page_cache + OWN_MEMORY:
-            (self.memory / "memory.limit_in_bytes").write_text(str(limit))
+        self.limit_memory(page_cache)
+        self.limit_memory(page_cache + OWN_MEMORY)
 
     def enter(self) -> None:
         for group in self.memory, self.disk:
@@ -225,37 +228,45 @@ def row(cost: Cost, edits: int, is_projected: bool) -> str:
     return text
 
 
-def arguments() -> argparse.Namespace:
+def steps_of(stack: ExitStack, given: argparse.Namespace, edits: int, file: Path) -> Iterator[Path]:
+    """Writes one step's edits after another to `file`."""
+    command = [given.model_rows, given.kind, str(given.keys), str(edits)]
+    steps = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+    stack.callback(steps.terminate)
+    while steps.stdout:
+        file.write_bytes(b"".join(itertools.takewhile(lambda line: line != b"\n", steps.stdout)))
+        yield file
+
+
+def parser_for(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument(
         "--kind", default="scattered", help="a kind of workload; clustered edits go by street"
     )
     parser.add_argument("--keys", type=int, default=10_000_000)
     parser.add_argument("--steps", type=int, default=4, help="in each night")
-    parser.add_argument("--age", type=int, default=0, help="nights of one step each, before any is measured")
     parser.add_argument("--aged-by", help="an older build, which loads and ages the stores")
     parser.add_argument("--nights", type=int, default=1, help="nights to measure")
     parser.add_argument("--iops", type=int, default=10_000_000, help="a cap on each replica's reads a second")
-    parser.add_argument("--depot", action="store_true", help="measure the depot too, which takes more room")
     parser.add_argument("--depot-cores", type=int, default=4)
     parser.add_argument("model_rows", help="the example of that name in larch-workload")
     parser.add_argument("scratch", type=Path, help="a directory on the disk to measure")
     parser.add_argument("larch", nargs="+")
-    return parser.parse_args()
+    return parser
 
 
 def main() -> None:
-    given = arguments()
+    parser = parser_for(__doc__)
+    parser.add_argument("--age", type=int, default=0, help="nights of one step each, before any is measured")
+    parser.add_argument("--depot", action="store_true", help="measure the depot too, which takes more room")
+    given = parser.parse_args()
     step_edits = round(given.keys * SHARE_EDITED / given.steps)
     for larch in given.larch:
         with ExitStack() as stack:
             fleet = Fleet(stack, given.aged_by or larch, given)
-            command = [given.model_rows, given.kind, str(given.keys), str(step_edits)]
-            steps = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
-            stack.callback(steps.terminate)
-            assert steps.stdout
+            steps = steps_of(stack, given, step_edits, fleet.work / "step.jsonl")
             for night in range(given.age + given.nights):
                 print(f"night {night + 1}", end="\r", file=sys.stderr)
                 if night == given.age:
@@ -264,9 +275,7 @@ def main() -> None:
                     if given.depot:
                         fleet.depot.start_measuring()
                 for step in range(given.steps):
-                    edits = fleet.work / "step.jsonl"
-                    edits.write_bytes(b"".join(itertools.takewhile(lambda line: line != b"\n", steps.stdout)))
-                    fleet.crew.run("import", edits)
+                    fleet.crew.run("import", next(steps))
                     if night >= given.age or step + 1 == given.steps:
                         fleet.step()
                 fleet.collect()
