@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use larch_trust::PublicKey;
 use larchdb::{CommitId, MainlineId, Replica, Snapshot};
 
 use crate::keys::Keys;
@@ -22,6 +23,8 @@ pub struct Witness {
     pub offered: Commits,
     pub written_off: Commits,
     pub keys: Keys,
+    /// For each commit: the key that signed it, and the pending commits that it was made on.
+    origins: BTreeMap<CommitId, (PublicKey, Commits)>,
     /// The commits that each depot has ever merged, on any of its disks.
     merged_at: BTreeMap<String, Commits>,
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
@@ -61,6 +64,11 @@ impl Witness {
         let (sight, own) = sight_of(&snapshot, replica.name(), name)?;
         let made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
         self.commits.extend(&made);
+        let mut under = notebook.sight.pending.clone();
+        for &id in &made {
+            self.origins.insert(id, (replica.key(), under.clone()));
+            under.insert(id);
+        }
         let saves = notebook.seal(made.first().copied());
         let only_sealed = origin.mainline == notebook.origin.mainline
             && sight.pending == notebook.sight.pending.iter().chain(&made).copied().collect();
@@ -71,7 +79,7 @@ impl Witness {
         {
             is_as_left()?;
         }
-        let dropped = notebook.sight.all().find(|id| !sight.holds(id) && !self.written_off.contains(id));
+        let dropped = notebook.sight.all().find(|id| !sight.holds(id) && !self.may_leave(replica, id));
         Fault::Lost.unless(dropped.is_none(), || format!("{name} has dropped a commit"))?;
 
         for (deeds, commit) in [(saves, made.first()), (errand, made.last())] {
@@ -90,6 +98,16 @@ impl Witness {
         Fault::WrongView.unless(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
         (notebook.origin, notebook.sight, notebook.sealed) = (origin, sight, found);
         Ok(())
+    }
+
+    /// Whether a branch of this replica may let go of the commit. Writing off another member's barred commit takes
+    /// the barred ones behind it off the branch too. They are still owed to mainline if their author is let back in.
+    fn may_leave(&self, replica: &Replica, commit: &CommitId) -> bool {
+        let is_barred = |id| {
+            self.origins.get(id).is_some_and(|(key, _)| *key != replica.key() && self.keys.is_in_doubt(key))
+        };
+        let is_behind = |lost| is_barred(lost) && self.origins[lost].1.contains(commit);
+        self.written_off.contains(commit) || (is_barred(commit) && self.written_off.iter().any(is_behind))
     }
 
     /// Judges the machine's mainline and branches. Every commit that they hold must have been noted.
