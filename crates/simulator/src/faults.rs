@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larch_store::{Disk, MemoryDisk};
-use larchdb::{Edit, Role};
+use larchdb::{Edit, Goal, Role};
 use tokio::time::Instant;
 
 use crate::audit::Known;
@@ -98,7 +98,14 @@ impl World {
                 trace::note("fault: a clock jumps", error);
                 self.machines[index].clock_error.store(error, Relaxed);
             }
-            Fault::RestoreVan | Fault::RestoreDepot => self.restore(index),
+            Fault::RestoreVan => self.restore(index),
+            Fault::RestoreDepot => {
+                self.restore(index);
+                // What the vans last heard is now wrong, so this is when a wait is most likely to be.
+                for van in self.all(|it| it.role == Role::Van && it.serves && it.is_running()) {
+                    self.one_in(2).then(|| self.start_wait(van, Goal::Delivered));
+                }
+            }
             Fault::EmptyDisk if self.can_spare(index) && !self.machines[index].has_left => {
                 let role = self.machines[index].role;
                 trace::note(&format!("fault: a {role} gets an empty disk"), "");
