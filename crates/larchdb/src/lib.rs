@@ -37,6 +37,7 @@ mod replica;
 pub mod rows;
 mod streams;
 pub mod sync;
+mod tables;
 
 pub use bytes::Bytes;
 pub use environment::Environment;

@@ -12,7 +12,7 @@ use super::safekeeping::Safekept;
 use super::stream::Writer;
 use crate::encoding::encode;
 use crate::exchange::sections::{self, blocks_between};
-use crate::exchange::step::{HEAD, Step};
+use crate::exchange::step::Step;
 use crate::exchange::{
     Exchange,
     packing::sections_of,
@@ -20,6 +20,7 @@ use crate::exchange::{
 };
 use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
 use crate::replica::{Policy, current, held, retained};
+use crate::tables::HEAD;
 use crate::{Error, Replica, Result};
 
 /// A ledger up to this size goes whole to an unknown recipient, which then needs nothing to take the commits.

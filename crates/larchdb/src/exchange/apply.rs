@@ -12,12 +12,10 @@ use super::Exchange;
 use super::own_step::step_base;
 use super::sections::{Reader, checked};
 use super::step::{Claim, Step};
-use crate::history::{Mainline, Stored, Table};
+use crate::history::{Mainline, Stored};
 use crate::replica::retained;
+use crate::tables::APPLYING;
 use crate::{Error, Result};
-
-/// The one step that is partly applied. Nothing reads its trees until they match the step's signed roots.
-pub const APPLYING: Table<(), Applying> = Table::new("applying");
 
 /// A run of blocks ends once it is this long, which is some seconds of work.
 const LONGEST_RUN: u64 = 8 << 20;

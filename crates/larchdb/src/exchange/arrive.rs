@@ -3,17 +3,16 @@
 use larch_store::Batch;
 
 use super::Exchange;
-use super::apply::APPLYING;
-use super::own_step::OWN_BASE;
-use super::step::{HEAD, Step, keep_step};
+use super::step::{Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, tables};
-use crate::replica::{IDENTITY, current, retained};
+use crate::replica::{Lock, current, retained};
+use crate::tables::{APPLYING, HEAD, IDENTITY, OWN_BASE};
 
 impl Exchange {
     /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
     pub fn arrive(&self, base: Mainline, new: Mainline, step: &Step, has_parcel: bool) -> Result<()> {
-        let _turn = self.replica.lock_mainline()?;
+        let _turn = self.replica.lock(Lock::Mainline)?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         // A job of a depot's clone may outlive it, and from then on the depot merges for itself.
         let merges = self.replica.is_depot() && IDENTITY.has(&session, &())?;
@@ -39,7 +38,7 @@ impl Exchange {
 
     /// A mainline that was seeded from a disk has no depot's word yet.
     pub fn adopt_head(&self, head: &Step) -> Result<()> {
-        let _turn = self.replica.lock_mainline()?;
+        let _turn = self.replica.lock(Lock::Mainline)?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         if current(&session)?.mainline.id() == head.claim.to {
             HEAD.set(&mut batch, &(), head);

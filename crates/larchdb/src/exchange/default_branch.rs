@@ -4,7 +4,8 @@ use larch_store::{Batch, Session};
 
 use super::Exchange;
 use crate::history::{CommitId, KeptLedger, MainlineId, tables};
-use crate::replica::{HeadEdit, MIRRORED, base_for, current, held, retained};
+use crate::replica::{HeadEdit, base_for, current, held, retained};
+use crate::tables::MIRRORED;
 use crate::{Error, Result};
 
 impl Exchange {
@@ -29,6 +30,25 @@ impl Exchange {
             edit.stop_undo()?;
         }
         edit.finish().map(drop)
+    }
+
+    /// Sees to it that a commit in the inbox was made on the current mainline. False if that must wait
+    /// for the branch, whose saves are sealed only when it is safe.
+    pub fn commit_on_mainline(&self) -> Result<bool> {
+        let mut edit = HeadEdit::begin_adopting(&self.replica, self.replica.default_branch())?;
+        let mainline = current(&edit.session)?.mainline;
+        for id in tables::INBOX.keys(&edit.session)? {
+            let commit = held(&edit.session, id)?.commit;
+            if commit.mainline == mainline.id() && commit.summary.author == self.replica.name() {
+                return Ok(true);
+            }
+        }
+        if edit.head.mainline != mainline || edit.head.has_saves() {
+            return Ok(false);
+        }
+        tracing::debug!(mainline = ?mainline.id(), "a van tells depots of a mainline that they lack");
+        edit.commit("Report a mainline that no depot in reach has", Vec::new())?;
+        edit.finish().map(|_| true)
     }
 
     /// This van's commits that its branch lacks and can take now.

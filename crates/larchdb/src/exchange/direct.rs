@@ -12,10 +12,11 @@ use super::no_delta::NoDelta;
 use super::publish::SMALL_COPY;
 use super::route::{Holdings, Route, STEP_OVERHEAD};
 use super::sections::step_blocks;
-use super::step::{Claim, HEAD, Step, keep_step};
+use super::step::{Claim, Step, keep_step};
 use crate::Result;
 use crate::history::{Ledger, Mainline, MainlineId, rewind, tables};
 use crate::replica::{BYTES_PER_EDIT, current, retained};
+use crate::tables::HEAD;
 
 /// Less than this is not worth a van's wait, in bytes.
 const LEAST_SAVING: u64 = 2048;

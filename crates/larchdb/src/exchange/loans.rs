@@ -4,13 +4,12 @@ use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
 
 use super::Exchange;
-use super::step::{HEAD, Step};
-use crate::history::{MainlineId, Retained, Stored, Table, tables};
+use super::step::Step;
+use crate::history::{Retained, Stored, tables};
 use crate::replica::{commit_if_any, held};
+use crate::tables::{HEAD, LENT};
 use crate::{Error, Replica, Result};
 
-/// Here `arrived` is when the mainline was last asked for.
-pub const LENT: Table<MainlineId, Retained> = Table::new("lent/");
 /// In seconds. It need only last until the largest tree's transfer starts, which has a pin of its own.
 const LENT_FOR: u64 = 600;
 

@@ -6,10 +6,10 @@ use std::fmt;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Table, plain_record};
+use crate::history::plain_record;
+use crate::tables::COMPARISONS;
 use crate::{Replica, Result};
 
-const COMPARISONS: Table<(), TreeComparisons> = Table::new("tree-comparisons");
 plain_record!(TreeComparisons);
 
 /// Why a peer had no delta to send. These are stored and sent by their places, so a new one goes last.

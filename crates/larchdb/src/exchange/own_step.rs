@@ -7,17 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::Exchange;
 use super::direct::budget_against;
-use super::parcels::PACKED;
 use super::route::Route;
-use super::step::{HEAD, Step};
+use super::step::Step;
 use crate::Result;
-use crate::history::{
-    BranchHead, CommitId, HeldCommit, Ledger, Mainline, MainlineId, Retained, Table, tables,
-};
+use crate::history::{BranchHead, CommitId, HeldCommit, Ledger, Mainline, MainlineId, Retained, tables};
 use crate::replica::{held, retained};
+use crate::tables::{HEAD, OWN_BASE, PACKED};
 
-/// The branch that a step under way starts from. It is no mainline that any depot has signed, so it is kept apart.
-pub const OWN_BASE: Table<(), Retained> = Table::new("own-base");
 const MOST_OWN_COMMITS: usize = 1024;
 
 /// A van's branch, as a place for a step to start from.
@@ -56,10 +52,7 @@ impl Exchange {
         let mut bytes = 0;
         for held in &pending {
             if tables::INBOX.has(session, &held.id)? {
-                // A record's name has the commit's height whatever its base. Counting a carried commit of that
-                // height by mistake costs only a question.
-                let records = PACKED.starting_with(session, &held.id.height.to_be_bytes());
-                bytes += records.map_ok(|(_, packed)| packed.parcel.bytes).fold_ok(0, u64::max)?;
+                bytes += PACKED.get(session, &held.id)?.map_or(0, |packed| packed.parcel.bytes);
             }
         }
         if bytes < least_bytes || pending.len() > MOST_OWN_COMMITS {

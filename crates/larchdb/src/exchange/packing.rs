@@ -18,13 +18,14 @@ use larch_tree::{Difference, Edit, KeyRange, Tree};
 pub use self::base::{Base, is_tiny};
 use self::two_legs::Start;
 use super::Exchange;
-use super::parcels::{PACKED, Packed};
+use super::parcels::Packed;
 use super::sections::{self, Reader, Section};
 use crate::history::{
     Change, Commit, CommitId, Counts, HeldCommit, Mainline, State, Update, Version, tables,
 };
 use crate::replica::{HeadEdit, LARGEST_STEP, current};
 use crate::streams::batches;
+use crate::tables::PACKED;
 use crate::{Error, Result};
 
 /// The section of a commit's edits. A step has the edits to the contents under the same number.

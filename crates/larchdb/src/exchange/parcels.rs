@@ -9,17 +9,11 @@ use larch_transfer::{Parcel, Shelf};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::step::{HEAD, STEPS};
-use crate::history::{CommitId, Table, plain_record, tables};
+use crate::history::{plain_record, tables};
 use crate::replica::{commit_if_any, days};
+use crate::tables::{HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS};
 use crate::{Replica, Result};
 
-/// Changes that are encoded already, so that each is encoded once however many peers ask.
-pub const PACKED: Table<CommitId, Packed> = Table::new("packed/");
-/// Since when a parcel that no record names has not grown. It may be a download that will resume.
-const STRAYS: Table<Hash, u64> = Table::new("stray/");
-/// How much of it was here then.
-const STRAY_BYTES: Table<Hash, u64> = Table::new("stray-bytes/");
 plain_record!(Packed);
 
 /// A transfer on a thin link must outlast any setting, in seconds.

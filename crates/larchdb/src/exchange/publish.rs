@@ -6,10 +6,11 @@ use larch_transfer::Parcel;
 use super::Exchange;
 use super::direct::budget_against;
 use super::sections::step_blocks;
-use super::step::{Claim, HEAD, Step, keep_step};
+use super::step::{Claim, Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, MainlineId, tables};
-use crate::replica::{LARGEST_STEP, NEXT, before_losses, current, is_large_for, retained};
+use crate::replica::{LARGEST_STEP, Lock, before_losses, current, is_large_for, retained};
+use crate::tables::{HEAD, NEXT};
 
 /// A depot that merged this many times while it was not serving publishes only the result.
 const MOST_UNPUBLISHED: u64 = 64;
@@ -36,7 +37,7 @@ impl Exchange {
 
     pub fn publish_next(&self) -> Result<()> {
         // A one-shot sync publishes too, and may run beside `serve`.
-        let _turn = self.replica.store().lock("publish")?;
+        let _turn = self.replica.lock(Lock::Publish)?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         let newest = current(&session)?;
         let head = HEAD.get(&session, &())?;

@@ -10,11 +10,11 @@ use larch_tree::Hash;
 use super::Exchange;
 use super::own_step::own_base;
 pub use super::own_step::{OwnWork, keep_own_base};
-use super::parcels::PACKED;
-use super::step::{HEAD, STEPS, Step, steps_from};
+use super::step::{Step, steps_from};
 use crate::Result;
 use crate::history::{MainlineId, tables};
-use crate::replica::{BEFORE_LOSS, current};
+use crate::replica::current;
+use crate::tables::{BEFORE_LOSS, HEAD, PACKED, STEPS};
 
 const MOST_STARTS: usize = 64;
 /// Bounds what one request can cost the replica that answers it.

@@ -7,14 +7,11 @@ use larch_trust::{Certificate, Identity, PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
-use crate::history::{MainlineId, Table, plain_record};
+use crate::history::{MainlineId, plain_record};
+use crate::tables::STEPS;
 
 const SIGNED_AS: &str = "larch mainline step";
 
-/// The step that vouches for this replica's mainline. On a depot it may lag while the next is encoded.
-pub const HEAD: Table<(), Step> = Table::new("head");
-/// The stored steps, by their two ends. Format 1 kept one step out of each mainline, and named only its start.
-pub const STEPS: Table<(MainlineId, Option<MainlineId>), KeptStep> = Table::new("step/");
 plain_record!(Step, KeptStep);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,12 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use super::ExportOptions;
 use crate::encoding::digest;
-use crate::history::{Stored, Table, tables};
+use crate::history::{Stored, tables};
 use crate::replica::{HeadEdit, Replica, commit_if_any};
 use crate::streams::join;
+use crate::tables::BASELINES;
 use crate::{Error, Result};
 
-const BASELINES: Table<Hash, Baseline> = Table::new("baseline/");
 /// Of exports, and as many again of imports.
 const MOST_BASELINES: usize = 1000;
 /// All baselines together keep the old values of one key in so many, or of `LEAST_ALLOWANCE` keys if that is more.

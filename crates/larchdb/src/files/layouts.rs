@@ -10,14 +10,14 @@ use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::history::{Table, plain_record};
+use crate::history::plain_record;
+use crate::tables::LAYOUTS;
 
-const LAYOUTS: Table<u64, Kept> = Table::new("layout/");
 const MOST_LAYOUTS: u64 = 64;
 const MOST_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Kept {
+pub struct Kept {
     /// The file's lowest and highest keys.
     span: (Bytes, Bytes),
     rows: u64,

@@ -1,11 +1,11 @@
 //! JSON Lines, CSV and GeoJSON. To import, [`read`] a file and give it to [`Branch::import_with`]. To export,
 //! call [`Replica::export`](crate::Replica::export).
 
-mod baseline;
+pub(crate) mod baseline;
 mod export;
 mod foreign;
 mod import;
-mod layouts;
+pub(crate) mod layouts;
 mod outcome;
 mod past;
 mod recognise;

@@ -10,11 +10,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::branch::beyond;
-use super::{BranchHead, CommitId, Sight, State, Table, Update, plain_record};
+use super::{BranchHead, CommitId, Sight, State, Update, plain_record};
 use crate::Result;
-
-/// For each branch that has many pending commits. A record that is stale or missing costs only time.
-pub const FORMER_STATES: Table<String, FormerStates> = Table::new("former/");
 
 /// The record is rewritten whole, so it takes in commits this many at a time.
 const COMMITS_PER_WRITE: usize = 16;

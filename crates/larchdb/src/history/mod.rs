@@ -33,14 +33,13 @@ mod writes;
 pub use branch::BranchHead;
 pub use change::Change;
 pub use commit::{Commit, CommitId, HeldCommit, MAX_MESSAGE, MOST_PARENTS};
-pub use former_states::{FORMER_STATES, FormerStates};
+pub use former_states::FormerStates;
 pub use index::{Run, Writers};
 pub use integrate::{Inbox, integrate, integrate_with};
 pub use ledger::{KeptLedger, Ledger};
 pub use mainline::{Mainline, MainlineId, Retained};
 pub use marks::Mark;
-pub(crate) use records::plain_record;
-pub use records::{Stored, Table, held, tables};
+pub use records::held;
 pub use rewind::rewind;
 #[cfg(test)]
 pub use rules::Rule;
@@ -50,3 +49,5 @@ pub use state::{Side, Sides, State};
 pub use summary::{Counts, Summary, Tally};
 pub use taking_back::Draft;
 pub use version::{Edits, Update, Version};
+
+pub(crate) use crate::tables::{self, Stored, plain_record};

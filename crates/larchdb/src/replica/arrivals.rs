@@ -13,11 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::current;
 use crate::Result;
-use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, Table, plain_record};
+use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, plain_record};
+use crate::tables::{ARRIVALS, ORDER};
 
-/// Counted from 1, in the order that the mainlines became current here.
-const ARRIVALS: Table<u64, Arrival> = Table::new("arrival/");
-const ORDER: Table<(), Order> = Table::new("commit-order");
 /// A new replica's first mainline brings every commit at once.
 const COMMITS_PER_WRITE: usize = 1 << 16;
 

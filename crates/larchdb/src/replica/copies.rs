@@ -10,21 +10,17 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use super::save_times::SAVE_TIMES;
 use super::{HeadEdit, Replica, current, held, undo};
 use crate::encoding::digest;
-use crate::history::{BranchHead, CommitId, Summary, Table, plain_record, tables};
+use crate::history::{BranchHead, CommitId, Summary, plain_record, tables};
+use crate::tables::{DOUBTED, LIFE, SAVE_TIMES};
 use crate::{Error, Result};
 
-/// A replica of format 1 has none until it is first written.
-const LIFE: Table<(), Life> = Table::new("life");
-/// Branches whose saves were there when the replica was found to be a copy.
-const DOUBTED: Table<String, ()> = Table::new("doubted/");
 plain_record!(Life);
 
 /// A life starts with `init` or `clone`, and again whenever the replica finds that it is a copy.
 #[derive(Clone, Serialize, Deserialize)]
-struct Life {
+pub struct Life {
     /// Its commits carry this. So one that it did not make exposes a disk image, which has the same place.
     id: u32,
     /// `None` in a backup.

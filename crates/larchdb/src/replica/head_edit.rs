@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use larch_store::{Batch, Guard, Session};
+use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
-use super::save_times::{SAVE_TIMES, SaveTimes};
-use super::{Policy, Replica, Snapshot, undo};
+use super::save_times::SaveTimes;
+use super::{Lock, Locked, Policy, Replica, Snapshot, undo};
 use crate::history::{
-    BranchHead, Change, CommitId, Draft, FORMER_STATES, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline,
-    Summary, Version, tables,
+    BranchHead, Change, CommitId, Draft, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version,
+    tables,
 };
+use crate::tables::{FORMER_STATES, SAVE_TIMES};
 use crate::{Error, Result};
 
 /// Changes to one head. Nothing is stored until [`finish`](HeadEdit::finish).
@@ -28,7 +29,7 @@ pub struct HeadEdit<'a> {
     fresh: Vec<HeldCommit>,
     original: BranchHead,
     /// Makes writers take turns, where compare-and-swap alone would make the slow ones starve.
-    _turn: (Guard, Option<Guard>),
+    _turn: (Locked, Option<Locked>),
 }
 
 impl<'a> HeadEdit<'a> {
@@ -38,15 +39,15 @@ impl<'a> HeadEdit<'a> {
 
     /// For an edit that takes on commits which are stored already. None is dropped until it ends.
     pub fn begin_adopting(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
-        HeadEdit::under((replica.lock_branch(name)?, Some(replica.lock_commits()?)), replica, name)
+        HeadEdit::under((replica.lock_branch(name)?, Some(replica.lock(Lock::Commits)?)), replica, name)
     }
 
     /// For mending a damaged branch. On a copy, its saves can be sealed only after that.
     pub(super) fn begin_mending(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
-        HeadEdit::read((replica.lock_branch(name)?, Some(replica.lock_commits()?)), replica, name)
+        HeadEdit::read((replica.lock_branch(name)?, Some(replica.lock(Lock::Commits)?)), replica, name)
     }
 
-    fn under(turn: (Guard, Option<Guard>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+    fn under(turn: (Locked, Option<Locked>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
         replica.notice_copy_once()?;
         let mut edit = HeadEdit::read(turn, replica, name)?;
         if edit.is_doubted()? {
@@ -57,7 +58,7 @@ impl<'a> HeadEdit<'a> {
         Ok(edit)
     }
 
-    fn read(turn: (Guard, Option<Guard>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+    fn read(turn: (Locked, Option<Locked>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
         let (session, name) = (replica.session()?, name.to_owned());
         let head = tables::BRANCHES.get(&session, &name)?;
         let head = head.ok_or_else(|| Error::NotFound { kind: "branch", name: name.clone() })?;

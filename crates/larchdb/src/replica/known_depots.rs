@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::Result;
-use crate::history::{Table, plain_record};
+use crate::history::plain_record;
+use crate::tables::KNOWN_DEPOTS;
 
-const KNOWN_DEPOTS: Table<(), KnownDepots> = Table::new("known-depots");
 plain_record!(KnownDepots);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -7,11 +7,11 @@ use std::str::FromStr;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
-use crate::history::{Table, plain_record};
+use super::{Lock, Replica};
+use crate::history::plain_record;
+use crate::tables::{LINKS, Table};
 use crate::{Error, Result};
 
-const LINKS: Table<(), LinkSettings> = Table::new("links");
 plain_record!(LinkSettings);
 
 const UNITS: [(&str, u64); 3] = [("gbit", 1_000_000_000), ("mbit", 1_000_000), ("kbit", 1_000)];
@@ -121,9 +121,9 @@ impl Replica {
     /// Changes a small record that several processes write, and gives its new value.
     pub(super) fn update_record<T>(&self, table: &Table<(), T>, update: impl FnOnce(&mut T)) -> Result<T>
     where
-        T: crate::history::Stored + Clone + Default + PartialEq,
+        T: crate::tables::Stored + Clone + Default + PartialEq,
     {
-        let _turn = self.store().lock("links")?;
+        let _turn = self.lock(Lock::Links)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let old = table.get(&session, &())?.unwrap_or_default();
         let mut new = old.clone();

@@ -1,18 +1,102 @@
-//! The order of a replica's locks, which exclude threads and processes alike.
-//!
-//! A branch's lock comes first, because a transaction runs the caller's code under it, and that code may
-//! call anything. So nothing waits for a branch while it holds another kind of lock, and only a
-//! transaction holds one branch while it waits for another.
+//! A replica's locks, which exclude threads and processes alike, and the order in which they are taken.
 
 use std::cell::RefCell;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use larch_store::Guard;
+use larch_store::{Guard, Store};
+use parking_lot::Mutex;
 
 use super::Replica;
 use crate::{Error, Result};
 
+/// Every lock, in order. A thread waits for one only if all that it holds come earlier, which debug builds check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lock<'a> {
+    /// Held by the one process that serves the replica, or replaces its key. Nothing waits for it.
+    Serve,
+    /// Held by the one process that is cloning the replica. Nothing waits for it.
+    Clone,
+    /// Held by the one transaction that may wait for a second branch. Nothing waits for it.
+    WaitingTransaction,
+    /// A transaction runs the caller's code under this, and that code may call anything.
+    Branch(&'a str),
+    Migration,
+    /// Held while a depot encodes and signs a step.
+    Publish,
+    /// Held while mainline moves, and while old mainlines are dropped.
+    Mainline,
+    /// Held while a head takes on commits that are stored already, and while old commits are dropped.
+    Commits,
+    /// Held while facts about members, or the verdicts on their commits, change.
+    Members,
+    Policy,
+    /// Held while the small records about links change.
+    Links,
+}
+
+/// A lock that is held.
+pub struct Locked {
+    _guard: Guard,
+    _noted: Option<Noted>,
+}
+
+type Held = Arc<Mutex<Vec<Lock<'static>>>>;
+
+/// An entry in the list of the thread that took the lock. Another thread may be the one to drop it.
+struct Noted(Held, Lock<'static>);
+
+impl Drop for Noted {
+    fn drop(&mut self) {
+        self.0.lock().retain(|held| *held != self.1);
+    }
+}
+
+impl Lock<'_> {
+    /// Waits for the lock.
+    pub fn take(self, store: &Store) -> Result<Locked> {
+        debug_assert!(
+            HELD.with(|held| held.lock().iter().all(|held| *held < self)),
+            "{self:?} is awaited under {:?}",
+            HELD.with(|held| held.lock().clone())
+        );
+        Ok(self.held_by(store.lock(&self.name())?))
+    }
+
+    /// Takes the lock if it is free. That cannot deadlock, so any order will do.
+    pub fn try_take(self, store: &Store) -> Result<Option<Locked>> {
+        Ok(store.try_lock(&self.name())?.map(|guard| self.held_by(guard)))
+    }
+
+    fn name(self) -> String {
+        match self {
+            Lock::Branch(branch) => format!("branch/{branch}"),
+            other => format!("{other:?}").to_lowercase(),
+        }
+    }
+
+    fn held_by(self, guard: Guard) -> Locked {
+        // Branches and all before them allow every later wait, so they need no entry.
+        let ordered = [
+            Lock::Migration,
+            Lock::Publish,
+            Lock::Mainline,
+            Lock::Commits,
+            Lock::Members,
+            Lock::Policy,
+            Lock::Links,
+        ];
+        let noted = ordered.into_iter().find(|it| cfg!(debug_assertions) && *it == self).map(|lock| {
+            let held = HELD.with(Arc::clone);
+            held.lock().push(lock);
+            Noted(held, lock)
+        });
+        Locked { _guard: guard, _noted: noted }
+    }
+}
+
 thread_local! {
+    static HELD: Held = Held::default();
     /// The replica and branch of each transaction that this thread is inside, innermost last.
     static INSIDE: RefCell<Vec<(PathBuf, String)>> = const { RefCell::new(Vec::new()) };
 }
@@ -34,31 +118,31 @@ impl Drop for InTransaction {
 }
 
 impl Replica {
-    /// Held while a head takes on commits that are stored already, and while old commits are dropped.
-    pub(super) fn lock_commits(&self) -> Result<Guard> {
-        Ok(self.store().lock("commits")?)
+    pub(crate) fn lock(&self, lock: Lock) -> Result<Locked> {
+        lock.take(self.store())
     }
 
-    pub(super) fn lock_branch(&self, branch: &str) -> Result<Guard> {
-        let (name, inside) = (format!("branch/{branch}"), self.transactions_of_this_thread());
+    /// Only a transaction holds one branch while it waits for another.
+    pub(super) fn lock_branch(&self, branch: &str) -> Result<Locked> {
+        let (lock, inside) = (Lock::Branch(branch), self.transactions_of_this_thread());
         if inside.is_empty() {
-            return Ok(self.store().lock(&name)?);
+            return self.lock(lock);
         }
         if inside.iter().any(|held| held == branch) {
             return Err(Error::Invalid(format!(
                 "this thread is in a transaction on {branch}; write through the transaction, or after it"
             )));
         }
-        if let Some(free) = self.store().try_lock(&name)? {
+        if let Some(free) = lock.try_take(self.store())? {
             return Ok(free);
         }
         // A cycle takes two waiting transactions, so only one may wait at a time.
-        let Some(_only_waiter) = self.store().try_lock("waiting transaction")? else {
+        let Some(_only_waiter) = Lock::WaitingTransaction.try_take(self.store())? else {
             return Err(Error::Invalid(format!(
                 "{branch} is busy, and to wait for it inside a transaction could deadlock with another; try again"
             )));
         };
-        Ok(self.store().lock(&name)?)
+        self.lock(lock)
     }
 
     pub(super) fn is_in_transaction(&self) -> bool {
@@ -78,4 +162,14 @@ impl Replica {
             all.iter().filter(|(dir, _)| *dir == self.0.dir).map(|(_, branch)| branch.clone()).collect()
         })
     }
+}
+
+#[cfg(all(test, debug_assertions))]
+#[test]
+#[should_panic(expected = "Branch(\"main\") is awaited under [Commits]")]
+fn a_wait_out_of_order_is_caught() {
+    let store = Store::create(Arc::new(larch_store::MemoryDisk::new()), "/store".as_ref()).unwrap();
+    drop(Lock::Links.take(&store).unwrap());
+    let _commits = Lock::Commits.take(&store).unwrap();
+    let _branch = Lock::Branch("main").take(&store);
 }

@@ -3,10 +3,8 @@
 use larch_store::{Batch, Session};
 
 use crate::Result;
-use crate::history::{Mainline, MainlineId, Table, tables};
-
-/// When each such mainline was replaced.
-pub const BEFORE_LOSS: Table<MainlineId, u64> = Table::new("before-loss/");
+use crate::history::{Mainline, tables};
+use crate::tables::BEFORE_LOSS;
 
 /// Fewer records than this are quicker to send again than they are worth keeping.
 const FEWEST_LOST: u64 = 1000;

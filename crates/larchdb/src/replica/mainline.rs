@@ -1,18 +1,15 @@
 //! Moving this replica's mainline, and its default branch after it.
 
-use larch_store::{Batch, Guard, OnProgress, Progress, Session, Stage};
+use larch_store::{Batch, OnProgress, Progress, Session, Stage};
 use larch_trust::Refusal;
 
 use super::arrivals::Order;
-use super::{HeadEdit, Replica, Snapshot};
+use super::{HeadEdit, Lock, Replica, Snapshot};
 use crate::history::{
-    BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, MainlineId, Retained, Table,
-    integrate, tables,
+    BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, Retained, integrate, tables,
 };
+use crate::tables::{LAST_NUMBER, NEXT};
 use crate::{Error, Result};
-
-/// On a depot: the mainline that followed each one.
-pub const NEXT: Table<MainlineId, MainlineId> = Table::new("next/");
 
 /// The most edits in a step of mainline, unless it is one commit. Anything larger is a bulk load.
 pub const LARGEST_STEP: u64 = 4_000_000;
@@ -119,10 +116,6 @@ impl Replica {
         if self.is_depot() { Ok(()) } else { Err(Refusal::NotADepot { name: self.name().into() }.into()) }
     }
 
-    pub(crate) fn lock_mainline(&self) -> Result<Guard> {
-        Ok(self.store().lock("mainline")?)
-    }
-
     pub(crate) fn seal_default_branch(&self) -> Result<Option<CommitId>> {
         self.notice_copy()?;
         let head = tables::BRANCHES.get(&self.session()?, &self.default_branch().into())?;
@@ -147,7 +140,7 @@ impl Replica {
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
         merge: impl FnOnce(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, crate::history::Run)>,
     ) -> Result<usize> {
-        let _turn = self.lock_mainline()?;
+        let _turn = self.lock(Lock::Mainline)?;
         self.sift_inbox()?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let old = current(&session)?;
@@ -172,7 +165,6 @@ impl Replica {
         base: Mainline,
         new: Mainline,
     ) -> Result<Retained> {
-        const LAST_NUMBER: Table<(), u64> = Table::new("last-mainline");
         let edits = base.ledger.edits_until(session, new.ledger)?;
         let number = LAST_NUMBER.get(session, &())?.unwrap_or(0) + 1;
         let retained = Retained { number, arrived: self.now(), edits, mainline: new };

@@ -1,8 +1,8 @@
 //! The public API: every interface is a thin layer on [`Replica`].
 
-mod arrivals;
+pub(crate) mod arrivals;
 mod branch;
-mod copies;
+pub(crate) mod copies;
 mod cursor;
 mod group;
 mod guard;
@@ -15,21 +15,21 @@ mod locks;
 mod log;
 mod losses;
 mod mainline;
-mod members;
+pub(crate) mod members;
 mod merging;
-mod migration;
+pub(crate) mod migration;
 mod refs;
-mod rescue;
+pub(crate) mod rescue;
 mod retention;
 mod revision;
-mod save_times;
+pub(crate) mod save_times;
 mod settings;
 mod snapshot;
 mod status;
 mod transaction;
 mod transfers;
 mod underway;
-mod undo;
+pub(crate) mod undo;
 mod upkeep;
 mod wait;
 mod watch;
@@ -50,14 +50,15 @@ use larch_trust::{FleetId, Identity, Role, SecretKey};
 pub(crate) use links::is_address;
 pub use links::{LinkRate, LinkSettings};
 pub use local_work::LocalWork;
+pub(crate) use locks::{Lock, Locked};
 pub use log::{CommitView, LogEntry};
-pub(crate) use losses::{BEFORE_LOSS, before_losses, is_large_for};
+pub(crate) use losses::{before_losses, is_large_for};
 pub use mainline::Integrated;
-pub(crate) use mainline::{LARGEST_STEP, NEXT, current, first_step, inbox, next_step};
+pub(crate) use mainline::{LARGEST_STEP, current, first_step, inbox, next_step};
 pub use members::{Barred, Member, Membership, Recovered};
 pub(crate) use members::{Recovery, inherit_recovery};
 pub(crate) use migration::migrated;
-pub(crate) use retention::{BYTES_PER_EDIT, KEYS_PER_KEPT_EDIT, MIRRORED, days};
+pub(crate) use retention::{BYTES_PER_EDIT, KEYS_PER_KEPT_EDIT, days};
 pub(crate) use revision::{base_for, retained};
 pub(crate) use settings::Policy;
 pub use settings::Settings;
@@ -74,11 +75,10 @@ pub use wait::{Goal, Wait};
 pub use watch::{Changed, Watch};
 
 pub(crate) use crate::history::held;
-use crate::history::{BranchHead, Retained, Table, plain_record, tables};
+use crate::history::{BranchHead, Retained, plain_record, tables};
+use crate::tables::IDENTITY;
 use crate::{Environment, Error, Result, names};
 
-/// Written last by `init` and `clone`, so a replica without it answers no reads.
-pub(crate) const IDENTITY: Table<(), Identity> = Table::new("identity");
 plain_record!(Identity);
 
 /// One copy of a fleet's data, in a directory. Any number of threads and processes may use it at once.

@@ -3,9 +3,9 @@
 use larch_store::{Batch, Session};
 
 use super::revision::{find_commit, find_mainline};
-use super::save_times::SAVE_TIMES;
-use super::{Branch, HeadEdit, Replica, Snapshot, undo};
-use crate::history::{BranchHead, FORMER_STATES, Table, tables};
+use super::{Branch, HeadEdit, Lock, Replica, Snapshot, undo};
+use crate::history::{BranchHead, tables};
+use crate::tables::{FORMER_STATES, SAVE_TIMES, Table};
 use crate::{Error, Result, names};
 
 impl Replica {
@@ -98,7 +98,7 @@ impl Replica {
             add(&edit.session, &mut edit.batch, &edit.head)?;
             return edit.finish();
         }
-        let _commits = self.lock_commits()?;
+        let _commits = self.lock(Lock::Commits)?;
         let (source, mut batch) = (self.snapshot(revision)?, Batch::default());
         add(&source.session, &mut batch, &source.head)?;
         source.session.commit(batch)?;

@@ -7,14 +7,10 @@ use itertools::Itertools;
 use larch_store::{Batch, Collected, OnProgress, Usage};
 use larch_trust::Role;
 
-use super::{BEFORE_LOSS, NEXT, Replica, Settings, commit_if_any, current, held, undo};
-use crate::exchange::apply::APPLYING;
-use crate::exchange::step::HEAD;
-use crate::history::{HeldCommit, KeptLedger, Mainline, Retained, Table, tables};
+use super::{Lock, Replica, Settings, commit_if_any, current, held, undo};
+use crate::history::{HeldCommit, Mainline, Retained, tables};
+use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, MIRRORED, NEXT};
 use crate::{Error, Result};
-
-/// On a van: the newest ledger known to be on two depots, or on the only one.
-pub const MIRRORED: Table<(), KeptLedger> = Table::new("mirrored");
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
 pub const BYTES_PER_EDIT: u64 = 6000;
@@ -96,7 +92,7 @@ impl Replica {
     }
 
     fn drop_mainlines(&self, oldest: u64, allowance: u64) -> Result<()> {
-        let _turn = self.lock_mainline()?;
+        let _turn = self.lock(Lock::Mainline)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let newest = current(&session)?;
         let head = HEAD.get(&session, &())?.map(|head| tables::RETAINED.get(&session, &head.claim.to));
@@ -129,7 +125,7 @@ impl Replica {
     /// A commit may be the last copy of a day's work, and any clock may be wrong. So room decides how many are
     /// kept, and age only lengthens the stay of a deleted branch's commits, if they are from after `oldest`.
     fn drop_commits(&self, keeps_any: bool, oldest: u64, is_small: bool) -> Result<()> {
-        let _commits = self.lock_commits()?;
+        let _commits = self.lock(Lock::Commits)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let Mainline { ledger, version, .. } = current(&session)?.mainline;
         let most_own_edits = if is_small { u64::MAX } else { version.contents.len() / KEYS_PER_KEPT_EDIT };

@@ -5,10 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::arrivals::Order;
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, Summary, Table, held, plain_record};
-
-/// For each branch that has saves which are not yet a commit.
-pub const SAVE_TIMES: Table<String, SaveTimes> = Table::new("saved/");
+use crate::history::{CommitId, HeldCommit, Summary, held, plain_record};
+use crate::tables::SAVE_TIMES;
 
 /// Unix seconds.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

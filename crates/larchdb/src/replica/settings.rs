@@ -3,12 +3,11 @@
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
+use super::{Lock, Replica};
 use crate::Result;
-use crate::history::{Table, plain_record};
+use crate::history::plain_record;
+use crate::tables::{POLICY, SETTINGS};
 
-const SETTINGS: Table<(), Settings> = Table::new("settings");
-const POLICY: Table<(), Policy> = Table::new("policy");
 plain_record!(Settings, Policy);
 
 /// What the fleet as a whole has chosen. The highest edition wins. It is not signed, so only a depot passes it on.
@@ -54,7 +53,7 @@ impl Replica {
     }
 
     pub(crate) fn update_policy(&self, update: impl FnOnce(Policy) -> Policy) -> Result<()> {
-        let _turn = self.store().lock("policy")?;
+        let _turn = self.lock(Lock::Policy)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         POLICY.set(&mut batch, &(), &update(Policy::read(&session)?));
         Ok(session.commit(batch)?)

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::current;
 use crate::Result;
-use crate::history::{CommitId, Table, plain_record, tables};
+use crate::history::{CommitId, plain_record, tables};
+use crate::tables::UNDERWAY;
 
-const UNDERWAY: Table<(), Underway> = Table::new("underway");
 plain_record!(Underway);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

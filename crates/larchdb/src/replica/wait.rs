@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use super::transfers::OwnWork;
 use super::{Replica, current};
-use crate::history::{CommitId, Table, plain_record, tables};
+use crate::history::{CommitId, plain_record, tables};
+use crate::tables::TICKETS;
 use crate::{Error, Result};
 
-const TICKETS: Table<(), Tickets> = Table::new("waits");
 plain_record!(Tickets);
 
 /// A queue for each [`Goal`].

@@ -15,8 +15,7 @@ use super::message::{News, Notice, tell};
 use super::peer::{Peer, Told, UNREACHED};
 use super::view::View;
 use crate::Result;
-use crate::history::{CommitId, MainlineId, tables};
-use crate::replica::current;
+use crate::history::MainlineId;
 
 /// How long a van gives its link to a depot to open, before it turns to other vans.
 pub const DEPOT_GRACE: Duration = Duration::from_secs(5);
@@ -124,19 +123,7 @@ impl Node {
 
     /// Offers every commit that a van has kept, to a depot whose mainline lacks some of the van's.
     pub(super) async fn offer_everything(&self, peer: &Peer) -> Result<()> {
-        let offers: Vec<CommitId> = self
-            .work(|node| {
-                let session = node.replica.session()?;
-                let ledger = current(&session)?.mainline.ledger;
-                let merged = |id| Ok(ledger.has_merged(&session, id)?.then_some(id));
-                tables::COMMITS
-                    .keys(&session)?
-                    .into_iter()
-                    .map(merged)
-                    .filter_map(Result::transpose)
-                    .collect::<Result<_>>()
-            })
-            .await?;
+        let offers = self.work(|node| node.merged_commits_held()).await?;
         tracing::debug!(peer = peer.name(), ?offers, "merged commits are offered again");
         self.announce(peer, &self.view());
         peer.told.lock().news_sent += 1;

@@ -10,11 +10,10 @@ use super::Node;
 use super::message::{Request, ask};
 use super::peer::Peer;
 use crate::Result;
+use crate::exchange::offers::MOST_ASKED;
 use crate::exchange::packing::is_tiny;
 use crate::history::{CommitId, MainlineId, tables};
-use crate::replica::{current, retained};
 
-const MOST_ASKED: usize = 64;
 const MOST_REMEMBERED: usize = 256;
 
 type Answer = Arc<OnceCell<Vec<MainlineId>>>;
@@ -57,15 +56,5 @@ impl Node {
         let request = Request::Holds { among: among.into() };
         let held = answer.get_or_try_init(|| ask(&peer.caller, &request)).await?;
         Ok(held.iter().copied().take(MOST_ASKED).chain((!is_stale).then_some(reported)).collect())
-    }
-
-    /// The current mainline, and those `among` that are kept here.
-    pub(super) fn mainlines_held(&self, among: Vec<MainlineId>) -> Result<Vec<MainlineId>> {
-        let session = self.replica.session()?;
-        let mut held = vec![current(&session)?.mainline.id()];
-        for id in among.into_iter().take(MOST_ASKED) {
-            held.extend(retained(&session, id)?.filter(|_| !held.contains(&id)).map(|_| id));
-        }
-        Ok(held)
     }
 }

@@ -12,7 +12,7 @@ use super::pulse::{BEAT, Pulse};
 use super::view::View;
 use crate::Result;
 use crate::history::HeldCommit;
-use crate::replica::inbox;
+use crate::replica::{Lock, inbox};
 
 /// Beats with work to merge and nothing to do, beyond the busy ones. So a leader must be twice as slow to lose by it.
 const MOST_IDLE_BEATS: u32 = 6;
@@ -43,7 +43,7 @@ impl Node {
 
     /// Whether this depot has time on its hands and no merge under way, though there is work that no leader would hold back.
     fn could_be_merging(&self) -> Result<bool> {
-        if self.coders.are_all_busy() || self.replica.store().try_lock("mainline")?.is_none() {
+        if self.coders.are_all_busy() || Lock::Mainline.try_take(self.replica.store())?.is_none() {
             return Ok(false);
         }
         let session = self.replica.session()?;

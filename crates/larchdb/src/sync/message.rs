@@ -17,12 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use self::tagged::tagged;
 use super::addresses::Addresses;
-use super::safekeeping::Around;
 use super::step::Step;
 use crate::encoding::{decode, encode};
 use crate::exchange::packing::Base;
 use crate::exchange::receipt::Question;
 use crate::exchange::route::OwnWork;
+use crate::exchange::safekeeping::Around;
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::{CopyCheck, Policy, Recovery};
 use crate::{Error, Result};

@@ -14,7 +14,7 @@ use super::peer::Peer;
 use super::view::View;
 use crate::Result;
 use crate::history::{CommitId, tables};
-use crate::replica::{HeadEdit, current, held};
+use crate::replica::current;
 
 /// Commits arrive out of order, so one is missing only if it is awaited at two looks in a row.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -135,7 +135,7 @@ impl Node {
                 _ = timeout(STRANDED_AFTER, is_disowned) => {}
             }
             tried_at = Some(self.view().sequence);
-            if self.write(Node::commit_on_mainline).await? {
+            if self.write(|node| node.commit_on_mainline()).await? {
                 freed().await;
                 return Ok(());
             }
@@ -158,25 +158,6 @@ impl Node {
     fn is_stranded(&self, view: &View) -> bool {
         let upstream = self.upstream();
         !upstream.is_empty() && upstream.iter().all(|peer| peer.lacks_some_of(view))
-    }
-
-    /// Sees to it that a commit in the inbox was made on the current mainline. False if that must wait
-    /// for the branch, whose saves are sealed only when it is safe.
-    fn commit_on_mainline(&self) -> Result<bool> {
-        let mut edit = HeadEdit::begin_adopting(&self.replica, self.replica.default_branch())?;
-        let mainline = current(&edit.session)?.mainline;
-        for id in tables::INBOX.keys(&edit.session)? {
-            let commit = held(&edit.session, id)?.commit;
-            if commit.mainline == mainline.id() && commit.summary.author == self.replica.name() {
-                return Ok(true);
-            }
-        }
-        if edit.head.mainline != mainline || edit.head.has_saves() {
-            return Ok(false);
-        }
-        tracing::debug!(mainline = ?mainline.id(), "a van tells depots of a mainline that they lack");
-        edit.commit("Report a mainline that no depot in reach has", Vec::new())?;
-        edit.finish().map(|_| true)
     }
 }
 

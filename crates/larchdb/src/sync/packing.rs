@@ -13,8 +13,8 @@ use super::peer::Peer;
 use super::view::View;
 use crate::Result;
 use crate::exchange::packing::{Base, is_tiny};
-use crate::history::{CommitId, HeldCommit, tables};
-use crate::replica::{current, held};
+use crate::history::{CommitId, HeldCommit};
+use crate::replica::held;
 
 /// A parcel up to this size comes with its commit, which saves two round trips. A cut resends it whole.
 const LARGEST_INLINE: u64 = 32 << 10;
@@ -33,15 +33,7 @@ impl Node {
         let is_sought = peer.state().sought.contains(&id);
         self.work(move |node| {
             let session = node.replica.session_for_sending(|it| *it == id)?;
-            let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
-            // The merge that shared it may have been undone since it was offered. If it has only been barred
-            // since, the peer is left to judge it.
-            let is_shared = tables::INBOX.has(&session, &id)?
-                || node.replica.is_barred(&session, id)?
-                || current(&session)?.mainline.ledger.lists(&session, id)?;
-            if !is_shared && !is_sought {
-                return Ok(None);
-            }
+            let Some(held) = node.commit_to_give(&session, id, is_sought)? else { return Ok(None) };
             let cargo = if is_first_load(&held) || held.commit.bulk && whole {
                 Cargo::Trees(held.change.roots())
             } else {

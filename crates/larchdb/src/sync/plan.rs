@@ -9,7 +9,8 @@ use super::message::{PlanStep, Request, ask};
 use super::peer::Peer;
 use super::view::View;
 use crate::history::{Ledger, MainlineId, tables};
-use crate::replica::{NEXT, current, retained};
+use crate::replica::{current, retained};
+use crate::tables::NEXT;
 use crate::{Error, Result};
 
 const MOST_PLANNED_COMMITS: usize = 20_000;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use larch_store::{Batch, Session};
+use larch_store::Session;
 use larch_transfer::fetch_tree;
 use larch_tree::{Hash, Tree};
 use tokio::time::sleep;
@@ -13,8 +13,8 @@ use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::peer::Peer;
 use super::receive::Form;
 use super::{Event, Node};
-use crate::history::{Commit, CommitId, Version, tables};
-use crate::replica::{current, inbox};
+use crate::history::{Commit, CommitId, Version};
+use crate::replica::inbox;
 use crate::{Error, Result};
 
 /// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
@@ -98,22 +98,6 @@ impl Node {
             tracing::debug!(?id, "a commit's base is not here, so it is asked for again");
         }
         Err(Error::Malformed("answer: it is patched, though a whole change was asked for".into()))
-    }
-
-    fn lacks(&self, id: CommitId, is_wanted_anyway: bool) -> Result<bool> {
-        let session = self.replica.session()?;
-        let is_merged = current(&session)?.mainline.ledger.has_merged(&session, id)?;
-        if !tables::COMMITS.has(&session, &id)? {
-            return Ok(!is_merged || is_wanted_anyway || self.replica.is_depot());
-        }
-        // A restored replica may hold, as local work, a commit that it went on to share.
-        if !is_merged && !tables::INBOX.has(&session, &id)? {
-            let mut batch = Batch::default();
-            tables::COMMITS.expect_unchanged(&mut batch, &session, &id)?;
-            tables::INBOX.set(&mut batch, &id, &());
-            session.commit(batch)?;
-        }
-        Ok(false)
     }
 
     /// A van carries a barred commit that a depot seeks, since the depot's operator may have accepted it.

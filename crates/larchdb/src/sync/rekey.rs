@@ -3,26 +3,12 @@
 use std::sync::Arc;
 
 use larch_net::Link;
-use larch_store::Batch;
-use larch_tree::Hash;
 use larch_trust::{Identity, Invitation, SecretKey};
-use serde::{Deserialize, Serialize};
 
 use super::Node;
 use super::clone::join;
-use crate::encoding::digest;
-use crate::history::{Table, plain_record};
+use crate::exchange::joining::next_key;
 use crate::{Error, Replica, Result};
-
-/// The key is stored before the invitation is spent on it, so that a replacement which is cut can be run again.
-const NEXT_KEY: Table<(), NextKey> = Table::new("rekeying");
-plain_record!(NextKey);
-
-#[derive(Clone, Serialize, Deserialize)]
-struct NextKey {
-    invitation: Hash,
-    key: SecretKey,
-}
 
 /// [`Replica::rekey_from`], over the link that `connect` makes with the new key.
 pub async fn rekey_over(
@@ -50,16 +36,4 @@ pub async fn rekey_over(
     }
     Node::brief(&replica, Arc::new(drop))?.exchange(link).await?;
     Ok(replica)
-}
-
-fn next_key(replica: &Replica, invitation: &Invitation) -> Result<SecretKey> {
-    let (session, mut batch) = (replica.session()?, Batch::default());
-    let invitation = digest("larch joined with", &invitation.secret);
-    if let Some(next) = NEXT_KEY.get(&session, &())?.filter(|next| next.invitation == invitation) {
-        return Ok(next.key);
-    }
-    let key = SecretKey::from_seed((replica.environment().random)());
-    NEXT_KEY.set(&mut batch, &(), &NextKey { invitation, key: key.clone() });
-    session.commit(batch)?;
-    Ok(key)
 }

@@ -9,7 +9,7 @@ use super::message::Intent;
 use super::peer::{Peer, Told};
 use super::view::View;
 use crate::history::{CommitId, HeldCommit, Inbox, Mainline, MainlineId};
-use crate::replica::NEXT;
+use crate::tables::NEXT;
 use crate::{Error, Result};
 
 /// A depot that is further behind than this asks for a plan.

@@ -3,14 +3,10 @@
 //! A van has just been sent their values in a step of mainline, but not which keys each commit wrote, nor its
 //! signature. So the commit comes as references into the mainlines before and after that step.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use larch_store::{Batch, Session};
-use larch_tree::Tree;
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::Node;
@@ -18,25 +14,14 @@ use super::message::{Package, SAFEKEEPING};
 use super::peer::Peer;
 use super::receive::Form;
 use crate::exchange::packing::Base;
-use crate::exchange::references::{
-    LARGEST_UNREFERRED, references, resolve_references, room_for, worth_keeping,
-};
-use crate::exchange::sections::Reader;
-use crate::history::{
-    Change, Commit, CommitId, KeptLedger, Mainline, MainlineId, Retained, Summary, Table, tables,
-};
-use crate::replica::{current, retained};
+use crate::exchange::references::{LARGEST_UNREFERRED, references};
+use crate::exchange::safekeeping::{Around, note_asked, to_ask_for};
+use crate::history::CommitId;
 use crate::{Error, Result};
 
-/// The ledger up to which the van has asked for such commits.
-const ASKED_UP_TO: Table<(), KeptLedger> = Table::new("safekept");
 const AT_ONCE: usize = 64;
 /// Steps come in bursts, and each round ends with a write to the disk.
 const REST: Duration = Duration::from_secs(1);
-
-/// A mainline that lacks a commit, and a later one that has it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Around(pub MainlineId, pub MainlineId);
 
 impl Node {
     pub(super) async fn keep_depots_commits(&self) -> Result<()> {
@@ -68,12 +53,7 @@ impl Node {
             }
         });
         fetches.buffered(AT_ONCE).try_collect::<()>().await?;
-        self.write(move |_| {
-            let mut batch = Batch::default();
-            ASKED_UP_TO.set(&mut batch, &(), &KeptLedger { ledger: current(&session)?.mainline.ledger });
-            Ok(session.commit(batch)?)
-        })
-        .await
+        self.write(move |_| note_asked(&session)).await
     }
 
     /// `None` if the van need not keep the commit, or if it is not worth its bytes.
@@ -83,19 +63,8 @@ impl Node {
         around: Option<Around>,
     ) -> Result<Option<Package>> {
         let session = self.replica.session()?;
-        let held = tables::COMMITS.get(&session, &id)?;
-        let Some(held) = held.filter(|held| !held.commit.bulk && held.author() == self.replica.name()) else {
-            return Ok(None);
-        };
-        if !current(&session)?.mainline.ledger.has_merged(&session, id)? {
-            return Ok(None);
-        }
-        for depot in self.depots() {
-            let theirs = retained(&session, depot.state().mainline())?;
-            if theirs.map_or(Ok(false), |it| it.ledger.has_merged(&session, id))? {
-                return Ok(None);
-            }
-        }
+        let depots = self.depots().iter().map(|depot| depot.state().mainline()).collect_vec();
+        let Some(held) = self.held_only_here(&session, id, &depots)? else { return Ok(None) };
         let cargo = match around.map(|it| it.mainlines(&session)).transpose()?.flatten() {
             Some(ends) => self.cargo_of(self.shelf.put(references(&session, ends, &held)?)?, None)?,
             None if held.commit.summary.edits <= LARGEST_UNREFERRED => {
@@ -105,51 +74,4 @@ impl Node {
         };
         Ok(Some(Package::of(held, cargo)))
     }
-}
-
-impl Around {
-    fn mainlines(self, session: &Session) -> Result<Option<(Mainline, Mainline)>> {
-        Ok(retained(session, self.0)?.zip(retained(session, self.1)?))
-    }
-
-    /// The change and the marks that `reader` holds, checked against `commit`.
-    pub fn unpack(self, reader: Reader, session: &Session, commit: &Commit) -> Result<(Change, Tree)> {
-        let ends = self.mainlines(session)?.ok_or(Error::MissingChange(commit.id()))?;
-        resolve_references(reader, session, ends, commit)
-    }
-}
-
-/// Which of `depots` to ask, for which commit.
-type Wanted = (usize, CommitId, Option<Around>);
-
-/// The newest commits that there is room for. `None` if mainline has not moved since the van last asked.
-fn to_ask_for(session: &Session, depots: &[String]) -> Result<Option<Vec<Wanted>>> {
-    let newest = current(session)?;
-    let mut mainlines: Vec<Retained> = tables::RETAINED.all(session).map_ok(|(_, it)| it).try_collect()?;
-    mainlines.retain(|it| it.number <= newest.number);
-    mainlines.sort_by_key(|it| Reverse(it.number));
-    let ledger = newest.mainline.ledger;
-    let first = mainlines.last().map_or(ledger, |it| it.mainline.ledger);
-    let asked = ASKED_UP_TO.get(session, &())?.map(|kept| kept.ledger);
-    if asked == Some(ledger) {
-        return Ok(None);
-    }
-    let is_wanted = |id, it: &Summary| Ok(depots.contains(&it.author) && !tables::COMMITS.has(session, &id)?);
-    let mut wanted = Vec::new();
-    for (id, author) in
-        worth_keeping(session, asked.unwrap_or(first), ledger, room_for(newest.mainline), is_wanted)?
-    {
-        let around = around(session, &mainlines, id)?;
-        wanted.extend(depots.iter().position(|name| *name == author).map(|depot| (depot, id, around)));
-    }
-    Ok(Some(wanted))
-}
-
-fn around(session: &Session, newest_first: &[Retained], id: CommitId) -> Result<Option<Around>> {
-    for (later, earlier) in newest_first.iter().map(|it| it.mainline).tuple_windows() {
-        if !earlier.ledger.has_merged(session, id)? {
-            return Ok(Some(Around(earlier.id(), later.id())));
-        }
-    }
-    Ok(None)
 }

@@ -6,11 +6,11 @@ use larch_net::{Link, Traffic};
 use larch_trust::Refusal;
 
 use super::Node;
-use super::clone::lacking_changes;
 use super::message::{Request, Settled, ask};
 use super::peer::Peer;
 use super::view::View;
 use crate::Result;
+use crate::exchange::joining::lacking_changes;
 use crate::history::MainlineId;
 use crate::replica::inbox;
 

@@ -6,14 +6,13 @@
 
 use std::ops::Range;
 
-use larch_store::Batch;
 use tokio::time::sleep;
 
 use super::Node;
 use super::pacing::LOOK_AT_VANS_EVERY;
 use crate::Result;
 use crate::exchange::step::Step;
-use crate::replica::{LARGEST_STEP, retained};
+use crate::replica::LARGEST_STEP;
 
 const FAN_IN: u64 = 4;
 const SHORTEST_RUN: usize = 3;
@@ -56,20 +55,6 @@ impl Node {
                 }
             }
         }
-    }
-
-    /// `None` if a mainline has been dropped.
-    fn join_steps(&self, steps: &[Step]) -> Result<Option<Step>> {
-        let (session, mut batch) = (self.replica.session()?, Batch::default());
-        let (from, to) = (steps[0].claim.from, steps[steps.len() - 1].claim.to);
-        let Some((base, target)) = retained(&session, from)?.zip(retained(&session, to)?) else {
-            return Ok(None);
-        };
-        tracing::debug!(?from, ?to, steps = steps.len(), "small steps are joined");
-        let edits = steps.iter().map(|step| step.claim.edits).sum();
-        let joined = self.make_step(&session, &mut batch, Some(base), from, target, edits)?;
-        session.commit(batch)?;
-        Ok(Some(joined))
     }
 }
 

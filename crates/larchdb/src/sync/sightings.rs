@@ -5,32 +5,17 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use larch_net::Traffic;
-use larch_store::Batch;
-use serde::{Deserialize, Serialize};
 
 use super::Node;
 use super::peer::Peer;
-use crate::history::{MainlineId, Table, plain_record};
-use crate::replica::commit_if_any;
+use crate::exchange::sightings::{Sighting, read_sightings, store_sightings};
 use crate::{Replica, Result};
-
-const SIGHTINGS: Table<String, Sighting> = Table::new("sighting/");
-plain_record!(Sighting);
 
 /// One write covers every member, and a crash forgets only this much.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 const HOUR: u64 = 3600;
 /// What "recent" means: long enough to cover last night in the morning, and not the night before.
 pub const RECENT_HOURS: u64 = 12;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Sighting {
-    pub time: u64,
-    pub mainline: MainlineId,
-    pub commits: u64,
-    /// Bytes sent and received, by the hour since 1970.
-    hours: BTreeMap<u64, (u64, u64)>,
-}
 
 #[derive(Default)]
 pub struct Sightings {
@@ -54,10 +39,7 @@ impl Sighting {
 
 impl Sightings {
     pub fn read(replica: &Replica) -> Result<Sightings> {
-        Ok(Sightings {
-            by_name: SIGHTINGS.all(&replica.session()?).collect::<Result<_>>()?,
-            ..Sightings::default()
-        })
+        Ok(Sightings { by_name: read_sightings(replica)?, ..Sightings::default() })
     }
 }
 
@@ -97,14 +79,12 @@ impl Node {
     /// call it once more before exiting.
     pub fn save_sightings(&self) -> Result<()> {
         self.peers().iter().for_each(|peer| self.sight(peer));
-        let mut batch = Batch::default();
         let mut sightings = self.sightings.lock();
         let names = std::mem::take(&mut sightings.unsaved);
-        for name in names.iter().filter(|_| self.replica.is_depot()) {
-            SIGHTINGS.set(&mut batch, name, &sightings.by_name[name]);
-        }
+        let unsaved =
+            Vec::from_iter(names.iter().map(|name| (name.clone(), sightings.by_name[name].clone())));
         drop(sightings);
-        let saved = self.replica.session().and_then(|session| commit_if_any(&session, batch));
+        let saved = store_sightings(&self.replica, &unsaved);
         saved.inspect_err(|_| self.sightings.lock().unsaved.extend(names))
     }
 }

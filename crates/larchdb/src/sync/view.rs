@@ -7,9 +7,10 @@ use std::sync::Arc;
 use larch_tree::Hash;
 use larch_trust::Roster;
 
-use super::step::{HEAD, Step};
+use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, Tickets, current, held};
+use crate::tables::HEAD;
 use crate::{Replica, Result};
 
 /// It holds names and counts and no trees, so it keeps nothing from being collected.

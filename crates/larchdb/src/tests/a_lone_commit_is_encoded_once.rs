@@ -7,12 +7,12 @@ use larch_tree::Difference;
 
 use super::rogue::forge;
 use super::support::*;
-use crate::exchange::parcels::{PACKED, Packed};
+use crate::exchange::parcels::Packed;
 use crate::exchange::sections::{self, Section, step_blocks};
-use crate::exchange::step::HEAD;
 use crate::history::{State, Update};
 use crate::replica::{current, retained};
 use crate::sync::Node;
+use crate::tables::{HEAD, PACKED};
 use crate::{Edit, Replica};
 
 /// Whether `replica` can repack the newest step. If so, that must give what encoding gives and the depot signed.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use super::support::*;
 use crate::exchange::sections::step_blocks;
-use crate::exchange::step::HEAD;
 use crate::replica::{next_step, retained};
 use crate::sync::Node;
+use crate::tables::HEAD;
 use crate::{Edit, Replica};
 
 const KEYS: usize = 200_000;

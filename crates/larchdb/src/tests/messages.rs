@@ -11,12 +11,12 @@ use crate::encoding::encode;
 use crate::exchange::packing::Base;
 use crate::exchange::packing::sections_of;
 use crate::exchange::sections;
-use crate::exchange::step::HEAD;
 use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
 use crate::sync::Node;
 use crate::sync::directions::Directions;
 use crate::sync::message::*;
+use crate::tables::HEAD;
 use crate::{Bytes, Replica};
 
 /// The commit that the stored van has made and no depot has.

@@ -3,9 +3,9 @@
 use super::rogue::Rogue;
 use super::support::*;
 use crate::encoding::decode;
-use crate::exchange::step::HEAD;
 use crate::sync::Event;
 use crate::sync::message::News;
+use crate::tables::HEAD;
 use crate::{CommitId, Hash};
 
 #[test]

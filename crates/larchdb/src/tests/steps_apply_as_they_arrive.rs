@@ -5,9 +5,8 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread::{JoinHandle, spawn};
 
 use super::support::*;
-use crate::exchange::apply::APPLYING;
-use crate::exchange::step::STEPS;
 use crate::history::tables;
+use crate::tables::{APPLYING, STEPS};
 use crate::{Edit, Hash, Replica};
 
 const STEP_BYTES: u64 = 3_200_000;

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::Result;
 use crate::encoding::{digest, encode};
 use crate::exchange::Exchange;
-use crate::exchange::loans::LENT;
 use crate::history::{Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Update, Version, tables};
 use crate::replica::retained;
+use crate::tables::LENT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Base {

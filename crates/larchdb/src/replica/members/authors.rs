@@ -9,18 +9,15 @@ use std::collections::BTreeSet;
 use larch_store::{Batch, Session};
 use larch_trust::{PublicKey, Refusal, Roster};
 
-use crate::history::{Commit, CommitId, HeldCommit, Inbox, Ledger, Table, held, plain_record, tables};
-use crate::replica::{commit_if_any, current};
+use crate::history::{Commit, CommitId, HeldCommit, Inbox, Ledger, held, plain_record, tables};
+use crate::replica::{Lock, commit_if_any, current};
+use crate::tables::{ACCEPTED, BARRED};
 use crate::{Error, Integrated, Replica, Result};
 
-/// Commits that were turned away or taken out of the inbox, with their authors' names.
-const BARRED: Table<CommitId, Author> = Table::new("barred/");
-/// Commits that mainline lacks, with the depot that merged or accepted each.
-const ACCEPTED: Table<CommitId, PublicKey> = Table::new("accepted/");
 plain_record!(Author, PublicKey);
 
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
-struct Author(String);
+pub struct Author(String);
 
 /// A revoked member's commit, which this depot had taken or which other work here waits for.
 #[derive(Clone, Debug)]
@@ -54,7 +51,7 @@ impl Replica {
         if commits.is_empty() || !self.is_depot() {
             return Ok(());
         }
-        let _turn = self.store().lock("members")?;
+        let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let ledger = current(&session)?.mainline.ledger;
         for id in ACCEPTED.keys(&session)? {

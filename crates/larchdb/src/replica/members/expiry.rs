@@ -6,7 +6,8 @@
 use larch_store::Batch;
 use larch_trust::{Certificate, Fact, Identity};
 
-use crate::replica::IDENTITY;
+use crate::replica::Lock;
+use crate::tables::IDENTITY;
 use crate::{Replica, Result};
 
 const YEAR: u64 = 365 * 24 * 60 * 60;
@@ -49,7 +50,7 @@ impl Replica {
 
     /// Takes `certificate` as this replica's own, if it is a later one for the same key and on the same terms.
     pub(crate) fn adopt_certificate(&self, certificate: Certificate) -> Result<()> {
-        let _turn = self.store().lock("members")?;
+        let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let Some(Identity { key, certificate: old }) = IDENTITY.get(&session, &())? else { return Ok(()) };
         self.roster(&session)?.admit(&certificate, key.public(), None)?;

@@ -7,18 +7,17 @@ use serde::{Deserialize, Serialize};
 
 use super::keys_called;
 use crate::encoding::digest;
-use crate::history::{Table, plain_record};
+use crate::history::plain_record;
 use crate::replica::days;
+use crate::tables::INVITATIONS;
 use crate::{Replica, Result};
 
-/// By the hash of their secret.
-const INVITATIONS: Table<Hash, Invited> = Table::new("invitation/");
 plain_record!(Invited);
 /// An invitation that was mislaid must not let a stranger in for ever.
 const INVITATION_DAYS: u32 = 30;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Invited {
+pub struct Invited {
     name: String,
     role: Role,
     made: u64,

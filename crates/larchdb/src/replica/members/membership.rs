@@ -8,15 +8,11 @@ use larch_trust::{Certificate, PublicKey, Rank, Refusal, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::Barred;
-use super::recovery::KEY_FILE;
-use crate::history::{Table, plain_record};
+use crate::history::plain_record;
 use crate::replica::{commit_if_any, days};
+use crate::tables::{KEY_FILE, RESTORED, TURNED_AWAY};
 use crate::{Replica, Result};
 
-/// A revoked replica is refused before it is told any facts, so it has only a peer's word for it.
-pub const TURNED_AWAY: Table<(), TurnedAway> = Table::new("turned-away");
-/// When a depot found that it had been restored.
-const RESTORED: Table<(), u64> = Table::new("roster-restored");
 plain_record!(TurnedAway);
 /// By then a lone depot has heard from the vans what they know.
 const DOUBT_ROSTER_FOR_DAYS: u32 = 7;

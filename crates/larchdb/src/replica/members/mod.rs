@@ -1,11 +1,11 @@
 //! Who belongs to the fleet: the stored roster, and revocation.
 
-mod authors;
+pub(crate) mod authors;
 mod expiry;
-mod invitations;
-mod membership;
+pub(crate) mod invitations;
+pub(crate) mod membership;
 mod private_files;
-mod recovery;
+pub(crate) mod recovery;
 mod rekey;
 
 use std::sync::Arc;
@@ -15,15 +15,14 @@ use larch_store::{Batch, Session};
 use larch_trust::{Certificate, Fact, FleetId, PublicKey, Role, Roster};
 pub use membership::Membership;
 use parking_lot::Mutex;
-use recovery::RECOVERY;
 pub use recovery::{Recovered, Recovery, inherit_recovery};
 
 use super::Replica;
-use crate::history::{Table, plain_record};
+use crate::history::plain_record;
+use crate::replica::Lock;
+use crate::tables::{FACTS, RECOVERY};
 use crate::{Error, Result};
 
-/// Numbered in the order that this replica learned them, which its verdicts rest on.
-const FACTS: Table<u64, Fact> = Table::new("fact/");
 plain_record!(Fact);
 
 fn keys_called(roster: &Roster, name_or_key: &str) -> impl Iterator<Item = PublicKey> {
@@ -129,7 +128,7 @@ impl Replica {
     }
 
     fn add_facts(&self, make: impl FnOnce(&Session, &Roster, &mut Batch) -> Result<Vec<Fact>>) -> Result<()> {
-        let turn = self.store().lock("members")?;
+        let turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let mut roster = self.roster(&session)?;
         let recovery = Recovery::read(&session, &roster)?;

@@ -11,13 +11,10 @@ use larch_trust::{PublicKey, RecoveryKey, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::keys_called;
-use crate::history::{Table, plain_record};
+use crate::history::plain_record;
+use crate::tables::{KEY_FILE, RECOVERY};
 use crate::{Environment, Error, Replica, Result};
 
-/// Absent until a replica of format 1 first learns a fact.
-pub const RECOVERY: Table<(), Recovery> = Table::new("recovery");
-/// Where this replica wrote the secret, so that it can say while the file is still there.
-pub const KEY_FILE: Table<(), PathBuf> = Table::new("key-file");
 plain_record!(Recovery, PathBuf);
 
 /// Whose rulings this replica heeds. A new replica takes it from the depot that invited it.

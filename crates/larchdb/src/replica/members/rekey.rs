@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use larch_store::{Guard, Session};
+use larch_store::Session;
 use larch_trust::{Fact, Identity, SecretKey};
 
-use super::membership::TURNED_AWAY;
 use crate::history::{held, tables};
-use crate::replica::{IDENTITY, current};
+use crate::replica::{Lock, Locked, current};
+use crate::tables::{IDENTITY, TURNED_AWAY};
 use crate::{Error, Replica, Result};
 
 impl Replica {
@@ -32,17 +32,17 @@ impl Replica {
     }
 
     /// A server would go on proving the old key.
-    pub(crate) fn lock_for_rekey(&self) -> Result<Guard> {
+    pub(crate) fn lock_for_rekey(&self) -> Result<Locked> {
         let served = || Error::Invalid(format!("{} is being served; stop that first", self.dir().display()));
-        self.store().try_lock("serve")?.ok_or_else(served)
+        Lock::Serve.try_take(self.store())?.ok_or_else(served)
     }
 
     /// In one batch: takes the new key, has it adopt the unsent commits, and has the old key retire itself.
     pub(crate) fn take_identity(&self, new: Identity) -> Result<Replica> {
         // No commit may be signed with the old key once they are listed. Waiting for several branches could deadlock.
-        let lock = |branch| {
+        let lock = |branch: String| {
             let busy = || Error::Invalid(format!("{branch} is being written; run this again"));
-            self.store().try_lock(&format!("branch/{branch}"))?.ok_or_else(busy)
+            Lock::Branch(&branch).try_take(self.store())?.ok_or_else(busy)
         };
         let _branches = self.branches()?.into_iter().map(lock).collect::<Result<Vec<_>>>()?;
         self.add_facts(|session, roster, batch| {

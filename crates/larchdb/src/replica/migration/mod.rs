@@ -4,11 +4,12 @@
 //! are never rewritten, so no step's time depends on the number of keys.
 
 mod arrivals;
-mod save_times;
+pub(crate) mod save_times;
 
 use larch_store::{Batch, Session, Store};
 
-use crate::history::Table;
+use crate::replica::Lock;
+use crate::tables::STEPS_DONE;
 use crate::{Error, Result};
 
 /// Reads old records and puts their successors in the batch, which is stored whole or not at all. A step
@@ -18,16 +19,13 @@ type Step = fn(&Session, &mut Batch) -> Result<()>;
 /// New steps go at the end.
 const STEPS: &[Step] = &[save_times::date_unsealed_saves, arrivals::date_retained_mainlines];
 
-/// How many of the steps have run. Format 1 has no such record.
-const STEPS_DONE: Table<(), u64> = Table::new("migrated");
-
 /// Runs the steps that `store` has not had, and gives it back. A read-only one stays as it is, so reads must
 /// work without them.
 pub fn migrated(store: Store) -> Result<Store> {
     if steps_left(&store.session()?)?.is_empty() || store.is_read_only() {
         return Ok(store);
     }
-    let _alone = store.lock("migration")?;
+    let _alone = Lock::Migration.take(&store)?;
     match run_steps(&store) {
         // No `gc` can make room in a replica that does not open.
         Err(Error::Store(larch_store::Error::Full)) => {

@@ -5,14 +5,12 @@ use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::history::{Change, Stored, Table, tables};
-use crate::replica::save_times::{SAVE_TIMES, SaveTimes};
-
-const MOVES: Table<(String, u64), Move> = Table::new("undo/");
-const HELD_BY: Table<(String, u64), crate::CommitId> = Table::new("undo-held/");
+use crate::history::{Change, Stored, tables};
+use crate::replica::save_times::SaveTimes;
+use crate::tables::{HELD_BY, MOVES_OF_FORMAT_1, SAVE_TIMES};
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Move {
+pub struct Move {
     time: u64,
     #[serde(skip)]
     change: Change,
@@ -31,7 +29,7 @@ pub fn date_unsealed_saves(session: &Session, batch: &mut Batch) -> Result<()> {
         let mut times = None;
         for number in (0..head.moves).rev().take_while(|_| head.has_saves()) {
             let key = (branch.clone(), number);
-            let Some(Move { time, change }) = MOVES.get(session, &key)? else { break };
+            let Some(Move { time, change }) = MOVES_OF_FORMAT_1.get(session, &key)? else { break };
             if times.is_some() && HELD_BY.has(session, &key)? {
                 break;
             }

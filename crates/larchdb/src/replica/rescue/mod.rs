@@ -15,16 +15,15 @@ use ranges::{Gap, around, unreadable};
 
 use super::{HeadEdit, Replica, commit_if_any, held, undo};
 use crate::history::{
-    BranchHead, Change, CommitId, HeldCommit, State, Table, Update, Version, plain_record, tables,
+    BranchHead, Change, CommitId, HeldCommit, State, Update, Version, plain_record, tables,
 };
+use crate::replica::Lock;
 use crate::streams::batches;
+use crate::tables::LOST;
 use crate::{Error, Result};
 
-/// By branch: where saves were given up, until someone has been told.
-const LOST: Table<String, Lost> = Table::new("lost/");
-
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
-struct Lost(Vec<Gap>);
+pub struct Lost(Vec<Gap>);
 plain_record!(Lost);
 
 fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
@@ -69,7 +68,7 @@ impl Replica {
 
     /// Makes damaged changes again from the undo log. A van drops those that it only carries for another.
     fn rebuild_commits(&self) -> Result<()> {
-        let _commits = self.lock_commits()?;
+        let _commits = self.lock(Lock::Commits)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let pending = pending_on_others(&session, "")?;
         for id in pending.iter().copied().chain(tables::INBOX.keys(&session)?).unique() {

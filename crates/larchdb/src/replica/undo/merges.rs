@@ -11,15 +11,13 @@ use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::{Form, Move, Place, append, clear, prefix, refusal};
-use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Stored, Table, Version, tables};
+use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Stored, Version, tables};
 use crate::replica::{HeadEdit, commit_if_any, current};
+use crate::tables::MERGES;
 use crate::{Error, Replica, Result};
 
-/// A merge can be undone only while it has a record here. Sending its commits removes that.
-const MERGES: Table<Place, Merge> = Table::new("undo-merge/");
-
 #[derive(Clone, Serialize, Deserialize)]
-struct Merge {
+pub struct Merge {
     time: u64,
     #[serde(skip)]
     mainline_before: Mainline,

@@ -1,7 +1,7 @@
 //! The local log of a branch's moves.
 
 mod format_1;
-mod merges;
+pub(crate) mod merges;
 mod saves;
 mod trim;
 
@@ -14,20 +14,18 @@ use serde::{Deserialize, Serialize};
 pub use trim::trim;
 
 use super::{Branch, HeadEdit, Snapshot, current};
-use crate::history::{Change, CommitId, Stored, Table, Update, Version};
+use crate::history::{Change, CommitId, Stored, Update, Version};
 use crate::streams::batches;
+use crate::tables::{HELD_BY, MOVES, Table};
 use crate::{Error, Result};
 
 /// A branch, and the number of one of its moves.
-type Place = (String, u64);
+pub type Place = (String, u64);
 
 const MOST_MOVES: u64 = 1000;
-const MOVES: Table<Place, Move> = Table::new("undo/");
-/// The commit that holds a move, and the moves below it down to the next entry.
-const HELD_BY: Table<Place, CommitId> = Table::new("undo-held/");
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Move {
+pub struct Move {
     time: u64,
     form: Form,
     #[serde(skip)]

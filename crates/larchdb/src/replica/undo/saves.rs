@@ -2,9 +2,10 @@
 
 use larch_store::Session;
 
-use super::{Form, HELD_BY, MOVES, prefix};
+use super::{Form, prefix};
 use crate::Result;
 use crate::history::{Change, CommitId};
+use crate::tables::{HELD_BY, MOVES};
 
 /// The saves that `commit` holds, or else those that none holds yet, oldest first. The oldest may be gone.
 pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Result<Vec<Change>> {

@@ -2,9 +2,10 @@
 
 use larch_store::{Batch, Session};
 
-use super::{HELD_BY, MOVES, Move, Place, merges, prefix};
+use super::{Move, Place, merges, prefix};
 use crate::history::Change;
 use crate::replica::current;
+use crate::tables::{HELD_BY, MOVES};
 use crate::{Replica, Result};
 
 /// How many moves a collection swaps while saves wait for it.

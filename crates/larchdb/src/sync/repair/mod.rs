@@ -4,19 +4,13 @@ mod own_disk;
 
 use std::time::Duration;
 
-use larch_store::{Batch, Damage, Scrub};
+use larch_store::Damage;
 use tokio::time::{Instant, timeout};
 
 use super::Node;
 use super::peer::{Failure, Peer};
-use crate::history::{Table, plain_record};
 use crate::{Error, Result};
 
-const SCRUB: Table<(), Scrub> = Table::new("scrub");
-plain_record!(Scrub);
-
-/// That is 92 GB a day, so a van's disk is read through about twice a week.
-const SCRUB_BYTES: u64 = 64 << 20;
 const SCRUB_EVERY: Duration = Duration::from_secs(60);
 /// A replica small enough to be scrubbed at one go need not be every minute.
 const REST_AFTER_PASS: Duration = Duration::from_secs(3600);
@@ -39,7 +33,7 @@ impl Node {
             let (mut damaged, has_finished) = if has_damage {
                 (self.find_damage().await?, false)
             } else {
-                self.work(Node::scrub_more).await?
+                self.work(|node| node.scrub_more()).await?
             };
             rest = if has_finished && damaged.is_empty() { REST_AFTER_PASS } else { SCRUB_EVERY };
             let started = Instant::now();
@@ -61,22 +55,6 @@ impl Node {
             // Work that keeps failing must not keep the disk busy with checks.
             tokio::time::sleep_until(started + Duration::from_secs(1)).await;
         }
-    }
-
-    fn scrub_more(&self) -> Result<(Vec<Damage>, bool)> {
-        let before = SCRUB.get(&self.replica.session()?, &())?.unwrap_or_default();
-        let mut scrub = before.clone();
-        let damaged = self.replica.store().scrub(&mut scrub, SCRUB_BYTES)?;
-        // The scrub stays at damage until it is mended.
-        if damaged.is_empty() {
-            let mut batch = Batch::default();
-            SCRUB.set(&mut batch, &(), &scrub);
-            self.replica.session()?.commit(batch)?;
-        }
-        if scrub.passes > before.passes {
-            super::set_aside_damaged_parcels(&self.replica)?;
-        }
-        Ok((damaged, scrub.passes > before.passes))
     }
 
     /// Gets round the damage that is in unsent work, which no peer can mend, and returns the rest.

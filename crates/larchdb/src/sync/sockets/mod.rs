@@ -22,6 +22,7 @@ use self::discovery::Discovery;
 use self::turns::Turns;
 use super::PeerWrites;
 use super::{CloneOptions, Event, Node, Observer, Synced, clone_over, rekey_over};
+use crate::replica::Lock;
 use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
@@ -47,7 +48,7 @@ impl Node {
     /// Serves the replica until the future is dropped. It fails only if it cannot start.
     pub async fn serve(&self, options: &ServeOptions) -> Result<Infallible> {
         let already = || Error::Invalid(format!("{} is being served already", self.replica.dir().display()));
-        let _alone = self.replica.store().try_lock("serve")?.ok_or_else(already)?;
+        let _alone = Lock::Serve.try_take(self.replica.store())?.ok_or_else(already)?;
         let key = self.replica.identity(&self.replica.session()?)?.key;
         let mut tasks = JoinSet::new();
         if let Some(address) = &options.listen {

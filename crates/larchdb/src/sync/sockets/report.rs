@@ -8,11 +8,11 @@ use std::time::Duration;
 use itertools::Itertools;
 use tokio::time::timeout;
 
-use crate::exchange::parcels::PACKED;
 use crate::history::CommitId;
 use crate::replica::{LinkReport, OwnWork, Reporter};
 use crate::sync::Node;
 use crate::sync::peer::Peer;
+use crate::tables::PACKED;
 use crate::{Remaining, Result, Whereabouts};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);

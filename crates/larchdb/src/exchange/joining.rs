@@ -1,0 +1,244 @@
+//! What a clone, or a change of key, stores on its way. Either can be cut at any point and run again.
+
+use std::path::{Path, PathBuf};
+
+use larch_store::{Batch, Session, Store};
+use larch_tree::Tree;
+use larch_trust::{Certificate, Fact, Identity, Invitation, SecretKey};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::digest;
+use crate::history::{CommitId, Mainline, Stored, Version, plain_record, tables};
+use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
+use crate::tables::{HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, STEPS};
+use crate::{Environment, Error, Hash, Replica, Result, bundle, names};
+
+plain_record!(Joining, NextKey);
+
+/// The key is stored before the invitation is spent on it, so a clone can always resume.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Joining {
+    key: SecretKey,
+    certificate: Option<Certificate>,
+}
+
+/// The same for a key that replaces another.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NextKey {
+    invitation: Hash,
+    key: SecretKey,
+}
+
+/// A mainline's trees.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seed {
+    #[serde(skip)]
+    trees: [Tree; 4],
+}
+
+impl Stored for Seed {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.trees.iter_mut().collect()
+    }
+}
+
+/// A tree of contents.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Likeness {
+    #[serde(skip)]
+    contents: Tree,
+}
+
+impl Stored for Likeness {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        vec![&mut self.contents]
+    }
+}
+
+pub enum Begun {
+    /// A clone that was killed just as it finished is run again like any other.
+    Finished(Replica),
+    Unfinished(Box<Cloning>),
+}
+
+/// A store that is not a replica yet. No other process clones into it while this lives.
+pub struct Cloning {
+    environment: Environment,
+    dir: PathBuf,
+    store: Store,
+    joining: Joining,
+    _alone: Locked,
+}
+
+impl Cloning {
+    /// Makes or opens the store, and takes in the seed. That may take long, so it comes before any link is opened.
+    pub fn begin(
+        environment: Environment,
+        dir: &Path,
+        invitation: &Invitation,
+        seed: Option<&Path>,
+    ) -> Result<Begun> {
+        let open_bundle = |path| bundle::Seed::open(path, invitation.fleet);
+        let bundle = seed.filter(|it| it.is_file()).map(open_bundle).transpose()?;
+        let store =
+            migrated(open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()))?)?;
+        let busy = || Error::Invalid(format!("{} is being cloned already", dir.display()));
+        let alone = Lock::Clone.try_take(&store)?.ok_or_else(busy)?;
+        let (session, mut batch) = (store.session()?, Batch::default());
+        if let Some(identity) = IDENTITY.get(&session, &())? {
+            if JOINED_WITH.get(&session, &())? == Some(digest_of(invitation)) {
+                return Ok(Begun::Finished(Replica::assemble(environment, dir, store, identity)));
+            }
+            return Err(larch_store::Error::Exists(dir.into()).into());
+        }
+        if let Some(bundle) = bundle
+            && !SEED.has(&session, &())?
+            && current(&session)?.mainline == Mainline::default()
+        {
+            SEED.set(&mut batch, &(), &Seed { trees: bundle.unpack(&session)?.trees() });
+        }
+        let fresh = || Joining { key: SecretKey::from_seed((environment.random)()), certificate: None };
+        let joining = JOINING.get(&session, &())?.unwrap_or_else(fresh);
+        JOINING.set(&mut batch, &(), &joining);
+        session.commit(batch)?;
+        Ok(Begun::Unfinished(Box::new(Cloning {
+            environment,
+            dir: dir.into(),
+            store,
+            joining,
+            _alone: alone,
+        })))
+    }
+
+    pub fn key(&self) -> SecretKey {
+        self.joining.key.clone()
+    }
+
+    /// `None` until the invitation has been spent.
+    pub fn certificate(&self) -> Option<Certificate> {
+        self.joining.certificate.clone()
+    }
+
+    pub fn admit(&mut self, certificate: &Certificate, recovery: &Recovery) -> Result<()> {
+        self.joining.certificate = Some(certificate.clone());
+        let mut batch = Batch::default();
+        JOINING.set(&mut batch, &(), &self.joining);
+        inherit_recovery(&mut batch, recovery);
+        Ok(self.store.session()?.commit(batch)?)
+    }
+
+    /// The replica to sync. It answers no reads until [`finish_clone`].
+    pub fn replica(
+        &self,
+        invitation: &Invitation,
+        certificate: Certificate,
+        facts: Vec<Fact>,
+    ) -> Result<Replica> {
+        if (certificate.fleet(), certificate.name()) != (invitation.fleet, &invitation.name[..]) {
+            return Err(Error::Invalid(format!(
+                "{} is an unfinished clone of another invitation",
+                self.dir.display()
+            )));
+        }
+        let identity = Identity { key: self.key(), certificate };
+        let replica = Replica::assemble(self.environment.clone(), &self.dir, self.store.clone(), identity);
+        replica.learn(facts)?;
+        plant_seed(&replica)?;
+        Ok(replica)
+    }
+}
+
+pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
+    let _turn = replica.lock(Lock::Mainline)?;
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    if replica.is_depot() && !lacking_changes(&session)?.is_empty() {
+        return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
+    }
+    JOINING.remove(&mut batch, &());
+    LIKENESS.remove(&mut batch, &());
+    JOINED_WITH.set(&mut batch, &(), &digest_of(invitation));
+    replica.declare_ready(&session, &mut batch)?;
+    Ok(session.commit(batch)?)
+}
+
+/// The commits in mainline whose changes are not here. A depot must have them all.
+pub fn lacking_changes(session: &Session) -> Result<Vec<CommitId>> {
+    let merged = current(session)?.mainline.ledger.commits(session, &[]);
+    let lacking = merged.map(|entry| {
+        let (id, _) = entry?;
+        Ok((!tables::COMMITS.has(session, &id)?).then_some(id))
+    });
+    lacking.filter_map(Result::transpose).collect()
+}
+
+/// The source has been restored, and has lost part of the mainline that was copied. The next attempt
+/// takes the source's own. The contents stay to compare with, and the commits go round again.
+pub fn forget_mainline(replica: &Replica) -> Result<()> {
+    tracing::debug!("the copy is ahead of its source, so it starts again");
+    let _turn = replica.lock(Lock::Mainline)?;
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    let contents = current(&session)?.mainline.version.contents;
+    LIKENESS.set(&mut batch, &(), &Likeness { contents });
+    tables::COMMITS.keys(&session)?.iter().for_each(|id| tables::INBOX.set(&mut batch, id, &()));
+    tables::MAINLINE.remove(&mut batch, &());
+    HEAD.remove(&mut batch, &());
+    tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));
+    STEPS.keys(&session)?.iter().for_each(|id| STEPS.remove(&mut batch, id));
+    Ok(session.commit(batch)?)
+}
+
+fn open_or_create(
+    environment: &Environment,
+    dir: &Path,
+    invitation: &Invitation,
+    seed: Option<&Path>,
+) -> Result<Store> {
+    let disk = environment.disk.clone();
+    Ok(match (Store::open(disk.clone(), dir), seed) {
+        (Err(larch_store::Error::NotAStore(_)), None) => Store::create(disk, dir)?,
+        (Err(larch_store::Error::NotAStore(_)), Some(seed)) => {
+            let session = Store::open_as_seed(disk.clone(), seed)?.session()?;
+            let source = IDENTITY.get(&session, &())?.ok_or_else(|| Error::UnfinishedClone(seed.into()))?;
+            let mainline = current(&session)?.mainline;
+            if source.certificate.fleet() == invitation.fleet && !mainline.version.is_empty() {
+                Store::adopt(disk, seed, dir, &mainline.trees(), &SEED.name(&()))?
+            } else {
+                let main = tables::BRANCHES.get(&session, &names::MAIN.into())?;
+                let contents = main.map_or(mainline.version, |main| main.working).contents;
+                Store::adopt(disk, seed, dir, &[contents], &LIKENESS.name(&()))?
+            }
+        }
+        (opened, _) => opened?,
+    })
+}
+
+/// The version that the first mainline should be compared with.
+pub fn likeness(session: &Session) -> Result<Option<Version>> {
+    Ok(LIKENESS.get(session, &())?.map(|Likeness { contents }| Version { contents, ..Version::default() }))
+}
+
+/// Makes the seed's trees this replica's mainline.
+fn plant_seed(replica: &Replica) -> Result<()> {
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    let Some(Seed { trees }) = SEED.get(&session, &())? else { return Ok(()) };
+    let kept = replica.retain(&session, &mut batch, Mainline::default(), Mainline::from_trees(trees))?;
+    replica.install(&session, &mut batch, &kept)?;
+    SEED.remove(&mut batch, &());
+    Ok(session.commit(batch)?)
+}
+
+pub fn next_key(replica: &Replica, invitation: &Invitation) -> Result<SecretKey> {
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    let invitation = digest_of(invitation);
+    if let Some(next) = NEXT_KEY.get(&session, &())?.filter(|next| next.invitation == invitation) {
+        return Ok(next.key);
+    }
+    let key = SecretKey::from_seed((replica.environment().random)());
+    NEXT_KEY.set(&mut batch, &(), &NextKey { invitation, key: key.clone() });
+    session.commit(batch)?;
+    Ok(key)
+}
+
+fn digest_of(invitation: &Invitation) -> Hash {
+    digest("larch joined with", &invitation.secret)
+}

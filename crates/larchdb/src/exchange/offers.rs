@@ -1,0 +1,64 @@
+//! Which commits a replica takes from its peers, and which it gives.
+
+use larch_store::{Batch, Session};
+
+use super::Exchange;
+use crate::Result;
+use crate::history::{CommitId, HeldCommit, MainlineId, tables};
+use crate::replica::{current, retained};
+
+/// The most mainlines that one question may name.
+pub const MOST_ASKED: usize = 64;
+
+impl Exchange {
+    /// Whether a commit that a peer offers should be fetched.
+    pub fn lacks(&self, id: CommitId, is_wanted_anyway: bool) -> Result<bool> {
+        let session = self.replica.session()?;
+        let is_merged = current(&session)?.mainline.ledger.has_merged(&session, id)?;
+        if !tables::COMMITS.has(&session, &id)? {
+            return Ok(!is_merged || is_wanted_anyway || self.replica.is_depot());
+        }
+        // A restored replica may hold, as local work, a commit that it went on to share.
+        if !is_merged && !tables::INBOX.has(&session, &id)? {
+            let mut batch = Batch::default();
+            tables::COMMITS.expect_unchanged(&mut batch, &session, &id)?;
+            tables::INBOX.set(&mut batch, &id, &());
+            session.commit(batch)?;
+        }
+        Ok(false)
+    }
+
+    /// A commit that a peer asks for. Local work is given only if it `is_sought` by the depots.
+    pub fn commit_to_give(
+        &self,
+        session: &Session,
+        id: CommitId,
+        is_sought: bool,
+    ) -> Result<Option<HeldCommit>> {
+        let Some(held) = tables::COMMITS.get(session, &id)? else { return Ok(None) };
+        // The merge that shared it may have been undone since it was offered. If it has only been barred
+        // since, the peer is left to judge it.
+        let is_shared = tables::INBOX.has(session, &id)?
+            || self.replica.is_barred(session, id)?
+            || current(session)?.mainline.ledger.lists(session, id)?;
+        Ok((is_shared || is_sought).then_some(held))
+    }
+
+    /// The commits of mainline whose changes are still here.
+    pub fn merged_commits_held(&self) -> Result<Vec<CommitId>> {
+        let session = self.replica.session()?;
+        let ledger = current(&session)?.mainline.ledger;
+        let merged = |id| Ok(ledger.has_merged(&session, id)?.then_some(id));
+        tables::COMMITS.keys(&session)?.into_iter().map(merged).filter_map(Result::transpose).collect()
+    }
+
+    /// The current mainline, and those `among` that are kept here.
+    pub fn mainlines_held(&self, among: Vec<MainlineId>) -> Result<Vec<MainlineId>> {
+        let session = self.replica.session()?;
+        let mut held = vec![current(&session)?.mainline.id()];
+        for id in among.into_iter().take(MOST_ASKED) {
+            held.extend(retained(&session, id)?.filter(|_| !held.contains(&id)).map(|_| id));
+        }
+        Ok(held)
+    }
+}

@@ -1,0 +1,181 @@
+//! The schema: every table that a replica stores, with its name, its key and its value.
+//!
+//! A record's name is its table's name followed by its key. Names and layouts are part of the stored format, so a
+//! change to one needs a [migration](crate::replica::migration). The only other records are the pins of
+//! `larch-transfer`.
+
+mod table;
+
+use std::path::PathBuf;
+
+use larch_store::Scrub;
+use larch_tree::Hash;
+use larch_trust::{Fact, Identity, PublicKey};
+
+pub(crate) use self::table::plain_record;
+pub use self::table::{Stored, Table};
+use crate::exchange::{apply, joining, no_delta, parcels, sightings, step};
+use crate::files::{baseline, layouts};
+use crate::history::{BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run};
+use crate::replica::members::{authors, invitations, membership, recovery};
+use crate::replica::{
+    KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, rescue, save_times,
+    undo,
+};
+
+macro_rules! schema {
+    ($($(#[$doc:meta])* $table:ident = $name:literal, $key:ty => $value:ty;)*) => {
+        $($(#[$doc])* pub const $table: Table<$key, $value> = Table::new($name);)*
+        #[cfg(test)]
+        const NAMES: &[&str] = &[$($name),*];
+    };
+}
+
+schema! {
+    // Mainline and commits.
+
+    /// The replica's current mainline.
+    MAINLINE = "mainline", () => Retained;
+    /// Recent mainlines, the current one included.
+    RETAINED = "retained/", MainlineId => Retained;
+    /// The number of the last mainline that was retained.
+    LAST_NUMBER = "last-mainline", () => u64;
+    /// On a depot: the mainline that followed each one.
+    NEXT = "next/", MainlineId => MainlineId;
+    /// Mainlines that are kept because the next one lost much, and when each was replaced.
+    BEFORE_LOSS = "before-loss/", MainlineId => u64;
+    /// Counted from 1, in the order that the mainlines became current here.
+    ARRIVALS = "arrival/", u64 => arrivals::Arrival;
+    /// The order in which mainline took its commits here.
+    ORDER = "commit-order", () => arrivals::Order;
+    /// Ledgers by root. They outlive their mainlines, because late commits name them.
+    LEDGERS = "ledger/", Hash => KeptLedger;
+    /// The commits whose changes are here.
+    COMMITS = "commit/", CommitId => HeldCommit;
+    /// Held commits whose changes are whole trees.
+    BULK = "bulk/", CommitId => ();
+    /// Held commits that are bound for mainline and not yet in this replica's.
+    INBOX = "inbox/", CommitId => ();
+    /// A depot's index of who wrote each key, under the complement of the mainline's number so
+    /// that the newest comes first.
+    RUNS = "run/", u64 => Run;
+
+    // Branches, by name.
+
+    BRANCHES = "branch/", String => BranchHead;
+    TAGS = "tag/", String => BranchHead;
+    /// For each branch that has saves which are not yet a commit.
+    SAVE_TIMES = "saved/", String => save_times::SaveTimes;
+    /// For each branch that has many pending commits. A record that is stale or missing costs only time.
+    FORMER_STATES = "former/", String => FormerStates;
+    /// Branches whose saves were there when the replica was found to be a copy.
+    DOUBTED = "doubted/", String => ();
+    /// Where saves were given up to damage, until someone has been told.
+    LOST = "lost/", String => rescue::Lost;
+    /// Each branch's moves that can be undone.
+    MOVES = "undo/", undo::Place => undo::Move;
+    /// The commit that holds a move, and the moves below it down to the next entry.
+    HELD_BY = "undo-held/", undo::Place => CommitId;
+    /// A merge can be undone only while it has a record here. Sending its commits removes that.
+    MERGES = "undo-merge/", undo::Place => undo::merges::Merge;
+
+    // This replica.
+
+    /// Written last by `init` and `clone`, so a replica without it answers no reads.
+    IDENTITY = "identity", () => Identity;
+    /// How many steps of migration have run. Format 1 has no such record.
+    STEPS_DONE = "migrated", () => u64;
+    /// What tells the replica from a copy of it. One of format 1 has none until it is first written.
+    LIFE = "life", () => copies::Life;
+    /// How long this replica keeps old versions and changes.
+    SETTINGS = "settings", () => Settings;
+    /// The settings that depots make for the whole fleet.
+    POLICY = "policy", () => Policy;
+    /// How far the search for damage has got.
+    SCRUB = "scrub", () => Scrub;
+    /// The key of a clone that is under way.
+    JOINING = "joining", () => joining::Joining;
+    /// A mainline of this fleet for a clone to start from.
+    SEED = "seed", () => joining::Seed;
+    /// Contents that no depot vouches for. They only save a clone fetching the keys that mainline has too.
+    LIKENESS = "likeness", () => joining::Likeness;
+    /// A digest of the invitation that a finished clone used.
+    JOINED_WITH = "joined-with", () => Hash;
+    /// The key that is replacing this replica's.
+    NEXT_KEY = "rekeying", () => joining::NextKey;
+
+    // The fleet's members.
+
+    /// Numbered in the order that this replica learned them, which its verdicts rest on.
+    FACTS = "fact/", u64 => Fact;
+    /// By the hash of their secret.
+    INVITATIONS = "invitation/", Hash => invitations::Invited;
+    /// Commits that were turned away or taken out of the inbox, with their authors' names.
+    BARRED = "barred/", CommitId => authors::Author;
+    /// Commits that mainline lacks, with the depot that merged or accepted each.
+    ACCEPTED = "accepted/", CommitId => PublicKey;
+    /// A revoked replica is refused before it is told any facts, so it has only a peer's word for it.
+    TURNED_AWAY = "turned-away", () => membership::TurnedAway;
+    /// When a depot found that it had been restored.
+    RESTORED = "roster-restored", () => u64;
+    /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.
+    RECOVERY = "recovery", () => recovery::Recovery;
+    /// Where this replica wrote that key's secret, so that it can say while the file is still there.
+    KEY_FILE = "key-file", () => PathBuf;
+
+    // What travels.
+
+    /// The step that vouches for this replica's mainline. On a depot it may lag while the next is encoded.
+    HEAD = "head", () => step::Step;
+    /// The stored steps, by their two ends. Format 1 kept one step out of each mainline, and named only its start.
+    STEPS = "step/", (MainlineId, Option<MainlineId>) => step::KeptStep;
+    /// The one step that is partly applied. Nothing reads its trees until they match the step's signed roots.
+    APPLYING = "applying", () => apply::Applying;
+    /// The branch that a step under way starts from. It is no mainline that any depot has signed, so it is kept apart.
+    OWN_BASE = "own-base", () => Retained;
+    /// Changes that are encoded already, so that each is encoded once however many peers ask.
+    PACKED = "packed/", CommitId => parcels::Packed;
+    /// Since when a parcel that no record names has not grown. It may be a download that will resume.
+    STRAYS = "stray/", Hash => u64;
+    /// How much of it was here then.
+    STRAY_BYTES = "stray-bytes/", Hash => u64;
+    /// Versions that peers are comparing trees with. Here `arrived` is when each was last asked for.
+    LENT = "lent/", MainlineId => Retained;
+    /// The times that a van has had to compare trees for want of a delta.
+    COMPARISONS = "tree-comparisons", () => no_delta::TreeComparisons;
+    /// On a van: the newest ledger known to be on two depots, or on the only one.
+    MIRRORED = "mirrored", () => KeptLedger;
+    /// The ledger up to which a van has asked for the depots' own commits, to keep them safe.
+    ASKED_UP_TO = "safekept", () => KeptLedger;
+
+    // Links.
+
+    /// What an operator has said about the links.
+    LINKS = "links", () => LinkSettings;
+    /// Where depots take connections.
+    KNOWN_DEPOTS = "known-depots", () => KnownDepots;
+    /// What the links last knew of work on its way.
+    UNDERWAY = "underway", () => Underway;
+    /// The waits that have begun and ended.
+    TICKETS = "waits", () => Tickets;
+    /// On a depot: how each member stood when it was last linked.
+    SIGHTINGS = "sighting/", String => sightings::Sighting;
+
+    // Files.
+
+    /// The versions that exports were made from.
+    BASELINES = "baseline/", Hash => baseline::Baseline;
+    /// The layouts of imported files.
+    LAYOUTS = "layout/", u64 => layouts::Kept;
+}
+
+/// [`MOVES`] as format 1 laid it out, which only migration reads.
+pub const MOVES_OF_FORMAT_1: Table<undo::Place, crate::replica::migration::save_times::Move> =
+    Table::new("undo/");
+
+#[test]
+fn no_table_shows_the_records_of_another() {
+    for (name, other) in itertools::Itertools::tuple_combinations(NAMES.iter()) {
+        assert!(!name.starts_with(other) && !other.starts_with(name), "{name} and {other}");
+    }
+}
