@@ -134,7 +134,8 @@ impl Branch {
             return Ok(());
         }
         // An edit that the branch had already is saved too, and must not count again once other work replaces it.
-        let is_idle = tally.counts.is_idle();
+        // Rows that only join sides which a conflict has already are counted, and yet leave nothing to undo.
+        let is_idle = edit.head.working == version;
         for (at, own_edits) in std::mem::take(&mut tally.own_edits) {
             let baseline = returned[at].clone().with(session, own_edits.finish()?)?;
             if is_idle { baseline.after_last_move() } else { baseline }.store(session, &mut edit.batch)?;

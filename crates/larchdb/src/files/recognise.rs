@@ -102,7 +102,13 @@ impl<'a> Recogniser<'a> {
                 let (base, fit) = (self.baselines[at].get(self.session, &edit.key)?, &mut fits[at]);
                 let then = if base == current { now } else { against(&base) };
                 fit.covered += 1;
-                fit.cost += then.edited as i64 - now.edited as i64;
+                // A record is added whole, which is never less work than to edit the one that is there.
+                let edited = if base.is_none() && edit.value.is_some() {
+                    then.edited.max(now.edited)
+                } else {
+                    then.edited
+                };
+                fit.cost += edited as i64 - now.edited as i64;
                 if edit.value.is_some() && base.is_some() {
                     // A file of ids alone has nothing else to agree in.
                     fit.fields.same += then.same.max((then.edited == 0).into());

@@ -1,0 +1,16 @@
+//! A file that comes back is compared with the right export, and with what it has brought already.
+
+mod support;
+
+use support::ends;
+
+#[test]
+fn a_row_that_joins_an_existing_side_outlives_the_undo_of_a_later_save() {
+    let joined = "v1 export; d1 set k -; v1 sync d1; v1 reimport k B; v1 reimport k -";
+    ends("k=B", &format!("{joined}; v1 set k B; v1 undo; v1 set k B; v1 reimport k -"));
+}
+
+#[test]
+fn a_rewritten_row_is_not_taken_for_an_addition_to_an_older_export() {
+    ends("j=Byp", "records; v1 tabulate; d1 set j ..q; v1 sync d1; v1 tabulate; v1 reimport j Byp");
+}
