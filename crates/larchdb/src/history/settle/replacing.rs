@@ -86,12 +86,12 @@ impl<'a> Judge<'a> {
                 let rivals = displays.map(|&display| &active[display]).chain([&of_format_1]);
                 for &later in rivals.flat_map(|all: &Vec<usize>| all.iter().rev()) {
                     if case.saw(later, act)? {
-                        is_replaced[claim] = true;
                         // Nothing is replaced by way of a write that was known to be withdrawn.
                         if !self.is_void(act, field, Some(later))? {
-                            is_inherited = true;
+                            (is_replaced[claim], is_inherited) = (true, true);
                             break;
                         }
+                        is_replaced[claim] |= self.was_shown(later, claim, field);
                     }
                 }
             }
@@ -110,6 +110,17 @@ impl<'a> Judge<'a> {
             is_replaced[claim] = showing.contains_key(&case.claims[claim].parts[field]);
         }
         Ok(is_replaced)
+    }
+
+    /// Values that lack the field all look alike there, so what they have in its object's place must match too.
+    fn was_shown(&self, act: usize, claim: usize, field: usize) -> bool {
+        let (case, parts) = (self.case, &self.case.claims[claim].parts);
+        let shown = &case.displays[case.display_of[act]];
+        case.acts[act].is_format_1
+            || case
+                .fields
+                .around(field)
+                .all(|outer| parts[field] != Part::Outside || shown[outer].contains(&parts[outer]))
     }
 
     pub fn stands(&self, act: usize) -> bool {
