@@ -74,9 +74,8 @@ impl Totals {
             *total = (total.0 + count, total.1 + 1);
         }
         self.ratios.extend(outcome.costs.iter().map(Cost::ratio));
-        let worst = outcome.costs.iter().max_by(|a, b| a.ratio().total_cmp(&b.ratio()));
-        let worst = worst.filter(|worst| worst.ratio() > self.most_over_direct.unwrap_or(COSTLY));
-        worst.inspect(|worst| println!("seed {seed} costs {worst}"));
+        let costly = outcome.costs.iter().filter(|it| it.ratio() > self.most_over_direct.unwrap_or(COSTLY));
+        let worst = costly.inspect(|cost| println!("seed {seed} costs {cost}")).last();
         outcome.violation.as_ref().inspect(|violation| println!("seed {seed} fails {violation}"));
         self.failed += u64::from(outcome.violation.is_some() || worst.and(self.most_over_direct).is_some());
     }

@@ -17,7 +17,7 @@ use super::announce::DEPOT_GRACE;
 use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
 use crate::exchange::no_delta::{NoDelta, TreeComparisons};
-use crate::exchange::step::Step;
+use crate::exchange::step::{Claim, Step};
 use crate::history::{Ledger, Mainline};
 use crate::replica::current;
 use crate::{Error, Result};
@@ -120,6 +120,8 @@ impl Node {
 
     async fn enqueue(&self, queue: &Queue, holder: &Peer, step: Step) {
         if let Some((parcel, room)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
+            let Claim { from, to, .. } = step.claim;
+            tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
             room.send((step, parcel, self.swarm.fetch(parcel, holder.name())));
             self.unapplied.lock().push_back(step);
             self.wake();

@@ -259,9 +259,9 @@ impl Fleet {
         Ok(roots.iter().all(|root| *root == roots[0]))
     }
 
-    /// The van's bytes tonight, as [`Cost`](super::Cost) counts them, and its allowance for handshakes.
-    pub fn traffic_of(&self, van: usize) -> (u64, u64) {
-        let (mut bytes, mut handshakes) = (0, 0);
+    /// The van's bytes tonight, as [`Cost`](super::Cost) counts them, those that it sent, and its allowance for handshakes.
+    pub fn traffic_of(&self, van: usize) -> (u64, u64, u64) {
+        let (mut down, mut up, mut handshakes) = (0, 0, 0);
         for Connection { ends, wire, opened } in &self.connections {
             let Some(side) = ends.iter().position(|&end| end == van) else { continue };
             let ([sent, received], peer) =
@@ -274,10 +274,11 @@ impl Fleet {
                     self.layout.name(peer)
                 ),
             );
-            bytes += received + if self.layout.is_depot(peer) { sent } else { 0 };
+            down += received;
+            up += if self.layout.is_depot(peer) { sent } else { 0 };
             handshakes +=
                 HANDSHAKE + if wire.is_broken() { 0 } else { HEARTBEATS * opened.elapsed().as_secs() };
         }
-        (bytes, handshakes)
+        (down + up, up, handshakes)
     }
 }

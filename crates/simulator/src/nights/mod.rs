@@ -33,6 +33,8 @@ pub struct Cost {
     pub handshakes: u64,
     /// One delta of its own work, one of the others', and two of each neighbour's that it had to carry.
     pub direct: u64,
+    /// Of `bytes` and of `direct`, the parts that went towards depots.
+    pub upload: (u64, u64),
     /// The van, the night and what happened in it.
     pub story: String,
 }
@@ -46,10 +48,10 @@ impl Cost {
 
 impl fmt::Display for Cost {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Cost { bytes, handshakes, direct, story } = self;
+        let Cost { bytes, handshakes, direct, upload: (sent, to_send), story } = self;
         write!(
             out,
-            "{:.2} times direct ({bytes} bytes, {handshakes} for handshakes, {direct} direct): {story}",
+            "{:.2} times direct ({bytes} bytes, {handshakes} for handshakes, {direct} direct; up {sent} for {to_send}): {story}",
             self.ratio()
         )
     }
@@ -120,8 +122,8 @@ async fn play_night(
             layout.name(van),
             earlier.len() + 1
         );
-        let (bytes, handshakes) = fleet.traffic_of(van);
-        trace::weigh(Cost { bytes, handshakes, direct, story });
+        let (bytes, sent, handshakes) = fleet.traffic_of(van);
+        trace::weigh(Cost { bytes, handshakes, direct, upload: (sent, evening.to_send + carried), story });
     }
     fleet.end_night()
 }
