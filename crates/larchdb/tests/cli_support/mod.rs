@@ -75,14 +75,8 @@ impl Scratch {
     /// The most resident memory, in MiB, of a command that must succeed, with a van's four threads.
     #[track_caller]
     pub fn peak_mib(&self, line: &str) -> u64 {
-        let mut child =
-            self.command(line).env("RAYON_NUM_THREADS", "4").stdout(Stdio::null()).spawn().unwrap();
-        let mut peak = 0;
-        while child.try_wait().unwrap().is_none() {
-            peak = peak_mib_of(&child).unwrap_or(peak);
-            std::thread::sleep(std::time::Duration::from_millis(2));
-        }
-        assert!(child.wait().unwrap().success() && peak > 0, "larch {line}");
+        let (status, peak) = finish_with_peak_mib(self.command(line));
+        assert!(status.success() && peak > 0, "larch {line}");
         peak
     }
 
@@ -116,6 +110,17 @@ impl Scratch {
 pub struct Running {
     child: Child,
     lines: Lines<BufReader<ChildStdout>>,
+}
+
+/// Runs a command with a van's four threads, and gives how it ended and its most resident memory, in MiB.
+pub fn finish_with_peak_mib(mut command: Command) -> (ExitStatus, u64) {
+    let mut child = command.env("RAYON_NUM_THREADS", "4").stdout(Stdio::null()).spawn().unwrap();
+    let mut peak = 0;
+    while child.try_wait().unwrap().is_none() {
+        peak = peak_mib_of(&child).unwrap_or(peak);
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+    (child.wait().unwrap(), peak)
 }
 
 fn peak_mib_of(child: &Child) -> Option<u64> {
