@@ -70,6 +70,11 @@ the signer is out and its revocation not kept, so both now report it, and either
 
 The simulator's first rule, that a ruling lets in only the thief's victims, was wrong: it also restores whoever those victims admitted meanwhile.
 
+**A ruling met a depot's new key.** The crew model found a van shut out that nobody had revoked. Its depot had replaced its key, and another depot
+ruled after hearing of that but not of the van. The old key's retirement lists the van, so the ruling could have kept whatever that lists. But a thief can retire a
+stolen key too, with members of his own in the list, which are hashes that no operator can review. The ruling is the only thing that shuts those out, so it still keeps only
+what its depot knows. What was wrong is that no later ruling could let the van in. `--reinstate` now keeps the named member's own grant.
+
 **A refusal is hearsay, and goes stale.** A revoked replica is refused before it is told any facts, so it remembers the refusal itself. At first
 only a depot's admission erased that. A fleet's last depot meets no other, so it reported `shut_out` for ever after `recover`. Erasing the record in `recover`
 would have missed a van that hears the ruling from a neighbour. The record now names the peer and the ruling under which it judged, and counts only while both stand.

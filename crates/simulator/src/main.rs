@@ -75,9 +75,10 @@ impl Totals {
         }
         self.ratios.extend(outcome.costs.iter().map(Cost::ratio));
         let costly = outcome.costs.iter().filter(|it| it.ratio() > self.most_over_direct.unwrap_or(COSTLY));
-        let worst = costly.inspect(|cost| println!("seed {seed} costs {cost}")).last();
+        let costly = costly.inspect(|cost| println!("seed {seed} costs {cost}")).count();
         outcome.violation.as_ref().inspect(|violation| println!("seed {seed} fails {violation}"));
-        self.failed += u64::from(outcome.violation.is_some() || worst.and(self.most_over_direct).is_some());
+        self.failed +=
+            u64::from(outcome.violation.is_some() || costly > 0 && self.most_over_direct.is_some());
     }
 
     fn print_costs(&mut self) {

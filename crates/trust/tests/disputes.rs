@@ -158,6 +158,22 @@ fn a_ruling_that_undoes_a_thiefs_revocation_leaves_a_replaced_key_out() {
     }
 }
 
+/// A thief may sign a retirement too, and list in it members of his own that the operator has never seen.
+#[test]
+fn a_ruling_keeps_a_retired_keys_member_only_if_it_knows_it_or_later_names_it() {
+    let mut fleet = Fleet::new();
+    let unseen = ["honest", "puppet"].map(|name| join(fleet.get("d3"), name, Role::Van));
+    let admissions = unseen.each_ref().map(|it| Fact::Admitted(it.certificate.clone()));
+    fleet.members.extend(unseen);
+    let mut roster = fleet.hear([&fleet.get("d3").retire(&fleet.hear(&admissions))]);
+    assert_eq!(fleet.out(&roster), ["d3"].into());
+    roster.learn(fleet.ruling("d1", &roster, &[])).unwrap();
+    admissions.into_iter().for_each(|admission| _ = roster.learn(admission).unwrap());
+    assert_eq!(fleet.out(&roster), ["d3", "honest", "puppet"].into());
+    roster.learn(fleet.ruling("d1", &roster, &["honest"])).unwrap();
+    assert_eq!(fleet.out(&roster), ["d3", "puppet"].into());
+}
+
 #[test]
 fn a_thief_that_strikes_first_through_a_puppet_is_out_too() {
     let mut fleet = Fleet::new();

@@ -2,7 +2,7 @@
 
 use crate::witness::sight_of;
 use larchdb::bundle::Scope;
-use larchdb::{Error, Replica, Role};
+use larchdb::{Error, Refusal, Replica, Role};
 
 use super::Scene;
 use super::membership::unless_shut_out;
@@ -61,10 +61,18 @@ fn carry(scene: &mut Scene, from: &Replica, scope: &Scope, to: &Replica) -> Chec
     let applied = match to.apply_bundle(&bytes[..]) {
         // A mainline counts only on the word of a key in good standing, and a bundle cannot ask for a new word.
         Err(Error::Refused(_)) if knows_of_a_lost_depot_key(from)? || knows_of_a_lost_depot_key(to)? => None,
+        // The bundle's ruling may replace one that had undone a revocation, of which its own depot had not heard.
+        Err(Error::Refused(Refusal::Revoked { name })) if rulings_may_differ_on(scene, &name) => None,
         outcome @ Err(Error::Refused(_)) => unless_shut_out(scene, outcome)?,
         outcome => unless_refused(outcome)?,
     };
     Ok(applied.is_some_and(|applied| applied.commits_taken + applied.commits_gained > 0))
+}
+
+fn rulings_may_differ_on(scene: &Scene, name: &str) -> bool {
+    let (keys, mut machines) = (&scene.fleet.witness.keys, scene.fleet.machines.values());
+    keys.has_ruling
+        && machines.any(|it| it.is_depot() && it.replica.name() == name && keys.revoked.contains(&it.key()))
 }
 
 fn knows_of_a_lost_depot_key(replica: &Replica) -> Checked<bool> {

@@ -74,6 +74,10 @@ pub fn recover(scene: &mut Scene) -> Checked<bool> {
     let ruled = replica.recover(&recovery_key(&replica), &wronged.iter().map(String::as_str).collect_vec());
     let has_ruled = unless_shut_out(scene, ruled)?.is_some();
     scene.fleet.witness.keys.has_ruling |= has_ruled;
+    // A ruling lets in nobody that its depot has not heard of, on the word of a key that is out.
+    for key in scene.machine().members(|it| has_ruled && it.revoked)? {
+        scene.fleet.witness.keys.spend_heirs(key, &known);
+    }
     Ok(has_ruled)
 }
 
