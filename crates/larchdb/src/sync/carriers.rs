@@ -16,6 +16,8 @@ use crate::history::CommitId;
 const SPREAD_EVERY: Duration = Duration::from_secs(60);
 /// A van that has the commit and a way to a depot is trusted for about a night, which is when mainline brings proof.
 const TRUSTED_FOR: Duration = Duration::from_secs(300);
+/// Routes are reviewed at least this often while any van is linked.
+const LONGEST_GLANCE: Duration = Duration::from_secs(1);
 /// More than a link carries for any reason but an upload.
 const PROGRESS_BYTES: u64 = 16 << 10;
 
@@ -41,8 +43,9 @@ struct Route {
     holders: BTreeSet<String>,
     /// When the commit last got further, and how much its newest carrier had been sent by then.
     moved: (Instant, u64),
-    /// When a carrier was last seen to have a way to a depot.
+    /// Since when no carrier has had a way to a depot, if one ever did.
     had_way: Option<Instant>,
+    reviewed: Instant,
 }
 
 impl Carriers {
@@ -77,8 +80,13 @@ impl Carriers {
             return;
         }
         for (id, &author) in inbox {
-            let new =
-                || Route { carriers: Vec::new(), holders: BTreeSet::new(), moved: (now, 0), had_way: None };
+            let new = || Route {
+                carriers: Vec::new(),
+                holders: BTreeSet::new(),
+                moved: (now, 0),
+                had_way: None,
+                reviewed: now,
+            };
             self.routes.entry(*id).or_insert_with(new).review(now, own, vans, author);
         }
     }
@@ -104,7 +112,12 @@ impl Route {
             self.moved =
                 if is_uploading { (now, van.sent) } else { (self.moved.0, self.moved.1.min(van.sent)) };
         }
-        self.had_way = if on_way.is_empty() { self.had_way } else { Some(now) };
+        // While distances settle, a carrier that lies behind this van can seem for a moment to have a way of its
+        // own. So time with a way only works off time without one.
+        let since_review = (now - std::mem::replace(&mut self.reviewed, now)).min(LONGEST_GLANCE);
+        if !on_way.is_empty() {
+            self.had_way = Some(self.had_way.map_or(now, |at| now.min(at + 2 * since_review)));
+        }
 
         let (waited, lost_for) = (now - self.moved.0, self.had_way.map(|at| now - at));
         let is_due = if self.carriers.is_empty() && (is_reached || author == own.name) {
@@ -176,6 +189,19 @@ mod tests {
         assert_eq!(run(it, now, 10, "a", &[("b", 1), ("c", 1)]).len(), 2);
         assert_eq!(run(it, now, 2, "a", &[("d", 1)]).len(), 2);
         assert!(run(it, now, 4, "a", &[("d", 1)]).ends_with('d'));
+    }
+
+    #[test]
+    fn a_carrier_that_has_fallen_behind_is_replaced_though_distances_keep_changing() {
+        let (it, now) = (&mut Carriers::default(), &mut Instant::now());
+        assert_eq!(run(it, now, 6, "a", &[("b", 2)]), "b");
+        it.note_taken("b", &[ID]);
+        let mut carriers = String::new();
+        for _ in 0..4 {
+            run(it, now, 1, "a", &[("b", 3), ("c", 2)]);
+            carriers = run(it, now, 20, "a", &[("b", 4), ("c", 2)]);
+        }
+        assert_eq!(carriers, "bc");
     }
 
     #[test]
