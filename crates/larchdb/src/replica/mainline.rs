@@ -94,10 +94,11 @@ impl Replica {
                 let reason = "is too high for any crew to have made; revoke the van whose commit names it";
                 return Err(Error::Invalid(format!("commit {} {reason}", id.short())));
             }
-            let can_go = if tables::COMMITS.has(&edit.session, id)? {
-                self.is_barred(&edit.session, *id)? && !ledger.lists(&edit.session, *id)?
-            } else {
-                waiting.iter().any(|(_, needs)| needs.contains(id))
+            let is_barred = self.is_barred(&edit.session, *id)? && !ledger.lists(&edit.session, *id)?;
+            let is_lacked = waiting.iter().any(|(_, needs)| needs.contains(id));
+            let can_go = match tables::COMMITS.has(&edit.session, id)? {
+                true => is_barred,
+                false => is_barred || is_lacked,
             };
             if !can_go {
                 return Err(Error::Invalid(format!(

@@ -19,7 +19,8 @@ plain_record!(Author, PublicKey);
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Author(String);
 
-/// A revoked member's commit, which this depot had taken or which other work here waits for.
+/// A revoked member's commit, which this depot had taken or which other work here waits for. Or one that a member
+/// signed with an old key, and did not take along to its new one.
 #[derive(Clone, Debug)]
 pub struct Barred {
     /// The commit.
@@ -188,7 +189,8 @@ impl Replica {
         Ok(held.flatten().map(|held| held.commit))
     }
 
-    /// The barred commits that need an operator: others wait for them, or their authors were told that they arrived.
+    /// The barred commits that need an operator: others wait for them, their authors were told that they arrived,
+    /// or their authors are still members, as when a van was restored to before the commit and then changed its key.
     pub(super) fn barred(&self, session: &Session) -> Result<Vec<Barred>> {
         if !self.is_depot() || BARRED.all(session).next().is_none() {
             return Ok(Vec::new());
@@ -196,8 +198,13 @@ impl Replica {
         let ledger = current(session)?.mainline.ledger;
         let waiting = Inbox::read(session, ledger)?.waiting;
         let mut needed: BTreeSet<_> = waiting.into_iter().flat_map(|(_, needs)| needs).collect();
-        for id in BARRED.keys(session)? {
-            if tables::COMMITS.has(session, &id)? && !ledger.lists(session, id)? {
+        let roster = self.roster(session)?;
+        let members =
+            BTreeSet::from_iter(roster.members().filter(|it| !it.revoked).map(|it| it.certificate.name()));
+        for item in BARRED.all(session) {
+            let (id, Author(author)) = item?;
+            let is_owed = members.contains(&author[..]) || tables::COMMITS.has(session, &id)?;
+            if is_owed && !ledger.lists(session, id)? && !tables::INBOX.has(session, &id)? {
                 needed.insert(id);
             }
         }
