@@ -46,3 +46,12 @@ A van kept its merged commits for 45 days by its own clock. One that saved in 19
 a restored depot never got that day back. Dates from depots only move the fault to their clocks. A count of days that rises by at most one for
 each collection still loses a day to each wrong reading. Commits were already bounded by room, one edit for 64 keys, so now that is the only bound, with a
 limit on their number. A van ends up keeping more: at most a thirtieth of its data, as before, but it gets there after years where it used to stop at 45 days.
+
+## A withdrawal that is buried before its target turns up
+
+A depot replays a key from its newest write down, and stops at what a standing write has buried. We assumed that whoever had seen a
+withdrawal had seen its target too. A write-off breaks that: a later write buries the withdrawal, and not the lost commit. When that commit turned up, it was
+taken for a standing write and buried the one under it, which was then lost. The crew model found it once in 60,000 histories (seed 528003).
+
+Now a buried withdrawal counts while any of its targets is not buried, and no write is judged before the higher ones that its ledger lacks.
+Of histories that weave reverts and undo before a write-off, the old build failed 30 of 600, and the new one none of 2,000.

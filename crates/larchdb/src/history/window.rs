@@ -164,16 +164,20 @@ impl<'a> Window<'a> {
         let mut waiting = self.take(self.outside.iter().rev().take(count).copied().collect());
         while let Some(id) = waiting.pop_last() {
             let held = self.sight.commit(id)?;
-            let is_buried = self.is_buried(id)?;
-            if is_buried && held.marks.is_empty() {
+            if held.marks.is_empty() && self.is_buried(id)? {
                 continue;
             }
             let act = self.act(id)?;
-            if is_buried && act.kind != Kind::PutBack {
+            if self.is_spent(&act)? {
                 continue;
             }
             if self.covered.insert(held.ledger.hash()) {
                 waiting.append(&mut self.take_unseen_by(held.ledger)?);
+            }
+            // Higher writes go first, since one of them may withdraw this one, which then buries nothing.
+            if waiting.last() > Some(&id) {
+                waiting.insert(id);
+                continue;
             }
             if !act.targets.is_empty() {
                 self.search(Ledger::default())?;
@@ -187,7 +191,7 @@ impl<'a> Window<'a> {
         }
         // A withdrawal reaches its target ahead of the writes in between, which may bury it.
         for (id, act) in std::mem::take(&mut self.acts) {
-            if act.kind == Kind::PutBack || !self.is_buried(id)? {
+            if !self.is_spent(&act)? {
                 self.acts.insert(id, act);
             }
         }
@@ -221,6 +225,12 @@ impl<'a> Window<'a> {
     fn is_buried(&self, id: CommitId) -> Result<bool> {
         let listings = self.burying.values().map(|ledger| self.sight.listing(*ledger, id));
         listings.process_results(|mut all| all.contains(&Listing::Merged))
+    }
+
+    /// A buried withdrawal still counts if its target was written off at the time, and so was not buried with it.
+    fn is_spent(&self, act: &Act) -> Result<bool> {
+        let buried = [&act.id].into_iter().chain(&act.targets).map(|&id| self.is_buried(id));
+        Ok(act.kind != Kind::PutBack && buried.process_results(|mut all| all.all(|is_buried| is_buried))?)
     }
 
     fn buries(&self, held: &HeldCommit, act: &Act) -> Result<bool> {
