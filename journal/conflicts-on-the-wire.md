@@ -76,6 +76,15 @@ two it adds 4.9 bytes to an edit's 3.4, where it added 3.0. Patching against the
 a ninth. It stays because it should also serve each later side of a hot key, which was not measured. The rest is the base
 itself, which a codec with two references could piece together from the sides.
 
+### Random values
+
+A dense night of random values took 4% more bytes than with 0.1, and for a while we took that for a bug. It is the base again. A random value is no patch
+away from another, so the base costs its whole length. Two vans each rewrote the same 1,000 values of 170 bytes, and a third synced after each. Its second sync
+received 172,052 bytes with 0.1, and 342,618 at 6e6a1b9.
+
+So a conflict across two steps costs one more edit, whatever an edit costs. That day touched 13% of the keys. At the 0.4% of a real day, one edit in 500 makes a conflict,
+so the base adds 0.2% at most. We left it. The van held that value an hour before, but to refer to it, every step would need a second base that each van must keep.
+
 ## What it does not help
 
 - A side over 4 KiB that the van does not have still travels whole.

@@ -123,7 +123,7 @@ Random values give a day's bytes with a tenth of its edits, so five vans fit on 
 They take minutes to get up to speed, which slow start alone does not explain. We did not find why.
 
 **The same day took 4% more bytes.** The leader made 14 steps against 9, but a night in which it made 24 took no more. It follows the conflicts. With 8 vans of 5,000 random values on one machine, c7e0c41 downloads 271 KB
-more than 0.1 for 2,040 conflicts, and 36 KB more for 216: about one value each. The cause is not yet found. A sparse day hides it.
+more than 0.1 for 2,040 conflicts, and 36 KB more for 216: about one value each. It is each conflict's base: see `conflicts-on-the-wire.md`. A sparse day hides it.
 
 **The machines were too small to be fair.** Vans spent 56 s of processor against 46, on machines that were already 85% busy. With 0.1, the median near van took 198 s on the idlest quarter of the machines and 210 s on the busiest.
 
