@@ -41,9 +41,13 @@ impl Larch {
         finish(self.command(["import", "-"]), rows).await.map(drop)
     }
 
-    /// Saves a crew's rows, which settle any conflicts on their keys. Larch 0.1 has no flag for that, and always does.
-    pub async fn save_day(&self, rows: Vec<u8>) -> Result<()> {
-        let resolve = self.run(["import", "--help"]).await?.contains("--resolve").then_some("--resolve");
+    /// The flag that makes an import settle conflicts. Larch 0.1 has none, and always does.
+    pub async fn resolve_flag(&self) -> Result<Option<&'static str>> {
+        Ok(self.run(["import", "--help"]).await?.contains("--resolve").then_some("--resolve"))
+    }
+
+    /// Saves a crew's rows.
+    pub async fn save_day(&self, rows: Vec<u8>, resolve: Option<&str>) -> Result<()> {
         finish(self.command(["import", "-"].into_iter().chain(resolve)), [Ok(rows)]).await.map(drop)
     }
 }
