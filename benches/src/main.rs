@@ -1,5 +1,6 @@
 //! Times one engine and prints a JSON line for each figure. `suite/` calls this and makes the tables.
 
+mod compare;
 mod data;
 mod engines;
 mod files;
@@ -27,6 +28,8 @@ enum Command {
     Reads(reads::Options),
     /// Imports, days and single saves alone, on one engine.
     Writes(writes::Options),
+    /// Reads, scans and diffs of one shape of records, on several engines in turn.
+    Compare(compare::Options),
     /// Larch alone, on data that is streamed, warm and cold.
     Scale(scale::Options),
     /// The least that memory and the disk take, with no engine.
@@ -42,6 +45,7 @@ fn main() -> anyhow::Result<()> {
         Command::Replica(options) => replica::run(&options),
         Command::Reads(options) => reads::run(&options),
         Command::Writes(options) => writes::run(&options),
+        Command::Compare(options) => compare::run(&options),
         Command::Scale(options) => scale::run(&options),
         Command::Floors(options) => floors::run(&options),
         Command::Generate(options) => generate::run(&options),

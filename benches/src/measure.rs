@@ -11,6 +11,11 @@ pub fn report(row: &str, value: f64) {
     println!("{}", serde_json::json!({ "row": row, "value": value }));
 }
 
+/// Says whose figures follow, where one run has those of several engines.
+pub fn announce(column: &str) {
+    println!("{}", serde_json::json!({ "column": column }));
+}
+
 pub fn seconds(work: impl FnOnce() -> Result<()>) -> Result<f64> {
     let start = Instant::now();
     work()?;

@@ -15,7 +15,10 @@ class Table:
     def add_lines(self, column: str, output: bytes) -> None:
         """Takes what `larch-bench` prints."""
         for figure in map(json.loads, output.splitlines()):
-            self.add(figure["row"], column, figure["value"])
+            if "column" in figure:
+                column = figure["column"]
+            else:
+                self.add(figure["row"], column, figure["value"])
 
     def markdown(self, title: str) -> str:
         columns = list(dict.fromkeys(column for row in self.rows.values() for column in row))
