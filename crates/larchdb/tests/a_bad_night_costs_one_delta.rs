@@ -7,8 +7,8 @@ mod support;
 mod weighing;
 
 use larch_workload::{Kind, Workload};
-use larchdb::bundle::Scope;
-use larchdb::{Edit, Settings};
+use larchdb::bundle::{Bundle, Scope};
+use larchdb::{Edit, Replica, Settings};
 use support::*;
 use weighing::steps::{self, publish};
 use weighing::*;
@@ -48,6 +48,20 @@ fn a_van_changes_depot_after_a_split() {
     for kind in [Kind::Scattered, Kind::RandomKeys, Kind::Text, Kind::Wkb, Kind::Tiny] {
         assert_within(1.2, steps::split(Workload::new(kind, 50_000, 1)));
     }
+}
+
+#[test]
+fn a_van_is_answered_by_bundle_across_a_split() {
+    let by_bundle = |van: &Replica, depot: &Replica, _: &Served| {
+        let (before, [mut request, mut reply]) = (Yardstick::at(&main_of(van)), [Vec::new(), Vec::new()]);
+        van.write_bundle(&Scope::Commits, &mut request).unwrap();
+        depot.write_bundle(&Scope::Reply(Bundle::read(&request[..]).unwrap().into()), &mut reply).unwrap();
+        van.apply_bundle(&reply[..]).unwrap();
+        assert_eq!(main_of(van).root(), main_of(depot).root());
+        let bytes = (request.len() + reply.len()) as u64;
+        Weight { bytes, direct: before.direct_bytes(&main_of(van)), ..Weight::default() }
+    };
+    assert_within(1.2, steps::after_a_split(parcels(50_000), by_bundle));
 }
 
 #[test]

@@ -7,8 +7,9 @@ use larch_trust::{Certificate, Fact, FleetId, Role, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::stream::Reader;
+use super::trail::Trail;
 use crate::Result;
-use crate::encoding::decode;
+use crate::encoding::{decode, decode_start};
 use crate::exchange::step::Step;
 use crate::history::{Mainline, MainlineId};
 use crate::replica::Policy;
@@ -31,6 +32,9 @@ pub struct Header {
     /// What the trees of bulk commits are deltas from.
     pub bulk_base: MainlineId,
     pub legs: Vec<Leg>,
+    /// A van's. It follows the rest in the same item, since format 1 ends before it.
+    #[serde(skip)]
+    pub trail: Trail,
 }
 
 /// A delta from one mainline to the one that `step` vouches for.
@@ -43,7 +47,10 @@ pub struct Leg {
 impl Header {
     pub fn open<R: Read>(input: R) -> Result<(Header, Reader<R>)> {
         let mut reader = Reader::begin(input)?;
-        Ok((decode(&reader.item()?)?, reader))
+        let item = reader.item()?;
+        let (header, rest): (Header, _) = decode_start(&item)?;
+        let trail = if rest.is_empty() { Trail::default() } else { decode(rest)? };
+        Ok((Header { trail, ..header }, reader))
     }
 
     /// Checks the maker and every leg against `roster`, and returns that with the bundle's facts in it.
@@ -81,6 +88,7 @@ pub struct Bundle {
     pub(super) certificate: Certificate,
     pub(super) makers_mainlines: Vec<MainlineId>,
     pub(super) makers_commits: u64,
+    pub(super) trail: Trail,
 }
 
 impl Bundle {
@@ -102,6 +110,7 @@ impl Bundle {
             certificate: maker.clone(),
             makers_mainlines: header.mainlines.clone(),
             makers_commits: header.mainline_commits,
+            trail: header.trail.clone(),
         }
     }
 }

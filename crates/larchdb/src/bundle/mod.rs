@@ -9,6 +9,7 @@ mod header;
 mod safekeeping;
 mod seed;
 mod stream;
+mod trail;
 mod write;
 
 pub use apply::Applied;

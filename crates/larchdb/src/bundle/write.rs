@@ -10,6 +10,7 @@ use larch_trust::{Certificate, Role};
 use super::header::{Bundle, Header, Leg};
 use super::safekeeping::Safekept;
 use super::stream::Writer;
+use super::trail::{Trail, add_step_across_a_fork};
 use crate::encoding::encode;
 use crate::exchange::sections::{self, blocks_between};
 use crate::exchange::step::Step;
@@ -60,6 +61,11 @@ impl Replica {
         if self.is_depot() {
             self.integrate()?;
             exchange.publish_all()?;
+            if let Scope::Reply(request) = scope
+                && request.role == Role::Van
+            {
+                add_step_across_a_fork(&exchange, request)?;
+            }
         } else {
             // What has gone to `out` cannot be taken back, so damage is looked for first.
             self.despite_full_disk(|| self.rescue().and_then(|()| self.seal_default_branch()))?;
@@ -92,12 +98,13 @@ impl Replica {
             ledger_base: ledger.hash(),
             bulk_base: bulk_base.id(),
             legs,
+            trail: if self.is_depot() { Trail::default() } else { Trail::behind(&session, mine.ledger)? },
         };
 
         let maker = self.identity(&session)?;
         let bundle = Bundle::describe(&header, &maker.certificate);
         let mut writer = Writer::begin(out, maker)?;
-        writer.item(&encode(&header))?;
+        writer.item(&encode(&(&header, &header.trail)))?;
         for held in &commits {
             write_commit(
                 &mut writer,

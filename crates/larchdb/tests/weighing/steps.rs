@@ -17,6 +17,11 @@ pub fn publish(fleet: &Fleet, witness: &Replica) {
 
 /// Two depots merge apart and then meet, and a van of the one calls at the other.
 pub fn split(workload: Workload) -> Weight {
+    after_a_split(workload, |van, _, served| catch_up(van, served))
+}
+
+/// The same, where the van gets the other depot's mainline in its own `way`.
+pub fn after_a_split(workload: Workload, way: impl FnOnce(&Replica, &Replica, &Served) -> Weight) -> Weight {
     let (fleet, edits) = (fleet_of(workload), workload.keys / 50);
     let other = fleet.join("depot-2", Role::Depot);
     let other_served = serve(&other, &[]);
@@ -33,7 +38,7 @@ pub fn split(workload: Workload) -> Weight {
     other.sync(&fleet.served.address).unwrap();
     stranger.sync(&other_served.address).unwrap();
     vans.iter().chain([&fleet.depot, &other]).for_each(collect);
-    let weight = catch_up(mover, &other_served);
+    let weight = way(mover, &other, &other_served);
     assert!(main_of(mover).conflict_count() > 0);
     weight
 }

@@ -1,0 +1,97 @@
+//! Which commits a van's mainline holds, said so that a depot on the other side of a fork can rebuild it.
+//!
+//! Over a link the depot fetches the van's ledger. A bundle cannot be asked, and does not know where the fork was.
+//! So it names earlier ledgers, each about twice as far back as the last, with the commits in between.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::header::Bundle;
+use crate::Result;
+use crate::exchange::Exchange;
+use crate::exchange::direct::Base;
+use crate::exchange::no_delta::NoDelta;
+use crate::exchange::route::Holdings;
+use crate::history::{CommitId, Ledger};
+use crate::replica::{current, retained};
+use crate::tables::{COMMITS, LEDGERS};
+
+/// This is over two nights of a large fleet, and takes 12 KB.
+const MOST_COMMITS: u64 = 2048;
+
+/// The start of a commit's hash. A wrong match only makes the rebuilding fail its check.
+type ShortId = [u8; 6];
+
+fn short(id: &CommitId) -> ShortId {
+    std::array::from_fn(|place| id.hash.0[place])
+}
+
+/// Ledgers, newest first, each with the commits that it lacks of the one before it here.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Trail(Vec<(Hash, Vec<ShortId>)>);
+
+impl Trail {
+    pub fn behind(session: &Session, newest: Ledger) -> Result<Trail> {
+        let mut kept: Vec<_> = LEDGERS.all(session).map_ok(|(_, it)| it.ledger).try_collect()?;
+        kept.sort_by_key(Ledger::len);
+        let (mut chosen, mut furthest) = (Vec::new(), MOST_COMMITS);
+        for ledger in kept {
+            let distance = newest.len().saturating_sub(ledger.len());
+            if (1..=furthest).contains(&distance) && newest.covers(session, ledger)? {
+                chosen.push(ledger);
+                furthest = distance / 2;
+            }
+        }
+        let mut trail = vec![(newest.hash(), Vec::new())];
+        for (later, earlier) in [newest].into_iter().chain(chosen.into_iter().rev()).tuple_windows() {
+            trail.push((
+                earlier.hash(),
+                earlier.difference(session, later)?.gained.iter().map(short).collect(),
+            ));
+        }
+        Ok(Trail(trail))
+    }
+
+    /// On a depot, the ledger that the trail starts from.
+    fn ledger(&self, session: &Session) -> Result<Result<Ledger, NoDelta>> {
+        let mut named = BTreeSet::<&ShortId>::new();
+        for (hash, commits) in &self.0 {
+            named.extend(commits);
+            let Some(known) = LEDGERS.get(session, hash)? else { continue };
+            let since = known.ledger.difference(session, current(session)?.mainline.ledger)?.gained;
+            let theirs = since.iter().filter(|id| named.contains(&short(id)));
+            let held: Vec<_> = theirs.filter_map(|id| COMMITS.get(session, id).transpose()).try_collect()?;
+            if held.len() < named.len() {
+                return Ok(Err(NoDelta::LacksCommits));
+            }
+            return known.ledger.with(session, &held).map(Ok);
+        }
+        Ok(Err(NoDelta::TooFarBack))
+    }
+}
+
+/// Has a depot store a step from the mainline of the van that made `request`, unless it has that or steps from it.
+pub fn add_step_across_a_fork(exchange: &Exchange, request: &Bundle) -> Result<()> {
+    let (session, starts) = (exchange.replica.session()?, request.makers_mainlines.clone());
+    let Some(&own) = starts.first() else { return Ok(()) };
+    let stored = exchange.route_to_head(&session, &Holdings { starts, ..Holdings::default() })?;
+    if retained(&session, own)?.is_some() || stored.as_ref().is_some_and(|route| route.start() == Some(own)) {
+        return Ok(());
+    }
+    let added = match request.trail.ledger(&session)? {
+        Ok(ledger) => exchange.add_direct_step(Base::Rebuilt(own, ledger), stored.as_ref())?,
+        Err(reason) => Err(reason),
+    };
+    if let (Err(reason), None) = (added, stored) {
+        tracing::warn!(
+            van = request.maker,
+            reason = reason.name(),
+            "a bundle has no delta from the van's mainline, because {reason}"
+        );
+    }
+    Ok(())
+}
