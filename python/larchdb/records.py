@@ -196,6 +196,19 @@ class Links(NamedTuple):
     receiving: Remaining
 
 
+class Overnight(NamedTuple):
+    """What mainline has gained since the last night began, at `since`.
+
+    `evening` is the mainline before that, which the revision `main@evening` names too.
+    """
+
+    since: int
+    evening: str
+    commits: int
+    edits: int
+    deleted: int
+
+
 class Status(NamedTuple):
     """How a replica stands.
 
@@ -220,6 +233,7 @@ class Status(NamedTuple):
     local_work: dict[str, int]
     tree_comparisons: dict[str, int]
     links: Links
+    overnight: Overnight | None
 
 
 class Collected(NamedTuple):

@@ -4,7 +4,7 @@ use larchdb::sync::Synced;
 use std::collections::BTreeMap;
 
 use larchdb::{Bytes, Collected, Conflict, KeyHistory, KeyWrite, LogEntry, Member, Side, State, Status};
-use larchdb::{LinkSettings, Remaining, Transfers, Update, Verified};
+use larchdb::{LinkSettings, Overnight, Remaining, Transfers, Update, Verified};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyTuple, PyType};
@@ -195,6 +195,7 @@ impl Record for Status {
                 local_work,
                 tree_comparisons,
                 Links(self.links, self.transfers).to_python(py)?,
+                self.overnight.to_python(py)?,
             )
         )
     }
@@ -219,6 +220,12 @@ impl Record for Links {
                 of_van.map(|it| it.receiving).unwrap_or_default().to_python(py)?,
             )
         )
+    }
+}
+
+impl Record for Overnight {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Overnight(self.since, self.evening.to_string(), self.commits, self.edits, self.deleted))
     }
 }
 

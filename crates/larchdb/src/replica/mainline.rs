@@ -180,6 +180,7 @@ impl Replica {
     pub(crate) fn install(&self, session: &Session, batch: &mut Batch, new: &Retained) -> Result<()> {
         tables::MAINLINE.expect_unchanged(batch, session, &())?;
         tables::MAINLINE.set(batch, &(), new);
+        super::overnight::note_move(session, batch, &current(session)?, new)?;
         for id in tables::INBOX.keys(session)? {
             if new.mainline.ledger.has_merged(session, id)? {
                 tables::INBOX.remove(batch, &id);

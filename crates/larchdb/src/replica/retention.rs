@@ -9,7 +9,7 @@ use larch_trust::Role;
 
 use super::{Lock, Replica, Settings, commit_if_any, current, held, undo};
 use crate::history::{HeldCommit, Mainline, Retained, tables};
-use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, MIRRORED, NEXT};
+use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, MIRRORED, NEXT, OVERNIGHT};
 use crate::{Error, Result};
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
@@ -58,7 +58,8 @@ impl Replica {
         let Settings { version_days, change_days } = settings;
         let has_spare_room = !is_full && usage.free_bytes >= usage.disk_bytes / 4;
         self.forget_losses(if has_spare_room { since(change_days) } else { u64::MAX })?;
-        self.drop_mainlines(since(version_days), self.version_allowance(&usage))?;
+        let keeps_evening = has_spare_room && version_days > 0;
+        self.drop_mainlines(since(version_days), self.version_allowance(&usage), keeps_evening)?;
         let is_tight = is_full || usage.free_bytes < usage.disk_bytes / 16;
         undo::trim(self, change_days > 0 && !is_tight, since(version_days.min(change_days)))?;
         crate::files::trim(self)?;
@@ -91,7 +92,7 @@ impl Replica {
         commit_if_any(&session, batch)
     }
 
-    fn drop_mainlines(&self, oldest: u64, allowance: u64) -> Result<()> {
+    fn drop_mainlines(&self, oldest: u64, allowance: u64, keeps_evening: bool) -> Result<()> {
         let _turn = self.lock(Lock::Mainline)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let newest = current(&session)?;
@@ -100,10 +101,12 @@ impl Replica {
         let mut all: Vec<Retained> = tables::RETAINED.all(&session).map_ok(|(_, it)| it).try_collect()?;
         all.sort_by_key(|retained| Reverse(retained.number));
         let most = if self.is_depot() { usize::MAX } else { MOST_VAN_MAINLINES };
-        // Whatever their cost: the bases of a depot's next step, of a van's step under way, and of any restore.
+        // Whatever their cost: the bases of a depot's next step, of a van's step under way, of any restore, and of a
+        // comparison with the evening.
         let mut bases = BEFORE_LOSS.keys(&session)?;
         bases.extend(published.as_ref().map(|head| head.mainline.id()));
         bases.extend(APPLYING.get(&session, &())?.map(|step| step.claim.from));
+        bases.extend(OVERNIGHT.get(&session, &())?.filter(|_| keeps_evening).map(|night| night.evening));
         let mut cost = 0u64;
         // A mainline's age counts from when the next replaced it, and that step is what keeping it costs.
         for (position, (later, retained)) in all.iter().tuple_windows().enumerate() {
@@ -150,6 +153,8 @@ impl Replica {
         }
         let mut ledgers: BTreeSet<_> =
             tables::RETAINED.all(&session).map_ok(|(_, it)| it.mainline.ledger.hash()).try_collect()?;
+        // A bundle names it, in case the depots forked in the night.
+        ledgers.extend(OVERNIGHT.get(&session, &())?.map(|night| night.ledger));
         let mut droppable = Vec::new();
         for item in tables::COMMITS.all(&session) {
             let (id, held) = item?;

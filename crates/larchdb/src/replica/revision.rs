@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use larch_store::Session;
 
-use super::{Replica, Snapshot, current};
+use super::{Replica, Snapshot, current, overnight};
 use crate::history::{BranchHead, CommitId, Mainline, MainlineId, held, tables};
 use crate::{Error, Result, names};
 
@@ -21,8 +21,8 @@ pub enum Revision {
 }
 
 impl Replica {
-    /// The version that `revision` names: a branch, a tag, a commit such as `17-9f3a`, or the id or
-    /// root of a retained mainline. Hashes may be cut short.
+    /// The version that `revision` names: a branch, a tag, a commit such as `17-9f3a`, the id or
+    /// root of a retained mainline, or `main@evening`, which is mainline before the last night. Hashes may be cut short.
     pub fn snapshot(&self, revision: &str) -> Result<Snapshot> {
         let session = self.session()?;
         let head = Revision::parse(&session, revision)?.into_head(&session)?;
@@ -35,6 +35,9 @@ impl Revision {
         let name = text.to_owned();
         let unknown =
             || Error::NotFound { kind: "branch, tag, commit or retained mainline", name: text.into() };
+        if text == overnight::EVENING {
+            return Ok(Revision::Head(BranchHead::at(overnight::evening(session)?)));
+        }
         if names::check(text).is_err() {
             return Err(unknown());
         }

@@ -28,6 +28,8 @@ pub struct Status {
     pub mainline_commits: u64,
     /// When it came here, in Unix seconds.
     pub mainline_arrived: u64,
+    /// What mainline has gained since the last night began, if there has been one.
+    pub overnight: Option<super::Overnight>,
     /// The default branch.
     pub branch: Snapshot,
     /// Keys changed on the default branch since its last commit.
@@ -103,6 +105,7 @@ impl Replica {
             fleet: self.fleet(),
             mainline_commits: newest.mainline.ledger.len(),
             mainline_arrived: newest.arrived,
+            overnight: crate::tables::OVERNIGHT.get(&session, &())?,
             unsealed_edits: Change { before: branch.head.sealed, after: branch.head.working }
                 .count(&session)?,
             tree_comparisons: TreeComparisons::read(&session)?,

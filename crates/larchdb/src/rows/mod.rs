@@ -148,6 +148,11 @@ pub fn status_row(status: &Status, replica: &Replica) -> Row {
     };
     let local = |work: &LocalWork| Row::new().with("name", &work.name).with("edits", work.edits);
     let mainline = mainline.with("commits_behind", status.commits_behind());
+    let mainline = status.overnight.iter().fold(mainline, |mainline, it| {
+        let night =
+            Row::new().with("since", it.since).text("evening", it.evening).with("commits", it.commits);
+        mainline.row("overnight", night.with("edits", it.edits).with("deleted", it.deleted))
+    });
     let mainline = status.tree_comparisons.iter().fold(mainline, |mainline, it| {
         let last = Row::new().with("time", it.time).with("peer", &it.peer).with("reason", it.reason.name());
         mainline.row("compared_trees", last.with("count", it.counts.values().sum::<u64>()))

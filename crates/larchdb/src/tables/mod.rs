@@ -19,8 +19,8 @@ use crate::files::{baseline, layouts};
 use crate::history::{BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run};
 use crate::replica::members::{authors, invitations, membership, recovery};
 use crate::replica::{
-    KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, rescue, save_times,
-    undo,
+    KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, overnight, rescue,
+    save_times, undo,
 };
 
 macro_rules! schema {
@@ -44,6 +44,8 @@ schema! {
     NEXT = "next/", MainlineId => MainlineId;
     /// Mainlines that are kept because the next one lost much, and when each was replaced.
     BEFORE_LOSS = "before-loss/", MainlineId => u64;
+    /// What mainline has gained since the last night began.
+    OVERNIGHT = "overnight", () => overnight::Overnight;
     /// Counted from 1, in the order that the mainlines became current here.
     ARRIVALS = "arrival/", u64 => arrivals::Arrival;
     /// The order in which mainline took its commits here.

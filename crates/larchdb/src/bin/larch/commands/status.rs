@@ -47,6 +47,13 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
             format!("Mainline: {}\n  {commits}, as of {arrived}", show::version(&status.mainline))
         }
     });
+    if let Some(night) = status.overnight {
+        let (commits, edits) = (show::count(night.commits, "commit"), show::count(night.edits, "edit"));
+        let (since, deleted) = (show::time(night.since), show::count(night.deleted, "deletion"));
+        lines.push(format!(
+            "  Since {since}: {commits}, {edits}, {deleted}; `larch diff main@evening main` lists them"
+        ));
+    }
     if let Some(ahead) = &status.ahead {
         let commits = show::count(status.commits_behind(), "commit");
         lines.push(format!("  {commits} behind {}, when last heard", ahead.peer));
