@@ -49,11 +49,12 @@ fn alternating(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
 async fn race(name: &str, addresses: Vec<SocketAddr>, key: &SecretKey) -> Result<Link> {
     let handshaking = Mutex::new(());
     let attempt = async |address| {
-        let stream = connect(address).await.and_then(tuned).map_err(unreachable(name))?;
+        let stream = connect(address).await.map_err(unreachable(name))?;
         let here = stream.local_addr().map_err(unreachable(name))?;
+        let (stream, arrived) = tuned(stream).map_err(unreachable(name))?;
         // A second handshake is wasted bytes, unless the first is with something that accepts and says nothing.
         let _turn = timeout(FRESH_ATTEMPT_EVERY, handshaking.lock()).await;
-        let link = Link::connect(stream, key).await?.at(address);
+        let link = Link::connect(stream, key).await?.at(address, arrived);
         tokio::spawn(close_if_moved(link.caller.clone(), here));
         Ok(link)
     };

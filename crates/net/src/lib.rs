@@ -8,6 +8,8 @@ mod caller;
 mod dial;
 mod error;
 mod frame;
+#[cfg(target_os = "linux")]
+mod governor;
 mod link;
 mod meter;
 mod outbox;

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,7 +40,8 @@ impl Link {
         Link::start(stream, meter, peer)
     }
 
-    pub(crate) fn at(self, address: SocketAddr) -> Link {
+    pub(crate) fn at(self, address: SocketAddr, arrived: Arc<AtomicU64>) -> Link {
+        _ = self.caller.0.meter.arrived.set(arrived);
         self.caller.0.state.lock().peer_ip = Some(address.ip().to_canonical());
         self
     }

@@ -1,6 +1,9 @@
 //! How a link is doing: its bytes, and its speed against the best that it has lately kept up.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -11,6 +14,8 @@ const SPAN: u64 = 4;
 const REMEMBERED: usize = 64;
 /// Heartbeats, pings and small notices come to no more bytes than this in a second.
 const CHATTER: u64 = 2048;
+/// Shorter spans are read off totals that are noted this often, and kept for this long.
+const MARKS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(SPAN));
 
 /// Bytes that have crossed a link, with TLS and its handshake.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,9 +52,16 @@ impl Flow {
 pub struct Meter {
     pub sent: Gauge,
     pub received: Gauge,
+    /// The kernel's count of what has arrived, in any order.
+    pub arrived: OnceLock<Arc<AtomicU64>>,
 }
 
 impl Meter {
+    pub fn arrived(&self) -> u64 {
+        let counted = self.arrived.get().map(|count| count.load(Relaxed)).filter(|&count| count > 0);
+        counted.unwrap_or_else(|| self.received.total())
+    }
+
     pub fn traffic(&self) -> Traffic {
         Traffic { sent: self.sent.total(), received: self.received.total() }
     }
@@ -72,6 +84,10 @@ struct Tally {
     total: u64,
     /// Seconds since the link began, each with its bytes. Only the last may be one of mere chatter.
     seconds: VecDeque<(u64, u64)>,
+    /// Recent instants, each with the total just before it.
+    marks: VecDeque<(Instant, u64)>,
+    /// The best speed, as it was in that second.
+    best: (u64, Option<u64>),
 }
 
 impl Default for Gauge {
@@ -82,7 +98,11 @@ impl Default for Gauge {
 
 impl Gauge {
     pub fn count(&self, bytes: usize) {
-        let Tally { total, seconds } = &mut *self.tally.lock();
+        let Tally { total, seconds, marks, .. } = &mut *self.tally.lock();
+        if marks.back().is_none_or(|(at, _)| at.elapsed() >= MARKS.0) {
+            marks.drain(..marks.partition_point(|(at, _)| at.elapsed() > MARKS.1));
+            marks.push_back((Instant::now(), *total));
+        }
         let (now, bytes) = (self.began.elapsed().as_secs(), bytes as u64);
         *total += bytes;
         match seconds.back_mut() {
@@ -97,15 +117,24 @@ impl Gauge {
         self.tally.lock().total
     }
 
+    pub fn rate_within(&self, span: Duration) -> u64 {
+        let (Tally { total, marks, .. }, span) = (&*self.tally.lock(), span.min(MARKS.1));
+        let first = marks.get(marks.partition_point(|(at, _)| at.elapsed() > span));
+        (first.map_or(0, |(_, before)| total - before) as f64 / span.as_secs_f64()) as u64
+    }
+
     /// The speed now, and the best. The second under way is left out.
     fn rates(&self) -> (u64, Option<u64>) {
-        let (tally, now) = (self.tally.lock(), self.began.elapsed().as_secs());
-        let at_work = || tally.seconds.iter().filter(|(second, bytes)| *second < now && *bytes > CHATTER);
+        let (Tally { seconds, best, .. }, now) = (&mut *self.tally.lock(), self.began.elapsed().as_secs());
+        let at_work = || seconds.iter().filter(|(second, bytes)| *second < now && *bytes > CHATTER);
         let rate_until = |end: u64| {
             let span = end.saturating_sub(SPAN)..end;
             let within = at_work().filter(|(second, _)| span.contains(second));
             within.map(|(_, bytes)| bytes).sum::<u64>() / end.clamp(1, SPAN)
         };
-        (rate_until(now), at_work().map(|(second, _)| rate_until(SPAN.min(now).max(second + 1))).max())
+        if best.0 != now {
+            *best = (now, at_work().map(|(second, _)| rate_until(SPAN.min(now).max(second + 1))).max());
+        }
+        (rate_until(now), best.1)
     }
 }

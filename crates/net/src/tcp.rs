@@ -3,10 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use larch_trust::SecretKey;
 use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -99,16 +101,19 @@ async fn greet(
         let _kept = &room;
     };
     let handshake = async {
-        Link::accept(InspectWriter::new(tuned(stream).map_err(Error::Handshake)?, keep), &key).await
+        let (stream, arrived) = tuned(stream).map_err(Error::Handshake)?;
+        Ok::<_, Error>(Link::accept(InspectWriter::new(stream, keep), &key).await?.at(from, arrived))
     };
     match timeout(DEADLINE, handshake).await {
-        Ok(Ok(link)) => _ = ready.send(link.at(from)).await,
+        Ok(Ok(link)) => _ = ready.send(link).await,
         Ok(Err(error)) => tracing::debug!("{from}: {error}"),
         Err(_) => tracing::debug!("{from} did not finish its handshake"),
     }
 }
 
-pub fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
+/// Also gives the kernel's count of the bytes that have arrived, in any order. It stays 0 if there is none.
+pub fn tuned(stream: TcpStream) -> io::Result<(impl AsyncRead + AsyncWrite, Arc<AtomicU64>)> {
+    let arrived = Arc::new(AtomicU64::new(0));
     stream.set_nodelay(true)?;
     // The kernel would take seconds of bulk on a thin link, and nothing could overtake it there.
     #[cfg(target_os = "linux")]
@@ -121,5 +126,7 @@ pub fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
             || tracing::info!(%error, "lossy links will be slow without BBR: load the module tcp_bbr"),
         );
     }
-    Ok(stream)
+    #[cfg(target_os = "linux")]
+    let stream = crate::governor::socket::governed(stream, arrived.clone());
+    Ok((stream, arrived))
 }
