@@ -10,7 +10,7 @@ mod weighing;
 
 use itertools::Itertools;
 use larch_workload::{Kind, Workload};
-use weighing::{Weight, steps};
+use weighing::{Weight, commits, steps};
 
 /// One run, and the rows that it gives, each with the most that it should cost.
 struct Night {
@@ -33,6 +33,35 @@ const NIGHTS: &[Night] = &[
         run: |it| steps::away(it, [60, 300]).into(),
     },
     Night { rows: &[("Is cut off every 200 KB", 1.15)], run: |it| vec![steps::cut(it)] },
+    Night {
+        rows: &[("Sends a rewrite of every record", 1.2), ("The same commit, between depots", 1.2)],
+        run: |it| commits::rewrite(it).into(),
+    },
+    Night { rows: &[("Reverts its own wipe", 0.01)], run: |it| vec![commits::revert(it)] },
+    Night {
+        rows: &[("Uploads on a mainline that the depot has dropped", 1.2)],
+        run: |it| vec![commits::late_upload(it)],
+    },
+    Night {
+        rows: &[("Relays through two neighbours", 1.2), ("Their hop to the depot", 1.2)],
+        run: |it| commits::through_neighbours(it, false).into(),
+    },
+    Night {
+        rows: &[("Loses those links again and again", 1.2), ("Their hop, likewise", 1.2)],
+        run: |it| commits::through_neighbours(it, true).into(),
+    },
+    Night {
+        rows: &[("Finds no depot until all have met", 1.5)],
+        run: |it| vec![commits::depot_comes_last(it)],
+    },
+    Night {
+        rows: &[("Meets a van with 40 unsent commits", 1.2)],
+        run: |it| vec![commits::meets_unsent_commits(it)],
+    },
+    Night {
+        rows: &[("Has a good night on one link: the wire ratio", 1.03)],
+        run: |it| vec![commits::one_link(it)],
+    },
 ];
 
 fn is_chosen(variable: &str, name: &str) -> bool {

@@ -1,6 +1,8 @@
 //! Weighing a van's night against one direct delta. The van is the real program, and its bytes are counted at a relay.
 #![allow(dead_code, clippy::unwrap_used)]
 
+pub mod commits;
+mod meter;
 pub mod steps;
 
 use std::io::{Read, copy};
