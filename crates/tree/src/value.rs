@@ -1,5 +1,7 @@
 //! Values, and reading those that lie outside their leaf.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::{
@@ -60,12 +62,31 @@ impl Value {
 }
 
 pub(crate) fn load_large(nodes: &dyn Nodes, link: &Link) -> Result<Bytes> {
-    let top = read_one(nodes, link)?;
+    joined(nodes, &*read_one(nodes, link)?, link.count)
+}
+
+/// Reads values for bulk work, as one batch for their tops and one for the nodes just below.
+pub(crate) fn load_many_large(nodes: &dyn Nodes, links: &[Link]) -> Result<Vec<Bytes>> {
+    let tops = read_all(nodes, links)?;
+    let below = read_all(nodes, &Vec::from_iter(tops.iter().flat_map(|top| top.children())))?;
+    let mut below = below.iter();
+    let load = |(top, link): (&Arc<Node>, &Link)| {
+        if top.level() == 0 {
+            return joined(nodes, top, link.count);
+        }
+        let mut bytes = Vec::with_capacity(link.count as usize);
+        below.by_ref().take(top.entry_count()).try_for_each(|part| append_pieces(nodes, part, &mut bytes))?;
+        Ok(bytes.into())
+    };
+    tops.iter().zip(links).map(load).collect()
+}
+
+fn joined(nodes: &dyn Nodes, top: &Node, length: u64) -> Result<Bytes> {
     if top.level() == 0 {
         return Ok(top.canonical().slice(HEADER..));
     }
-    let mut bytes = Vec::with_capacity(link.count as usize);
-    append_pieces(nodes, &top, &mut bytes)?;
+    let mut bytes = Vec::with_capacity(length as usize);
+    append_pieces(nodes, top, &mut bytes)?;
     Ok(bytes.into())
 }
 

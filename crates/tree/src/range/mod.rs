@@ -1,13 +1,15 @@
 //! Scanning in key order, from either end.
 
+mod values_ahead;
+
 use std::{collections::VecDeque, ops, sync::Arc};
 
 use bytes::Bytes;
+use values_ahead::ValuesAhead;
 
 use crate::{
     KeyRange, Kind, Link, Node, Nodes, Result, Tree,
     nodes::{read_all, read_one},
-    value::load_large,
 };
 
 /// The most leaves that a scan reads at once. It starts with one, so a short scan reads no more than it needs.
@@ -27,6 +29,7 @@ impl Tree {
             open: VecDeque::new(),
             leaves_read: 0,
             large_value: Bytes::new(),
+            values_ahead: ValuesAhead::default(),
         }
     }
 }
@@ -41,6 +44,7 @@ pub struct Range<'a> {
     leaves_read: usize,
     /// Keeps the last large value that was lent.
     large_value: Bytes,
+    values_ahead: ValuesAhead,
 }
 
 impl Range<'_> {
@@ -139,7 +143,8 @@ impl Range<'_> {
             };
             if node.level() == 0 {
                 if let Some(link) = node.child(index) {
-                    self.large_value = load_large(self.nodes, &link)?;
+                    self.large_value =
+                        self.values_ahead.take(self.nodes, link, large_values(&self.open, forward))?;
                 }
                 return Ok(Some(index));
             }
@@ -185,6 +190,22 @@ impl Range<'_> {
         let entries = node.entries_in(&self.range);
         if forward { self.open.push_front((node, entries)) } else { self.open.push_back((node, entries)) }
     }
+}
+
+/// The large values that are left in the leaves at one end of `open`, from that end.
+fn large_values(
+    open: &VecDeque<(Arc<Node>, ops::Range<usize>)>,
+    forward: bool,
+) -> impl Iterator<Item = Link> {
+    let nodes = from_one_end(0..open.len(), forward).map(|index| &open[index]);
+    nodes.take_while(|(node, _)| node.level() == 0).flat_map(move |(leaf, entries)| {
+        let entries = if leaf.kind() == Kind::Keys { 0..0 } else { entries.clone() };
+        from_one_end(entries, forward).filter_map(|index| leaf.child(index))
+    })
+}
+
+fn from_one_end(mut indexes: ops::Range<usize>, forward: bool) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || if forward { indexes.next() } else { indexes.next_back() })
 }
 
 impl Iterator for Range<'_> {
