@@ -35,6 +35,7 @@ mod load;
 mod log;
 mod nodes;
 mod options;
+mod point_read;
 mod processes;
 mod progress;
 mod record;

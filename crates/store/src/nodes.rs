@@ -1,15 +1,14 @@
 //! Reading nodes from wherever they lie, through the cache.
 
-use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_tree::{Found, Kind, Link, Node, Nodes, Place};
+use larch_tree::{Link, Node, Nodes, Place};
 use rayon::prelude::*;
 
 use crate::Result;
+use crate::point_read::Patience;
 use crate::processes::Word;
-use crate::segment::Entry;
 use crate::store::Core;
 
 /// Smaller batches are not worth handing to other threads.
@@ -45,7 +44,7 @@ pub(crate) struct OnThisThread<'a>(pub &'a Core);
 
 impl Nodes for OnThisThread<'_> {
     fn read(&self, link: &Link) -> larch_tree::Result<Arc<Node>> {
-        Ok(self.0.read(link)?)
+        self.0.read(link, Patience::Waits)
     }
 
     fn write(&self, _: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
@@ -61,48 +60,6 @@ impl Core {
         if std::mem::replace(&mut *seen, mended) != mended {
             self.cache.clear();
         }
-    }
-
-    pub fn read(&self, link: &Link) -> Result<Arc<Node>> {
-        self.cache.get(link).map_or_else(|| self.load_and_keep(link), Ok)
-    }
-
-    fn load_and_keep(&self, link: &Link) -> Result<Arc<Node>> {
-        let node = Arc::new(self.load(link)?);
-        self.cache.insert(link.place, node.clone());
-        Ok(node)
-    }
-
-    /// As [`Nodes::find`].
-    #[inline(always)]
-    pub fn find(&self, root: &Link, key: &[u8], value: &mut Vec<u8>) -> larch_tree::Result<Found> {
-        match self.cache.find(root, key, value) {
-            Break(found) => Ok(found),
-            Continue(missing) => self.find_from_disk(&missing, key, value),
-        }
-    }
-
-    #[inline(never)]
-    fn find_from_disk(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> larch_tree::Result<Found> {
-        if let Some(found) = self.find_without_keeping(link, key, value) {
-            return Ok(found);
-        }
-        let child = match self.load_and_keep(link)?.step(key, value) {
-            Break(found) => return Ok(found),
-            Continue(child) => child,
-        };
-        match self.cache.descend(&child, key, value) {
-            Break(found) => Ok(found),
-            Continue(missing) => self.find_from_disk(&missing, key, value),
-        }
-    }
-
-    /// `None` if the node is worth keeping, or fails. A failure is met again, and reported, by loading it.
-    fn find_without_keeping(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> Option<Found> {
-        if (link.level, link.kind) != (0, Kind::Keys) || self.cache.wants_leaf(link.place) {
-            return None;
-        }
-        Entry::find(&self.stored(link.place).ok()?, link, key, value)
     }
 
     pub fn read_many(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
 use crate::nodes::{OnThisThread, map_batch};
+use crate::point_read::{Patience, would_wait};
 use crate::processes::Pin;
 use crate::segment::{Entry, SegmentId, Stream};
 use crate::store::Core;
@@ -27,7 +28,7 @@ const ENCODE_GROUP: usize = 64;
 /// Whatever its records reach, and whatever is written through it, is safe from collection until the last
 /// clone is dropped. So keep a session until every tree that uses its nodes is committed.
 #[derive(Clone)]
-pub struct Session(Arc<State>);
+pub struct Session(Arc<State>, Patience);
 
 struct State {
     core: Arc<Core>,
@@ -46,10 +47,27 @@ impl Session {
     }
 
     fn new(core: Arc<Core>, is_folding: bool) -> Result<Session> {
-        let (snapshot, catalog) = core.log.snapshot()?;
+        Ok(Session::on(core.log.snapshot()?, core, is_folding, Patience::Waits))
+    }
+
+    pub(crate) fn begin_at_once(core: Arc<Core>) -> Option<Session> {
+        Some(Session::on(core.log.snapshot_at_once()?, core, false, Patience::GivesUp))
+    }
+
+    fn on(
+        (snapshot, catalog): (Pin, Arc<Catalog>),
+        core: Arc<Core>,
+        is_folding: bool,
+        patience: Patience,
+    ) -> Session {
         core.forget_replaced();
         let (written, uncommitted) = Default::default();
-        Ok(Session(Arc::new(State { core, catalog, snapshot, written, uncommitted, is_folding })))
+        Session(Arc::new(State { core, catalog, snapshot, written, uncommitted, is_folding }), patience)
+    }
+
+    /// This session, for reads that fail sooner than wait for the disk or read a batch of nodes.
+    pub fn at_once(&self) -> Session {
+        Session(self.0.clone(), Patience::GivesUp)
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {
@@ -184,15 +202,15 @@ impl Session {
 
 impl Nodes for Session {
     fn read(&self, link: &Link) -> larch_tree::Result<Arc<Node>> {
-        Ok(self.0.core.read(link)?)
+        self.0.core.read(link, self.1)
     }
 
     fn find(&self, root: &Link, key: &[u8], value: &mut Vec<u8>) -> larch_tree::Result<Found> {
-        self.0.core.find(root, key, value)
+        self.0.core.find(root, key, value, self.1)
     }
 
     fn read_many(&self, links: &[Link]) -> larch_tree::Result<Vec<Arc<Node>>> {
-        Ok(self.0.core.read_many(links)?)
+        if self.1 == Patience::GivesUp { Err(would_wait()) } else { Ok(self.0.core.read_many(links)?) }
     }
 
     fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {

@@ -67,6 +67,11 @@ impl Store {
         Session::begin(self.core.clone())
     }
 
+    /// As [`Store::session`] and then [`Session::at_once`], unless that would have to wait or to read the log.
+    pub fn session_at_once(&self) -> Option<Session> {
+        Session::begin_at_once(self.core.clone())
+    }
+
     /// Grows with every commit by any process. It is cheap enough to poll.
     pub fn sequence(&self) -> Result<u64> {
         Ok(self.session()?.sequence())

@@ -1,21 +1,22 @@
 //! The nodes that are kept in memory, unpacked.
 
-mod shortcuts;
+mod hot_keys;
 mod slots;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::ControlFlow::{self, Continue};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 
 use crossbeam_epoch::{Guard, pin};
+use hot_keys::HotKeys;
+pub(crate) use hot_keys::{Name, Sought};
 use larch_tree::{Found, Link, MAX_NODE, Node, Place};
-use shortcuts::Shortcuts;
 use slots::spread;
-use table::{Apart, Hit, Table};
+use table::{Apart, Hit, Table, Writer};
 
 /// Each has its own lock for writers, and an equal part of the room.
 const SHARDS: usize = 16;
@@ -35,10 +36,23 @@ struct Shard {
     refused: [AtomicU16; REFUSALS],
 }
 
+impl Shard {
+    fn evict_to(&self, room: u64, table: &mut Writer) {
+        while self.weight.0.load(Relaxed) > room
+            && let Some(evicted) = table.evict()
+        {
+            self.weight.0.fetch_sub(weigh(evicted), Relaxed);
+        }
+    }
+}
+
 pub(crate) struct NodeCache {
     shards: Box<[Shard; SHARDS]>,
     capacity: u64,
-    shortcuts: Shortcuts,
+    /// It takes its room from the nodes.
+    hot_keys: HotKeys,
+    /// Whether a leaf has been turned away. Until then the data fits, and its leaves are all that reads need.
+    is_short_of_room: AtomicBool,
 }
 
 impl NodeCache {
@@ -48,9 +62,8 @@ impl NodeCache {
             weight: Apart::default(),
             refused: [const { AtomicU16::new(0) }; REFUSALS],
         };
-        let shortcuts = Shortcuts::within(capacity);
-        let capacity = capacity.saturating_sub(shortcuts.weight());
-        NodeCache { shards: Box::new(std::array::from_fn(shard)), capacity, shortcuts }
+        let (hot_keys, is_short_of_room) = (HotKeys::within(capacity), AtomicBool::new(false));
+        NodeCache { shards: Box::new(std::array::from_fn(shard)), capacity, hot_keys, is_short_of_room }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -58,7 +71,11 @@ impl NodeCache {
     }
 
     pub fn weight(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.weight.0.load(Relaxed)).sum()
+        self.shards.iter().map(|shard| shard.weight.0.load(Relaxed)).sum::<u64>() + self.hot_keys.weight()
+    }
+
+    fn room_in_a_shard(&self) -> u64 {
+        self.capacity.saturating_sub(self.hot_keys.weight()) / SHARDS as u64
     }
 
     #[inline]
@@ -85,50 +102,49 @@ impl NodeCache {
         named.map(|hit| Some(hit?.share())).collect()
     }
 
-    /// As [`NodeCache::descend`], from the root of a whole tree.
+    /// `None` while hot keys are not kept.
     #[inline(always)]
-    pub fn find(&self, root: &Link, key: &[u8], value: &mut Vec<u8>) -> ControlFlow<Found, Link> {
-        let (shortcut, guard) = (self.shortcuts.of(root, key), &pin());
-        if let Some(leaf) = shortcut.as_ref().and_then(|shortcut| self.node_at(shortcut.leaf()?, guard))
-            && let found @ (Found::Copied | Found::Large(_)) = leaf.search_leaf(key, value)
-        {
-            return Break(found);
-        }
-        let (outcome, last) = self.follow(root, key, value, guard);
-        if let (Some(shortcut), Break(Found::Copied | Found::Large(_))) = (shortcut, &outcome) {
-            shortcut.set(last);
-        }
-        outcome
+    pub fn sought<'a>(&self, root: &Link, key: &'a [u8]) -> Option<Sought<'a>> {
+        self.is_short_of_room.load(Relaxed).then(|| Sought::new(key, Name::of(root.hash, root.place)))
     }
 
-    /// Follows `key` down from `link`, to its value or else to the first node that is not here.
-    pub fn descend(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> ControlFlow<Found, Link> {
-        self.follow(link, key, value, &pin()).0
+    /// As [`HotKeys::get`].
+    #[inline]
+    pub fn recall(&self, sought: &Sought, leaf: Option<Name>, value: &mut Vec<u8>) -> bool {
+        self.make_room_after(|| self.hot_keys.get(sought, leaf, value))
     }
 
-    /// Also gives the last place on the way.
+    /// As [`HotKeys::put`].
+    pub fn remember(&self, sought: &Sought, leaf: Name, value: &[u8]) {
+        self.make_room_after(|| self.hot_keys.put(sought, leaf, value));
+    }
+
+    #[inline]
+    fn make_room_after<T>(&self, use_hot_keys: impl FnOnce() -> T) -> T {
+        let (before, result) = (self.hot_keys.weight(), use_hot_keys());
+        if self.hot_keys.weight() > before {
+            for shard in &*self.shards {
+                shard.evict_to(self.room_in_a_shard(), &mut shard.table.lock(&pin()));
+            }
+        }
+        result
+    }
+
+    /// Follows `key` down from `link`, to the leaf that answers or else to the first node that is not here.
     #[inline(always)]
-    fn follow(
-        &self,
-        link: &Link,
-        key: &[u8],
-        value: &mut Vec<u8>,
-        guard: &Guard,
-    ) -> (ControlFlow<Found, Link>, Place) {
-        let mut last = link.place;
-        let outcome = match self.node_at(last, guard).filter(|node| node.is_named_by(link)) {
-            Some(node) => node.descend(
-                key,
-                value,
-                #[inline(always)]
-                |place| {
-                    last = place;
-                    self.node_at(place, guard)
-                },
-            ),
-            None => Continue(*link),
+    pub fn descend(&self, link: &Link, key: &[u8], value: &mut Vec<u8>) -> ControlFlow<(Found, Name), Link> {
+        let guard = &pin();
+        let Some(top) = self.node_at(link.place, guard).filter(|node| node.is_named_by(link)) else {
+            return Continue(*link);
         };
-        (outcome, last)
+        let mut last = (top, link.place);
+        let outcome = top.descend(
+            key,
+            value,
+            #[inline(always)]
+            |place| self.node_at(place, guard).inspect(|node| last = (node, place)),
+        );
+        outcome.map_break(|found| (found, Name::of(last.0.hash(), last.1)))
     }
 
     #[inline(always)]
@@ -140,8 +156,11 @@ impl NodeCache {
     /// sought a moment ago too. Most others would be evicted before their next read.
     pub fn wants_leaf(&self, place: Place) -> bool {
         let shard = self.shard(place);
-        if shard.weight.0.load(Relaxed) + 4 * MAX_NODE as u64 <= self.capacity / SHARDS as u64 {
+        if shard.weight.0.load(Relaxed) + 4 * MAX_NODE as u64 <= self.room_in_a_shard() {
             return true;
+        }
+        if !self.is_short_of_room.load(Relaxed) {
+            self.is_short_of_room.store(true, Relaxed);
         }
         let (last, tag) =
             (&shard.refused[(spread(place) >> 48) as usize % REFUSALS], (spread(place) >> 32) as u16);
@@ -152,21 +171,19 @@ impl NodeCache {
 
     pub fn insert(&self, place: Place, node: Arc<Node>) {
         let (shard, guard) = (self.shard(place), &pin());
-        let Some(room) = (self.capacity / SHARDS as u64).checked_sub(weigh(&node)) else { return };
+        let Some(room) = self.room_in_a_shard().checked_sub(weigh(&node)) else { return };
         let mut table = shard.table.lock(guard);
-        let mut weight = shard.weight.0.load(Relaxed) - table.remove(place).map_or(0, weigh);
-        while weight > room
-            && let Some(evicted) = table.evict()
-        {
-            weight -= weigh(evicted);
-        }
-        shard.weight.0.store(weight + weigh(&node), Relaxed);
+        shard.weight.0.fetch_sub(table.remove(place).map_or(0, weigh), Relaxed);
+        shard.evict_to(room, &mut table);
+        shard.weight.0.fetch_add(weigh(&node), Relaxed);
         // Bulk work floods the cache with the parents of leaves, which must not push out the few nodes above.
         let credit = if node.level() > 1 { u8::MAX } else { 1 };
         table.insert(place, node, credit);
     }
 
     pub fn clear(&self) {
+        self.is_short_of_room.store(false, Relaxed);
+        self.hot_keys.clear();
         for shard in &*self.shards {
             let guard = &pin();
             let mut table = shard.table.lock(guard);

@@ -1,9 +1,9 @@
 use std::sync::Arc;
 
-use larch_tree::{Edit, Link, MemoryNodes, Node, Nodes, Place, Tree};
+use larch_tree::{Edit, Hash, Link, MemoryNodes, Node, Nodes, Place, Tree};
 use rand::{Rng, SeedableRng};
 
-use super::{NodeCache, weigh};
+use super::{Name, NodeCache, Sought, weigh};
 
 /// The same leaf at every place, as a separate copy that says where it belongs by its address alone.
 fn twins(count: u64) -> Vec<(Link, Arc<Node>)> {
@@ -65,4 +65,52 @@ fn readers_beside_writers_get_only_the_node_of_their_place_and_none_is_leaked() 
         twins.iter().all(|(_, node)| Arc::strong_count(node) == 1)
     });
     assert!(is_freed);
+}
+
+fn name(number: u64) -> Name {
+    Name::of(Hash::of(b"node"), Place(number))
+}
+
+/// Reads keys through the hot keys, and returns the share of them that were there.
+fn hit_rate(cache: &NodeCache, keys: impl Iterator<Item = u64>) -> f64 {
+    let hits = Vec::from_iter(keys.map(|number| {
+        let (key, mut found) = (number.to_string(), Vec::new());
+        let (sought, value) = (Sought::new(key.as_bytes(), name(0)), key.repeat(number as usize % 40));
+        let is_hit = cache.recall(&sought, None, &mut found);
+        match is_hit {
+            true => assert_eq!(found, value.as_bytes()),
+            false => cache.remember(&sought, name(1), value.as_bytes()),
+        }
+        assert!(cache.weight() <= cache.capacity());
+        is_hit
+    }));
+    hits.iter().filter(|is_hit| **is_hit).count() as f64 / hits.len() as f64
+}
+
+#[test]
+fn hot_keys_take_room_from_nodes_only_while_reads_have_favourites() {
+    let (cache, rng) = (NodeCache::new(16 << 20), &mut rand_chacha::ChaCha8Rng::seed_from_u64(0));
+    twins(60_000).into_iter().for_each(|(link, node)| cache.insert(link.place, node));
+    let mut read =
+        |count, draw: fn(f64) -> f64| hit_rate(&cache, (0..count).map(|_| draw(rng.random()) as u64));
+    assert!(read(400_000, |fraction| 1e6f64.powf(fraction)) > 0.6);
+    assert!(cache.hot_keys.weight() > 7 << 20);
+    assert!(read(400_000, |fraction| 1e9 * fraction) < 0.01);
+    assert!(cache.hot_keys.weight() < 1 << 18);
+    cache.clear();
+    assert_eq!(cache.weight(), 0);
+}
+
+#[test]
+fn a_hot_key_answers_for_another_tree_only_if_it_has_the_same_leaf() {
+    let (cache, in_tree) = (NodeCache::new(16 << 20), |tree| Sought::new(b"key", name(tree)));
+    let recall = |tree, leaf: Option<u64>| {
+        let mut value = Vec::new();
+        cache.recall(&in_tree(tree), leaf.map(name), &mut value).then_some(value)
+    };
+    cache.remember(&in_tree(1), name(10), b"old");
+    assert_eq!([recall(2, None), recall(2, Some(11))], [None, None]);
+    assert_eq!([recall(2, Some(10)).unwrap(), recall(2, None).unwrap()], [b"old"; 2]);
+    cache.remember(&in_tree(3), name(11), b"new");
+    assert_eq!([recall(2, Some(10)), recall(3, None)], [None, Some(b"new".into())]);
 }

@@ -70,6 +70,16 @@ impl Log {
         }
     }
 
+    /// The same, if this process has read that far and nobody is using the tail.
+    pub fn snapshot_at_once(&self) -> Option<(Pin, Arc<Catalog>)> {
+        self.directory.require_not_displaced().ok()?;
+        let durable = self.shared.position(Word::Durable);
+        let (pin, mut tail) = (self.pins.snapshot(durable), self.tail.try_lock()?);
+        let is_read = tail.end().log == durable.log && tail.end() >= durable;
+        (is_read && self.shared.position(Word::Durable).log == durable.log)
+            .then(|| (pin, tail.visible(durable).clone()))
+    }
+
     /// Reads on to `end`, in a later log if need be.
     fn follow(&self, tail: &mut Tail, end: Position, durable: Position) -> Result<()> {
         if tail.end().log < end.log {

@@ -1,9 +1,11 @@
 //! A key is found alike in the cache, in a packed leaf and in a fresh one, and damage never changes an answer.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use larch_store::{Disk, MemoryDisk, Options, Store};
+use larch_tree::Edit;
 use larch_workload::{Kind, Workload};
 use rand::{Rng, SeedableRng};
 
@@ -45,24 +47,55 @@ fn every_size_of_cache_gives_the_same_answers() {
 #[test]
 fn threads_that_read_the_same_keys_in_different_versions_get_each_its_own() {
     let (disk, store) = new_store();
-    let versions = [entries(0..900, 0), entries(300..1200, 1), entries(0..600, 2)];
-    for (name, contents) in ["a", "b", "c"].iter().zip(&versions) {
-        save(&store, name, contents).unwrap();
-    }
-    // So few shortcuts that keys share them.
-    let store = Store::open_with(Arc::new(disk), Path::new(DIR), Options { cache_bytes: 9 << 20, ..TINY });
-    let (session, keys) = (&store.unwrap().session().unwrap(), &entries(0..1300, 0));
+    let base = entries(0..70_000, 0);
+    save(&store, "base", &base).unwrap();
+    // Versions that share most leaves, in a cache that is too small for them and so keeps hot keys.
+    let store = Store::open_with(Arc::new(disk), Path::new(DIR), Options { cache_bytes: 10 << 20, ..TINY });
+    let (session, base) = (&store.unwrap().session().unwrap(), &base);
     std::thread::scope(|scope| {
-        for (name, contents) in ["a", "b", "c"].iter().zip(&versions) {
-            let (tree, mut buffer) = (tree_of(session, name).unwrap(), Vec::new());
+        for version in 1..4 {
+            let mut edits = BTreeMap::from_iter(
+                entries((0..70_000).step_by(70), version).into_iter().map(|(key, value)| (key, Some(value))),
+            );
+            edits.values_mut().skip(version as usize).step_by(5).for_each(|value| *value = None);
+            let sorted = edits.clone().into_iter().map(|(key, value)| Ok(Edit { key, value }));
+            let tree = tree_of(session, "base").unwrap().apply(session, sorted).unwrap();
             scope.spawn(move || {
-                for key in keys.keys().flat_map(|key| [key; 2]).cycle().take(200_000) {
-                    let value = tree.get_into(session, key, &mut buffer).unwrap();
-                    assert_eq!(value, contents.get(key).map(|value| &value[..]));
+                let (mut rng, mut buffer) = (rand_chacha::ChaCha8Rng::seed_from_u64(version), Vec::new());
+                for _ in 0..200_000 {
+                    let rank = 70_000f64.powf(rng.random()) as u64;
+                    let key = format!("key/{:08}", rank * 7919 % 70_000);
+                    let expected = edits.get(key.as_bytes()).map_or(base.get(key.as_bytes()), Option::as_ref);
+                    let value = tree.get_into(session, key.as_bytes(), &mut buffer).unwrap();
+                    assert_eq!(value, expected.map(|value| &value[..]));
                 }
             });
         }
     });
+}
+
+#[test]
+fn a_read_that_may_not_wait_gives_only_what_is_in_memory() {
+    let (disk, contents) = filled();
+    let store =
+        Store::open_with(Arc::new(disk), Path::new(DIR), Options { cache_bytes: 64 << 20, ..TINY }).unwrap();
+    let (session, (key, value)) = (store.session().unwrap(), contents.first_key_value().unwrap());
+    let tree = tree_of(&session, "head").unwrap();
+    assert!(tree.get(&session.at_once(), key).is_err());
+    assert_eq!(tree.get(&session, key).unwrap().as_ref(), Some(value));
+    assert_eq!(tree.get(&session.at_once(), key).unwrap().as_ref(), Some(value));
+}
+
+#[test]
+fn a_session_that_may_not_wait_never_lacks_a_commit_of_another_process() {
+    let (disk, writer) = new_store();
+    let reader = Store::open_with(Arc::new(disk), Path::new(DIR), TINY).unwrap();
+    for version in 0..40 {
+        save(&writer, "head", &entries(0..30, version)).unwrap();
+        assert!(reader.session_at_once().is_none());
+        let sequence = reader.sequence().unwrap();
+        assert_eq!(reader.session_at_once().unwrap().sequence(), sequence);
+    }
 }
 
 #[test]
