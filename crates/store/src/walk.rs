@@ -3,14 +3,14 @@
 //! The walk goes in rounds. All cores read a round's nodes, in the order of the disk, and pick out the children
 //! that are not marked yet. Only the caller's thread marks them, so a walk always takes the same course.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_tree::{Link, Node, Place, Tree};
+use larch_tree::{Kind, Link, Node, Place, Tree};
 
 use crate::nodes::map_batch;
-use crate::segment::{SegmentId, split};
+use crate::segment::{Entry, SegmentId, split};
 use crate::store::Core;
 use crate::{Error, Result};
 
@@ -37,7 +37,7 @@ impl Ordinals {
 
 /// A set of places.
 #[derive(Default)]
-pub(crate) struct Marks(pub BTreeMap<SegmentId, Ordinals>);
+pub(crate) struct Marks(pub HashMap<SegmentId, Ordinals, foldhash::fast::FixedState>);
 
 impl Marks {
     fn contains(&self, place: Place) -> bool {
@@ -88,7 +88,8 @@ struct Findings {
 
 pub(crate) struct Walk<'a> {
     core: &'a Core,
-    inspects: Inspects<'a>,
+    /// `None` if it only marks.
+    inspects: Option<Inspects<'a>>,
     /// Hears how many nodes have been reached so far.
     pub gauge: &'a dyn Fn(u64),
     reached: u64,
@@ -101,12 +102,21 @@ pub(crate) struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     pub fn marking(core: &'a Core) -> Walk<'a> {
-        Walk::inspecting(core, &|_| false)
+        Walk { inspects: None, ..Walk::inspecting(core, &|_| false) }
     }
 
     pub fn inspecting(core: &'a Core, inspects: Inspects<'a>) -> Walk<'a> {
         let (reached, marks, unread, nodes_read, bytes_read) = Default::default();
-        Walk { core, inspects, gauge: &|_| (), reached, marks, unread, nodes_read, bytes_read }
+        Walk {
+            core,
+            inspects: Some(inspects),
+            gauge: &|_| (),
+            reached,
+            marks,
+            unread,
+            nodes_read,
+            bytes_read,
+        }
     }
 
     /// Adds trees to be marked. They may wait for others, so that many small ones share a round.
@@ -177,12 +187,16 @@ impl<'a> Walk<'a> {
 }
 
 /// Reads `nodes` from the disk, past the cache.
-fn read(core: &Core, inspects: Inspects, marks: &Marks, nodes: &[Reached]) -> Findings {
+fn read(core: &Core, inspects: Option<Inspects>, marks: &Marks, nodes: &[Reached]) -> Findings {
     let mut found = Findings::default();
+    let mut nodes = nodes.iter().collect_vec();
+    if inspects.is_none() {
+        skim(core, marks, &mut nodes, &mut found);
+    }
     let links = nodes.iter().map(|node| node.link).collect_vec();
-    let rehashes = links.iter().any(inspects);
+    let rehashes = inspects.is_some_and(|inspects| links.iter().any(inspects));
     let loaded = core.load_many(&links, |node| if rehashes { rehash(node) } else { Ok(node) });
-    for (reached, loaded) in nodes.iter().zip(loaded) {
+    for (reached, loaded) in nodes.into_iter().zip(loaded) {
         let checked = loaded.and_then(|node| match &reached.within {
             Some((above, _)) if above.len() >= MAX_DEPTH => Err(damaged(&node, "it lies too deep")),
             _ => Ok(node),
@@ -211,8 +225,23 @@ fn read(core: &Core, inspects: Inspects, marks: &Marks, nodes: &[Reached]) -> Fi
     found
 }
 
-fn must_read(inspects: Inspects, link: &Link) -> bool {
-    link.has_children() || inspects(link)
+/// Takes the sound parents of plain leaves out of `nodes`. Marking needs only their children's places, and they are
+/// nearly all that it reads.
+fn skim(core: &Core, marks: &Marks, nodes: &mut Vec<&Reached>, found: &mut Findings) {
+    let is_plain = |node: &&Reached| (node.link.level, node.link.kind) == (1, Kind::Keys);
+    let mut plain = nodes.extract_if(.., |node| is_plain(node)).map(Some).collect_vec();
+    let links = plain.iter().flatten().map(|node| node.link).collect_vec();
+    core.visit_stored(&links, |index, stored| {
+        if let Some(places) = Entry::places(stored, &links[index]) {
+            found.ends.extend(places.into_iter().filter(|place| !marks.contains(*place)));
+            plain[index] = None;
+        }
+    });
+    nodes.extend(plain.into_iter().flatten());
+}
+
+fn must_read(inspects: Option<Inspects>, link: &Link) -> bool {
+    link.has_children() || inspects.is_some_and(|inspects| inspects(link))
 }
 
 fn damaged(node: &Node, reason: &'static str) -> Error {

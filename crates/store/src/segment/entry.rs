@@ -72,6 +72,12 @@ impl Entry {
         Ok(node)
     }
 
+    /// The places of a node's children, with no unpacking. `None` if the entry is damaged.
+    pub fn places(stored: &[u8], link: &Link) -> Option<Vec<Place>> {
+        Entry::is_intact(stored, fingerprint(link.hash), link.place).then_some(())?;
+        postcard::from_bytes(&stored[CHECKSUM..]).ok()
+    }
+
     /// Seeks `key` in a leaf with no large values, of which as little as possible is unpacked.
     /// `None` if the entry is damaged.
     pub fn find(stored: &[u8], link: &Link, key: &[u8], value: &mut Vec<u8>) -> Option<Found> {
