@@ -41,6 +41,29 @@ impl Last {
     }
 }
 
+/// What a replica has been doing since the last look.
+#[derive(Clone, Copy, PartialEq)]
+enum Load {
+    Idle,
+    /// Mainline has moved, as it may all day on a replica that is always linked.
+    Moving,
+    /// It has steps to download, apply or make.
+    Steps,
+}
+
+/// How many new bytes are worth a collection.
+fn worthwhile(usage: &Usage, load: Load, is_depot: bool) -> u64 {
+    let share = match (load, is_depot) {
+        // It would take cores and reads from the night, and much of what it copied would die soon after.
+        (Load::Steps, false) => u64::MAX,
+        (Load::Steps | Load::Moving, _) => usage.disk_bytes / 3,
+        (Load::Idle, true) => usage.disk_bytes / 8,
+        // A van must not skip a night's: two nights' garbage would take it far past 1.5 times its live data.
+        (Load::Idle, false) => usage.disk_bytes / 16,
+    };
+    share.max(LEAST_GARBAGE).min(usage.free_bytes / 2)
+}
+
 impl Node {
     pub(super) async fn keep_house(&self) -> Result<()> {
         let (mut last, mut was_busy) = (Last::now(self.view().mainline, 0, 0), false);
@@ -49,11 +72,18 @@ impl Node {
             sleep(LOOK_EVERY).await;
             let has_steps = self.has_steps_to_finish();
             let is_busy = has_steps || self.view().mainline != before;
+            let load = if has_steps {
+                Load::Steps
+            } else if is_busy {
+                Load::Moving
+            } else {
+                Load::Idle
+            };
             if std::mem::replace(&mut was_busy, is_busy) && !is_busy {
                 self.work(|node| node.replica.store().release_memory()).await;
             }
             let is_overdue = !has_steps && last.tidied_at.elapsed() > TIDY_AT_LEAST_EVERY;
-            last = self.write(move |node| node.collect_if_due(last, is_overdue, is_busy)).await?;
+            last = self.write(move |node| node.collect_if_due(last, is_overdue, load)).await?;
         }
     }
 
@@ -82,28 +112,22 @@ impl Node {
         }
     }
 
-    fn collect_if_due(&self, last: Last, is_overdue: bool, is_busy: bool) -> Result<Last> {
+    fn collect_if_due(&self, last: Last, is_overdue: bool, load: Load) -> Result<Last> {
         let replica = &self.replica;
         if let Some(renewed) = replica.renew(&replica.identity(&replica.session()?)?.certificate)? {
             replica.adopt_certificate(renewed)?;
         }
         let usage = replica.store().usage()?;
-        // In the night a collection takes cores from applying, and much of what it copies dies soon after.
-        // Afterwards a van must not skip one: a night's garbage, on top of what a collection
-        // leaves, would take it past 1.5 times its live data.
-        let one_part_in = match (is_busy, replica.is_depot()) {
-            (true, _) => 3,
-            (false, true) => 8,
-            (false, false) => 16,
-        };
-        let worthwhile = (usage.disk_bytes / one_part_in).max(LEAST_GARBAGE).min(usage.free_bytes / 2);
+        let worthwhile = worthwhile(&usage, load, replica.is_depot());
         // A crew's day turns to garbage only when mainline replaces it, which may write far less.
         let replaced = if self.view().mainline == last.mainline { 0 } else { last.unfreed };
         let written = usage.written_since_collection;
-        if !is_overdue && written.saturating_sub(last.passed_over) + replaced <= worthwhile {
+        let is_due = written.saturating_sub(last.passed_over) + replaced > worthwhile;
+        if !is_due && !is_overdue {
             return Ok(last);
         }
-        let may_skip = replica.is_depot() && last.collected_at.elapsed() < COLLECT_AT_LEAST_EVERY;
+        let may_skip =
+            (replica.is_depot() || !is_due) && last.collected_at.elapsed() < COLLECT_AT_LEAST_EVERY;
         // If history cannot be dropped or read, the collection makes room for that or reports it.
         if may_skip && self.is_mostly_history(&usage, last.number, worthwhile).unwrap_or(false) {
             return Ok(Last { unfreed: 0, tidied_at: Instant::now(), passed_over: written, ..last });
@@ -111,7 +135,7 @@ impl Node {
         let newest = current(&replica.session()?)?;
         let collected = replica.gc()?;
         tracing::info!(freed_bytes = collected.freed_bytes, "collected");
-        if !is_busy {
+        if load == Load::Idle {
             replica.store().release_memory();
         }
         Ok(Last::now(newest.mainline.id(), newest.number, written.saturating_sub(collected.freed_bytes)))
@@ -143,6 +167,14 @@ mod tests {
 
     use super::*;
     use crate::{Edit, Replica, Settings};
+
+    #[test]
+    fn a_van_with_steps_to_apply_collects_only_for_its_disk() {
+        let usage = Usage { disk_bytes: 3 << 30, free_bytes: 100 << 30, ..Usage::default() };
+        assert_eq!(worthwhile(&usage, Load::Steps, false), 50 << 30);
+        assert_eq!(worthwhile(&usage, Load::Moving, false), 1 << 30);
+        assert_eq!(worthwhile(&Usage { free_bytes: 1 << 30, ..usage }, Load::Steps, false), 1 << 29);
+    }
 
     #[test]
     fn a_depot_skips_a_collection_only_while_its_history_explains_what_it_wrote() {
