@@ -11,6 +11,8 @@ use crate::sites::{Action, Site};
 
 /// The most bytes of the base that a block may ask the reader to prime on.
 const MOST_PRIMING: u64 = 1 << 20;
+/// After this many random values in a row, only one in so many is searched for paths.
+const NOISE_RUN: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Form {
@@ -25,6 +27,8 @@ pub struct Values {
     binary: BinaryModel,
     geometry: GeometryModel,
     pub edition: Edition,
+    /// How many of the values just written were random and had no paths.
+    noise: usize,
 }
 
 impl Values {
@@ -34,6 +38,7 @@ impl Values {
             binary: BinaryModel::new(scale),
             geometry: GeometryModel::default(),
             edition,
+            noise: 0,
         }
     }
 
@@ -45,7 +50,8 @@ impl Values {
         sites: &[Site],
         new: impl Iterator<Item = &'a [u8]>,
     ) -> Result<()> {
-        let bytes: usize = new.map(<[u8]>::len).sum();
+        let is_modelled = |value: &&[u8]| form_of(&[], value) != Form::Patched;
+        let bytes: usize = new.filter(is_modelled).map(<[u8]>::len).sum();
         let kibibytes = bytes.min((16 << 10) + bytes / 16).div_ceil(1024);
         let kibibytes = predictor.number(Topic::Size.given(3u8, contexts![3]), kibibytes as u64);
         let mut room = kibibytes.saturating_mul(1024).min(MOST_PRIMING) as usize;
@@ -84,7 +90,11 @@ impl Values {
         budget: &mut Budget,
     ) -> Result<Vec<u8>> {
         let mut form = form_of(reference, value);
-        let shape = self.shape_of(value).filter(|shape| shape.value().is_ok_and(|whole| whole == value));
+        let is_hopeless =
+            form == Form::Patched && self.noise >= NOISE_RUN && !self.noise.is_multiple_of(NOISE_RUN);
+        let shape = if is_hopeless { None } else { self.shape_of(value) };
+        let shape = shape.filter(|shape| shape.value().is_ok_and(|whole| whole == value));
+        self.noise = if form == Form::Patched && shape.is_none() { self.noise + 1 } else { 0 };
         if let Some(shape) = &shape {
             form = form_of_frame(&shape.frame);
         }
