@@ -1,5 +1,7 @@
 //! Whether a job is worth sharing among threads.
 
+use std::ops::RangeInclusive;
+
 use rayon::prelude::*;
 
 use crate::Result;
@@ -15,6 +17,12 @@ impl Threads {
     /// For a job on this many keys, which hold this many bytes.
     pub fn for_job(keys: usize, bytes: usize) -> Threads {
         if keys >= 1024 || bytes >= 1 << 20 { Threads::Many } else { Threads::One }
+    }
+
+    /// How many of so many items a task should take: the most allowed, unless that would leave threads idle.
+    pub fn task_size(self, items: usize, allowed: RangeInclusive<usize>) -> usize {
+        let threads = if self == Threads::One { 1 } else { rayon::current_num_threads() };
+        items.div_ceil(threads).clamp(*allowed.start(), *allowed.end())
     }
 
     /// Runs `work` on `items`, at most `size` at a time, and joins the results in order.

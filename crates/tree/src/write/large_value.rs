@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use bytes::Bytes;
+
 use super::save::{Child, save};
 use crate::{
     Edit, Hash, Link, Node, Nodes, Place, Result, Tree, Value,
@@ -38,19 +40,31 @@ pub(super) fn write_all(
     edits: &[Edit],
     threads: Threads,
 ) -> Result<Vec<Child>> {
-    let large = Vec::from_iter(edits.iter().filter_map(|edit| Some((&edit.key, edit.value.as_ref()?))));
-    threads.flat_map(&large, VALUES_PER_TASK, |large| {
-        let links =
-            large.iter().map(|(key, value)| write(nodes, value, &old_parts(tree, nodes, key)?, threads));
-        links.map(|link| Ok(Child::new(&link?, false))).collect()
+    if edits.is_empty() {
+        return Ok(Vec::new());
+    }
+    threads.flat_map(edits, VALUES_PER_TASK, |edits| {
+        let old = old_parts(tree, nodes, &Vec::from_iter(edits.iter().map(|edit| edit.key.clone())))?;
+        let existing = |node: &Node| old.get(&node.hash()).copied();
+        // Most values are one piece or two, so the pieces of many are written together.
+        let values = Vec::from_iter(edits.iter().flat_map(|edit| &edit.value).map(|value| pieces(value)));
+        let mut links =
+            save(nodes, threads, &values.concat(), |piece| Draft::piece(piece), existing)?.into_iter();
+        let tops = values
+            .iter()
+            .map(|own| join(nodes, links.by_ref().take(own.len()).collect(), &existing, threads));
+        tops.map(|link| Ok(Child::new(&link?, false))).collect()
     })
 }
 
-/// Where the parts of the key's old value are. No piece is read.
-fn old_parts(tree: Tree, nodes: &dyn Nodes, key: &[u8]) -> Result<HashMap<Hash, Place>> {
-    let mut places = HashMap::new();
-    let Some(Value::Large(top)) = tree.get_unloaded(nodes, key)? else { return Ok(places) };
-    let mut level = vec![top];
+/// Where the parts of the keys' old values are. No piece is read.
+fn old_parts(tree: Tree, nodes: &dyn Nodes, sorted_keys: &[Bytes]) -> Result<HashMap<Hash, Place>> {
+    let (mut places, mut level) = (HashMap::new(), Vec::new());
+    for value in tree.get_many_unloaded(nodes, sorted_keys)? {
+        if let Some(Value::Large(top)) = value {
+            level.push(top);
+        }
+    }
     while !level.is_empty() {
         places.extend(level.iter().map(|link| (link.hash, link.place)));
         level.retain(Link::has_children);
@@ -59,11 +73,17 @@ fn old_parts(tree: Tree, nodes: &dyn Nodes, key: &[u8]) -> Result<HashMap<Hash, 
     Ok(places)
 }
 
-fn write(nodes: &dyn Nodes, mut value: &[u8], old: &HashMap<Hash, Place>, threads: Threads) -> Result<Link> {
-    let existing = |node: &Node| old.get(&node.hash()).copied();
-    let pieces =
-        std::iter::from_fn(|| value.split_off(..piece_length(value)).filter(|piece| !piece.is_empty()));
-    let mut links = save(nodes, threads, &pieces.collect::<Vec<_>>(), |piece| Draft::piece(piece), existing)?;
+fn pieces(mut value: &[u8]) -> Vec<&[u8]> {
+    std::iter::from_fn(|| value.split_off(..piece_length(value)).filter(|piece| !piece.is_empty())).collect()
+}
+
+/// Writes the levels above one value's pieces, and returns its top.
+fn join(
+    nodes: &dyn Nodes,
+    mut links: Vec<Link>,
+    existing: &(impl Fn(&Node) -> Option<Place> + Sync),
+    threads: Threads,
+) -> Result<Link> {
     while let [first, _, ..] = links[..] {
         let children: Vec<Child> = links.iter().map(|link| Child::new(link, false)).collect();
         let entries: Vec<Entry> = children.iter().map(|child| child.entry(&[])).collect();

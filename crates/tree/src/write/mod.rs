@@ -30,19 +30,40 @@ impl Tree {
     ///
     /// It streams, in bounded memory. A large job runs on rayon's threads while the caller's thread reads ahead.
     pub fn apply(self, nodes: &dyn Nodes, edits: impl IntoIterator<Item = Result<Edit>>) -> Result<Tree> {
+        self.apply_with(nodes, edits.into_iter(), Threads::for_job)
+    }
+
+    /// [`apply`](Self::apply), which shares even a few dozen edits among the threads of the current pool.
+    pub fn apply_on_all_threads(
+        self,
+        nodes: &dyn Nodes,
+        edits: impl IntoIterator<Item = Result<Edit>>,
+    ) -> Result<Tree> {
+        self.apply_with(nodes, edits.into_iter(), |_, _| Threads::Many)
+    }
+
+    fn apply_with(
+        self,
+        nodes: &dyn Nodes,
+        edits: impl Iterator<Item = Result<Edit>>,
+        threads_for: fn(usize, usize) -> Threads,
+    ) -> Result<Tree> {
         self.top()?;
-        let mut input = Input::new(edits.into_iter());
+        let mut input = Input::new(edits);
         let first = input.read(MAX_ROUND_LEAVES)?;
         if input.has_ended {
-            return Ok(apply_batch(self, nodes, first)?.0);
+            return Ok(apply_on(threads_for(first.len(), first.bytes), self, nodes, first)?.0);
         }
         pipeline::run(self, nodes, first, input)
     }
 }
 
 /// Returns the new tree, and how many edits as dense as these would fill a round.
-fn apply_batch(mut tree: Tree, nodes: &dyn Nodes, batch: Batch) -> Result<(Tree, usize)> {
-    let threads = Threads::for_job(batch.len(), batch.bytes);
+fn apply_batch(tree: Tree, nodes: &dyn Nodes, batch: Batch) -> Result<(Tree, usize)> {
+    apply_on(Threads::for_job(batch.len(), batch.bytes), tree, nodes, batch)
+}
+
+fn apply_on(threads: Threads, mut tree: Tree, nodes: &dyn Nodes, batch: Batch) -> Result<(Tree, usize)> {
     let large_values = large_value::write_all(tree, nodes, &batch.large, threads)?;
     let changes = batch.changes(&large_values);
 

@@ -9,6 +9,7 @@ use crate::Result;
 
 /// A task takes about this many touched nodes, and reads them as one batch.
 const NODES_PER_TASK: usize = 48;
+const FEWEST_PER_TASK: usize = 4;
 const SEARCHES_PER_TASK: usize = 8;
 /// Testing whether a cut survives reads the nodes on both sides of it. If this many fail, most will.
 const MOST_TESTS: usize = 3;
@@ -19,10 +20,11 @@ pub(super) fn independent_tasks<'a>(
     touched: &'a [Touched],
     changes: &[Change],
 ) -> Result<Vec<&'a [Touched]>> {
-    let wishes = Vec::from_iter((NODES_PER_TASK..touched.len()).step_by(NODES_PER_TASK));
+    let size = old.threads.task_size(touched.len(), FEWEST_PER_TASK..=NODES_PER_TASK);
+    let wishes = Vec::from_iter((size..touched.len()).step_by(size));
     let ends = old.threads.flat_map(&wishes, SEARCHES_PER_TASK, |wishes| {
         let ends = wishes.iter().map(|&wish| {
-            let nearby = &touched[wish - 1..touched.len().min(wish + NODES_PER_TASK / 2)];
+            let nearby = &touched[wish - 1..touched.len().min(wish + size / 2)];
             Ok(division(old, level, nearby, changes)?.map(|pair| wish + pair))
         });
         ends.filter_map(Result::transpose).collect()
