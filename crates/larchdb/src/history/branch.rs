@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use larch_store::Session;
-use larch_tree::Tree;
+use larch_tree::{Nodes, Tree};
 use larch_trust::Identity;
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,11 @@ impl BranchHead {
         beyond(sight, self.mainline, &self.tips, &[])
     }
 
+    /// The change that the saves make.
+    pub fn saves(&self, nodes: &dyn Nodes) -> Result<Measured> {
+        Change::between(nodes, self.sealed, self.working)
+    }
+
     /// Folds the saves into a commit, which the caller must store along with the head.
     pub fn seal(
         &mut self,
@@ -68,9 +73,8 @@ impl BranchHead {
         summary: Summary,
         writes_off: Vec<CommitId>,
         merges_fields: bool,
-        marks: Tree,
+        (Measured { change, counts, bulk }, marks): (Measured, Tree),
     ) -> Result<HeldCommit> {
-        let Measured { change, counts, bulk } = Change::between(session, self.sealed, self.working)?;
         let ledger = self.mainline.ledger;
         let commit = Commit {
             height: ledger.next_height(session, &self.tips)?,

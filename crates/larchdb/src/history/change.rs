@@ -34,17 +34,29 @@ impl Change {
             let counts = whole.counts(nodes)?;
             return Ok(Measured { change: whole, counts, bulk: counts.edits > FEWEST_BULK_EDITS });
         }
+        whole.measure(nodes, |_| Ok(()))
+    }
+
+    /// [`between`](Change::between) its two versions, for a caller that also wants the updates. They come in
+    /// ascending batches.
+    pub fn measure(
+        self,
+        nodes: &dyn Nodes,
+        mut visit: impl FnMut(Vec<Update>) -> Result<()>,
+    ) -> Result<Measured> {
+        let Change { before, after } = self;
         let most_sparse_edits = FEWEST_BULK_EDITS.max(before.contents.len().max(after.contents.len()) / 4);
         let (mut sparse, mut counts) = (Change::default(), Counts::default());
-        for batch in batches(whole.updates(nodes), Update::weight) {
+        for batch in batches(self.updates(nodes), Update::weight) {
             let batch = batch?;
             batch.iter().for_each(|update| counts.add(update));
             if counts.edits <= most_sparse_edits {
                 sparse = sparse.with(nodes, &batch)?;
             }
+            visit(batch)?;
         }
         let bulk = counts.edits > most_sparse_edits;
-        Ok(Measured { change: if bulk { whole } else { sparse }, counts, bulk })
+        Ok(Measured { change: if bulk { self } else { sparse }, counts, bulk })
     }
 
     /// This sparse change with more updates, whose keys ascend.

@@ -31,7 +31,7 @@ mod window;
 mod writes;
 
 pub use branch::BranchHead;
-pub use change::Change;
+pub use change::{Change, Measured};
 pub use commit::{Commit, CommitId, HeldCommit, MAX_MESSAGE, MOST_PARENTS};
 pub use former_states::FormerStates;
 pub use index::{Run, Writers};

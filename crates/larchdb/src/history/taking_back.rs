@@ -7,6 +7,7 @@ use itertools::{EitherOrBoth, Itertools};
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 
+use super::change::Measured;
 use super::reader::KeyReader;
 use super::settle::{Act, Kind};
 use super::{
@@ -32,38 +33,39 @@ impl<'a> Draft<'a> {
         Draft { sight, head, author, writers: OnceCell::new() }
     }
 
-    /// Marks each save that returns a key to its state from before the crew's last pending writes, if withdrawing
-    /// those writes makes the branch show that state. Also brings `former` up to date.
-    pub fn put_backs(&self, former: FormerStates) -> Result<(Tree, FormerStates)> {
+    /// Measures the saves, and marks each that returns a key to its state from before the crew's last pending writes,
+    /// if withdrawing those writes makes the branch show that state. Also brings `former` up to date.
+    pub fn put_backs(&self, former: FormerStates) -> Result<(Measured, Tree, FormerStates)> {
         let (nodes, mut marks) = (self.sight.session, Tree::EMPTY);
         let (former, rest) = former.updated(&self.sight, self.head)?;
         if self.head.tips.is_empty() {
-            return Ok((marks, former));
+            return Ok((self.head.saves(nodes)?, marks, former));
         }
         let rest = Writers::direct(&self.sight, rest)?;
-        let saves = Change { before: self.head.sealed, after: self.head.working };
-        for batch in batches(saves.updates(nodes), Update::weight) {
-            let (batch, mut returning) = (batch?, Vec::new());
-            let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
-            for (update, writers) in batch.into_iter().zip(rest.of(&self.sight, &keys)?) {
-                // A save that leaves a conflict is a join, even if the key has had those sides before.
-                if !update.new.is_conflict()
-                    && (former.may_hold(&update.key, &update.new)
-                        || self.is_as_before(&update.key, &writers)?)
-                {
-                    returning.push(update);
+        let saves =
+            Change { before: self.head.sealed, after: self.head.working }.measure(nodes, |batch| {
+                let mut returning = Vec::new();
+                let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
+                for (update, writers) in batch.into_iter().zip(rest.of(&self.sight, &keys)?) {
+                    // A save that leaves a conflict is a join, even if the key has had those sides before.
+                    if !update.new.is_conflict()
+                        && (former.may_hold(&update.key, &update.new)
+                            || self.is_as_before(&update.key, &writers)?)
+                    {
+                        returning.push(update);
+                    }
                 }
-            }
-            if !returning.is_empty() {
-                let writers = self.writers_of(returning.iter().map(|update| &update.key))?;
-                let found = returning
-                    .into_iter()
-                    .zip(writers)
-                    .map(|(update, writers)| self.put_back(update, &writers));
-                marks = Mark::add(nodes, marks, found.flatten_ok().collect::<Result<Vec<_>>>()?)?;
-            }
-        }
-        Ok((marks, former))
+                if !returning.is_empty() {
+                    let writers = self.writers_of(returning.iter().map(|update| &update.key))?;
+                    let found = returning
+                        .into_iter()
+                        .zip(writers)
+                        .map(|(update, writers)| self.put_back(update, &writers));
+                    marks = Mark::add(nodes, marks, found.flatten_ok().collect::<Result<Vec<_>>>()?)?;
+                }
+                Ok(())
+            })?;
+        Ok((saves, marks, former))
     }
 
     /// Whether the saves leave `key` as one of its `writers` found it. No large value is read.

@@ -8,8 +8,8 @@ use larch_tree::Tree;
 use super::save_times::SaveTimes;
 use super::{Lock, Locked, Policy, Replica, Snapshot, undo};
 use crate::history::{
-    BranchHead, Change, CommitId, Draft, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Summary, Version,
-    tables,
+    BranchHead, Change, CommitId, Draft, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Measured, Summary,
+    Version, tables,
 };
 use crate::tables::{FORMER_STATES, SAVE_TIMES};
 use crate::{Error, Result};
@@ -123,13 +123,13 @@ impl<'a> HeadEdit<'a> {
     /// Makes a commit even if it changes nothing.
     pub fn commit(&mut self, message: &str, writes_off: Vec<CommitId>) -> Result<CommitId> {
         let stored = FORMER_STATES.get(&self.session, &self.name)?.unwrap_or_default();
-        let (put_backs, former) = self.draft().put_backs(stored.clone())?;
+        let (saves, put_backs, former) = self.draft().put_backs(stored.clone())?;
         match former {
             _ if former == stored => {}
             _ if former.is_empty() => FORMER_STATES.remove(&mut self.batch, &self.name),
             _ => FORMER_STATES.set(&mut self.batch, &self.name, &former),
         }
-        self.commit_marked(message, writes_off, put_backs)
+        self.commit_measured(message, writes_off, saves, put_backs)
     }
 
     pub(super) fn draft(&self) -> Draft<'_> {
@@ -140,6 +140,16 @@ impl<'a> HeadEdit<'a> {
         &mut self,
         message: &str,
         writes_off: Vec<CommitId>,
+        marks: Tree,
+    ) -> Result<CommitId> {
+        self.commit_measured(message, writes_off, self.head.saves(&self.session)?, marks)
+    }
+
+    fn commit_measured(
+        &mut self,
+        message: &str,
+        writes_off: Vec<CommitId>,
+        saves: Measured,
         marks: Tree,
     ) -> Result<CommitId> {
         if message.len() > MAX_MESSAGE {
@@ -162,7 +172,7 @@ impl<'a> HeadEdit<'a> {
             summary,
             writes_off,
             merges_fields,
-            marks,
+            (saves, marks),
         )?;
         let (held, is_shared) = (HeldCommit { arrived: now, ..held }, self.is_home());
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
