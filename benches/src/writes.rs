@@ -1,6 +1,7 @@
 //! The rows that write, on one engine: an import, days, and single saves from one thread and from many.
 
 use std::path::PathBuf;
+use std::slice::Chunks;
 use std::sync::Barrier;
 use std::time::Instant;
 
@@ -13,8 +14,8 @@ use crate::engines::{DEFAULT_CACHE, Engine, Name};
 use crate::measure::{quantile, report, report_tail, seconds};
 use crate::replica::{days, shuffled_day};
 
-/// Saves are made in turns, so that a slow engine does not hold up the run. Each writer makes so many in a turn.
-const SAVES_PER_WRITER: usize = 100;
+/// Saves are made in turns that grow, so that a slow engine does not hold up the run.
+const FIRST_SAVES_PER_WRITER: usize = 25;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -61,9 +62,10 @@ fn single_saves(engine: &dyn Engine, model: &mut Model, writers: usize, options:
     let (mut waits, mut time, mut processor, mut written) = (Vec::new(), 0.0, 0.0, 0);
     // No key is saved twice, so a small store runs out of them.
     while time < options.seconds && waits.len() < options.keys as usize / 4 {
-        let day = shuffled_day(model, writers * SAVES_PER_WRITER);
+        let each = FIRST_SAVES_PER_WRITER.max(waits.len() / writers / 2);
+        let day = shuffled_day(model, writers * each);
         let before = (processor_seconds(), bytes_written()?);
-        time += save_at_once(engine, &day, &mut waits)?;
+        time += save_at_once(engine, day.chunks(each), &mut waits)?;
         processor += processor_seconds() - before.0;
         written += bytes_written()? - before.1;
     }
@@ -77,8 +79,7 @@ fn single_saves(engine: &dyn Engine, model: &mut Model, writers: usize, options:
 }
 
 /// Notes how long each save took, and returns the time from the first one's start to the last one's end.
-fn save_at_once(engine: &dyn Engine, day: &[Change], waits: &mut Vec<f64>) -> Result<f64> {
-    let shares = day.chunks(SAVES_PER_WRITER);
+fn save_at_once(engine: &dyn Engine, shares: Chunks<Change>, waits: &mut Vec<f64>) -> Result<f64> {
     let all_ready = Barrier::new(shares.len());
     let write = |share: &[Change]| -> Result<_> {
         all_ready.wait();
@@ -100,9 +101,9 @@ fn processor_seconds() -> f64 {
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
-/// What this process has given the disk to write, in whole pages.
+/// What this process has passed to the system to write.
 fn bytes_written() -> Result<u64> {
     let counts = std::fs::read_to_string("/proc/self/io")?;
-    let count = counts.lines().find_map(|line| line.strip_prefix("write_bytes: "));
+    let count = counts.lines().find_map(|line| line.strip_prefix("wchar: "));
     Ok(count.context("the system does not count written bytes")?.parse()?)
 }

@@ -7,6 +7,7 @@ use itertools::EitherOrBoth;
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 
+use super::group::Save;
 use super::guard::Terms;
 use super::{Conflict, HeadEdit, Replica, Snapshot};
 use crate::history::{CommitId, Side, State, Version, tables};
@@ -15,6 +16,9 @@ use crate::{Error, Result, names};
 
 /// A branch that this replica may write. Every method that changes it is one atomic save, is durable
 /// when it returns, and gives back the branch as that save left it.
+///
+/// Small saves that threads make at the same moment share their work. The version that each gets back holds its own
+/// writes, and may hold the others' writes to other keys. A save with a guard gets a version of its own.
 #[derive(Clone)]
 pub struct Branch {
     pub(crate) replica: Replica,
@@ -102,7 +106,7 @@ impl Branch {
         edits.reverse();
         edits.sort_by(|left, right| left.key.cmp(&right.key));
         edits.dedup_by(|next, kept| next.key == kept.key);
-        self.replica.0.saves.save(self, edits)
+        self.replica.0.saves.save(Save { branch: self.clone(), sorted: edits })
     }
 
     /// Applies a stream of edits whose keys ascend strictly, in bounded memory. Any error saves nothing.

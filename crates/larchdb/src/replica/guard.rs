@@ -16,6 +16,13 @@ pub struct Terms {
     resolves: bool,
 }
 
+impl Terms {
+    /// Whether a save needs to know nothing of the version that it replaces, and may settle no conflict.
+    pub(super) fn are_plain(&self) -> bool {
+        self.expected.is_none() && self.condition.is_none() && !self.resolves
+    }
+}
+
 type Condition = dyn Fn(&Snapshot) -> Result<bool> + Send + Sync;
 
 impl Branch {

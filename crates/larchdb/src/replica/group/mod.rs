@@ -1,98 +1,91 @@
-//! Group commit: saves that threads make to one branch at the same time share one write to the disk.
+//! Group commit: one thread makes the saves of all that are waiting for a branch, and they share one sync.
+
+mod rounds;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
-use larch_tree::Edit;
-use parking_lot::{Condvar, Mutex};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rounds::Rewriters;
+pub use rounds::Save;
 
 use super::{Branch, HeadEdit, Snapshot};
 use crate::{Error, Result};
 
-struct Queued {
-    branch: Branch,
-    sorted: Vec<Edit>,
-    done: mpsc::Sender<Result<Snapshot>>,
+struct Waiter {
+    save: Save,
+    wake: mpsc::SyncSender<Word>,
 }
 
-/// A branch has an entry while some thread is saving for it.
+/// What ends a wait.
+enum Word {
+    Lead,
+    Done(Box<Result<Snapshot>>),
+}
+
 #[derive(Default)]
 pub struct SaveQueues {
-    waiting: Mutex<BTreeMap<String, Queue>>,
-    finished: Condvar,
-}
-
-#[derive(Default)]
-struct Queue {
-    saves: Vec<Queued>,
-    has_leader: bool,
+    /// A branch has an entry while some thread leads for it.
+    waiting: Mutex<BTreeMap<String, Vec<Waiter>>>,
+    rewriters: Rewriters,
 }
 
 impl SaveQueues {
-    pub fn save(&self, branch: &Branch, sorted: Vec<Edit>) -> Result<Snapshot> {
+    pub fn save(&self, save: Save) -> Result<Snapshot> {
+        let branch = save.branch.clone();
         // In the queue it would wait for another thread's lock, where no deadlock could be seen.
         if branch.replica.is_in_transaction() {
-            return branch.update(|edit| edit.write(sorted.into_iter().map(Ok)));
+            return branch.update(|edit| edit.write(save.sorted.into_iter().map(Ok)));
         }
-        let (done, outcome) = mpsc::channel();
+        let (wake, words) = mpsc::sync_channel(1);
         let mut waiting = self.waiting.lock();
-        waiting.entry(branch.name.clone()).or_default().saves.push(Queued {
-            branch: branch.clone(),
-            sorted,
-            done,
-        });
+        let has_leader = waiting.contains_key(&branch.name);
+        waiting.entry(branch.name.clone()).or_default().push(Waiter { save, wake });
+        drop(waiting);
+        if !has_leader {
+            self.lead(&branch);
+        }
         loop {
-            match outcome.try_recv() {
-                Err(mpsc::TryRecvError::Empty) => {}
-                outcome => return outcome.expect("the thread that was saving for this one panicked"),
+            match words.recv().expect("the thread that was saving for this one panicked") {
+                Word::Lead => self.lead(&branch),
+                Word::Done(outcome) => return *outcome,
             }
-            let queue = waiting.entry(branch.name.clone()).or_default();
-            if std::mem::replace(&mut queue.has_leader, true) {
-                self.finished.wait(&mut waiting);
-                continue;
-            }
-            let saves = std::mem::take(&mut queue.saves);
-            drop(waiting);
-            let leading = Leading(self, &branch.name);
-            save_together(branch, saves);
-            drop(leading);
-            waiting = self.waiting.lock();
+        }
+    }
+
+    /// No caller hears anything until all the saves are durable.
+    fn lead(&self, branch: &Branch) {
+        let leading = Leading(self, &branch.name);
+        let waiters = std::mem::take(self.waiting.lock().entry(branch.name.clone()).or_default());
+        let (saves, callers): (Vec<_>, Vec<_>) = waiters.into_iter().map(|it| (it.save, it.wake)).unzip();
+        let outcomes = HeadEdit::begin(&branch.replica, &branch.name).and_then(|mut edit| {
+            let outcomes = self.rewriters.apply(&mut edit, &saves);
+            edit.finish().map(|_| outcomes)
+        });
+        // Waking the callers takes a while, so the next group starts first.
+        drop(leading);
+        let outcomes = outcomes.unwrap_or_else(|error| match callers.len() {
+            1 => vec![Err(error)],
+            count => std::iter::repeat_n(Arc::new(error), count).map(|it| Err(Error::Shared(it))).collect(),
+        });
+        for (caller, outcome) in callers.into_iter().zip_eq(outcomes) {
+            caller.send(Word::Done(Box::new(outcome))).ok();
         }
     }
 }
 
-/// Hands over to the next thread, after a panic too.
+/// Hands over to the thread that has waited longest, after a panic too.
 struct Leading<'a>(&'a SaveQueues, &'a str);
 
 impl Drop for Leading<'_> {
     fn drop(&mut self) {
         let mut waiting = self.0.waiting.lock();
-        if let Some(queue) = waiting.remove(self.1).filter(|queue| !queue.saves.is_empty()) {
-            waiting.insert(self.1.into(), Queue { has_leader: false, ..queue });
+        match waiting.get(self.1).and_then(|waiters| waiters.first()) {
+            Some(next) => drop(next.wake.send(Word::Lead)),
+            None => drop(waiting.remove(self.1)),
         }
-        self.0.finished.notify_all();
-    }
-}
-
-/// Each save is checked and applied in turn, so one that fails leaves the others alone. No caller
-/// hears anything until all are durable.
-fn save_together(branch: &Branch, saves: Vec<Queued>) {
-    let (callers, saves): (Vec<_>, Vec<_>) =
-        saves.into_iter().map(|save| (save.done, (save.branch, save.sorted))).unzip();
-    let outcomes = HeadEdit::begin(&branch.replica, &branch.name).and_then(|mut edit| {
-        let apply = |(branch, sorted): (Branch, Vec<Edit>)| {
-            branch.check_expected(&mut edit)?;
-            edit.write(sorted.into_iter().map(Ok))?;
-            Ok(Snapshot::new(edit.session.clone(), edit.head.clone()))
-        };
-        let outcomes: Vec<_> = saves.into_iter().map(apply).collect();
-        edit.finish().map(|_| outcomes)
-    });
-    let outcomes = outcomes.unwrap_or_else(|error| match callers.len() {
-        1 => vec![Err(error)],
-        count => std::iter::repeat_n(Arc::new(error), count).map(|error| Err(Error::Shared(error))).collect(),
-    });
-    for (caller, outcome) in callers.into_iter().zip(outcomes) {
-        caller.send(outcome).ok();
     }
 }

@@ -26,7 +26,7 @@ use crate::{Error, Result};
 pub struct Lost(Vec<Gap>);
 plain_record!(Lost);
 
-fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub(super) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(error) if error.is_on_this_disk() => Ok(None),
         outcome => outcome.map(Some),

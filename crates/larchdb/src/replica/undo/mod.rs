@@ -3,6 +3,7 @@
 mod format_1;
 pub(crate) mod merges;
 mod saves;
+mod shared;
 mod trim;
 
 use itertools::Itertools;
@@ -11,6 +12,7 @@ use larch_tree::Tree;
 pub use merges::{bar_merges, commits_of_earlier_heads};
 pub use saves::{is_record_of, saves_in};
 use serde::{Deserialize, Serialize};
+pub use shared::save_shared;
 pub use trim::trim;
 
 use super::{Branch, HeadEdit, Snapshot, current};
@@ -24,7 +26,7 @@ pub type Place = (String, u64);
 
 const MOST_MOVES: u64 = 1000;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Move {
     time: u64,
     form: Form,
@@ -33,7 +35,7 @@ pub struct Move {
 }
 
 /// A save starts as its two whole versions, which costs it nothing. Collection trims it to the keys that changed.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Form {
     /// A move of format 1, which does not say whether it was a save or a merge.
     OldWhole,
@@ -45,11 +47,19 @@ enum Form {
     /// Whole, and known to change too many keys to be worth trimming.
     OldBulk,
     Bulk,
+    /// Several saves at once. The change also covers any that have been undone.
+    Shared {
+        is_whole: bool,
+        saves: shared::Saves,
+    },
 }
 
 impl Form {
     /// What a whole save becomes once its change has been measured.
     fn measured(self, is_bulk: bool) -> Form {
+        if let Form::Shared { saves, .. } = self {
+            return Form::Shared { is_whole: false, saves };
+        }
         match (self.is_format_1(), is_bulk) {
             (true, true) => Form::OldBulk,
             (true, false) => Form::OldTrimmed,
@@ -58,16 +68,16 @@ impl Form {
         }
     }
 
-    fn is_format_1(self) -> bool {
+    fn is_format_1(&self) -> bool {
         matches!(self, Form::OldWhole | Form::OldTrimmed | Form::OldBulk)
     }
 
-    fn is_bulk(self) -> bool {
+    fn is_bulk(&self) -> bool {
         matches!(self, Form::OldBulk | Form::Bulk)
     }
 
-    fn is_whole(self) -> bool {
-        matches!(self, Form::OldWhole | Form::Whole) || self.is_bulk()
+    fn is_whole(&self) -> bool {
+        matches!(self, Form::OldWhole | Form::Whole | Form::Shared { is_whole: true, .. }) || self.is_bulk()
     }
 }
 
@@ -94,7 +104,13 @@ impl Branch {
             } else {
                 let holder = pending_holder(edit, &place)?;
                 let nothing = || Error::Invalid(format!("nothing is left to undo on {}", self.name));
-                undo_save(edit, &place, &last.ok_or_else(nothing)?, holder)?;
+                let (last, rest) = shared::split_last(&edit.session, last.ok_or_else(nothing)?)?;
+                undo_save(edit, &place.0, &last, holder)?;
+                if let Some(rest) = rest {
+                    MOVES.set(&mut edit.batch, &place, &rest);
+                    return Ok(());
+                }
+                holder.map_or(Ok(()), |commit| hold_the_move_below(edit, &place, commit))?;
             }
             edit.head.moves = place.1;
             MOVES.remove(&mut edit.batch, &place);
@@ -128,9 +144,9 @@ fn refusal((branch, _): &Place, what: &str, reason: &str, commit: CommitId) -> E
     ))
 }
 
-fn undo_save(edit: &mut HeadEdit, place: &Place, last: &Move, holder: Option<CommitId>) -> Result<()> {
+fn undo_save(edit: &mut HeadEdit, branch: &str, last: &Move, holder: Option<CommitId>) -> Result<()> {
     if last.form.is_format_1() {
-        format_1::require_save(edit, &place.0, last.change, holder)?;
+        format_1::require_save(edit, branch, last.change, holder)?;
     }
     let Some(commit) = holder else {
         let is_whole_head = last.form.is_whole() && edit.head.working == last.change.after;
@@ -139,6 +155,10 @@ fn undo_save(edit: &mut HeadEdit, place: &Place, last: &Move, holder: Option<Com
     };
     let rest = edit.put_back(commit, last.change)?;
     edit.head.working = without(edit, rest)?;
+    Ok(())
+}
+
+fn hold_the_move_below(edit: &mut HeadEdit, place: &Place, commit: CommitId) -> Result<()> {
     HELD_BY.remove(&mut edit.batch, place);
     place.1.checked_sub(1).map_or(Ok(()), |below| hold_if_free(edit, &(place.0.clone(), below), commit))
 }

@@ -2,9 +2,11 @@
 
 use larch_store::Session;
 
+use super::shared::part_of;
 use super::{Form, prefix};
 use crate::Result;
 use crate::history::{Change, CommitId};
+use crate::replica::rescue::unless_damaged;
 use crate::tables::{HELD_BY, MOVES};
 
 /// The saves that `commit` holds, or else those that none holds yet, oldest first. The oldest may be gone.
@@ -14,8 +16,15 @@ pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Re
     for item in MOVES.starting_with(session, &prefix(branch)) {
         let (place, found) = item?;
         let holder = holders.iter().find(|(newest, _)| *newest >= place).map(|(_, holder)| *holder);
-        if holder == commit && matches!(found.form, Form::Whole | Form::Trimmed | Form::Bulk) {
-            saves.push(found.change);
+        match found.form {
+            _ if holder != commit => {}
+            Form::Whole | Form::Trimmed | Form::Bulk => saves.push(found.change),
+            Form::Shared { saves: shared, .. } => {
+                for keys in shared {
+                    saves.extend(unless_damaged(part_of(session, found.change, &keys))?);
+                }
+            }
+            _ => {}
         }
     }
     Ok(saves)

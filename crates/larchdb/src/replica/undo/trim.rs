@@ -33,13 +33,14 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
     for item in MOVES.all(&session) {
         let (key, found) = item?;
         if !keeps_any || barrier.as_ref().is_some_and(|last| last.0 == key.0 && last.1 >= key.1) {
-            trimmed.push((key, found.change, None));
+            trimmed.push((key, found, None));
         } else if found.form.is_bulk() {
-            trimmed.extend((found.time < oldest_version).then_some((key, found.change, None)));
+            trimmed.extend((found.time < oldest_version).then_some((key, found, None)));
         } else if found.form.is_whole() {
             let cut = Change::between(&session, found.change.before, found.change.after)?;
-            let kept = Move { form: found.form.measured(cut.bulk), change: cut.change, ..found };
-            trimmed.push((key, found.change, (!cut.bulk || found.time >= oldest_version).then_some(kept)));
+            let kept = Move { form: found.form.clone().measured(cut.bulk), change: cut.change, ..found };
+            let kept = (!cut.bulk || found.time >= oldest_version).then_some(kept);
+            trimmed.push((key, found, kept));
         }
     }
     // Saves go on meanwhile, so each branch is locked only to swap in the moves that still stand.
@@ -55,13 +56,11 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
     {
         let _turn = replica.lock_branch(&moves[0].0.0)?;
         let (latest, mut batch) = (replica.session()?, Batch::default());
-        for (key, change, replacement) in moves {
-            match (MOVES.get(&latest, key)?, replacement) {
-                (Some(found), Some(replacement)) if found.change == *change => {
-                    MOVES.set(&mut batch, key, replacement)
-                }
-                (Some(found), None) if found.change == *change => MOVES.remove(&mut batch, key),
-                _ => {}
+        for (key, read, replacement) in moves {
+            match replacement {
+                _ if MOVES.get(&latest, key)?.as_ref() != Some(read) => {}
+                Some(replacement) => MOVES.set(&mut batch, key, replacement),
+                None => MOVES.remove(&mut batch, key),
             }
         }
         latest.commit(batch)?;

@@ -1,0 +1,47 @@
+//! One move for several saves that shared a rewrite. It lists the keys of each, so that undo still takes back one.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::Session;
+
+use super::{Form, Move, append};
+use crate::Result;
+use crate::history::{Change, Version};
+use crate::replica::HeadEdit;
+
+/// The ascending keys of each save, oldest first. No two saves have a key in common.
+pub type Saves = Vec<Vec<Bytes>>;
+
+/// Makes `after` the branch's working version, as one move for all the `saves` that made it.
+pub fn save_shared(edit: &mut HeadEdit, after: Version, saves: Saves) {
+    let change = Change { before: edit.head.working, after };
+    if change.before != after {
+        let shared = Move { time: edit.replica.now(), form: Form::Shared { is_whole: true, saves }, change };
+        append(&mut edit.batch, &(edit.name.clone(), edit.head.moves), &shared);
+        edit.head.moves += 1;
+        edit.head.working = after;
+    }
+}
+
+/// The newest save of a move, and the move without it if that holds another.
+pub fn split_last(session: &Session, found: Move) -> Result<(Move, Option<Move>)> {
+    let Form::Shared { is_whole, saves } = &found.form else { return Ok((found, None)) };
+    let mut real = Vec::new();
+    for keys in saves {
+        // A save that changed nothing is no move when it is made alone, either.
+        real.extend(found.change.touches(session, keys)?.contains(&true).then(|| keys.clone()));
+    }
+    let change = part_of(session, found.change, &real.pop().unwrap_or_default())?;
+    let last = Move { time: found.time, form: Form::Trimmed, change };
+    Ok((
+        last,
+        (!real.is_empty())
+            .then_some(Move { form: Form::Shared { is_whole: *is_whole, saves: real }, ..found }),
+    ))
+}
+
+/// What `change` does to the ascending `keys`.
+pub fn part_of(session: &Session, change: Change, keys: &[Bytes]) -> Result<Change> {
+    let updates: Vec<_> = change.updates_of(session, keys)?.flatten_ok().try_collect()?;
+    Change::default().with(session, &updates)
+}
