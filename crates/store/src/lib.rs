@@ -35,6 +35,7 @@ mod load;
 mod log;
 mod nodes;
 mod options;
+mod pass;
 mod point_read;
 mod processes;
 mod progress;
@@ -48,7 +49,9 @@ mod usage;
 mod walk;
 
 pub use collect::Collected;
-pub use disk::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, SharedWords};
+pub use disk::{
+    Access, ByteLocks, DirectRead, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, SharedWords,
+};
 pub use error::{Error, Result, is_bad_sector};
 pub use log::Salvaged;
 pub use options::Options;

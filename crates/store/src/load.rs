@@ -7,6 +7,7 @@ use itertools::Itertools;
 use larch_tree::{Link, Node, Place};
 
 use crate::directory::read_range;
+use crate::disk::DirectReader;
 use crate::segment::{Entry, Row, Segment, split};
 use crate::store::Core;
 use crate::{DiskFile, Result};
@@ -15,7 +16,7 @@ use crate::{DiskFile, Result};
 const READ_GAP: u32 = 8192;
 
 /// Some bytes of a file.
-type Span<'a> = (&'a dyn DiskFile, Range<u32>);
+pub(crate) type Span<'a> = (&'a dyn DiskFile, Range<u32>);
 
 /// The segment that holds a node.
 enum Holder {
@@ -32,18 +33,66 @@ impl Holder {
     }
 }
 
-/// Gives `take` the bytes of each span, by its index, unless they cannot be read. Neighbours share a read.
-pub(crate) fn read_spans(spans: &[(usize, Span<'_>)], mut take: impl FnMut(usize, &[u8])) {
+/// Neighbouring spans that share a read, with its file and all its bytes.
+type Run<'s, 'a> = (&'a dyn DiskFile, Range<u32>, &'s [(usize, Span<'a>)]);
+
+fn runs_of<'s, 'a>(spans: &'s [(usize, Span<'a>)]) -> impl Iterator<Item = Run<'s, 'a>> {
     let runs = spans.chunk_by(|(_, (file, left)), (_, (other, right))| {
         let follows = (left.end..=left.end.saturating_add(READ_GAP)).contains(&right.start);
         std::ptr::addr_eq(*file, *other) && (follows || left == right)
     });
-    let runs = runs.map(|run| {
+    runs.map(|run| {
         let ((_, (file, first)), (_, (_, last))) = (&run[0], &run[run.len() - 1]);
         (*file, first.start..last.end, run)
-    });
-    let (runs, mut buffer, mut is_cold) = (runs.collect_vec(), Vec::new(), false);
-    for (position, (file, whole, run)) in runs.iter().enumerate() {
+    })
+}
+
+/// Gives `take` each span of a run, out of the run's `bytes`.
+fn share_out((_, whole, run): &Run, bytes: &[u8], mut take: impl FnMut(usize, &[u8])) {
+    for (index, (_, span)) in *run {
+        take(*index, &bytes[(span.start - whole.start) as usize..][..span.len()]);
+    }
+}
+
+/// Gives `take` the bytes of each span, by its index, unless they cannot be read.
+pub(crate) fn read_spans(spans: &[(usize, Span<'_>)], take: impl FnMut(usize, &[u8])) {
+    read_runs(&runs_of(spans).collect_vec(), take);
+}
+
+/// Where a read came from, and so where another of the same bytes would.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Source {
+    Cache,
+    Disk,
+}
+
+/// As [`read_spans`], but what the system has not cached stays out of its cache. It makes a `reader` if it needs one.
+pub(crate) fn read_spans_directly(
+    spans: &[(usize, Span<'_>)],
+    reader: &mut Option<DirectReader>,
+    mut take: impl FnMut(usize, &[u8], Source),
+) {
+    let mut runs = runs_of(spans).map(Some).collect_vec();
+    let (positions, reads): (Vec<_>, Vec<_>) = (runs.iter().flatten().enumerate())
+        .filter_map(|(at, (file, whole, _))| {
+            Some((at, file.direct_read(whole.start.into()..whole.end.into())?))
+        })
+        .unzip();
+    if !reads.is_empty() {
+        let arrive = |index: usize, bytes: &[u8]| {
+            if let Some(run) = runs[positions[index]].take() {
+                share_out(&run, bytes, |index, stored| take(index, stored, Source::Disk));
+            }
+        };
+        *reader =
+            reader.take().map_or_else(DirectReader::new, Ok).and_then(|it| it.read(&reads, arrive)).ok();
+    }
+    read_runs(&runs.into_iter().flatten().collect_vec(), |index, stored| take(index, stored, Source::Cache));
+}
+
+fn read_runs(runs: &[Run], mut take: impl FnMut(usize, &[u8])) {
+    let (mut buffer, mut is_cold) = (Vec::new(), false);
+    for (position, run @ (file, whole, _)) in runs.iter().enumerate() {
         buffer.resize(buffer.len().max(whole.len()), 0);
         let (bytes, later) = (&mut buffer[..whole.len()], &runs[position + 1..]);
         // A hint costs a system call, so there are none until a read would have to wait.
@@ -54,9 +103,7 @@ pub(crate) fn read_spans(spans: &[(usize, Span<'_>)], mut take: impl FnMut(usize
             }
         }
         if is_read || file.read_exact_at(bytes, whole.start.into()).is_ok() {
-            for (index, (_, span)) in *run {
-                take(*index, &bytes[(span.start - whole.start) as usize..][..span.len()]);
-            }
+            share_out(run, bytes, &mut take);
         }
     }
 }
@@ -73,6 +120,11 @@ impl Core {
     /// Lends the stored entry of each link that can be read, by its index, in the order of their places. Any rows
     /// that are not in memory are read first, so a cold batch waits for the disk twice at most.
     pub fn visit_stored(&self, links: &[Link], visit: impl FnMut(usize, &[u8])) {
+        self.with_spans(links, |spans| read_spans(spans, visit));
+    }
+
+    /// Lends the span of each link that can be found, with its index, in the order of their places.
+    pub fn with_spans(&self, links: &[Link], read: impl FnOnce(&[(usize, Span<'_>)])) {
         let holders = (0..links.len())
             .sorted_unstable_by_key(|&index| links[index].place.0)
             .filter_map(|index| Some((index, self.holder(links[index].place).ok()?)))
@@ -91,7 +143,7 @@ impl Core {
         read_footers(&unknown, |index, span| spans[index] = Some(span));
         let entries =
             holders.iter().filter_map(|(index, it)| Some((*index, (it.file(), spans[*index].take()?))));
-        read_spans(&entries.collect_vec(), visit);
+        read(&entries.collect_vec());
     }
 
     pub fn load(&self, link: &Link) -> Result<Node> {

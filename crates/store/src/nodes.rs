@@ -30,7 +30,7 @@ pub(crate) fn map_batch<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + S
 }
 
 /// Shares a large batch among threads. A caller that is parallel already keeps its batch whole.
-fn in_tasks<U: Send>(
+pub(crate) fn in_tasks<U: Send>(
     links: &[Link],
     read: impl Fn(&[Link]) -> Vec<U> + Send + Sync,
 ) -> impl Iterator<Item = U> {

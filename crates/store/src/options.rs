@@ -38,6 +38,11 @@ impl Options {
         self.cache_bytes.saturating_mul(2) as usize
     }
 
+    /// The most memory for leaves that a decoder has read and the writer has not.
+    pub(crate) fn room_for_a_pass(&self) -> u64 {
+        self.cache_bytes.saturating_add(self.cache_bytes / 2)
+    }
+
     /// The unit in which the log grows, and the room in it that only commits may use.
     pub(crate) fn log_step(&self) -> u32 {
         self.log_bytes / 64

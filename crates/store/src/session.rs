@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
 use crate::nodes::{OnThisThread, map_batch};
+use crate::pass::Pass;
 use crate::point_read::{Patience, would_wait};
 use crate::processes::Pin;
 use crate::segment::{Entry, SegmentId, Stream};
@@ -211,6 +212,10 @@ impl Nodes for Session {
 
     fn read_many(&self, links: &[Link]) -> larch_tree::Result<Vec<Arc<Node>>> {
         if self.1 == Patience::GivesUp { Err(would_wait()) } else { Ok(self.0.core.read_many(links)?) }
+    }
+
+    fn for_one_pass(&self) -> Option<[Box<dyn Nodes + '_>; 2]> {
+        Some(Pass::pair(self, &self.0.core).map(|side| Box::new(side) as _))
     }
 
     fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {

@@ -34,6 +34,12 @@ pub trait Nodes: Send + Sync {
         }
     }
 
+    /// Two views that share their reads, if that gains anything. The first is for looking up some keys in order, and
+    /// the second for [editing](crate::Tree::apply) the same keys soon after.
+    fn for_one_pass(&self) -> Option<[Box<dyn Nodes + '_>; 2]> {
+        None
+    }
+
     /// Keeps nodes, which are readable at once, and says where each one is.
     fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>>;
 }

@@ -158,7 +158,9 @@ impl<'b> Reader<'b> {
     }
 
     fn apply_to(&mut self, nodes: &dyn Nodes, base: Tree, so_far: Tree) -> Result<Tree> {
-        Ok(so_far.apply(nodes, self.changes(nodes, base).map(|difference| Ok(difference?.into())))?)
+        let pass = nodes.for_one_pass();
+        let [decoder, writer] = pass.as_ref().map_or([nodes; 2], |[first, second]| [&**first, &**second]);
+        Ok(so_far.apply(writer, self.changes(decoder, base).map(|difference| Ok(difference?.into())))?)
     }
 }
 

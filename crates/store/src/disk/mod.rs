@@ -9,7 +9,8 @@ use std::path::Path;
 use std::sync::atomic::AtomicU64;
 
 pub use memory::MemoryDisk;
-pub use os::OsDisk;
+pub(crate) use os::DirectReader;
+pub use os::{DirectRead, OsDisk};
 
 /// The bytes that [`DiskFile::share`] maps.
 pub(crate) const PAGE: u64 = 4096;
@@ -131,6 +132,11 @@ pub trait DiskFile: Send + Sync {
     /// Fills `buffer` if that needs no waiting for the disk. It may always decline.
     fn read_if_cached(&self, _buffer: &mut [u8], _offset: u64) -> bool {
         false
+    }
+
+    /// A way to read `bytes` past the system's cache, if that lacks them. It may always decline.
+    fn direct_read(&self, _bytes: Range<u64>) -> Option<DirectRead<'_>> {
+        None
     }
 
     /// Hints that a range will be synced later, and may start on its way to the disk now.

@@ -72,6 +72,12 @@ impl Entry {
         Ok(node)
     }
 
+    /// Whether its packing takes several times as long to undo as a template does.
+    pub fn is_slow_to_unpack(stored: &[u8]) -> bool {
+        let body = stored.get(CHECKSUM..).and_then(|body| postcard::from_bytes::<(Vec<Place>, _)>(body).ok());
+        matches!(body, Some((_, Packed::Zstd(_) | Packed::Numbers { .. })))
+    }
+
     /// The places of a node's children, with no unpacking. `None` if the entry is damaged.
     pub fn places(stored: &[u8], link: &Link) -> Option<Vec<Place>> {
         Entry::is_intact(stored, fingerprint(link.hash), link.place).then_some(())?;

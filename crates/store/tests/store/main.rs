@@ -5,6 +5,7 @@ mod a_crash_loses_nothing_acknowledged;
 mod a_failed_sync_is_never_trusted;
 mod a_full_disk_can_be_collected;
 mod a_lost_head_or_end_of_the_log_is_noticed;
+mod a_pass_reads_each_leaf_once;
 mod a_process_notices_that_its_files_are_gone;
 mod adopted_stores_share_segments;
 mod bulk_writes_are_laid_out_for_reading;

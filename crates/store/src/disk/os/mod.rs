@@ -1,14 +1,20 @@
 //! The operating system's files.
 
+mod direct;
 mod locks;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 
+use direct::DirectFile;
+pub use direct::DirectRead;
+pub(crate) use direct::DirectReader;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use rustix::fs::{AtFlags, IFlags, StatxFlags};
 
@@ -41,7 +47,7 @@ fn identity(base: impl AsFd, path: &Path, flags: AtFlags) -> io::Result<FileId> 
 
 impl Disk for OsDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(OsFile(open(path, access)?)))
+        Ok(Box::new(OsFile(open(path, access)?, OnceLock::new())))
     }
 
     fn locks(&self, path: &Path, access: Access) -> io::Result<Box<dyn ByteLocks>> {
@@ -98,13 +104,13 @@ impl Disk for OsDisk {
     }
 
     fn files_to_spare(&self) -> usize {
-        // The other half is for sockets, and for the program that Larch is part of.
+        // Each may come to need a second handle, for direct reads. The rest are for sockets, and for the program that Larch is part of.
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        limit.map_or(usize::MAX, |limit| (limit / 2) as usize)
+        limit.map_or(usize::MAX, |limit| (limit / 3) as usize)
     }
 }
 
-struct OsFile(File);
+struct OsFile(File, OnceLock<Option<DirectFile>>);
 
 impl DiskFile for OsFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
@@ -195,6 +201,11 @@ impl DiskFile for OsFile {
     fn read_if_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
         let (length, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
         rustix::io::preadv2(&self.0, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(length)
+    }
+
+    fn direct_read(&self, bytes: Range<u64>) -> Option<DirectRead<'_>> {
+        (!bytes.is_empty() && direct::is_uncached(&self.0, &bytes)).then_some(())?;
+        Some(self.1.get_or_init(|| DirectFile::of(&self.0)).as_ref()?.read(bytes))
     }
 
     fn prefetch(&self, offset: u64, len: u64) {

@@ -1,0 +1,69 @@
+//! A decoder's lookups and the writer's edits share their reads, whatever the system has cached.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larch_store::{Batch, Disk, MemoryDisk, Options, OsDisk, Record, Store};
+use larch_tree::{Edit, MemoryNodes, Nodes, Tree};
+use larch_workload::{Kind, Workload};
+
+const KEYS: u64 = 100_000;
+
+fn records(kind: Kind) -> impl Iterator<Item = larch_tree::Result<Edit>> {
+    Vec::from_iter(Workload::new(kind, KEYS, 1).records(0..KEYS))
+        .into_iter()
+        .map(|(key, value)| Ok(Edit::put(key, value)))
+}
+
+fn create(disk: Arc<dyn Disk>, dir: &Path, kind: Kind) -> Tree {
+    let (session, mut batch) = (Store::create(disk, dir).unwrap().session().unwrap(), Batch::default());
+    let tree = Tree::EMPTY.apply(&session, records(kind)).unwrap();
+    batch.set("head", Record { trees: vec![tree], ..Record::default() });
+    session.commit(batch).unwrap();
+    tree
+}
+
+/// Makes a new value from the old one at scattered ranks.
+fn decode(tree: Tree, nodes: &dyn Nodes) -> Vec<Edit> {
+    let found = tree.select_many(nodes, &Vec::from_iter((0..tree.len()).step_by(83))).unwrap();
+    found.into_iter().map(|(key, old)| Edit::put(key, Bytes::from_iter(old.iter().rev().copied()))).collect()
+}
+
+#[test]
+fn a_pass_over_cold_files_makes_the_right_tree_with_any_room() {
+    for kind in [Kind::Scattered, Kind::Text] {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), MemoryNodes::new());
+        let tree = create(Arc::new(OsDisk), dir.path(), kind);
+        let model = Tree::EMPTY.apply(&memory, records(kind)).unwrap();
+        let expected = model.apply(&memory, decode(model, &memory).into_iter().map(Ok)).unwrap();
+        for cache_bytes in [0, 400_000, 1 << 30] {
+            for segment in std::fs::read_dir(dir.path().join("segments")).unwrap() {
+                let file = std::fs::File::open(segment.unwrap().path()).unwrap();
+                rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            }
+            let options = Options { cache_bytes, ..Options::default() };
+            let session = Store::open_with(Arc::new(OsDisk), dir.path(), options).unwrap().session().unwrap();
+            let [decoder, writer] = session.for_one_pass().unwrap();
+            let edits = decode(tree, &*decoder);
+            assert_eq!(edits, decode(tree, &*decoder));
+            assert_eq!(tree.apply(&*writer, edits.into_iter().map(Ok)).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn a_leaf_that_is_slow_to_unpack_waits_for_the_writer_and_no_longer() {
+    let (disk, dir) = (MemoryDisk::new(), Path::new("/store"));
+    let tree = create(Arc::new(disk.clone()), dir, Kind::Text);
+    let session = Store::open(Arc::new(disk.clone()), dir).unwrap().session().unwrap();
+    let mut links = vec![tree.root().unwrap()];
+    while links[0].level > 0 {
+        links = session.read(&links[links.len() / 2]).unwrap().children().collect();
+    }
+    let [decoder, writer] = session.for_one_pass().unwrap();
+    let first = decoder.read_many(&links).unwrap();
+    let is_shared = |nodes: Vec<_>| std::iter::zip(&first, &nodes).all(|(old, new)| Arc::ptr_eq(old, new));
+    assert!(is_shared(writer.read_many(&links).unwrap()));
+    assert!(!is_shared(writer.read_many(&links).unwrap()));
+}
