@@ -7,6 +7,7 @@ mod arrive;
 mod conflict_blocks;
 mod default_branch;
 pub mod direct;
+mod held_leaves;
 mod joined_steps;
 pub mod joining;
 mod ledgers;
@@ -38,6 +39,7 @@ pub struct Exchange {
     pub(crate) replica: Replica,
     pub(crate) shelf: Shelf,
     pub(crate) encodings: one_visit::Encodings,
+    pub(crate) decoded_leaves: held_leaves::DecodedLeaves,
     coding_alone: Mutex<()>,
 }
 
@@ -49,6 +51,7 @@ impl Exchange {
             replica: replica.clone(),
             shelf,
             encodings: Default::default(),
+            decoded_leaves: Default::default(),
             coding_alone: Mutex::default(),
         })
     }

@@ -8,14 +8,16 @@
 
 mod base;
 mod copies;
+mod head_start;
 pub mod two_legs;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
-use larch_tree::{Difference, Edit, KeyRange, Tree};
+use larch_tree::{Difference, Edit, KeyRange, Nodes, Tree};
 
 pub use self::base::{Base, is_tiny};
+pub use self::head_start::HeadStart;
 use self::two_legs::Start;
 use super::Exchange;
 use super::parcels::Packed;
@@ -188,17 +190,20 @@ pub fn read_selection(reader: &mut Reader, session: &Session, base: Tree) -> Res
 }
 
 /// The change and the marks that `reader` holds, checked against `commit`.
-pub fn unpack(
+pub fn unpack(reader: Reader, session: &Session, base: Version, commit: &Commit) -> Result<(Change, Tree)> {
+    unpack_rest(HeadStart::on(base), reader, session, session, commit)
+}
+
+/// The same, where `reader` has only the blocks that follow `so_far`. The edits' leaves are read from `leaves`.
+pub fn unpack_rest(
+    mut so_far: HeadStart,
     mut reader: Reader,
     session: &Session,
-    base: Version,
+    leaves: &dyn Nodes,
     commit: &Commit,
 ) -> Result<(Change, Tree)> {
-    let start = reader.apply(session, base.contents)?;
-    let update =
-        |Difference { key, old, new }| Update { key, old: State::Settled(old), new: State::Settled(new) };
-    let mut rebuilt = Rebuilt::default();
-    rebuilt.add(session, commit, reader.changes(session, start).map_ok(update))?;
+    so_far.read(&mut reader, leaves, commit)?;
+    let HeadStart { base, start, mut rebuilt, .. } = so_far;
     let mut conflicted = Change::default();
     for (tree, base) in conflicted.trees_mut().zip(base.trees().into_iter().cycle()) {
         *tree = read_selection(&mut reader, session, base)?;
@@ -250,7 +255,7 @@ pub struct Rebuilt {
 impl Rebuilt {
     pub fn add(
         &mut self,
-        session: &Session,
+        nodes: &dyn Nodes,
         commit: &Commit,
         updates: impl Iterator<Item = Result<Update>>,
     ) -> Result<()> {
@@ -260,7 +265,7 @@ impl Rebuilt {
             if self.counts.edits > commit.summary.edits {
                 return Err(commit.mismatch("change"));
             }
-            self.change = self.change.with(session, &batch)?;
+            self.change = self.change.with(nodes, &batch)?;
             Ok(())
         })
     }

@@ -26,6 +26,7 @@ mod event;
 mod failover;
 mod follow;
 mod greeting;
+mod head_start;
 mod health;
 mod housekeeping;
 mod laggards;

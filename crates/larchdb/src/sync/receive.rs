@@ -9,7 +9,7 @@ use super::message::{Cargo, Package, Request, ask};
 use super::peer::Peer;
 use crate::exchange::packing::Base;
 use crate::exchange::packing::two_legs::guess_replaced;
-use crate::exchange::packing::{keep_commit, unpack_from};
+use crate::exchange::packing::{HeadStart, keep_commit, unpack_from, unpack_rest};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::Reader;
 use crate::history::{Change, CommitId, HeldCommit, Mainline, Version};
@@ -62,11 +62,17 @@ impl Node {
         let Some(mut start) = base.unwrap_or(Base::Nothing).mainline(&session, &arriving.held.commit)? else {
             return Ok(false);
         };
+        let mut head_start =
+            base.map_or(Ok(None), |base| HeadStart::if_usual(&session, base, start, &arriving.held.commit))?;
         let parcel = match cargo {
             Cargo::Blocks { blocks, .. } => {
                 self.work(|node| node.shelf.put(blocks.into_iter().map(Ok))).await?
             }
-            Cargo::Parcel { parcel, .. } => self.swarm.fetch(parcel, peer.name()).await.map(|()| parcel)?,
+            Cargo::Parcel { parcel, .. } => {
+                let fetch = (parcel, self.swarm.fetch(parcel, peer.name()));
+                head_start = self.decode_while_fetching(fetch, &session, &arriving.held, head_start).await?;
+                parcel
+            }
             Cargo::Trees(_) => unreachable!("trees were taken above"),
         };
         if let Some(Base::Replaced(roots)) = base {
@@ -85,11 +91,18 @@ impl Node {
         // The job owns every session, since it carries on if the link closes.
         self.write(move |node| {
             let Arriving { mut held, sessions: _sessions } = arriving;
-            let reader = Reader::new(node.shelf.blocks(parcel)?);
-            (held.change, held.marks) = node.code(|| match (base, around) {
-                (Some(base), _) => unpack_from(reader, &session, base, start, &held.commit),
-                (None, Some(around)) => around.unpack(reader, &session, &held.commit),
-                (None, None) => Err(held.commit.mismatch("base")),
+            let position = head_start.as_ref().map_or(0, |it| it.position);
+            let reader = Reader::new(node.shelf.blocks_within(parcel, position..parcel.bytes)?);
+            (held.change, held.marks) = node.code(|| match (head_start, base, around) {
+                (Some(so_far), ..) => {
+                    let edits = if node.replica.is_depot() { held.commit.summary.edits } else { 0 };
+                    node.decoded_leaves.decode(id, edits, &session, |leaves| {
+                        unpack_rest(so_far, reader, &session, leaves, &held.commit)
+                    })
+                }
+                (_, Some(base), _) => unpack_from(reader, &session, base, start, &held.commit),
+                (_, None, Some(around)) => around.unpack(reader, &session, &held.commit),
+                (_, None, None) => Err(held.commit.mismatch("base")),
             })?;
             keep_commit(&session, &held, base.map(|base| (base, parcel))).map(|()| true)
         })
