@@ -7,7 +7,6 @@ mod arrive;
 mod conflict_blocks;
 mod default_branch;
 pub mod direct;
-mod held_leaves;
 mod joined_steps;
 pub mod joining;
 mod ledgers;
@@ -39,7 +38,6 @@ pub struct Exchange {
     pub(crate) replica: Replica,
     pub(crate) shelf: Shelf,
     pub(crate) encodings: one_visit::Encodings,
-    pub(crate) decoded_leaves: held_leaves::DecodedLeaves,
     coding_alone: Mutex<()>,
 }
 
@@ -51,7 +49,6 @@ impl Exchange {
             replica: replica.clone(),
             shelf,
             encodings: Default::default(),
-            decoded_leaves: Default::default(),
             coding_alone: Mutex::default(),
         })
     }

@@ -4,7 +4,7 @@
 //! which is all that the encoder would read them for. A step whose blocks were not made this way, as after a
 //! restart, is encoded from a diff, to the same bytes.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread::JoinHandle;
@@ -13,11 +13,10 @@ use itertools::{Itertools, izip};
 use larch_delta::Effort;
 use larch_store::Session;
 use larch_transfer::{Parcel, Shelf};
-use larch_tree::{Difference, Edit, Hash, Nodes, Tree, Value};
+use larch_tree::{Difference, Edit, Hash, Kind, Link, Node, Nodes, Place, Tree, Value};
 use parking_lot::Mutex;
 
 use super::Exchange;
-use super::held_leaves::{HeldLeaves, Leaves};
 use super::sections::{step_blocks_around, unnumbered_blocks};
 use crate::Result;
 use crate::history::{Edits, HeldCommit, Mainline, Run, integrate_with};
@@ -65,26 +64,18 @@ impl Exchange {
         let is_encoded = matches!(commits, [only] if only.ledger == mainline.ledger);
         let is_worthwhile =
             HeldCommit::edits_in(commits) >= FEWEST_EDITS && !is_encoded && mainline.ledger.len() > 0;
-        let decoded = Arc::new(self.decoded_leaves.take(commits));
         integrate_with(session, mainline, commits, |base, edits| match is_worthwhile {
-            true => self.apply_and_encode(session, decoded, base, edits),
-            false => base.apply(&HeldLeaves::new(session, &decoded, 0), edits),
+            true => self.apply_and_encode(session, base, edits),
+            false => base.apply(session, edits),
         })
     }
 
-    fn apply_and_encode(
-        &self,
-        session: &Session,
-        decoded: Arc<Leaves>,
-        base: Tree,
-        edits: Edits,
-    ) -> larch_tree::Result<Tree> {
+    fn apply_and_encode(&self, session: &Session, base: Tree, edits: Edits) -> larch_tree::Result<Tree> {
         let (sender, rounds) = sync_channel(ROUNDS_AHEAD);
-        let (shelf, reader, given) = (self.shelf.clone(), session.clone(), decoded.clone());
-        let encoder = std::thread::Builder::new()
-            .spawn(move || encode(&shelf, &HeldLeaves::new(&reader, &given, 0), base, rounds));
+        let (shelf, reader) = (self.shelf.clone(), session.clone());
+        let encoder = std::thread::Builder::new().spawn(move || encode(&shelf, &reader, base, rounds));
         // An encoder that has failed takes no more, and the merge does without it.
-        let new = apply_locating(session, &decoded, base, edits, |round| drop(sender.send(round)))?;
+        let new = apply_locating(session, base, edits, |round| drop(sender.send(round)))?;
         let mut waiting = self.encodings.0.lock();
         waiting.extend(encoder.map(|encoder| Encoding { trees: [base.hash(), new.hash()], encoder }));
         let excess = waiting.len().saturating_sub(MOST_WAITING);
@@ -108,27 +99,26 @@ impl Exchange {
     }
 }
 
-fn encode(shelf: &Shelf, nodes: &dyn Nodes, base: Tree, rounds: Receiver<Vec<Located>>) -> Result<Parcel> {
+fn encode(shelf: &Shelf, session: &Session, base: Tree, rounds: Receiver<Vec<Located>>) -> Result<Parcel> {
     let changes = rounds.into_iter().flatten().map(|(Edit { key, value }, (rank, old))| {
-        Ok((rank, Difference { key, old: old.map(|old| old.load(nodes)).transpose()?, new: value }))
+        Ok((rank, Difference { key, old: old.map(|old| old.load(session)).transpose()?, new: value }))
     });
-    Ok(shelf.put(unnumbered_blocks(larch_delta::encode_ranked(nodes, base, changes, Effort::Strong)))?)
+    Ok(shelf.put(unnumbered_blocks(larch_delta::encode_ranked(session, base, changes, Effort::Strong)))?)
 }
 
 /// [`Tree::apply`], which also tells where each edit falls. One round is written while the next is located.
 fn apply_locating(
     nodes: &dyn Nodes,
-    decoded: &Leaves,
     base: Tree,
     mut edits: Edits,
     mut tell: impl FnMut(Vec<Located>),
 ) -> larch_tree::Result<Tree> {
     let mut limit = LEAVES_PER_ROUND;
     let mut locate_next = || -> larch_tree::Result<_> {
-        let (round, leaves) = (next_round(&mut edits, limit)?, HeldLeaves::new(nodes, decoded, usize::MAX));
+        let (round, leaves) = (next_round(&mut edits, limit)?, HeldLeaves { nodes, held: Mutex::default() });
         let keys = round.iter().map(|edit| edit.key.clone()).collect_vec();
         tell(izip!(round.clone(), base.ranks_and_values(&leaves, &keys)?).collect());
-        limit = (round.len() * LEAVES_PER_ROUND / leaves.count().max(1))
+        limit = (round.len() * LEAVES_PER_ROUND / leaves.held.lock().len().max(1))
             .clamp(LEAVES_PER_ROUND, MOST_EDITS_PER_ROUND);
         Ok((round, leaves))
     };
@@ -155,4 +145,35 @@ fn next_round(edits: &mut Edits, limit: usize) -> larch_tree::Result<Vec<Edit>> 
         round.push(edit);
     }
     Ok(round)
+}
+
+/// Keeps the leaves that are read in bulk, which the store's own cache lets go.
+struct HeldLeaves<'a> {
+    nodes: &'a dyn Nodes,
+    held: Mutex<HashMap<u64, Arc<Node>>>,
+}
+
+impl Nodes for HeldLeaves<'_> {
+    fn read(&self, link: &Link) -> larch_tree::Result<Arc<Node>> {
+        let held = self.held.lock().get(&link.place.0).cloned();
+        held.map_or_else(|| self.nodes.read(link), Ok)
+    }
+
+    fn read_many(&self, links: &[Link]) -> larch_tree::Result<Vec<Arc<Node>>> {
+        let hits = {
+            let held = self.held.lock();
+            links.iter().map(|link| held.get(&link.place.0).cloned()).collect_vec()
+        };
+        let misses =
+            izip!(links, &hits).filter(|(_, hit)| hit.is_none()).map(|(link, _)| *link).collect_vec();
+        let read = self.nodes.read_many(&misses)?;
+        let leaves = izip!(&misses, &read).filter(|(link, _)| (link.level, link.kind) == (0, Kind::Keys));
+        self.held.lock().extend(leaves.map(|(link, leaf)| (link.place.0, leaf.clone())));
+        let mut read = read.into_iter();
+        Ok(hits.into_iter().filter_map(|hit| hit.or_else(|| read.next())).collect())
+    }
+
+    fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
+        self.nodes.write(nodes)
+    }
 }

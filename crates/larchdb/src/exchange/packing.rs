@@ -191,18 +191,17 @@ pub fn read_selection(reader: &mut Reader, session: &Session, base: Tree) -> Res
 
 /// The change and the marks that `reader` holds, checked against `commit`.
 pub fn unpack(reader: Reader, session: &Session, base: Version, commit: &Commit) -> Result<(Change, Tree)> {
-    unpack_rest(HeadStart::on(base), reader, session, session, commit)
+    unpack_rest(HeadStart::on(base), reader, session, commit)
 }
 
-/// The same, where `reader` has only the blocks that follow `so_far`. The edits' leaves are read from `leaves`.
+/// The same, where `reader` has only the blocks that follow `so_far`.
 pub fn unpack_rest(
     mut so_far: HeadStart,
     mut reader: Reader,
     session: &Session,
-    leaves: &dyn Nodes,
     commit: &Commit,
 ) -> Result<(Change, Tree)> {
-    so_far.read(&mut reader, leaves, commit)?;
+    so_far.read(&mut reader, session, commit)?;
     let HeadStart { base, start, mut rebuilt, .. } = so_far;
     let mut conflicted = Change::default();
     for (tree, base) in conflicted.trees_mut().zip(base.trees().into_iter().cycle()) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larch_store::Session;
 use larch_transfer::{Fetch, Parcel};
 use tokio::time::timeout;
 
@@ -18,7 +19,7 @@ impl Node {
     pub(super) async fn decode_while_fetching(
         &self,
         (parcel, mut fetch): (Parcel, Fetch),
-        session: &larch_store::Session,
+        session: &Session,
         held: &HeldCommit,
         mut so_far: Option<HeadStart>,
     ) -> Result<Option<HeadStart>> {

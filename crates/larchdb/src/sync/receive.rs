@@ -94,12 +94,7 @@ impl Node {
             let position = head_start.as_ref().map_or(0, |it| it.position);
             let reader = Reader::new(node.shelf.blocks_within(parcel, position..parcel.bytes)?);
             (held.change, held.marks) = node.code(|| match (head_start, base, around) {
-                (Some(so_far), ..) => {
-                    let edits = if node.replica.is_depot() { held.commit.summary.edits } else { 0 };
-                    node.decoded_leaves.decode(id, edits, &session, |leaves| {
-                        unpack_rest(so_far, reader, &session, leaves, &held.commit)
-                    })
-                }
+                (Some(so_far), ..) => unpack_rest(so_far, reader, &session, &held.commit),
                 (_, Some(base), _) => unpack_from(reader, &session, base, start, &held.commit),
                 (_, None, Some(around)) => around.unpack(reader, &session, &held.commit),
                 (_, None, None) => Err(held.commit.mismatch("base")),

@@ -54,7 +54,7 @@ impl Upload {
             }
         }
         let rest = Reader::new(node.shelf.blocks_within(parcel, so_far.position..parcel.bytes)?);
-        Ok((unpack_rest(so_far, rest, session, session, &held.commit)?.0, runs))
+        Ok((unpack_rest(so_far, rest, session, &held.commit)?.0, runs))
     }
 }
 
