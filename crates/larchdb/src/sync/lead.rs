@@ -101,12 +101,18 @@ impl Node {
                 (lead, last_lead) = (furthest, now);
             }
             let (is_hurried, backlog) = (self.is_hurried(), backlog(&view));
+            let gathered_at = self.pacing.lock().gathered_at();
             let due = match self.depots_before(&view).len() as u32 {
                 0 if backlog >= self.pacing.lock().affordable() || (is_hurried && !is_fetching) => now,
                 0 if is_hurried => started + GATHER,
                 // The links have enough to carry, so the step may as well grow while commits keep coming.
-                0 if backlog >= SMALLEST_STEP => (last_busy + LULL).min(last_arrival + GATHER),
-                0 => (last_busy + LULL).min(started + GATHER).max(self.pacing.lock().small_steps.ready_at()),
+                0 if backlog >= SMALLEST_STEP => {
+                    (last_busy + LULL).min(last_arrival + GATHER).max(gathered_at)
+                }
+                0 => {
+                    let allowed_at = self.pacing.lock().small_steps.ready_at().max(gathered_at);
+                    (last_busy + LULL).min(started + GATHER).max(allowed_at)
+                }
                 rank => last_lead + PATIENCE + PATIENCE_PER_RANK * rank,
             };
             if due <= Instant::now() || view.inbox.is_empty() {
@@ -152,6 +158,7 @@ impl Node {
         )?;
         if merged > 0 {
             let commits = current(&self.replica.session()?)?.mainline.ledger.len();
+            tracing::debug!(commits, edits, took = ?started.elapsed(), "a step is merged");
             self.pacing.lock().merged(commits, edits, started.elapsed());
         }
         Ok(merged)

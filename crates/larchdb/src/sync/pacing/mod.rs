@@ -1,5 +1,5 @@
 //! How large a depot makes the next step: as large as it can make before its vans run out of steps, and no larger
-//! than they take in a minute.
+//! than they take in a minute and a half.
 //!
 //! Large steps take fewer bytes, and a van rewrites each inner node once for many edits. Every speed here is
 //! measured: the depot times its own work, and sees when its vans reach each mainline.
@@ -15,7 +15,11 @@ use crate::replica::LARGEST_STEP;
 /// A night starts with this many edits. A smaller step spends too many of its bytes on teaching the codec.
 pub const SMALLEST_STEP: u64 = 3_000;
 /// A van has nothing new to read until a step is whole.
-const LONGEST_STEP: Duration = Duration::from_secs(60);
+const LONGEST_STEP: Duration = Duration::from_secs(90);
+/// While the vans have plenty in hand, late commits share a step. They wait for this share of the time in hand,
+/// and for less than other depots put up with.
+const GATHERING_SHARE: u32 = 4;
+const LONGEST_GATHERING: Duration = Duration::from_secs(4);
 /// Speeds that were measured on small steps say little of far larger ones.
 const MOST_GROWTH: u64 = 3;
 /// The share of the time in hand that a step may use. What is left over goes to the next.
@@ -56,6 +60,10 @@ pub struct Pacing {
     ahead: VecDeque<Ahead>,
     /// When the vans reached the step before the first of `ahead`.
     reached_at: Instant,
+    /// Since when the vans have had steps to take without a break, and the bytes of those that they have reached.
+    spell: (Instant, f64),
+    /// When the merge of the last step began.
+    last_begun: Instant,
 }
 
 impl Pacing {
@@ -72,6 +80,8 @@ impl Pacing {
             van_rate: None,
             ahead: VecDeque::new(),
             reached_at: now,
+            spell: (now, 0.0),
+            last_begun: now,
         }
     }
 
@@ -88,11 +98,14 @@ impl Pacing {
 
     fn steady_step(&self) -> u64 {
         let work = STEADY_WORK.as_secs_f64() / (self.merging_seconds + self.encoding_seconds);
-        self.last_step.saturating_add(self.last_step / 2).min(work as u64).min(self.largest_step())
+        self.last_step
+            .saturating_add(self.last_step / 2)
+            .min(work as u64)
+            .min(self.largest_step(self.van_rate))
     }
 
-    fn largest_step(&self) -> u64 {
-        let in_time = self.van_rate.map_or(f64::MAX, |rate| LONGEST_STEP.as_secs_f64() * rate / self.bytes);
+    fn largest_step(&self, rate: Option<f64>) -> u64 {
+        let in_time = rate.map_or(f64::MAX, |rate| LONGEST_STEP.as_secs_f64() * rate / self.bytes);
         let grown =
             if self.is_idle(Instant::now()) { 0 } else { self.largest_tonight.saturating_mul(MOST_GROWTH) };
         grown.min(in_time as u64)
@@ -100,28 +113,42 @@ impl Pacing {
 
     /// The most edits that can be merged and encoded before the vans run out, or else the smallest step.
     pub fn affordable(&self) -> u64 {
-        let dry_at = self.vans_done_at();
+        let dry_at = self.done_at(self.fastest_rate());
         let fitting = |from: Instant, cost: f64| ((dry_at - from).as_secs_f64() * CAUTION / cost) as u64;
         let whole = fitting(Instant::now(), self.merging_seconds + self.encoding_seconds);
         whole
             .min(fitting(self.encoded_at(), self.encoding_seconds))
-            .min(self.largest_step())
+            .min(self.largest_step(self.fastest_rate()))
             .max(SMALLEST_STEP)
     }
 
     /// Whether a leader may have a reason to leave `backlog` edits waiting for seconds.
     pub fn may_hold_back(&self, backlog: u64) -> bool {
         if backlog < SMALLEST_STEP {
-            self.small_steps.ready_at() > Instant::now()
+            self.small_steps.ready_at().max(self.gathered_at()) > Instant::now()
         } else {
             backlog < self.affordable()
         }
     }
 
-    /// When the vans should have every step that is merged. Until their speed is known, steps count as instant.
-    fn vans_done_at(&self) -> Instant {
+    /// Until when a step that could be larger waits for more commits.
+    pub fn gathered_at(&self) -> Instant {
+        let in_hand = self.done_at(self.fastest_rate()) - self.last_begun;
+        self.last_begun + LONGEST_GATHERING.min(in_hand / GATHERING_SHARE)
+    }
+
+    /// Until the vans' speed is known, they are taken to be just about to reach their next step, which is the
+    /// fastest that they can be. So the longer that takes, the more time the depot knows that it has.
+    fn fastest_rate(&self) -> Option<f64> {
+        let (since, reached) = self.spell;
+        let next = self.ahead.front().filter(|step| step.is_published && step.bytes > 0.0);
+        self.van_rate.or(next.map(|step| (reached + step.bytes) / since.elapsed().as_secs_f64()))
+    }
+
+    /// When vans of that speed should have every step that is merged. With none, steps count as instant.
+    fn done_at(&self, rate: Option<f64>) -> Instant {
         self.ahead.iter().fold(self.reached_at, |free_at, step| {
-            free_at.max(step.ready_at) + seconds(self.van_rate.map_or(0.0, |rate| step.bytes / rate))
+            free_at.max(step.ready_at) + seconds(rate.map_or(0.0, |rate| step.bytes / rate))
         })
     }
 
@@ -141,12 +168,13 @@ impl Pacing {
     }
 
     fn is_idle(&self, at: Instant) -> bool {
-        at - self.vans_done_at() > IDLE
+        at - self.done_at(self.van_rate) > IDLE
     }
 
     /// A step of `edits` has made a mainline of `commits`.
     pub fn merged(&mut self, commits: u64, edits: u64, took: Duration) {
-        if self.is_idle(Instant::now() - took) {
+        self.last_begun = Instant::now() - took;
+        if self.is_idle(self.last_begun) {
             // Tonight's vans may be others, on other links.
             (self.van_rate, self.largest_tonight) = (None, 0);
             self.ahead.clear();
@@ -161,6 +189,9 @@ impl Pacing {
 
     /// The steps up to the mainline of `commits` are published, the last in so many `bytes`.
     pub fn published(&mut self, commits: u64, bytes: u64, took: Duration) {
+        if self.ahead.front().is_none_or(|step| !step.is_published) {
+            self.spell = (Instant::now(), 0.0);
+        }
         for step in self.ahead.split_off(self.ahead.partition_point(|step| step.is_published)) {
             if step.commits > commits {
                 self.ahead.push_back(self.forecast(step.commits, step.edits));
@@ -186,6 +217,7 @@ impl Pacing {
             (edits, bytes) = (edits + step.edits, bytes + step.bytes);
             self.reached_at = Instant::now();
         }
+        self.spell.1 += bytes;
         if shows_speed && commits.is_some() && edits >= SMALLEST_STEP && bytes > 0.0 {
             self.van_rate = Some(bytes / took.as_secs_f64());
         }

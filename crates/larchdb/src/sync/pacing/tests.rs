@@ -56,7 +56,7 @@ async fn night(pacing: &mut Pacing, each: Duration, rate: f64) -> Night {
 
 #[tokio::test(start_paused = true)]
 async fn a_quick_depot_makes_few_steps_and_keeps_links_of_any_speed_full() {
-    for (micros, rate, most_steps) in [(3, THREE_LINKS, 14), (3, THREE_LINKS / 3.0, 20), (1, 3e6, 18)] {
+    for (micros, rate, most_steps) in [(3, THREE_LINKS, 10), (3, THREE_LINKS / 3.0, 13), (1, 3e6, 12)] {
         let night = night(&mut Pacing::new(), Duration::from_micros(micros), rate).await;
         println!("{micros} {rate} {} {night:?}", night.steps.len());
         assert_eq!(night.steps[0], COMMIT);
@@ -111,4 +111,35 @@ async fn a_small_step_in_the_middle_of_a_night_does_not_start_it_again() {
         pacing.vans_reached(Some(commits));
     }
     assert!(pacing.next_step(DAY) > 2_000_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn steps_grow_before_the_vans_have_shown_their_speed() {
+    let (mut pacing, took) = (Pacing::new(), Duration::from_millis(50));
+    for (commits, edits) in [(1, 10_000), (2, 20_000), (3, 30_000)] {
+        pacing.merged(commits, edits, took);
+        pacing.published(commits, BYTES * edits, took);
+    }
+    assert_eq!(pacing.affordable(), SMALLEST_STEP);
+    tokio::time::advance(Duration::from_millis(500)).await;
+    assert_eq!(pacing.affordable(), 30_000 * MOST_GROWTH);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_commits_wait_for_each_other_only_while_the_vans_have_plenty() {
+    let (mut pacing, took) = (Pacing::new(), Duration::from_millis(50));
+    for (commits, edits) in [(1, 10_000), (2, 30_000), (3, 1_000_000)] {
+        pacing.merged(commits, edits, took);
+        pacing.published(commits, BYTES * edits, took);
+    }
+    let mut take = async |commits, edits| {
+        tokio::time::advance(seconds((BYTES * edits) as f64 / THREE_LINKS)).await;
+        pacing.vans_reached(Some(commits));
+        pacing.merged(commits + 3, 100, Duration::ZERO);
+        pacing.published(commits + 3, BYTES * 100, took);
+        pacing.gathered_at() - Instant::now()
+    };
+    take(1, 10_000).await;
+    assert_eq!(take(2, 30_000).await, LONGEST_GATHERING);
+    assert!(take(3, 1_000_000).await < Duration::from_millis(100));
 }
