@@ -79,6 +79,54 @@ fn a_wipe_and_its_revert_cost_only_the_work_around_them() {
 }
 
 #[test]
+fn work_between_a_wipe_and_its_revert_comes_once_and_as_patches() {
+    let workload = parcels(40_000);
+    let fleet = fleet_of(workload);
+    let [van, cut_off, crew, witness] = ["van-1", "van-2", "van-3", "van-4"].map(|name| fleet.van(name));
+    let evening = Yardstick::at(&main_of(&van));
+    work_a_day(&crew, workload, 0, 20_000);
+    let day = evening.direct_bytes(&home(&crew).snapshot().unwrap());
+    let wipe = home(&witness).replace([]).and_then(|_| home(&witness).commit("")).unwrap().unwrap();
+    for van in [&witness, &van, &cut_off] {
+        fleet.sync(van);
+        collect(van);
+    }
+
+    // Each edit is to a record that mainline no longer has, and makes a conflict.
+    fleet.sync(&crew);
+    collect(&fleet.depot);
+    let edited = catch_up(&van, &fleet.served);
+    assert!(edited.bytes < day * 3 / 2, "{edited:?} for a day of {day}");
+    let mut weight = Weight::default();
+    while !sync_for(&cut_off, &fleet.served, 150_000, &mut weight) {
+        assert!(weight.bytes < 2 * edited.bytes);
+        collect(&cut_off);
+    }
+    assert_eq!(main_of(&cut_off).stamp(), main_of(&van).stamp());
+
+    home(&fleet.depot).revert(&wipe.to_string()).unwrap();
+    publish(&fleet, &witness);
+    let reverted = catch_up(&van, &fleet.served);
+    assert!(reverted.bytes < day / 3, "{reverted:?} for a day of {day}");
+    assert_eq!(main_of(&van).root(), main_of(&fleet.depot).root());
+}
+
+#[test]
+fn a_van_works_out_the_step_that_holds_only_its_own_day() {
+    let workload = parcels(50_000);
+    let fleet = fleet_of(workload);
+    let [van, crew, behind] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
+    work_a_day(&van, workload, 0, 3000);
+    home(&crew).save((0..100).map(|n| Edit::put(format!("notes/{n}"), noise(n, 100)))).unwrap();
+    fleet.sync(&crew);
+    collect(&fleet.depot);
+    assert_within(1.2, catch_up(&van, &fleet.served));
+    // It has the depot's bytes for that step all the same, and can pass them on.
+    collect(&van);
+    catch_up(&behind, &serve(&van, &[]));
+}
+
+#[test]
 fn a_download_is_cut_every_200_kb() {
     assert_within(1.15, steps::cut(Workload::new(Kind::Opaque, 30_000, 1)));
 }

@@ -15,7 +15,7 @@ use crate::Result;
 use crate::exchange::Exchange;
 use crate::exchange::direct::Base;
 use crate::exchange::no_delta::NoDelta;
-use crate::exchange::route::Holdings;
+use crate::exchange::route::{Holdings, Steps};
 use crate::history::{CommitId, Ledger};
 use crate::replica::{current, retained};
 use crate::tables::{COMMITS, LEDGERS};
@@ -78,7 +78,8 @@ impl Trail {
 pub fn add_step_across_a_fork(exchange: &Exchange, request: &Bundle) -> Result<()> {
     let (session, starts) = (exchange.replica.session()?, request.makers_mainlines.clone());
     let Some(&own) = starts.first() else { return Ok(()) };
-    let stored = exchange.route_to_head(&session, &Holdings { starts, ..Holdings::default() })?;
+    let stored =
+        exchange.route_to_head(&session, &Holdings { starts, ..Holdings::default() }, Steps::Plain)?;
     if retained(&session, own)?.is_some() || stored.as_ref().is_some_and(|route| route.start() == Some(own)) {
         return Ok(());
     }

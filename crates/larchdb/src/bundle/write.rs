@@ -17,7 +17,7 @@ use crate::exchange::step::Step;
 use crate::exchange::{
     Exchange,
     packing::sections_of,
-    route::{Holdings, likeliest_starts, newest_first},
+    route::{Holdings, Steps, likeliest_starts, newest_first},
 };
 use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
 use crate::replica::{Policy, current, held, retained};
@@ -189,7 +189,7 @@ fn legs_from_an_older_mainline(
 ) -> Result<Option<Vec<Leg>>> {
     let starts = starts.iter().copied().filter(|id| *id != Mainline::default().id()).collect_vec();
     let Some(&newest) = starts.first() else { return Ok(None) };
-    let route = exchange.route_to_head(session, &Holdings { starts, ..Holdings::default() })?;
+    let route = exchange.route_to_head(session, &Holdings { starts, ..Holdings::default() }, Steps::Plain)?;
     Ok(route
         .filter(|route| route.start().is_some_and(|start| start != newest))
         .map(|route| legs_of(route.steps)))

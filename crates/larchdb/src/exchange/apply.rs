@@ -9,12 +9,12 @@ use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::Exchange;
-use super::own_step::step_base;
 use super::sections::{Reader, checked};
+use super::step::blend::Bases;
 use super::step::{Claim, Step};
-use crate::history::{Mainline, Stored};
+use crate::history::{Mainline, Retained, Stored};
 use crate::replica::retained;
-use crate::tables::APPLYING;
+use crate::tables::{APPLYING, BLEND};
 use crate::{Error, Result};
 
 /// A run of blocks ends once it is this long, which is some seconds of work.
@@ -49,17 +49,23 @@ impl Exchange {
         if retained(&session, claim.to)?.is_some() {
             return Ok(Outcome::Finished);
         }
-        let base = step_base(&session, claim.from)?
-            .ok_or_else(|| Error::NotRetained(format!("mainline {}", claim.from)))?;
+        let bases = Bases::read(&session, claim.from)?;
         let saved = APPLYING.get(&session, &())?.filter(|saved| saved.claim == claim);
-        let (start, so_far) = saved.map_or((0, base), |saved| (saved.position, saved.so_far));
+        let blend = BLEND.get(&session, &())?.filter(|_| saved.is_some() && bases.second.is_some());
+        let blend = blend.map_or(bases.start, |kept| kept.mainline);
+        let (start, so_far) = saved.map_or((0, blend), |saved| (saved.position, saved.so_far));
 
         let mut blocks = self.shelf.blocks_within(parcel, start..arrived)?;
         let run = std::iter::from_fn(|| (blocks.position() - start < LONGEST_RUN).then(|| blocks.next())?);
-        let so_far = self.code(|| Reader::new(run).apply_part(&session, base, so_far))?;
+        let (blend, so_far) = self.code(|| {
+            let mut run = run.peekable();
+            let (blend, so_far) =
+                bases.read_picks(&session, &mut run, blend)?.map_or((blend, so_far), |it| (it, it));
+            Ok::<_, Error>((blend, Reader::new(run).apply_part(&session, blend, so_far)?))
+        })?;
         let position = blocks.position();
         if position == parcel.bytes {
-            self.arrive(base, checked(so_far, claim.to)?, step, true)?;
+            self.arrive(bases.start, checked(so_far, claim.to)?, step, true)?;
             return Ok(Outcome::Finished);
         }
         if position == start {
@@ -68,6 +74,9 @@ impl Exchange {
         tracing::debug!(to = ?claim.to, position, "part of a step is applied");
         let mut batch = Batch::default();
         APPLYING.set(&mut batch, &(), &Applying { claim, position, so_far });
+        if bases.second.is_some() {
+            BLEND.set(&mut batch, &(), &Retained { mainline: blend, ..Retained::default() });
+        }
         session.commit(batch)?;
         Ok(Outcome::Advanced)
     }
@@ -78,7 +87,12 @@ impl Exchange {
             self.shelf.remove(parcel.id)?;
         }
         let mut batch = Batch::default();
-        APPLYING.remove(&mut batch, &());
+        forget_partial_step(&mut batch);
         Ok(self.replica.session()?.commit(batch)?)
     }
+}
+
+pub fn forget_partial_step(batch: &mut Batch) {
+    APPLYING.remove(batch, &());
+    BLEND.remove(batch, &());
 }

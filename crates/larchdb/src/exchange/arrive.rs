@@ -3,11 +3,12 @@
 use larch_store::Batch;
 
 use super::Exchange;
+use super::apply::forget_partial_step;
 use super::step::{Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, tables};
 use crate::replica::{Lock, current, retained};
-use crate::tables::{APPLYING, HEAD, IDENTITY, OWN_BASE};
+use crate::tables::{HEAD, IDENTITY, OWN_BASE};
 
 impl Exchange {
     /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
@@ -22,7 +23,7 @@ impl Exchange {
         // What a step from the van's own branch costs and loses is reckoned from the mainline that it leaves.
         let base = retained(&session, base.id())?.unwrap_or(current(&session)?.mainline);
         let kept = self.replica.retain(&session, &mut batch, base, new)?;
-        APPLYING.remove(&mut batch, &());
+        forget_partial_step(&mut batch);
         if has_parcel {
             keep_step(&mut batch, *step, kept.arrived);
         }

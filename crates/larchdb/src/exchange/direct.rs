@@ -10,23 +10,21 @@ use super::Exchange;
 use super::net_change::lasting_edits;
 use super::no_delta::NoDelta;
 use super::publish::SMALL_COPY;
-use super::route::{Holdings, Route, STEP_OVERHEAD};
-use super::sections::step_blocks;
+use super::route::{Holdings, Route, STEP_OVERHEAD, Steps};
+use super::step::blend::Bases;
 use super::step::{Claim, Step, keep_step};
 use crate::Result;
 use crate::history::{Ledger, Mainline, MainlineId, rewind, tables};
 use crate::replica::{BYTES_PER_EDIT, current, retained};
 use crate::tables::HEAD;
 
-/// Less than this is not worth a van's wait, in bytes.
-const LEAST_SAVING: u64 = 2048;
 /// Each takes memory while a mainline is rebuilt. This is some weeks of a large fleet.
 const MOST_UNDONE_COMMITS: usize = 16_384;
 
 /// The most that a direct step may take in place of `bytes`. Stored steps are shared with other vans, so it must
-/// save a sixth. `None` if that is too little to try for.
+/// save a sixth. `None` if that is less than asking for it costs.
 pub fn budget_against(bytes: u64) -> Option<u64> {
-    (bytes / 6 >= LEAST_SAVING).then(|| bytes - bytes / 6)
+    (bytes / 6 >= STEP_OVERHEAD).then(|| bytes - bytes / 6)
 }
 
 /// Where a direct step starts.
@@ -45,7 +43,7 @@ impl Exchange {
         let is_worse_than_a_copy = |route: &Route| {
             route.start() == Some(Mainline::default().id()) && keys > SMALL_COPY && route.edits() / 2 > keys
         };
-        Ok(self.route_to_head(&session, holdings)?.filter(|route| !is_worse_than_a_copy(route)))
+        Ok(self.route_to_head(&session, holdings, Steps::All)?.filter(|route| !is_worse_than_a_copy(route)))
     }
 
     /// Stores a step from `base` to the head, if that beats `stored`. If it cannot, says why.
@@ -65,7 +63,7 @@ impl Exchange {
             Some(route) => promising_budget(&session, base, target, route)?,
         };
         if let Some(budget) = budget
-            && self.step_within(&session, &mut batch, base, target, budget)?.is_some()
+            && self.step_within(&session, &mut batch, base.into(), target, budget)?.is_some()
         {
             session.commit(batch)?;
         }
@@ -92,8 +90,11 @@ impl Exchange {
             }
         };
         let difference = ledger.difference(session, target.ledger)?;
-        if !difference.lost.is_empty() || !difference.written_off.is_empty() {
+        if !difference.lost.is_empty() {
             return Ok(Err(NoDelta::LacksCommits));
+        }
+        if !difference.written_off.is_empty() {
+            return Ok(Err(NoDelta::NotRebuilt));
         }
         let rewritten = ledger.edits_until(session, target.ledger)?.min(target.version.contents.len());
         let room = self.replica.store().usage()?.free_bytes / 2;
@@ -118,12 +119,12 @@ impl Exchange {
         &self,
         session: &Session,
         batch: &mut Batch,
-        base: Mainline,
+        bases: Bases,
         to: Mainline,
         budget: u64,
     ) -> Result<Option<Step>> {
         let bytes = Cell::new(STEP_OVERHEAD);
-        let blocks = step_blocks(session, 0, base, to).map(|block| {
+        let blocks = bases.blocks(session, to)?.map(|block| {
             bytes.set(bytes.get() + block.as_ref().map_or(0, |it| it.len() as u64));
             if bytes.get() < budget { block } else { Err(larch_transfer::Error::Other("over budget".into())) }
         });
@@ -131,9 +132,10 @@ impl Exchange {
             Err(_) if bytes.get() >= budget => return Ok(None),
             parcel => parcel?,
         };
-        let edits = base.version.diff(session, to.version, KeyRange::ALL).fold_ok(0, |count, _| count + 1)?;
+        let edits =
+            bases.start.version.diff(session, to.version, KeyRange::ALL).fold_ok(0, |count, _| count + 1)?;
         let claim =
-            Claim { from: base.id(), to: to.id(), commits: to.ledger.len(), edits, parcel: Some(parcel) };
+            Claim { from: bases.id(), to: to.id(), commits: to.ledger.len(), edits, parcel: Some(parcel) };
         tracing::debug!(from = ?claim.from, to = ?claim.to, edits, parcel.bytes, "a direct step is built");
         let step = Step::sign(claim, &self.replica.identity(session)?);
         keep_step(batch, step, self.replica.now());

@@ -1,11 +1,13 @@
 //! Turning a depot's mainlines into signed, stored steps.
 
+use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 
 use super::Exchange;
 use super::direct::budget_against;
 use super::sections::step_blocks;
+use super::step::blend::{Bases, picks};
 use super::step::{Claim, Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, MainlineId, tables};
@@ -14,6 +16,8 @@ use crate::tables::{HEAD, NEXT};
 
 /// A depot that merged this many times while it was not serving publishes only the result.
 const MOST_UNPUBLISHED: u64 = 64;
+/// A whole value costs about ten patches, so fewer picks than this could not save much of a step.
+const EDITS_PER_PICK: u64 = 32;
 /// Up to this many keys, a first copy goes as a step.
 pub const SMALL_COPY: u64 = 10_000;
 
@@ -55,28 +59,36 @@ impl Exchange {
         let base = retained(&session, from)?.filter(|base| from != to.id() && !is_founding(base));
         let edits = base.map_or(Ok(0), |base| base.ledger.edits_until(&session, to.ledger))?;
         let step = self.make_step(&session, &mut batch, base, from, to, edits)?;
-        let step = self.step_from_before_a_loss(&session, &mut batch, step, to)?;
+        let step = self.cheapest_after_losses(&session, &mut batch, step, base, to)?;
         HEAD.expect_unchanged(&mut batch, &session, &())?;
         HEAD.set(&mut batch, &(), &step);
         Ok(session.commit(batch)?)
     }
 
-    /// A step to `to` from before a large loss, if `step` brings the data back. Otherwise `step`.
-    fn step_from_before_a_loss(
+    /// `step`, or a cheaper one for vans that still have a mainline from before a large loss.
+    fn cheapest_after_losses(
         &self,
         session: &Session,
         batch: &mut Batch,
         step: Step,
+        start: Option<Mainline>,
         to: Mainline,
     ) -> Result<Step> {
-        let mut cheapest = step;
-        for base in before_losses(session)? {
-            let could_restore = base.id() != step.claim.from
-                && is_large_for(base, step.claim.edits)
-                && base.ledger.len() < to.ledger.len();
-            let budget = cheapest.claim.parcel.and_then(|parcel| budget_against(parcel.bytes));
-            if let Some(budget) = budget.filter(|_| could_restore) {
-                cheapest = self.step_within(session, batch, base, to, budget)?.unwrap_or(cheapest);
+        let (mut cheapest, edits) = (step, step.claim.edits);
+        let is_earlier = |it: &Mainline| it.id() != step.claim.from && it.ledger.len() < to.ledger.len();
+        for kept in before_losses(session)?.into_iter().filter(is_earlier) {
+            let mut candidates = Vec::new();
+            // This serves a van that missed the loss, and never has to apply it.
+            candidates.extend(is_large_for(kept, edits).then_some(Bases::from(kept)));
+            if let Some(start) = start
+                && draws_much(session, start, kept, to, edits)?
+            {
+                candidates.push(Bases { start, second: Some(kept) });
+            }
+            for bases in candidates {
+                if let Some(budget) = cheapest.claim.parcel.and_then(|parcel| budget_against(parcel.bytes)) {
+                    cheapest = self.step_within(session, batch, bases, to, budget)?.unwrap_or(cheapest);
+                }
             }
         }
         Ok(cheapest)
@@ -114,4 +126,15 @@ impl Exchange {
         let repacked = if edits <= LARGEST_STEP { self.repack_as_step(session, base, to)? } else { None };
         repacked.map_or_else(|| Ok(self.code(|| self.shelf.put(step_blocks(session, edits, base, to)))?), Ok)
     }
+}
+
+/// Whether a step of `edits` would pick enough from `kept` to try that. Only a step that is large, or that is much in
+/// conflict with the loss, is looked at.
+fn draws_much(session: &Session, start: Mainline, kept: Mainline, to: Mainline, edits: u64) -> Result<bool> {
+    let enough = edits.div_ceil(EDITS_PER_PICK);
+    let conflicts = to.version.conflicts.len().abs_diff(start.version.conflicts.len());
+    if conflicts < enough && !is_large_for(kept, edits) {
+        return Ok(false);
+    }
+    Ok(picks(session, start, kept, to).take(enough as usize).fold_ok(0, |count, _| count + 1)? == enough)
 }

@@ -13,7 +13,7 @@ pub use super::own_step::{OwnWork, keep_own_base};
 use super::step::{Step, steps_from};
 use crate::Result;
 use crate::history::{MainlineId, tables};
-use crate::replica::current;
+use crate::replica::{current, retained};
 use crate::tables::{BEFORE_LOSS, HEAD, PACKED, STEPS};
 
 const MOST_STARTS: usize = 64;
@@ -36,6 +36,7 @@ pub struct Holdings {
 /// Steps that join up.
 #[derive(Clone)]
 pub struct Route {
+    start: MainlineId,
     pub steps: Vec<Step>,
     /// What is left to download.
     pub bytes: u64,
@@ -43,12 +44,21 @@ pub struct Route {
 
 impl Route {
     pub fn start(&self) -> Option<MainlineId> {
-        self.steps.first().map(|step| step.claim.from)
+        self.steps.first().map(|_| self.start)
     }
 
     pub fn edits(&self) -> u64 {
         self.steps.iter().map(|step| step.claim.edits).fold(0, u64::saturating_add)
     }
+}
+
+/// Which steps a route may have.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Steps {
+    /// Those that need only the mainline that they start from.
+    Plain,
+    /// Also those that draw on another, which is held or is on the way.
+    All,
 }
 
 impl Holdings {
@@ -58,24 +68,34 @@ impl Holdings {
 }
 
 impl Exchange {
-    pub fn route_to_head(&self, session: &Session, holdings: &Holdings) -> Result<Option<Route>> {
-        HEAD.get(session, &())?.map_or(Ok(None), |head| self.cheapest_route(session, holdings, head.claim.to))
+    pub fn route_to_head(
+        &self,
+        session: &Session,
+        holdings: &Holdings,
+        steps: Steps,
+    ) -> Result<Option<Route>> {
+        HEAD.get(session, &())?
+            .map_or(Ok(None), |head| self.cheapest_route(session, holdings, head.claim.to, steps))
     }
 
     pub fn chain(&self, session: &Session, from: MainlineId, to: MainlineId) -> Result<Option<Vec<Step>>> {
-        Ok(self.cheapest_route(session, &Holdings::at(from), to)?.map(|route| route.steps))
+        Ok(self.cheapest_route(session, &Holdings::at(from), to, Steps::Plain)?.map(|route| route.steps))
     }
 
     /// Dijkstra's search, from all the starts at once. Of equal routes, the one from the newest start wins.
-    pub fn cheapest_route(
+    fn cheapest_route(
         &self,
         session: &Session,
         holdings: &Holdings,
         to: MainlineId,
+        allowed: Steps,
     ) -> Result<Option<Route>> {
         let roster = self.replica.roster(session)?;
-        let starts = holdings.starts.iter().enumerate();
-        let mut waiting: BTreeMap<_, Option<Step>> =
+        // A van's branch may be the head already, but it still needs a step that says so.
+        let is_start =
+            |id: &MainlineId| *id != to || holdings.own_work.as_ref().is_none_or(|it| it.start != to);
+        let starts = holdings.starts.iter().enumerate().filter(|(_, id)| is_start(id));
+        let mut waiting: BTreeMap<_, Option<(MainlineId, Step)>> =
             starts.map(|(rank, &id)| ((0u64, rank, id), None)).collect();
         let mut reached_by = BTreeMap::new();
         while let Some(((bytes, rank, at), last)) = waiting.pop_first() {
@@ -83,19 +103,24 @@ impl Exchange {
                 continue;
             }
             reached_by.insert(at, last);
+            let way_back = || std::iter::successors(last, |(from, _)| reached_by[from]);
             if at == to {
-                let mut steps =
-                    std::iter::successors(last, |step| reached_by[&step.claim.from]).collect_vec();
+                let mut steps = way_back().map(|(_, step)| step).collect_vec();
                 steps.reverse();
-                return Ok(Some(Route { steps, bytes }));
+                return Ok(Some(Route { start: holdings.starts[rank], steps, bytes }));
             }
-            for step in steps_from(session, at)?.into_iter().filter(|step| step.still_counts(&roster)) {
+            let held = || holdings.starts.iter().copied().chain(way_back().map(|(from, _)| from));
+            let is_open = |step: &Step| {
+                step.still_counts(&roster)
+                    && step.claim.is_open(at, held().take_while(|_| allowed == Steps::All))
+            };
+            for step in steps_from(session, at)?.into_iter().filter(is_open) {
                 if let Some(parcel) = step.claim.parcel.filter(|parcel| self.shelf.has(*parcel)) {
                     let left =
                         parcel.bytes.saturating_sub(holdings.arrived.get(&parcel.id).copied().unwrap_or(0));
                     waiting.insert(
                         (bytes.saturating_add(left + STEP_OVERHEAD), rank, step.claim.to),
-                        Some(step),
+                        Some((at, step)),
                     );
                 }
             }
@@ -131,4 +156,13 @@ pub fn likeliest_starts(session: &Session) -> Result<Vec<MainlineId>> {
         .chain(before_losses)
         .chain(own_base(session)?.map(|it| it.id()))
         .collect())
+}
+
+/// The edits that mainline has gained since `earlier`. None, if that is on another chain or is gone.
+pub fn edits_beyond(session: &Session, earlier: MainlineId) -> Result<u64> {
+    let ours = current(session)?.mainline.ledger;
+    match retained(session, earlier)? {
+        Some(earlier) if ours.covers(session, earlier.ledger)? => earlier.ledger.edits_until(session, ours),
+        _ => Ok(0),
+    }
 }

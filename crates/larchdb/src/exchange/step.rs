@@ -1,11 +1,14 @@
 //! A step: a depot's signed word that one mainline led to another, and the delta between them.
 
+pub mod blend;
+
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 use larch_trust::{Certificate, Identity, PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
+use self::blend::HALF;
 use crate::encoding::encode;
 use crate::history::{MainlineId, plain_record};
 use crate::tables::STEPS;
@@ -16,6 +19,7 @@ plain_record!(Step, KeptStep);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
+    /// A mainline, or half of each of [two](blend).
     pub from: MainlineId,
     pub to: MainlineId,
     /// The size of the ledger of `to`.
@@ -43,8 +47,9 @@ pub fn keep_step(batch: &mut Batch, step: Step, now: u64) {
     STEPS.set(batch, &(step.claim.from, Some(step.claim.to)), &KeptStep { step, arrived: now });
 }
 
+/// The steps that start there, some of which may also [draw on](blend) another mainline.
 pub fn steps_from(session: &Session, start: MainlineId) -> crate::Result<Vec<Step>> {
-    STEPS.starting_with(session, &start.0.0).map_ok(|(_, kept)| kept.step).collect()
+    STEPS.starting_with(session, &start.0.0[..HALF]).map_ok(|(_, kept)| kept.step).collect()
 }
 
 impl Step {

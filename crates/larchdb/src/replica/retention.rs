@@ -71,7 +71,7 @@ impl Replica {
         let (share, small) = if self.is_depot() {
             (usage.disk_bytes / 4 * 3, SMALL_DEPOT)
         } else {
-            (usage.disk_bytes / 8, SMALL_VAN)
+            (usage.disk_bytes / 32, SMALL_VAN)
         };
         if usage.disk_bytes < small.min(usage.free_bytes) {
             u64::MAX
@@ -105,7 +105,7 @@ impl Replica {
         // comparison with the evening.
         let mut bases = BEFORE_LOSS.keys(&session)?;
         bases.extend(published.as_ref().map(|head| head.mainline.id()));
-        bases.extend(APPLYING.get(&session, &())?.map(|step| step.claim.from));
+        let applying = APPLYING.get(&session, &())?.map(|step| step.claim);
         bases.extend(OVERNIGHT.get(&session, &())?.filter(|_| keeps_evening).map(|night| night.evening));
         let mut cost = 0u64;
         // A mainline's age counts from when the next replaced it, and that step is what keeping it costs.
@@ -116,10 +116,12 @@ impl Replica {
             // Vans of other depots may stop at any of these, so each is published in its turn.
             let is_unpublished = published.as_ref().is_some_and(|head| retained.number >= head.number)
                 && later.arrived.abs_diff(self.now()) < PUBLISHED_WITHIN;
-            let is_base = bases.contains(&retained.mainline.id());
+            let id = retained.mainline.id();
+            let is_base =
+                bases.contains(&id) || applying.is_some_and(|it| it.starts_at(id) || it.draws_on(id));
             if !is_wanted && !is_unpublished && !is_base && retained.number != newest.number {
-                tables::RETAINED.remove(&mut batch, &retained.mainline.id());
-                NEXT.remove(&mut batch, &retained.mainline.id());
+                tables::RETAINED.remove(&mut batch, &id);
+                NEXT.remove(&mut batch, &id);
             }
         }
         commit_if_any(&session, batch)

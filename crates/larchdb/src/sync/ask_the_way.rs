@@ -1,5 +1,7 @@
 //! How a van finds out which steps take it to a peer's head.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 
 use super::Node;
@@ -8,7 +10,7 @@ use super::message::{Request, ask};
 use super::peer::Peer;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::keep_own_base;
-use crate::exchange::route::{likeliest_starts, newest_first};
+use crate::exchange::route::{edits_beyond, likeliest_starts, newest_first};
 use crate::exchange::step::Step;
 use crate::history::MainlineId;
 use crate::{Error, Result};
@@ -17,14 +19,21 @@ use crate::{Error, Result};
 const LEAST_OWN_WORK: u64 = 256 << 10;
 /// Linked vans fetch the usual steps from each other too, and give that up only for more.
 const LEAST_OWN_WORK_AMONG_VANS: u64 = 4 << 20;
+/// A van that follows a forked chain gets its own chain's commits again when the two meet. So it waits for them to
+/// meet, unless the other has this many times the edits, which bounds both the waste and the wait.
+const FORK_WORTH_FOLLOWING: u64 = 3;
+
+/// What came of asking a peer for a route.
+pub enum Way {
+    Steps(Vec<Step>),
+    None(NoDelta),
+    /// The peer's chain has forked from the van's, and is not yet worth following on the side.
+    NotYet,
+}
 
 impl Node {
     /// Checked steps, at least one, from `last` or from a mainline that is here. `last` is where the queued steps end.
-    pub(super) async fn route_from(
-        &self,
-        peer: &Peer,
-        last: Option<MainlineId>,
-    ) -> Result<Result<Vec<Step>, NoDelta>> {
+    pub(super) async fn route_from(&self, peer: &Peer, last: Option<MainlineId>) -> Result<Way> {
         let least_bytes = self.least_own_work().filter(|_| peer.is_depot());
         let (session, own) = match least_bytes {
             None => (None, None),
@@ -35,12 +44,18 @@ impl Node {
         };
         let (own_work, branch) = own.unzip();
         let view = self.view();
-        let announced = peer.state().announced_route(last.unwrap_or(view.mainline));
-        let still_count = |steps: &[Step]| steps.iter().all(|step| step.still_counts(&view.roster));
-        if let Some(steps) =
-            announced.filter(|steps| own_work.is_none() && join_up(steps) && still_count(steps))
-        {
-            return Ok(Ok(steps));
+        let start = last.unwrap_or(view.mainline);
+        let queued = self.unapplied.lock().iter().map(|step| step.claim.to).collect_vec();
+        let are_open = |steps: &[Step]| {
+            let ends = || steps.iter().map(|step| step.claim.to);
+            let held = || view.reached.iter().chain(&queued).copied().chain(ends());
+            let is_open =
+                |(at, step): (_, &Step)| step.claim.is_open(at, held()) && step.still_counts(&view.roster);
+            join_up(steps) && [start].into_iter().chain(ends()).zip(steps).all(is_open)
+        };
+        let announced = peer.state().announced_route(start);
+        if let Some(steps) = announced.filter(|steps| own_work.is_none() && are_open(steps)) {
+            return Ok(Way::Steps(steps));
         }
         let listing = self.work(move |node| -> Result<_> {
             let session = node.replica.session()?;
@@ -50,21 +65,37 @@ impl Node {
         let (held, mut likeliest, arrived) = listing.await?;
         likeliest.extend(branch.map(|branch| branch.id()));
         let starts = last.into_iter().chain(held).chain(likeliest.clone()).unique_by(|id| id.0).collect_vec();
-        let ask_from = async |from| -> Result<_> {
+        let ask_from = async |from| {
             let request = Request::Route { from, arrived: arrived.clone(), own_work: own_work.clone() };
-            Ok(ask::<Directions>(&peer.caller, &request).await?.into_steps())
+            ask::<Directions>(&peer.caller, &request).await
         };
         // A few starts nearly always serve, so the rest are listed only if they do not.
         let few =
             starts.iter().copied().filter(|id| *id == starts[0] || likeliest.contains(id)).collect_vec();
         let has_more = few.len() < starts.len();
-        let steps = match ask_from(few).await? {
-            Err(_) if has_more => ask_from(starts.clone()).await?,
-            steps => steps,
+        let mut directions = ask_from(few).await?;
+        let is_from_here = |step: &Step| [start, view.mainline].iter().any(|id| step.claim.starts_at(*id));
+        let is_detour = directions.steps.len() > 1 && !is_from_here(&directions.steps[0]);
+        if has_more && (directions.steps.is_empty() || is_detour) {
+            directions = ask_from(starts.clone()).await?;
+        }
+        let may_fork =
+            directions.reason() == NoDelta::LacksCommits || !peer.is_depot() && !self.depots().is_empty();
+        let steps = match directions.into_steps() {
+            Ok(steps) => steps,
+            Err(reason) => return Ok(Way::None(reason)),
         };
-        let Ok(steps) = steps else { return Ok(steps) };
-        if !starts.contains(&steps[0].claim.from) || !join_up(&steps) {
+        let Some(&from) = starts.iter().find(|id| steps[0].claim.starts_at(**id)).filter(|_| join_up(&steps))
+        else {
             return Err(Error::Malformed(format!("route from {}: its steps do not join up", peer.name())));
+        };
+        if may_fork && !is_from_here(&steps[0]) {
+            let own = self.work(move |node| edits_beyond(&node.replica.session()?, from)).await?;
+            let theirs = steps.iter().map(|step| step.claim.edits).fold(0, u64::saturating_add);
+            if theirs < own.saturating_mul(FORK_WORTH_FOLLOWING) {
+                tracing::debug!(peer = peer.name(), own, theirs, "a forked chain is too short to follow");
+                return Ok(Way::NotYet);
+            }
         }
         let roster = self.view().roster.clone();
         let is_trusted = steps.iter().all(|step| step.check(&roster).is_ok());
@@ -72,7 +103,20 @@ impl Node {
         {
             self.work(move |_| keep_own_base(&session, branch)).await?;
         }
-        Ok(if is_trusted { Ok(steps) } else { Err(NoDelta::NothingShared) })
+        Ok(if is_trusted { Way::Steps(steps) } else { Way::None(NoDelta::NothingShared) })
+    }
+
+    /// Whether the step is as large as a run of this van's unmerged commits. It may then need no download.
+    pub(super) fn may_be_own(&self, step: &Step) -> bool {
+        let view = self.view();
+        let mut sums = BTreeSet::from([0]);
+        let mut sum = 0u64;
+        view.inbox_of(self.replica.name()).any(|id| {
+            sum = sum.saturating_add(view.inbox[&id].edits);
+            let is_match = sum.checked_sub(step.claim.edits).is_some_and(|earlier| sums.contains(&earlier));
+            sums.insert(sum);
+            is_match
+        })
     }
 
     /// How much this van must have sent for a step from its own branch to be worth asking for. No other van can
@@ -88,5 +132,5 @@ impl Node {
 
 fn join_up(steps: &[Step]) -> bool {
     steps.iter().all(|step| step.claim.parcel.is_some())
-        && steps.iter().tuple_windows().all(|(earlier, later)| earlier.claim.to == later.claim.from)
+        && steps.iter().tuple_windows().all(|(earlier, later)| later.claim.starts_at(earlier.claim.to))
 }

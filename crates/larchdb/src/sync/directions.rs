@@ -28,15 +28,18 @@ tagged! {
     pub struct Directions {
         /// From one of the asker's mainlines to the answerer's head.
         1 => steps: Vec<Step>,
-        /// A [`NoDelta`], if there are no steps. It is left encoded, since a later release may know more reasons.
+        /// A [`NoDelta`], if there are no steps or they lead to a fork. It is left encoded, since a later release may know more reasons.
         2 => why_none: Vec<u8>,
     }
 }
 
 impl Directions {
+    pub fn reason(&self) -> NoDelta {
+        encoding::decode(&self.why_none).unwrap_or(NoDelta::NothingShared)
+    }
+
     pub fn into_steps(self) -> Result<Vec<Step>, NoDelta> {
-        let why_none = || encoding::decode(&self.why_none).unwrap_or(NoDelta::NothingShared);
-        if self.steps.is_empty() { Err(why_none()) } else { Ok(self.steps) }
+        if self.steps.is_empty() { Err(self.reason()) } else { Ok(self.steps) }
     }
 }
 
@@ -113,10 +116,9 @@ impl Node {
                 }
             }
         }
-        Ok(match stored {
-            Some(route) => Directions { steps: route.steps, why_none: Vec::new() },
-            None => Directions { steps: Vec::new(), why_none: encoding::encode(&why_none).into() },
-        })
+        let has_reason = stored.is_none() || why_none == NoDelta::LacksCommits;
+        let why_none = if has_reason { encoding::encode(&why_none).into() } else { Vec::new() };
+        Ok(Directions { steps: stored.map(|route| route.steps).unwrap_or_default(), why_none })
     }
 
     async fn stored_route_for(&self, holdings: &Arc<Holdings>) -> Result<Option<Route>> {

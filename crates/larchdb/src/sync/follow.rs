@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use super::announce::DEPOT_GRACE;
+use super::ask_the_way::Way;
 use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
 use crate::exchange::no_delta::{NoDelta, TreeComparisons};
@@ -27,7 +28,13 @@ pub const STEPS_AHEAD: usize = 48;
 /// A peer that could not supply its mainline may have had a passing fault, or may have become the only source.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
-type Queue = mpsc::Sender<(Step, Parcel, Fetch)>;
+type Queue = mpsc::Sender<(Step, Parcel, Source)>;
+
+enum Source {
+    Download(Fetch),
+    /// The van will try to work the step out from its own commits. Failing that, this peer has it.
+    OwnCommits(String),
+}
 
 /// The queue's downloads end with it, however that happens.
 struct Emptied<'a>(&'a Node);
@@ -46,11 +53,21 @@ impl Node {
         let _emptied = Emptied(self);
         let applying = async {
             let mut reached = None;
-            while let Some((step, parcel, fetch)) = queued.recv().await {
+            while let Some((step, parcel, source)) = queued.recv().await {
                 // A collection may drop any other mainline, such as the one where another depot's chain starts.
-                if [reached, Some(self.view().mainline)].contains(&Some(step.claim.from)) {
+                if let Some(start) =
+                    reached.into_iter().chain([self.view().mainline]).find(|id| step.claim.starts_at(*id))
+                {
                     self.make_room_for(step.claim.edits).await;
+                    if matches!(source, Source::OwnCommits(_)) {
+                        self.write(move |node| node.derive_step(start, &step)).await?;
+                    }
                 }
+                // A parcel that has just been worked out is found on the shelf, and offered to the neighbours.
+                let fetch = match source {
+                    Source::Download(fetch) => fetch,
+                    Source::OwnCommits(holder) => self.swarm.fetch(parcel, &holder),
+                };
                 self.download_and_apply(step, parcel, fetch).await?;
                 reached = Some(step.claim.to);
                 self.unapplied.lock().pop_front();
@@ -85,7 +102,7 @@ impl Node {
             let last = unapplied.lock().back().map(|step| step.claim.to);
             if last.is_none()
                 && !view.inbox.is_empty()
-                && self.write(move |node| node.derive_step(&head)).await?
+                && self.write(move |node| node.derive_step(node.view().mainline, &head)).await?
             {
                 continue;
             }
@@ -96,20 +113,21 @@ impl Node {
                 Err(Error::Net(larch_net::Error::Closed(_))) if !self.is_brief => continue,
                 steps => steps.inspect_err(|_| self.give_up_on(&peer, head))?,
             };
-            let starts_elsewhere = |steps: &[Step]| last.is_some_and(|last| steps[0].claim.from != last);
+            let starts_elsewhere = |steps: &[Step]| last.is_some_and(|last| !steps[0].claim.starts_at(last));
             match steps {
-                Err(_) if !peer.is_depot() && !self.is_last_resort(&peer).await => {
+                Way::NotYet => self.give_up_on(&peer, head),
+                Way::None(_) if !peer.is_depot() && !self.is_last_resort(&peer).await => {
                     self.give_up_on(&peer, head)
                 }
-                Err(reason) if last.is_none() => {
+                Way::None(reason) if last.is_none() => {
                     let fetching = self.fetch_mainline(&peer, head, reason);
                     return self.unless_outdone(&peer, head, fetching).await.unwrap_or(Ok(()));
                 }
                 // The steps in hand cost a fifth of what comparing trees would for the same edits.
-                Err(_) => self.until(None, |_| unapplied.lock().is_empty().then_some(())).await,
-                Ok(steps) if starts_elsewhere(&steps) && peer.is_depot() => return Ok(()),
-                Ok(steps) if starts_elsewhere(&steps) => self.give_up_on(&peer, head),
-                Ok(steps) => {
+                Way::None(_) => self.until(None, |_| unapplied.lock().is_empty().then_some(())).await,
+                Way::Steps(steps) if starts_elsewhere(&steps) && peer.is_depot() => return Ok(()),
+                Way::Steps(steps) if starts_elsewhere(&steps) => self.give_up_on(&peer, head),
+                Way::Steps(steps) => {
                     for step in steps {
                         self.enqueue(&queue, &peer, step).await;
                     }
@@ -122,7 +140,11 @@ impl Node {
         if let Some((parcel, room)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
             let Claim { from, to, .. } = step.claim;
             tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
-            room.send((step, parcel, self.swarm.fetch(parcel, holder.name())));
+            let source = match self.may_be_own(&step) {
+                true => Source::OwnCommits(holder.name().into()),
+                false => Source::Download(self.swarm.fetch(parcel, holder.name())),
+            };
+            room.send((step, parcel, source));
             self.unapplied.lock().push_back(step);
             self.wake();
         }

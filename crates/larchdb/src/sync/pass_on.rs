@@ -35,7 +35,7 @@ impl Node {
     pub(super) fn next_coming(&self, view: &View) -> Option<(Arc<Peer>, Step)> {
         let from = self.unapplied.lock().back().map_or(view.mainline, |step| step.claim.to);
         let follows_on = |step: &&Step| {
-            step.claim.from == from
+            step.claim.is_open(from, view.reached.iter().copied())
                 && !view.reached.contains(&step.claim.to)
                 && step.still_counts(&view.roster)
         };

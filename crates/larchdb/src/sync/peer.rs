@@ -215,7 +215,7 @@ impl Peer {
 
 impl PeerState {
     pub fn hear_head(&mut self, head: Step, has_parcel: bool) {
-        match self.head.replace(head).filter(|old| self.has_parcel && old.claim.to == head.claim.from) {
+        match self.head.replace(head).filter(|old| self.has_parcel && head.claim.starts_at(old.claim.to)) {
             Some(old) => self.earlier_heads.push_back(old),
             None => self.earlier_heads.clear(),
         }
@@ -226,7 +226,7 @@ impl PeerState {
     /// The steps from `start` to the head, if the peer has announced them all.
     pub fn announced_route(&self, start: MainlineId) -> Option<Vec<Step>> {
         let heads = self.earlier_heads.iter().copied().chain(self.head);
-        let route = Vec::from_iter(heads.skip_while(|step| step.claim.from != start));
+        let route = Vec::from_iter(heads.skip_while(|step| !step.claim.starts_at(start)));
         (self.has_parcel && !route.is_empty()).then_some(route)
     }
 

@@ -133,6 +133,8 @@ schema! {
     STEPS = "step/", (MainlineId, Option<MainlineId>) => step::KeptStep;
     /// The one step that is partly applied. Nothing reads its trees until they match the step's signed roots.
     APPLYING = "applying", () => apply::Applying;
+    /// The blend that the partly applied step has made of its two versions, if it has two.
+    BLEND = "blend", () => Retained;
     /// The branch that a step under way starts from. It is no mainline that any depot has signed, so it is kept apart.
     OWN_BASE = "own-base", () => Retained;
     /// Changes that are encoded already, so that each is encoded once however many peers ask.

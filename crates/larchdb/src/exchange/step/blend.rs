@@ -1,0 +1,140 @@
+//! Steps that draw on a second version, so that values which a van still has there do not travel again.
+//!
+//! Such a step first names the keys to pick from the second version. The rest is an ordinary step, from the *blend*:
+//! its start with those values put in. A revert then costs a rank for each key, and an edit to a record that was
+//! wiped costs its patch.
+
+use std::iter::Peekable;
+
+use bytes::Bytes;
+use itertools::{Either, Itertools};
+use larch_delta::Effort;
+use larch_store::Session;
+use larch_tree::{Difference, Edit, KeyRange, Tree};
+
+use super::Claim;
+use crate::exchange::own_step::own_base;
+use crate::exchange::sections::{step_blocks, unnumbered_blocks};
+use crate::history::{Mainline, MainlineId, tables};
+use crate::replica::retained;
+use crate::{Error, Result};
+
+/// The section of the picks, which comes before those of an ordinary step.
+const PICKS: u8 = u8::MAX;
+/// A step names both of its versions in `from`, by this many bytes of each. The result is checked in any case.
+pub const HALF: usize = 16;
+
+type Block = larch_transfer::Result<Bytes>;
+
+/// What a step is encoded against.
+#[derive(Clone, Copy)]
+pub struct Bases {
+    pub start: Mainline,
+    pub second: Option<Mainline>,
+}
+
+impl From<Mainline> for Bases {
+    fn from(start: Mainline) -> Bases {
+        Bases { start, second: None }
+    }
+}
+
+impl Claim {
+    pub fn starts_at(&self, id: MainlineId) -> bool {
+        self.from.0.0[..HALF] == id.0.0[..HALF]
+    }
+
+    pub fn draws_on(&self, id: MainlineId) -> bool {
+        self.from.0.0[HALF..] == id.0.0[..HALF]
+    }
+
+    /// Whether a replica can take the step from `start`, if it also has the mainlines in `held`.
+    pub fn is_open(&self, start: MainlineId, held: impl IntoIterator<Item = MainlineId>) -> bool {
+        self.from == start || self.starts_at(start) && held.into_iter().any(|id| self.draws_on(id))
+    }
+}
+
+impl Bases {
+    /// Those that a step `from` there applies to.
+    pub fn read(session: &Session, from: MainlineId) -> Result<Bases> {
+        if let Some(start) = retained(session, from)?.or(own_base(session)?.filter(|it| it.id() == from)) {
+            return Ok(start.into());
+        }
+        let find = |half| -> Result<Mainline> {
+            let found = tables::RETAINED.starting_with(session, half).next().transpose()?;
+            Ok(found.ok_or_else(|| Error::NotRetained(format!("mainline {from}")))?.1.mainline)
+        };
+        let (start, second) = from.0.0.split_at(HALF);
+        Ok(Bases { start: find(start)?, second: Some(find(second)?) })
+    }
+
+    pub fn id(self) -> MainlineId {
+        let mut id = self.start.id();
+        self.second.inspect(|second| id.0.0[HALF..].copy_from_slice(&second.id().0.0[..HALF]));
+        id
+    }
+
+    /// The blocks of a step from here to `to`.
+    pub fn blocks(self, session: &Session, to: Mainline) -> Result<impl Iterator<Item = Block>> {
+        let Some(second) = self.second else {
+            return Ok(Either::Left(step_blocks(session, 0, self.start, to)));
+        };
+        let picks = || picks(session, self.start, second, to);
+        let mut blend = self.start;
+        blend.version.contents = with_picks(session, blend.version.contents, picks().map(|it| Ok(it?)))?;
+        let named = larch_delta::encode(session, second.version.contents, picks(), Effort::Strong);
+        let named = unnumbered_blocks(named).map_ok(|block| [&[PICKS], &block[..]].concat().into());
+        Ok(Either::Right(named.chain(step_blocks(session, 0, blend, to))))
+    }
+
+    /// `blend` with the picks that `blocks` start with, if they do.
+    pub fn read_picks(
+        self,
+        session: &Session,
+        blocks: &mut Peekable<impl Iterator<Item = Block>>,
+        mut blend: Mainline,
+    ) -> Result<Option<Mainline>> {
+        let is_picks = |block: &Block| block.as_ref().is_ok_and(|it| it.first() == Some(&PICKS));
+        let Some(second) = self.second.filter(|_| blocks.peek().is_some_and(is_picks)) else {
+            return Ok(None);
+        };
+        let named = std::iter::from_fn(|| blocks.next_if(is_picks)?.ok()).map(|block| Ok(block.slice(1..)));
+        let picks = larch_delta::decode(session, second.version.contents, named).map(|it| Ok(it?));
+        blend.version.contents = with_picks(session, blend.version.contents, picks)?;
+        Ok(Some(blend))
+    }
+}
+
+/// The entries of `second` that `to` brings back, and those that `start` lacks and the step touches. Each is given
+/// as its deletion from `second`, which costs only its rank.
+pub fn picks(
+    session: &Session,
+    start: Mainline,
+    second: Mainline,
+    to: Mainline,
+) -> impl Iterator<Item = larch_tree::Result<Difference>> {
+    let (old, new) = (start.version, to.version);
+    let keys = |old: Tree, new| old.diff(session, new, KeyRange::ALL).map_ok(|it| it.key);
+    let is_first = |a: &Result<Bytes, _>, b: &Result<Bytes, _>| match (a, b) {
+        (Ok(a), Ok(b)) => a <= b,
+        _ => a.is_err(),
+    };
+    let touched = keys(old.contents, new.contents).merge_by(keys(old.conflicts, new.conflicts), is_first);
+    let touched = touched.dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a == b));
+    let pick = move |key: larch_tree::Result<Bytes>| {
+        let key = key?;
+        let [kept, before, after] = [second.version, old, new].map(|it| it.contents.get(session, &key));
+        let (kept, before) = (kept?, before?);
+        let is_of_use = kept.is_some() && kept != before && (before.is_none() || kept == after?);
+        Ok(is_of_use.then_some(Difference { key, old: kept, new: None }))
+    };
+    touched.map(pick).filter_map(Result::transpose)
+}
+
+fn with_picks(
+    session: &Session,
+    tree: Tree,
+    picks: impl Iterator<Item = Result<Difference>>,
+) -> Result<Tree> {
+    Ok(tree.apply(session, picks.map(|pick| Ok(pick.map(|it| Edit { key: it.key, value: it.old })?)))?)
+}
