@@ -31,6 +31,9 @@ class Branch(Version, Writable):
     def _get(self, key: Data) -> bytes | None:
         return self._branch.get(key)
 
+    def __contains__(self, key: object) -> bool:
+        return self._branch.has(key)
+
     def _writer(self, resolve: bool = False) -> _native.Branch:
         refuse_in_transaction(self._path)
         return self._branch.resolving() if resolve else self._branch

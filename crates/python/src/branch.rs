@@ -13,7 +13,7 @@ use crate::arguments::{Data, Keys, parse, to_edit};
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
 use crate::records::Record;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, look_up};
 use crate::transaction::Transaction;
 use crate::waiting::{Abandoned, interruptibly, is_main_thread};
 
@@ -71,7 +71,13 @@ impl Branch {
 
     fn get<'py>(&self, py: Python<'py>, key: Data) -> Result<Bound<'py, PyAny>> {
         let branch = self.branch.get()?;
-        Ok(py.detach(|| branch.snapshot()?.state(key.0))?.to_python(py)?)
+        Ok(look_up(py, branch.snapshot_at_once(), || branch.snapshot(), |it| it.state(&key.0))?
+            .to_python(py)?)
+    }
+
+    fn has(&self, py: Python, key: Data) -> Result<bool> {
+        let branch = self.branch.get()?;
+        Ok(look_up(py, branch.snapshot_at_once(), || branch.snapshot(), |it| it.contains(&key.0))?)
     }
 
     fn put(&self, py: Python, key: Data, value: Data) -> Result<Snapshot> {

@@ -20,7 +20,27 @@ impl From<larchdb::Snapshot> for Snapshot {
     }
 }
 
+/// Reads one key. Handing the GIL to another thread takes longer than a read from memory, so it is released only
+/// if `at_once` has no answer.
+pub fn look_up<T: Send>(
+    py: Python,
+    at_once: Option<larchdb::Snapshot>,
+    patient: impl FnOnce() -> larchdb::Result<larchdb::Snapshot> + Send,
+    read: impl Fn(&larchdb::Snapshot) -> larchdb::Result<T> + Sync,
+) -> larchdb::Result<T> {
+    at_once.and_then(|snapshot| read(&snapshot).ok()).map_or_else(|| py.detach(|| read(&patient()?)), Ok)
+}
+
 impl Snapshot {
+    fn look_up<T: Send>(
+        &self,
+        py: Python,
+        read: impl Fn(&larchdb::Snapshot) -> larchdb::Result<T> + Sync,
+    ) -> Result<T> {
+        let snapshot = self.0.get()?;
+        Ok(look_up(py, Some(snapshot.at_once()), || Ok(snapshot.clone()), read)?)
+    }
+
     fn scan(&self, keys: Keys, reverse: bool, parts: Parts) -> Result<Scan> {
         Ok(Scan::new(self.0.get()?.clone(), keys.0, reverse, parts))
     }
@@ -53,13 +73,11 @@ impl Snapshot {
     }
 
     fn get<'py>(&self, py: Python<'py>, key: Data) -> Result<Bound<'py, PyAny>> {
-        let snapshot = self.0.get()?;
-        Ok(py.detach(|| snapshot.state(key.0))?.to_python(py)?)
+        Ok(self.look_up(py, |snapshot| snapshot.state(&key.0))?.to_python(py)?)
     }
 
     fn has(&self, py: Python, key: Data) -> Result<bool> {
-        let snapshot = self.0.get()?;
-        Ok(py.detach(|| snapshot.contains(key.0))?)
+        self.look_up(py, |snapshot| snapshot.contains(&key.0))
     }
 
     fn count(&self, py: Python, keys: Keys) -> Result<u64> {

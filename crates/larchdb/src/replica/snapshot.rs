@@ -9,8 +9,8 @@ use larch_store::Session;
 use larch_tree::{Hash, KeyRange, Tree};
 
 use super::Cursor;
-use crate::Result;
 use crate::history::{BranchHead, CommitId, MainlineId, Sides, State, Update, Version};
+use crate::{Branch, Result, tables};
 
 /// A version that never changes, whatever is saved or collected meanwhile. It keeps its data on
 /// disk until it is dropped.
@@ -121,6 +121,21 @@ impl Snapshot {
     /// The key's value, or the sides of its conflict.
     pub fn state(&self, key: impl AsRef<[u8]>) -> Result<State> {
         self.head.working.state(&self.session, key.as_ref())
+    }
+
+    /// This version, for a thread that must not block, such as one that holds an interpreter's lock. A read of it
+    /// fails unless the little that it needs is in memory. Ask this snapshot again after any failure.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// let version = replica.branch("main")?.put("parcel/1", "orchard")?;
+    /// let value = version.at_once().get("parcel/1").or_else(|_| version.get("parcel/1"))?;
+    /// assert_eq!(value.unwrap(), "orchard");
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn at_once(&self) -> Snapshot {
+        Snapshot::new(self.session.at_once(), self.head.clone())
     }
 
     /// The entries in `range`, ascending. Reverse the iterator to descend.
@@ -237,6 +252,15 @@ impl Snapshot {
     ) -> impl Iterator<Item = Result<Update>> + Send {
         let newer = if new.session.sequence() >= self.session.sequence() { new } else { self };
         self.head.working.diff(&newer.session, new.head.working, range)
+    }
+}
+
+impl Branch {
+    /// The branch as it stands, as [`Snapshot::at_once`] gives it. `None` if finding that out would block.
+    pub fn snapshot_at_once(&self) -> Option<Snapshot> {
+        let session = self.replica.store().session_at_once()?;
+        let head = tables::BRANCHES.get(&session, &self.name().into()).ok()??;
+        Some(Snapshot::new(session, head))
     }
 }
 
