@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::data::{self, Records};
 use crate::engines::Engine;
-use crate::measure::{TIME_PER_ROW, report};
+use crate::measure::{TIME_PER_ROW, processor_seconds, report};
 
 pub const READS: usize = 500_000;
 const READS_PER_SNAPSHOT: usize = 5000;
@@ -87,18 +87,28 @@ pub fn read(engine: &dyn Engine, records: impl Records, count: usize, label: &st
             let mut shares = keys.chunks(READS_PER_SNAPSHOT).take_while(|_| has_time());
             shares.try_for_each(|keys| engine.read(keys, &mut |_| {}))?;
         }
-        report(&format!("{label}{row}_reads_per_s"), timed.check(engine)?);
+        let (start, before) = (Instant::now(), processor_seconds());
+        let rate = timed.check(engine)?;
+        report_rate(&format!("{label}{row}_reads"), rate, start, before);
     }
     Ok(())
 }
 
+/// Also reports the processor time that each took, given the clock and the processor's time at the start.
+fn report_rate(row: &str, rate: f64, start: Instant, processor_before: f64) {
+    let cores = (processor_seconds() - processor_before) / start.elapsed().as_secs_f64();
+    report(&format!("{row}_per_s"), rate);
+    report(&format!("{row}_cpu_ns"), cores / rate * 1e9);
+}
+
 pub fn scan(engine: &dyn Engine, records: impl Records, label: &str) -> Result<()> {
-    let (start, mut passes, mut sum) = (Instant::now(), 0, 0);
+    let (start, before, mut passes, mut sum) = (Instant::now(), processor_seconds(), 0, 0);
     while start.elapsed() < LEAST_SCANNING {
         engine.scan(&mut |key, value| sum += data::glance(key, value))?;
         passes += 1;
     }
-    report(&format!("{label}scan_per_s"), (passes * records.count()) as f64 / start.elapsed().as_secs_f64());
+    let rate = (passes * records.count()) as f64 / start.elapsed().as_secs_f64();
+    report_rate(&format!("{label}scan"), rate, start, before);
     ensure!(sum == passes * data::sum_over(records, 0..records.count(), data::glance), "a scan was wrong");
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rustix::time::{ClockId, clock_gettime};
 
 /// Rates are taken over about this long at most, so that a slow engine does not hold up the run.
 pub const TIME_PER_ROW: Duration = Duration::from_millis(1500);
@@ -20,6 +21,12 @@ pub fn seconds(work: impl FnOnce() -> Result<()>) -> Result<f64> {
     let start = Instant::now();
     work()?;
     Ok(start.elapsed().as_secs_f64())
+}
+
+/// The processor time of all threads so far. On a busy machine it varies far less than the clock's.
+pub fn processor_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 /// The sample that this share of the samples does not exceed.

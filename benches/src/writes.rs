@@ -7,11 +7,10 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use larch_workload::{Change, Kind};
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::data::{self, Model};
 use crate::engines::{DEFAULT_CACHE, Engine, Name};
-use crate::measure::{quantile, report, report_tail, seconds};
+use crate::measure::{processor_seconds, quantile, report, report_tail, seconds};
 use crate::replica::{days, shuffled_day};
 
 /// Saves are made in turns that grow, so that a slow engine does not hold up the run.
@@ -94,11 +93,6 @@ fn save_at_once(engine: &dyn Engine, shares: Chunks<Change>, waits: &mut Vec<f64
     let span = runs.iter().map(|run| run.0).min().zip(runs.iter().map(|run| run.1).max());
     waits.extend(runs.into_iter().flat_map(|run| run.2));
     span.map(|(start, end)| (end - start).as_secs_f64()).context("there were no writers")
-}
-
-fn processor_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 /// What this process has passed to the system to write.
