@@ -28,7 +28,8 @@ impl Node {
             if let Ok(fetched) = timeout(std::mem::replace(&mut pause, LOOK_EVERY), &mut fetch).await {
                 return Ok(fetched.map(|()| so_far)?);
             }
-            let arrived = fetch.arrived();
+            // The last block goes with the commit's checks, or they would queue behind every other commit's blocks.
+            let arrived = fetch.arrived().min(parcel.bytes.saturating_sub(1));
             if arrived <= looked_at.max(position) {
                 continue;
             }
