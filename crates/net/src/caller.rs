@@ -57,6 +57,14 @@ impl Caller {
         (&mut call.awaited).await.map_err(|_| link.closed_error())?
     }
 
+    /// Lets the peer refuse the open calls on `channel` that it has not begun to answer. All are still awaited.
+    pub fn withdraw_calls(&self, channel: u8) {
+        let state = &mut *self.0.state.lock();
+        for (_, number) in Vec::from_iter(state.asked.keys().copied().filter(|id| id.0 == channel)) {
+            self.0.send(state, Kind::Cancel(number), channel, Bytes::new());
+        }
+    }
+
     /// Sends a message that gets no answer, in order with the calls on its channel. Closes the link if the
     /// peer has let too much queue up.
     pub fn notify(&self, channel: u8, body: Bytes) {

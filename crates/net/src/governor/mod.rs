@@ -22,11 +22,13 @@ const SHORTEST_ROUND: Duration = Duration::from_millis(300);
 /// BBR's own period is 10 s, and a thin link's writes may be a second apart.
 const RESTART_EVERY: Duration = Duration::from_millis(8500);
 /// The rounds over which a rate is taken, after which a change of pace shows in it, and for which the best counts.
-const MEASURE: f64 = 1.5;
+const MEASURE: f64 = 3.0;
 const RESPONSE: f64 = 2.5;
 const MEMORY: f64 = 6.0;
 /// The pace over the best rate. It is what finds a link that has become faster.
 const HEADROOM: f64 = 1.06;
+/// Acknowledgements that bunch up make the rate vary by about this share.
+const NOISE: f64 = 0.04;
 /// More resends than this for each packet delivered are a queue's doing, and not a radio's.
 const OVERFLOW: f64 = 0.1;
 
@@ -95,7 +97,8 @@ impl Governor {
         };
         let best = best_until(self.clock);
         // While a higher pace has been paying, it is raised by twice as much again.
-        let growth = if overflows { 0.0 } else { best - best_until(self.clock - RESPONSE) };
+        let growth =
+            if overflows { 0.0 } else { (best * (1.0 - NOISE) - best_until(self.clock - RESPONSE)).max(0.0) };
         let packets = best * HEADROOM + 2.0 * growth + 1.0 / round.as_secs_f64();
         Orders { pace: self.has_found_rate.then_some(packets * f64::from(now.packet_bytes)), restart }
     }
@@ -113,7 +116,7 @@ impl Governor {
         if !now.is_busy {
             self.last_idle = now.at;
         }
-        let is_telling = now.at - self.last_idle > round.mul_f64(RESPONSE);
+        let is_telling = now.at - self.last_idle > round.mul_f64(MEASURE + 1.0);
         if is_telling || self.rates.iter().all(|(_, other)| rate > *other) {
             self.clock += since_last.div_duration_f64(round).min(1.0);
             self.rates.push_back((self.clock, rate));

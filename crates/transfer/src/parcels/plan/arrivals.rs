@@ -8,6 +8,8 @@ use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::{Arrival, Job, PeerId, Plan, Turn};
+use crate::parcels::PIECES;
+use crate::parcels::relaying::Reading;
 use crate::parcels::shelf::{Holding, Stored};
 
 const SHUN: Duration = Duration::from_secs(3600);
@@ -31,8 +33,7 @@ impl Plan {
             self.expel(id, turn, piece);
             return self.reopen(turn, piece);
         }
-        let took = peer.pace.arrived(bytes.len(), ask.at, peer.caller.round_trip());
-        peer.fruitless_since = None;
+        peer.note_answer(&ask);
         if !ask.overdue && !peer.is_benched() {
             peer.rest = Duration::ZERO;
         }
@@ -48,7 +49,7 @@ impl Plan {
         });
         self.peers.values_mut().for_each(|peer| _ = peer.asks.remove(&(turn, piece)));
         self.store_checkable(turn);
-        self.weigh_relaying(id, ask.bytes, took);
+        self.weigh_relaying(id, ask.bytes);
         self.ask_more(id);
     }
 
@@ -139,22 +140,24 @@ impl Plan {
         self.forget(id);
     }
 
-    fn weigh_relaying(&mut self, id: PeerId, bytes: usize, took: Duration) {
+    fn weigh_relaying(&mut self, id: PeerId, bytes: usize) {
         let Some(peer) = self.peers.get(&id) else { return };
-        let sending = |depot: bool| {
-            let mut others = self.peers.iter().filter(|(other, _)| **other != id);
-            others.find(|(_, other)| other.is_depot == depot && other.is_sending()).map(|(&other, _)| other)
-        };
-        let round_trip = peer.caller.round_trip();
-        match (peer.is_depot, sending(true)) {
-            (false, Some(_)) => self.relaying.van_sent(bytes),
-            (true, None) if !peer.pace.is_warm(round_trip) => self.relaying.depot_sent_cold(),
-            // Of several depots, the first stands for all.
-            (true, other) if peer.pace.is_warm(round_trip) && other.is_none_or(|other| id < other) => {
-                self.relaying.depot_peaked_at(peer.pace.expected_rate());
-                self.relaying.depot_sent(bytes, took, round_trip, sending(false).is_some());
+        if !peer.is_depot {
+            self.relayed += bytes as u64;
+        } else if peer.is_sending() {
+            // A second depot may share the first one's link.
+            let from_depot = self.peers.values().filter(|it| it.is_depot).map(|it| it.caller.arrived()).sum();
+            let reading = Reading { at: Instant::now(), from_depot, from_vans: self.relayed };
+            let was_on = self.relaying.is_on();
+            self.relaying.observe(reading, peer.caller.round_trip());
+            if was_on && !self.relaying.is_on() {
+                self.peers
+                    .values()
+                    .filter(|it| it.is_van())
+                    .for_each(|van| van.caller.withdraw_calls(PIECES));
             }
-            _ => {}
+        } else {
+            self.relaying.interrupt();
         }
     }
 }

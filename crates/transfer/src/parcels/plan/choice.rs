@@ -13,10 +13,13 @@ use super::peer::{Ask, Peer};
 use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
 use crate::parcels::PIECE;
+use crate::parcels::pace::{crawls_beside, window};
 
 /// The horizon in windows, and its least and greatest number of pieces.
 const HORIZON_WINDOWS: usize = 24;
-const HORIZON: (usize, usize) = (96, 320);
+const HORIZON: (usize, usize) = (96, 640);
+/// Towards the end it shrinks to half of the greatest, so that little is left to apply after the last piece.
+const HORIZONS_IN_THE_REST: usize = 3;
 
 /// Lower is asked for sooner. Ties go to the earlier piece.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -24,9 +27,9 @@ enum Preference {
     Manifest,
     /// Ours to take from this peer.
     Own,
-    /// This many neighbours have a better claim. They work from the front, so we start at the back.
-    Neighbours(usize, Reverse<(Turn, u32)>),
-
+    /// This many pairs of neighbours have a better claim. The earliest has the furthest to come by way of vans, since
+    /// none has it yet, and so does the most good here.
+    Neighbours(usize),
     /// A van has it, and is asked from the front.
     Relayed(Reverse<(Turn, u32)>),
 }
@@ -37,47 +40,32 @@ impl Plan {
     /// In a yard it grows with the number of vans, so that each has as many pieces of its own within it.
     pub(super) fn horizon(&self) -> u32 {
         let depots = self.peers.values().filter(|peer| peer.is_depot);
-        let window =
-            depots.map(|depot| depot.pace.window(depot.caller.round_trip(), usize::MAX)).max().unwrap_or(0);
+        let window = depots.map(|depot| window(&depot.caller, 0, usize::MAX)).max().unwrap_or(0);
+        let furthest = (self.missing() / HORIZONS_IN_THE_REST).clamp(HORIZON.1 / 2, HORIZON.1);
         let sharers = 1 + self.peers.values().filter(|peer| peer.share.is_some()).count();
-        ((window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, HORIZON.1) * sharers.max(3) / 3) as u32
+        ((window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, furthest) * sharers.max(3) / 3) as u32
     }
 
     /// Fills a peer's window.
     pub(super) fn ask_more(&mut self, id: PeerId) {
-        let Some(peer) = self.peers.get(&id).filter(|peer| !peer.offering.is_empty()) else { return };
-        let (limit, share) = (self.limit_on(peer), self.share_of_the_rest());
-        let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(limit, share));
-        let is_warming = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| plan.needs_warming(peer));
+        if self.peers.get(&id).is_none_or(|peer| peer.offering.is_empty()) {
+            return;
+        }
+        let (rate, share) = (self.relaying.depots_rate(), self.share_of_the_rest());
+        let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(rate, share));
         let mut asked = true;
         while std::mem::take(&mut asked) && has_room(self) {
-            let was_warming = is_warming(self);
             for (_, turn, piece) in self.candidates(id) {
                 asked |= self.ask(id, turn, piece);
-                if !has_room(self) || was_warming != is_warming(self) {
+                if !has_room(self) {
                     break;
                 }
             }
         }
     }
 
-    /// Vans beside a busy depot are asked for little until they have shown that they add speed.
-    fn limit_on(&self, peer: &Peer) -> usize {
-        let is_busy_depot = |peer: &Peer| peer.is_depot && !peer.is_benched() && !peer.asks.is_empty();
-        if self.relaying.is_on_trial() && peer.is_van() && self.peers.values().any(is_busy_depot) {
-            self.relaying.trial_window(peer.caller.round_trip())
-        } else {
-            usize::MAX
-        }
-    }
-
-    /// Whether a van is to be asked for a piece that a depot has, just to take its link through slow start.
-    fn needs_warming(&self, peer: &Peer) -> bool {
-        let depots = self.peers.values().filter(|peer| peer.is_depot);
-        let rate = depots.map(|depot| depot.pace.expected_rate()).fold(0.0, f64::max);
-        self.relaying.is_warming()
-            && peer.is_van()
-            && peer.asked_bytes() < peer.pace.warming_window(rate, peer.caller.round_trip())
+    fn missing(&self) -> usize {
+        self.wants.values().map(Want::missing).sum::<u64>() as usize
     }
 
     /// A little under one link's part of the missing bytes, so that all links finish together.
@@ -86,8 +74,7 @@ impl Plan {
         if !self.relaying.is_on() || sources() < 2 {
             return usize::MAX;
         }
-        let missing: u64 = self.wants.values().map(Want::missing).sum();
-        (missing as usize / sources()).saturating_mul(PIECE * 3 / 4)
+        (self.missing() / sources()).saturating_mul(PIECE * 3 / 4)
     }
 
     fn candidates(&self, id: PeerId) -> Vec<(Preference, Turn, u32)> {
@@ -99,14 +86,15 @@ impl Plan {
             let (mut candidates, mut reach) = (Vec::new(), self.horizon());
             for (turn, want) in wants() {
                 let mut pieces = self.askable(id, peer, turn, want);
+                let relayed = self.left_to_vans(peer, want);
                 if leave_to_vans {
-                    pieces -= self.left_to_vans(peer, want);
+                    pieces -= &relayed;
                 }
                 // A large manifest is fetched whole before the data, so the horizon starts at its first open piece.
                 let Some(first) = pieces.min() else { continue };
                 let near = pieces.iter().take_while(|piece| piece - first < reach);
-                candidates
-                    .extend(near.map(|piece| (self.preference(id, &shares, turn, want, piece), turn, piece)));
+                let preference = |piece| self.preference(peer, &shares, &relayed, turn, want, piece);
+                candidates.extend(near.map(|piece| (preference(piece), turn, piece)));
                 reach = reach.saturating_sub(want.layout.pieces().end - first);
                 if reach == 0 {
                     break;
@@ -122,7 +110,11 @@ impl Plan {
 
     /// The pieces of data that vans can supply in good time.
     fn left_to_vans(&self, depot: &Peer, want: &Want) -> RoaringBitmap {
-        let keeps_up = |van: &Peer| van.is_van() && !van.is_benched() && !van.pace.crawls_beside(&depot.pace);
+        if depot.is_van() {
+            return RoaringBitmap::new();
+        }
+        let keeps_up =
+            |van: &Peer| van.is_van() && !van.is_benched() && !crawls_beside(&van.caller, &depot.caller);
         let is_source = |id| self.peers.get(id).is_some_and(keeps_up);
         let mut pieces = want.offers.iter().filter(|(id, _)| is_source(*id)).map(|(_, offer)| offer).union();
         pieces.remove_range(..want.layout.data().start);
@@ -132,11 +124,10 @@ impl Plan {
     /// The open pieces that a peer has, less those that should come from elsewhere.
     fn askable(&self, id: PeerId, peer: &Peer, turn: Turn, want: &Want) -> RoaringBitmap {
         let mut pieces = want.offers.get(&id).map(|offer| offer & &want.open).unwrap_or_default();
-        let is_warming = self.needs_warming(peer);
         for (other, offer) in
             want.offers.iter().filter_map(|(other, offer)| Some((self.peers.get(other)?, offer)))
         {
-            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on() && !is_warming;
+            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on();
             if !other.is_benched() && (peer.is_benched() || adds_nothing) {
                 pieces -= offer;
             }
@@ -145,21 +136,28 @@ impl Plan {
         pieces
     }
 
-    fn preference(&self, id: PeerId, shares: &[u64], turn: Turn, want: &Want, piece: u32) -> Preference {
+    fn preference(
+        &self,
+        peer: &Peer,
+        shares: &[u64],
+        relayed: &RoaringBitmap,
+        turn: Turn,
+        want: &Want,
+        piece: u32,
+    ) -> Preference {
         if piece < want.layout.data().start {
             return Preference::Manifest;
         }
-        let is_van = |id: &PeerId| self.peers.get(id).is_some_and(Peer::is_van);
-        if is_van(&id) || !self.relaying.is_likely() || !want.is_worth_trading() {
+        if peer.is_van() || !self.relaying.is_likely() || !want.is_worth_trading() {
             return Preference::Own;
         }
-        if want.offers.iter().any(|(other, offer)| offer.contains(piece) && is_van(other)) {
+        if relayed.contains(piece) {
             return Preference::Relayed(Reverse((turn, piece)));
         }
         let own = score(self.salt, want, piece);
         match shares.iter().filter(|&&salt| score(salt, want, piece) > own).count() {
             0 => Preference::Own,
-            claims => Preference::Neighbours(claims, Reverse((turn, piece))),
+            claims => Preference::Neighbours(claims.div_ceil(2)),
         }
     }
 

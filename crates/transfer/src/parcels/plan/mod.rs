@@ -63,6 +63,8 @@ pub struct Plan {
     /// Peers that altered a piece, and until when they are a last resort. It outlasts their links.
     shunned: BTreeMap<String, Instant>,
     relaying: Relaying,
+    /// The bytes of all pieces from vans.
+    relayed: u64,
     vans_met: BTreeSet<String>,
     salt: u64,
     last_number: u64,
@@ -93,7 +95,7 @@ impl Plan {
             peer.offering.insert(turn);
         }
         if is_depot {
-            self.note_depot_change(id);
+            self.relaying.interrupt();
         } else if self.vans_met.insert(name.into()) {
             self.relaying.stranger_came();
         }
@@ -120,7 +122,7 @@ impl Plan {
     fn forget(&mut self, id: PeerId) {
         let Some(peer) = self.peers.remove(&id) else { return };
         if peer.is_depot {
-            self.note_depot_change(id);
+            self.relaying.interrupt();
         }
         for want in self.wants.values_mut() {
             want.offers.remove(&id);
@@ -183,12 +185,6 @@ impl Plan {
     /// How many of a wanted parcel's first bytes are held.
     pub fn arrived(&self, parcel: Parcel) -> u64 {
         self.turns.get(&parcel).and_then(|turn| self.wants.get(turn)).map_or(0, Want::held_prefix)
-    }
-
-    fn note_depot_change(&mut self, changed: PeerId) {
-        if self.peers.iter().any(|(&id, peer)| peer.is_depot && id != changed) {
-            self.relaying.depots_changed();
-        }
     }
 
     fn end(&mut self, turn: Turn, outcome: impl Fn() -> Result<()>) {

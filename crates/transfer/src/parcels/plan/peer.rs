@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Turn;
 use crate::parcels::message::{Notice, Request, encode};
-use crate::parcels::pace::Pace;
+use crate::parcels::pace::{SLACK, window};
 use crate::parcels::{PIECES, Parcel};
 
 /// Asking pauses while this many of a peer's pieces wait for our disk.
@@ -31,7 +31,8 @@ pub struct Peer {
     /// The wants of which it has offered something.
     pub offering: BTreeSet<Turn>,
     pub asks: BTreeMap<(Turn, u32), Ask>,
-    pub pace: Pace,
+    last_answer: Option<Instant>,
+    usual_wait: Option<Duration>,
     /// Cloned into each of its pieces until that is stored.
     pub backlog: Arc<()>,
     /// Since when it has been asked and has delivered nothing.
@@ -65,7 +66,8 @@ impl Peer {
             is_depot: false,
             offering: BTreeSet::new(),
             asks: BTreeMap::new(),
-            pace: Pace::default(),
+            last_answer: None,
+            usual_wait: None,
             backlog: Arc::default(),
             fruitless_since: None,
             benched_until: None,
@@ -81,9 +83,25 @@ impl Peer {
         self.name.is_some() && !self.is_depot
     }
 
-    pub fn has_room(&self, limit: usize, share: usize) -> bool {
-        let window = self.pace.window(self.caller.round_trip(), share).min(limit);
+    pub fn has_room(&self, likely_rate: u64, share: usize) -> bool {
+        let window = window(&self.caller, likely_rate, share);
         !self.caller.is_closed() && self.asks.len() < MAX_CALLS && self.asked_bytes() < window
+    }
+
+    pub fn note_answer(&mut self, ask: &Ask) {
+        let wait = ask.at.elapsed();
+        self.usual_wait = Some(self.usual_wait.map_or(wait, |usual| (usual * 3 + wait) / 4));
+        (self.last_answer, self.fruitless_since) = (Some(Instant::now()), None);
+    }
+
+    /// How long an answer usually takes.
+    pub fn latency(&self) -> Duration {
+        let round_trip = self.caller.round_trip();
+        self.usual_wait.unwrap_or(round_trip * 2).max(round_trip + SLACK)
+    }
+
+    pub fn has_been_silent_for(&self, time: Duration) -> bool {
+        self.last_answer.is_none_or(|at| at.elapsed() >= time)
     }
 
     /// The pieces of one parcel that it owes.

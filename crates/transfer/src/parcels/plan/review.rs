@@ -56,13 +56,13 @@ impl Plan {
     fn is_overdue(&self, id: PeerId, turn: Turn, piece: u32, age: Duration) -> bool {
         let (Some(want), Some(owing)) = (self.wants.get(&turn), self.peers.get(&id)) else { return false };
         let patience = (owing.caller.round_trip() * REPAIR_ROUND_TRIPS).clamp(PATIENCE.0, PATIENCE.1);
-        let is_silent = owing.pace.has_been_silent_for(patience);
+        let is_silent = owing.has_been_silent_for(patience);
         if age < patience * if is_silent { 1 } else { PASSED_OVER } {
             return false;
         }
         let quicker = |other: &Peer| {
             let idle = other.asks.is_empty() && (other.is_depot || self.relaying.is_likely());
-            age > other.pace.latency(other.caller.round_trip()) * if idle { 3 } else { 8 }
+            age > other.latency() * if idle { 3 } else { 8 }
         };
         let mut others = self.peers.iter().filter(|(other, peer)| **other != id && !peer.is_benched());
         // Whether a peer that was never asked has the piece shows only once the parcel counts as stranded.
