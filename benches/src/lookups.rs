@@ -9,11 +9,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::data::{self, Records};
 use crate::engines::Engine;
-use crate::measure::{TIME_PER_ROW, processor_seconds, report};
+use crate::measure::{processor_seconds, report};
 
 pub const READS: usize = 500_000;
+/// A slow engine makes as many of those as it can in this time.
+const MOST_READING: Duration = Duration::from_millis(800);
 const READS_PER_SNAPSHOT: usize = 5000;
-/// A cache is warmed by so many times the reads that are timed, or as many as it makes in twice a row's time.
+/// A cache is warmed by so many times the reads that are timed, or as many as it makes in twice their time.
 const WARMING_ROUNDS: u64 = 6;
 /// The data is scanned again until this has passed.
 const LEAST_SCANNING: Duration = Duration::from_millis(400);
@@ -62,7 +64,7 @@ impl Reads {
     pub fn check(&self, engine: &dyn Engine) -> Result<f64> {
         let (start, mut expected) = (Instant::now(), self.hashes.iter());
         let (mut asked, mut right) = (0, 0);
-        for keys in self.keys.chunks(READS_PER_SNAPSHOT).take_while(|_| start.elapsed() < TIME_PER_ROW) {
+        for keys in self.keys.chunks(READS_PER_SNAPSHOT).take_while(|_| start.elapsed() < MOST_READING) {
             engine.read(keys, &mut |value| {
                 right += usize::from(value.map(xxh3_64) == expected.next().copied())
             })?;
@@ -81,7 +83,7 @@ fn keys(records: impl Records, indexes: &[u64]) -> Vec<Vec<u8>> {
 pub fn read(engine: &dyn Engine, records: impl Records, count: usize, label: &str) -> Result<()> {
     for (row, distribution) in [("uniform", uniform as Distribution), ("skewed", skewed)] {
         let (timed, start) = (Reads::of(records, &draw(records, distribution, count, 0)), Instant::now());
-        let has_time = || start.elapsed() < 2 * TIME_PER_ROW;
+        let has_time = || start.elapsed() < 2 * MOST_READING;
         for seed in (1..=WARMING_ROUNDS).take_while(|_| has_time()) {
             let keys = keys(records, &draw(records, distribution, count, seed));
             let mut shares = keys.chunks(READS_PER_SNAPSHOT).take_while(|_| has_time());

@@ -4,19 +4,20 @@ import argparse
 import tempfile
 from pathlib import Path
 
-from . import replica, scale, wire
+from . import replica, scale, shapes, wire
 from .results import Results
 
-SUITES = ["replica", "small", "wire", "scale", "scale-cli"]
+SUITES = ["shapes", "wire", "cambridge", "replica", "scale", "scale-cli"]
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("benches/run", description=__doc__)
     parser.add_argument(
-        "suites", nargs="*", metavar="SUITE", help=f"{', '.join(SUITES)}; default: the first three"
+        "suites", nargs="*", metavar="SUITE", help=f"{', '.join(SUITES)}; default: the first two"
     )
     parser.add_argument("--runs", type=int, default=3, help="of each timed suite; engines take turns")
-    parser.add_argument("--keys", type=int, help="default: 5 million, or 100 million for the scale suites")
+    parser.add_argument("--keys", type=int, help="of replica and wire (5 million), or scale (100 million)")
+    parser.add_argument("--at-once", type=int, default=1, help="how many shapes run side by side")
     parser.add_argument("--engines", nargs="+", choices=replica.ENGINES, default=replica.ENGINES)
     parser.add_argument("--cambridge", type=Path, help="the folder of cambridge-parcels-{2013,2014}.geojson")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure")
@@ -24,6 +25,8 @@ def arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if unknown := set(options.suites) - set(SUITES):
         parser.error(f"no such suite: {', '.join(unknown)}")
+    if "cambridge" in options.suites and not options.cambridge:
+        parser.error("that suite needs --cambridge FOLDER")
     return options
 
 
@@ -31,8 +34,10 @@ def run_once(suite: str, options: argparse.Namespace, scratch: Path, results: Re
     keys = options.keys or (100_000_000 if suite.startswith("scale") else 5_000_000)
     if suite == "replica":
         replica.compare(results.table(suite), scratch, options.engines, keys)
-    elif suite == "small":
-        replica.compare(results.table(suite), scratch, options.engines, 10_000)
+    elif suite == "shapes":
+        shapes.compare(results, scratch, options.engines, options.runs, options.at_once)
+    elif suite == "cambridge":
+        shapes.real_parcels(results, scratch, options.engines, options.runs, options.cambridge)
     elif suite == "wire":
         wire.compare(results, scratch, keys, options.cambridge)
     elif suite == "scale":
@@ -43,9 +48,9 @@ def run_once(suite: str, options: argparse.Namespace, scratch: Path, results: Re
 
 def main() -> None:
     options, results = arguments(), Results()
-    for suite in options.suites or SUITES[:3]:
-        # Bytes do not depend on the machine's load.
-        for _ in range(1 if suite == "wire" else options.runs):
+    for suite in options.suites or SUITES[:2]:
+        # Bytes do not depend on the machine's load, and two suites repeat their runs on data that they keep.
+        for _ in range(1 if suite in ("wire", "shapes", "cambridge") else options.runs):
             with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
                 run_once(suite, options, Path(scratch), results)
     if options.save:

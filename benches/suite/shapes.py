@@ -1,0 +1,63 @@
+"""Reads, scans and diffs of each shape of records, on four cores, with a cache for a quarter of the data."""
+
+import os
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from queue import SimpleQueue
+
+from .editions import cambridge
+from .programs import BENCH, run
+from .replica import DOLTLITE, day_size
+from .results import Results
+
+CORES = 4
+# The number of keys, and the cache in MiB.
+SHAPES = {
+    "scattered": (2_000_000, 91),
+    "random-keys": (2_000_000, 98),
+    "text": (2_000_000, 108),
+    "wkb": (2_000_000, 85),
+    "tiny": (5_000_000, 49),
+    "large": (100_000, 98),
+    "features": (800_000, 100),
+    "titles": (900_000, 100),
+}
+
+
+def groups_of_cores() -> list[list[str]]:
+    """For each group, the command that confines a program to it."""
+    cores = list(map(str, sorted(os.sched_getaffinity(0))))
+    starts = range(0, max(1, len(cores) - CORES + 1), CORES)
+    return [["taskset", "-c", ",".join(cores[start : start + CORES])] for start in starts]
+
+
+def timed(confined: list[str], scratch: Path, *arguments: object) -> bytes:
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+        return run(*confined, BENCH, "compare", folder, *arguments, "--doltlite", DOLTLITE)
+
+
+def compare(results: Results, scratch: Path, engines: list[str], runs: int, at_once: int) -> None:
+    free: SimpleQueue[list[str]] = SimpleQueue()
+    for group in groups_of_cores()[:at_once]:
+        free.put(group)
+
+    def measure(shape: str) -> bytes:
+        (keys, cache), group = SHAPES[shape], free.get()
+        sizes = ["--keys", keys, "--edits", day_size(keys), "--cache-mib", cache, "--runs", runs]
+        try:
+            return timed(group, scratch, *engines, "--shape", shape, *sizes)
+        finally:
+            free.put(group)
+
+    with ThreadPoolExecutor(at_once) as pool:
+        for shape, output in zip(SHAPES, pool.map(measure, SHAPES), strict=True):
+            results.table(shape).add_lines("", output)
+
+
+def real_parcels(results: Results, scratch: Path, engines: list[str], runs: int, folder: Path) -> None:
+    """They fit any cache."""
+    rows = scratch / "rows.jsonl"
+    rows.write_bytes(cambridge(folder, scratch).base_rows)
+    output = timed(groups_of_cores()[0], scratch, *engines, "--rows", rows, "--runs", runs)
+    results.table("cambridge").add_lines("", output)
