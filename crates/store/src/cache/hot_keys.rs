@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use larch_tree::{Hash, Place};
 use parking_lot::{Mutex, MutexGuard};
+use prefetch_index::prefetch_index;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::slots::GOLDEN;
@@ -27,6 +28,8 @@ const BYTES_PER_SLOT: usize = 96;
 const POSITION_BITS: u32 = 48;
 /// The names of the tree and the leaf, and the lengths of the key and the value.
 const HEADER: usize = 20;
+/// So many cache lines hold most entries.
+const ENTRY_LINES: usize = 5;
 
 /// One node of one store.
 #[derive(Clone, Copy)]
@@ -199,6 +202,7 @@ impl Ring {
         let position = slots.iter().find(|slot| is_for(**slot, sought.hash))? & ((1 << POSITION_BITS) - 1);
         let age = usize::try_from(self.end - position).ok().filter(|age| *age <= self.bytes.len())?;
         let start = if age <= self.at { self.at - age } else { self.at + self.bytes.len() - age };
+        (1..ENTRY_LINES).for_each(|line| prefetch_index(&self.bytes, start + 64 * line));
         let (key_length, length) = lengths(&self.bytes[start..]);
         let entry = &mut self.bytes[start..][..length];
         (entry[HEADER..][..key_length] == *sought.key).then_some((position, entry))
