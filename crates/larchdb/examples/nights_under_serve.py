@@ -25,7 +25,6 @@ from pathlib import Path
 from scale_model import (
     SHARE_EDITED,
     SHARE_IN_MEMORY,
-    VAN_CORES,
     Cost,
     Fleet,
     Replica,
@@ -47,7 +46,7 @@ class ServingVan:
         self.process = subprocess.Popen(
             [van.larch, "-C", van.directory, "serve", "--peer", depot, "--json", "--log", "error"],
             stdout=subprocess.PIPE,
-            env={**os.environ, "RAYON_NUM_THREADS": str(VAN_CORES)},
+            env=van.environment,
             preexec_fn=van.machine.enter,
         )
         stack.callback(self.process.wait)
@@ -134,10 +133,12 @@ def run(stack: ExitStack, larch: str, given: argparse.Namespace) -> None:
     van, steps = fleet.van, steps_of(stack, given, step_edits, fleet.work / "step.jsonl")
     fleet.depot.larch = van.larch = fleet.crew.larch = larch
     van.start_measuring()
+    van.set_day(0)
     depot = stack.enter_context(fleet.depot.serving(None))
     served = ServingVan(stack, van, depot, given.memory << 20)
     for night in range(given.nights):
         with served.asleep():
+            van.set_day(night)
             root = make_steps(fleet, depot, steps, given.steps)
             fleet.crew.run("gc")
             fleet.depot.run("gc")

@@ -6,7 +6,8 @@ all of the model's inner nodes would hold few of a real store's. Between steps a
 its size in the page cache. During one it has 1.25 GiB more, because the work in flight does not shrink with
 the model.
 
-It needs root, and the memory and blkio controllers of cgroup v1. Builds of `larch` take the nights in turn.
+It needs root, the memory and blkio controllers of cgroup v1, and libfaketime, which moves the van's clock on
+by a day for each night. Builds of `larch` take the nights in turn.
 """
 
 import argparse
@@ -31,6 +32,7 @@ LEAST_MEMORY = 12 << 20
 REAL_EDITS = 8_000_000
 VAN_CORES = 4
 READ_BYTES_A_SECOND, WRITTEN_BYTES_A_SECOND = 500e6, 450e6
+NO_CAP = 10_000_000
 READS_A_SECOND = 90_000, 20_000
 
 Word = str | Path
@@ -56,8 +58,10 @@ class Machine:
         device = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve()
         whole_disk = device.parent if (device / "partition").exists() else device
         # The kernel counts only on a disk that has some cap.
-        cap = f"{(whole_disk / 'dev').read_text().strip()} {iops}"
-        (self.disk / "blkio.throttle.read_iops_device").write_text(cap)
+        numbers = (whole_disk / "dev").read_text().strip()
+        (self.disk / "blkio.throttle.read_iops_device").write_text(f"{numbers} {iops}")
+        if iops != NO_CAP:
+            (self.disk / "blkio.throttle.read_bps_device").write_text(f"{numbers} {READ_BYTES_A_SECOND:.0f}")
 
     def limit_memory(self, limit: int) -> None:
         (self.memory / "memory.limit_in_bytes").write_text(str(limit))
@@ -85,6 +89,19 @@ class Replica:
         self.is_measured = False
         self.costs: dict[str, Cost] = defaultdict(Counter)
         self.peak_memory = self.peak_disk = 0
+        self.environment = {**os.environ, "RAYON_NUM_THREADS": str(cores)}
+
+    def set_day(self, day: int) -> None:
+        """A van keeps the evening's version until the next night, which it knows by its clock."""
+        clock = self.directory.with_suffix(".clock")
+        clock.write_text(f"+{day}d")
+        self.environment |= {
+            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            "FAKETIME_TIMESTAMP_FILE": str(clock),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "NO_FAKE_STAT": "1",
+        }
 
     def run(self, *words: Word) -> str:
         """Runs a command that is not measured."""
@@ -120,7 +137,7 @@ class Replica:
             [*wrapper, self.larch, "-C", self.directory, *words],
             stdout=subprocess.PIPE,
             text=True,
-            env={**os.environ, "RAYON_NUM_THREADS": str(self.cores)},
+            env=self.environment,
             preexec_fn=self.machine.enter if label else None,
         )
         try:
@@ -249,7 +266,7 @@ def parser_for(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--steps", type=int, default=4, help="in each night")
     parser.add_argument("--aged-by", help="an older build, which loads and ages the stores")
     parser.add_argument("--nights", type=int, default=1, help="nights to measure")
-    parser.add_argument("--iops", type=int, default=10_000_000, help="a cap on each replica's reads a second")
+    parser.add_argument("--iops", type=int, default=NO_CAP, help="caps reads a second, and bytes at 500 MB/s")
     parser.add_argument("--depot-cores", type=int, default=4)
     parser.add_argument("model_rows", help="the example of that name in larch-workload")
     parser.add_argument("scratch", type=Path, help="a directory on the disk to measure")
@@ -269,6 +286,7 @@ def main() -> None:
             steps = steps_of(stack, given, step_edits, fleet.work / "step.jsonl")
             for night in range(given.age + given.nights):
                 print(f"night {night + 1}", end="\r", file=sys.stderr)
+                fleet.van.set_day(night)
                 if night == given.age:
                     fleet.depot.larch = fleet.van.larch = fleet.crew.larch = larch
                     fleet.van.start_measuring()
