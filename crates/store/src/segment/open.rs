@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use super::{Segment, SegmentId};
 use crate::Result;
 use crate::directory::Directory;
+use crate::load::Gap;
 use crate::processes::{Shared, Word};
 
 /// A store may keep this many segments open, whatever the process's other stores do.
@@ -63,13 +64,14 @@ pub(crate) struct Segments {
     /// Segments that are opened once this is taken have their rows read each time.
     room_for_rows: usize,
     rewrites_seen: AtomicU64,
+    pub gap: Gap,
 }
 
 impl Segments {
     pub fn new(directory: Directory, shared: Arc<Shared>, room_for_rows: usize) -> Segments {
         let files_to_spare = directory.disk.files_to_spare().min(MOST_OPEN);
-        let (open, rewrites_seen) = Default::default();
-        Segments { directory, shared, open, files_to_spare, room_for_rows, rewrites_seen }
+        let (open, rewrites_seen, gap) = Default::default();
+        Segments { directory, shared, open, files_to_spare, room_for_rows, rewrites_seen, gap }
     }
 
     pub fn if_open(&self, id: SegmentId) -> Option<Arc<Segment>> {

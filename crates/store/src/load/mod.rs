@@ -1,8 +1,11 @@
 //! Reading nodes from the disk, with few system calls and many reads in flight.
 
+mod gap;
+
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use gap::Gap;
 use itertools::Itertools;
 use larch_tree::{Link, Node, Place};
 
@@ -11,9 +14,6 @@ use crate::disk::DirectReader;
 use crate::segment::{Entry, Row, Segment, split};
 use crate::store::Core;
 use crate::{DiskFile, Result};
-
-/// Spans this close are read as one. Wider gaps add more to the bytes that are read than they take from the reads.
-const READ_GAP: u32 = 8192;
 
 /// Some bytes of a file.
 pub(crate) type Span<'a> = (&'a dyn DiskFile, Range<u32>);
@@ -36,9 +36,9 @@ impl Holder {
 /// Neighbouring spans that share a read, with its file and all its bytes.
 type Run<'s, 'a> = (&'a dyn DiskFile, Range<u32>, &'s [(usize, Span<'a>)]);
 
-fn runs_of<'s, 'a>(spans: &'s [(usize, Span<'a>)]) -> impl Iterator<Item = Run<'s, 'a>> {
-    let runs = spans.chunk_by(|(_, (file, left)), (_, (other, right))| {
-        let follows = (left.end..=left.end.saturating_add(READ_GAP)).contains(&right.start);
+fn runs_of<'s, 'a>(spans: &'s [(usize, Span<'a>)], gap: u32) -> impl Iterator<Item = Run<'s, 'a>> {
+    let runs = spans.chunk_by(move |(_, (file, left)), (_, (other, right))| {
+        let follows = (left.end..=left.end.saturating_add(gap)).contains(&right.start);
         std::ptr::addr_eq(*file, *other) && (follows || left == right)
     });
     runs.map(|run| {
@@ -56,7 +56,7 @@ fn share_out((_, whole, run): &Run, bytes: &[u8], mut take: impl FnMut(usize, &[
 
 /// Gives `take` the bytes of each span, by its index, unless they cannot be read.
 pub(crate) fn read_spans(spans: &[(usize, Span<'_>)], take: impl FnMut(usize, &[u8])) {
-    read_runs(&runs_of(spans).collect_vec(), take);
+    read_runs(&runs_of(spans, gap::NARROW).collect_vec(), take);
 }
 
 /// Where a read came from, and so where another of the same bytes would.
@@ -67,27 +67,31 @@ pub(crate) enum Source {
 }
 
 /// As [`read_spans`], but what the system has not cached stays out of its cache. It makes a `reader` if it needs one.
-pub(crate) fn read_spans_directly(
-    spans: &[(usize, Span<'_>)],
+pub(crate) fn read_spans_directly<'a>(
+    spans: &[(usize, Span<'a>)],
+    gap: &Gap,
     reader: &mut Option<DirectReader>,
     mut take: impl FnMut(usize, &[u8], Source),
 ) {
-    let mut runs = runs_of(spans).map(Some).collect_vec();
-    let (positions, reads): (Vec<_>, Vec<_>) = (runs.iter().flatten().enumerate())
-        .filter_map(|(at, (file, whole, _))| {
-            Some((at, file.direct_read(whole.start.into()..whole.end.into())?))
-        })
-        .unzip();
-    if !reads.is_empty() {
+    let mut runs = runs_of(spans, gap.width()).map(Some).collect_vec();
+    let direct = |(file, whole, _): &Run<'_, 'a>| file.direct_read(whole.start.into()..whole.end.into());
+    let (positions, reads): (Vec<_>, Vec<_>) =
+        runs.iter().flatten().enumerate().filter_map(|(at, run)| Some((at, direct(run)?))).unzip();
+    if !reads.is_empty()
+        && let Some(idle) = reader.take().or_else(|| DirectReader::new().ok())
+    {
+        let leaves = positions.iter().flat_map(|&at| &runs[at]).map(|(.., spans)| spans.len()).sum();
+        let mut wait = Some(gap.wait_for(leaves));
         let arrive = |index: usize, bytes: &[u8]| {
+            wait = None;
             if let Some(run) = runs[positions[index]].take() {
                 share_out(&run, bytes, |index, stored| take(index, stored, Source::Disk));
             }
         };
-        *reader =
-            reader.take().map_or_else(DirectReader::new, Ok).and_then(|it| it.read(&reads, arrive)).ok();
+        *reader = idle.read(&reads, arrive).ok();
     }
-    read_runs(&runs.into_iter().flatten().collect_vec(), |index, stored| take(index, stored, Source::Cache));
+    let rest = runs.into_iter().flatten().flat_map(|(.., spans)| runs_of(spans, gap::NARROW));
+    read_runs(&rest.collect_vec(), |index, stored| take(index, stored, Source::Cache));
 }
 
 fn read_runs(runs: &[Run], mut take: impl FnMut(usize, &[u8])) {
