@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times a depot that takes many crews' days at once: from its start until it has published the last step.
 
-Every crew has committed on the same mainline and encoded its commit beforehand. The crews share two cores at the
-lowest priority, so that the rest of the machine is the depot's. The base is made once, and kept in SCRATCH.
+Every crew has committed on the same mainline and encoded its commit beforehand. The crews share two cores
+at the lowest priority, so the rest of the machine is the depot's. The base is made once, and kept in SCRATCH.
 """
 
 import argparse
@@ -17,7 +17,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Any
 
 REAL_EDITS = 8_000_000
 Word = str | Path
@@ -38,9 +37,9 @@ def serving(larch: str, replica: Path, *words: str, wrapper: str = "") -> Iterat
             process.terminate()
 
 
-def event_with(field: str, server: subprocess.Popen[str]) -> Any:
+def event_with(field: str, server: subprocess.Popen[str]) -> str:
     assert server.stdout
-    return next(event[field] for event in map(json.loads, server.stdout) if field in event)
+    return next(str(event[field]) for event in map(json.loads, server.stdout) if field in event)
 
 
 def processor_seconds(process: subprocess.Popen[str]) -> float:
@@ -76,10 +75,11 @@ def prepare(given: argparse.Namespace) -> None:
         run(larch, crew, "clone", address, "--invite", crew.with_suffix(".invite"), "--seed", depot)
         run(larch, crew, "import", crew.with_suffix(".jsonl"))
         run(larch, crew, "commit", "-m", "A day")
-        with serving(larch, crew, "--listen", "127.0.0.1:0"):
-            while not any(crew.glob("parcels/whole/*")):
-                time.sleep(0.1)
-            time.sleep(0.5)
+        with serving(larch, crew, "--listen", "127.0.0.1:0") as packer:
+            event_with("address", packer)
+            wait_until_idle(packer)
+        if not any(crew.glob("parcels/whole/*")):
+            raise SystemExit(f"{larch} did not encode its commit ahead")
 
     with serving(larch, depot, "--listen", "127.0.0.1:0") as server, ThreadPoolExecutor(16) as pool:
         address = event_with("address", server)
@@ -112,8 +112,8 @@ def night(larch: str, given: argparse.Namespace) -> None:
             drop_from_cache(work / "depot")
         started = time.time()
         depot = stack.enter_context(serving(larch, work / "depot", *peers, wrapper=given.wrapper))
-        first, steps = event_with("commits", depot), 1
-        while event_with("commits", depot) < first + given.crews:
+        first, steps = int(event_with("commits", depot)), 1
+        while int(event_with("commits", depot)) < first + given.crews:
             steps += 1
         wait_until_idle(depot)
         seconds = max(file.stat().st_mtime for file in work.glob("depot/parcels/whole/*")) - started
