@@ -60,6 +60,6 @@ pub use progress::{OnProgress, Progress, Stage};
 pub use record::{Batch, Record};
 pub use repair::{Damage, Scrub, Verified};
 pub use reserve::BorrowedRoom;
-pub use session::Session;
+pub use session::{Appended, Session};
 pub use store::Store;
 pub use usage::Usage;

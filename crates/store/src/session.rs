@@ -1,23 +1,26 @@
 //! Reading a snapshot, writing nodes, and committing.
 
+mod commit;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+pub use commit::Appended;
 use itertools::Itertools;
 use larch_tree::{Found, Link, Node, Nodes, Place, Tree};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
-use crate::nodes::{OnThisThread, map_batch};
+use crate::nodes::map_batch;
 use crate::pass::Pass;
 use crate::point_read::{Patience, would_wait};
 use crate::processes::Pin;
 use crate::segment::{Entry, SegmentId, Stream};
 use crate::store::Core;
-use crate::{Batch, Error, Record, Result};
+use crate::{Record, Result};
 
 /// The most nodes in one append, which bounds both its memory and the time that it holds a lock.
 const WRITE_BATCH: usize = 512;
@@ -49,6 +52,10 @@ impl Session {
 
     fn new(core: Arc<Core>, is_folding: bool) -> Result<Session> {
         Ok(Session::on(core.log.snapshot()?, core, is_folding, Patience::Waits))
+    }
+
+    pub(crate) fn begin_ahead(core: Arc<Core>) -> Result<Session> {
+        Ok(Session::on(core.log.snapshot_ahead()?, core, false, Patience::Waits))
     }
 
     pub(crate) fn begin_at_once(core: Arc<Core>) -> Option<Session> {
@@ -109,62 +116,6 @@ impl Session {
         last.map_or(Ok(()), |last| bulk.seal_through(last))
     }
 
-    /// Commits a batch atomically and durably, with every node that it reaches.
-    ///
-    /// Expectations are checked against the newest records, not the snapshot. The batch may name any tree
-    /// from any session of this store that is still alive. Only later sessions see the commit.
-    pub fn commit(&self, batch: Batch) -> Result<()> {
-        let outcome = self.append_and_sync(batch);
-        // Its frame may be whole in the log. If the disk lets it, that takes effect now and not at some later
-        // commit, so that the caller can read what became of it.
-        if let Err(Error::Io(_) | Error::OutcomeUnknown(_)) = outcome {
-            self.0.core.log.settle().ok();
-        }
-        outcome
-    }
-
-    fn append_and_sync(&self, batch: Batch) -> Result<()> {
-        let core = &self.0.core;
-        batch.check_limits()?;
-        core.log.check_directory_in_place()?;
-        self.prepare(batch.trees().copied())?;
-        let appender = core.log.appender()?;
-        let admitted = appender.newest().admit(&OnThisThread(core), batch);
-        let outcome = match admitted {
-            Ok(update) if update.changes.is_empty() => Ok(false),
-            Ok(update) => match appender.append_update(update) {
-                Err(error @ Error::Io(_)) => return Err(error.with_unknown_outcome()),
-                appended => appended.map(|_| Ok(true))?,
-            },
-            Err(changed @ Error::Changed { .. }) => Err(changed),
-            Err(error) => return Err(error),
-        };
-        let (end, needs_folding) = (appender.end(), appender.newest().needs_folding(&core.log.options));
-        drop(appender);
-        // A refusal waits too: it tells of a commit, which a retry must be able to see.
-        let is_appended = matches!(outcome, Ok(true));
-        match core.log.sync_to(end).and_then(|()| core.log.check_log_in_place()) {
-            Err(error @ Error::Displaced(_)) => return Err(error),
-            Err(error) if is_appended => return Err(error.with_unknown_outcome()),
-            synced => synced.and(outcome)?,
-        };
-        self.0.uncommitted.store(0, Relaxed);
-        if let Err(error) = if needs_folding { Session::fold(core) } else { core.log.look_ahead() } {
-            tracing::warn!(%error, "could not tidy the log; the next commit tries again");
-        }
-        Ok(())
-    }
-
-    /// Moves the recent changes into the catalog's tree, while others go on committing.
-    fn fold(core: &Arc<Core>) -> Result<()> {
-        let Some(_folding) = core.folding.try_lock() else { return Ok(()) };
-        let session = Session::new(core.clone(), true)?;
-        let fold = session.catalog().folded(&session)?;
-        let appender = core.log.appender()?;
-        appender.append_update(fold.into())?;
-        appender.rotate_if_full()
-    }
-
     fn write_batch(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
         let State { core, snapshot, written, uncommitted, is_folding, .. } = &*self.0;
         let groups: Vec<_> = nodes.chunks(ENCODE_GROUP).collect();
@@ -212,6 +163,13 @@ impl Nodes for Session {
 
     fn read_many(&self, links: &[Link]) -> larch_tree::Result<Vec<Arc<Node>>> {
         if self.1 == Patience::GivesUp { Err(would_wait()) } else { Ok(self.0.core.read_many(links)?) }
+    }
+
+    fn replaced(&self, link: &Link) {
+        // A node of a small save belongs to one version of one branch. Others are likely to be shared.
+        if crate::segment::split(link.place).0.is_log() {
+            self.0.core.cache.remove(link.place);
+        }
     }
 
     fn for_one_pass(&self) -> Option<[Box<dyn Nodes + '_>; 2]> {

@@ -84,6 +84,13 @@ impl Store {
         self.core.log.settle().map(|()| guard)
     }
 
+    /// As [`lock`](Store::lock), but does not wait for the last holder's commits to be durable. The session sees
+    /// them, so nothing that it shows may be passed on until a commit through it has returned, if only an empty one.
+    pub fn lock_ahead(&self, name: &str) -> Result<(Guard, Session)> {
+        let guard = self.named_lock(name).lock()?;
+        Ok((guard, Session::begin_ahead(self.core.clone())?))
+    }
+
     /// Takes the lock of that name if it is free.
     pub fn try_lock(&self, name: &str) -> Result<Option<Guard>> {
         self.named_lock(name).try_lock()?.map(|guard| self.core.log.settle().map(|()| guard)).transpose()

@@ -40,6 +40,9 @@ pub trait Nodes: Send + Sync {
         None
     }
 
+    /// A hint that an edit has put another node in this one's stead, so that it is unlikely to be read again soon.
+    fn replaced(&self, _: &Link) {}
+
     /// Keeps nodes, which are readable at once, and says where each one is.
     fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>>;
 }

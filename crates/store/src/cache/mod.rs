@@ -181,6 +181,12 @@ impl NodeCache {
         table.insert(place, node, credit);
     }
 
+    pub fn remove(&self, place: Place) {
+        let (shard, guard) = (self.shard(place), &pin());
+        let mut table = shard.table.lock(guard);
+        shard.weight.0.fetch_sub(table.remove(place).map_or(0, weigh), Relaxed);
+    }
+
     pub fn clear(&self) {
         self.is_short_of_room.store(false, Relaxed);
         self.hot_keys.clear();

@@ -80,6 +80,22 @@ impl Log {
             .then(|| (pin, tail.visible(durable).clone()))
     }
 
+    /// As [`snapshot`](Log::snapshot), with the commits that are not yet durable.
+    pub fn snapshot_ahead(&self) -> Result<(Pin, Arc<Catalog>)> {
+        if self.shared.get(Word::Appending) == 0
+            && self.shared.position(Word::LastCommit) <= self.shared.position(Word::Durable)
+        {
+            return self.snapshot();
+        }
+        // A collector reads the pins under this lock too.
+        let appender = self.appender()?;
+        Ok((self.pins.snapshot(self.shared.position(Word::Durable)), appender.newest()))
+    }
+
+    pub fn needs_folding(&self) -> bool {
+        self.tail.lock().newest.needs_folding(&self.options)
+    }
+
     /// Reads on to `end`, in a later log if need be.
     fn follow(&self, tail: &mut Tail, end: Position, durable: Position) -> Result<()> {
         if tail.end().log < end.log {

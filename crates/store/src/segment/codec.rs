@@ -13,7 +13,7 @@ use super::numbers::{self, Parts};
 use super::{branches, template};
 
 /// A batch smaller than this is a small save, which is better quick than small.
-const WORTH_A_TRIAL: usize = 4;
+const WORTH_A_TRIAL: usize = 12;
 /// By how many 256ths a template may be larger than zstd's result.
 const TEMPLATE_ALLOWANCE: usize = 32;
 /// Leaves differ, so those that follow a trial may be larger than its limit by one part in this many.

@@ -75,3 +75,58 @@ fn but_the_next_holder_of_a_lock_sees_all_that_the_last_one_wrote() {
         session.commit(batch).unwrap();
     }
 }
+
+/// Adds one to a count, and returns before that is durable.
+fn count_ahead(store: &Store) -> larch_store::Result<larch_store::Appended> {
+    let ((_turn, session), mut batch) = (store.lock_ahead("head")?, larch_store::Batch::default());
+    let old = tree_of(&session, "head")?;
+    batch.expect("head", session.get(b"head")?);
+    batch.set("head", holding(write(&session, old, &entries([old.len() as u32], 0))?));
+    session.append(batch)
+}
+
+#[test]
+fn one_who_looks_ahead_builds_on_them_and_shares_their_sync() {
+    let (disk, store) = new_store();
+    let (other, syncs) = (open(&disk).unwrap(), disk.syncs());
+    let [first, second, third] = [&store, &other, &store].map(|store| count_ahead(store).unwrap());
+    assert_eq!((load(&store, "head").unwrap().len(), disk.syncs()), (0, syncs));
+    [third, first, second].into_iter().for_each(|appended| appended.wait().unwrap());
+    assert_eq!((load(&other, "head").unwrap(), disk.syncs()), (entries(0..3, 0), syncs + 1));
+}
+
+#[test]
+fn a_collection_keeps_what_was_seen_ahead() {
+    let (_, store) = new_store();
+    let first = count_ahead(&store).unwrap();
+    let (_turn, session) = store.lock_ahead("head").unwrap();
+    first.wait().unwrap();
+    remove(&store, "head").unwrap();
+    store.collect().unwrap();
+    assert_eq!(read(&session, tree_of(&session, "head").unwrap()).unwrap(), entries(0..1, 0));
+}
+
+#[test]
+fn overlapping_commits_leave_a_prefix_wherever_power_fails() {
+    const COUNT: u64 = 40;
+    for operation in 0.. {
+        let (disk, store) = new_store();
+        disk.power_off_after(operation);
+        let (mut acknowledged, mut waiting) = (0, None);
+        // Each is appended before the one before it is awaited.
+        while acknowledged < COUNT
+            && let Ok(next) = count_ahead(&store)
+            && let Ok(done) = waiting.replace(next).map(larch_store::Appended::wait).transpose()
+        {
+            acknowledged += u64::from(done.is_some());
+        }
+        disk.crash(operation);
+        let store = open(&disk).unwrap();
+        let held = load(&store, "head").unwrap();
+        assert!(held.len() as u64 >= acknowledged && held == entries(0..held.len() as u32, 0));
+        assert_sound(&store);
+        if acknowledged == COUNT {
+            break;
+        }
+    }
+}

@@ -129,6 +129,17 @@ impl<'a> Task<'a> {
         };
         let make = |(range, _): &(Range<usize>, bool)| Draft::of(level, &plan.runs[range.clone()]);
         let links: Vec<Link> = save(old.nodes, old.threads, &plan.nodes, make, unchanged)?;
+        let mut new = links
+            .iter()
+            .zip(&plan.nodes)
+            .map(|(link, (runs, _))| (plan.runs[runs.end - 1].last_key(), link))
+            .peekable();
+        for (key, spot) in &replaced {
+            while new.next_if(|(last, _)| last < key).is_some() {}
+            if new.peek().is_none_or(|(_, link)| link.place != spot.link.place) {
+                old.nodes.replaced(&spot.link);
+            }
+        }
         if is_whole_level && links.len() <= 1 {
             return Ok(Outcome::Finished(links.first().copied().map_or(Tree::EMPTY, Tree::from_root)));
         }
