@@ -1,8 +1,9 @@
 //! The one way that a branch's head moves: under its lock, by compare-and-swap, in one durable batch.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Acquire;
 
-use larch_store::{Batch, Session};
+use larch_store::{Appended, Batch, Session};
 use larch_tree::Tree;
 
 use super::save_times::SaveTimes;
@@ -37,6 +38,20 @@ impl<'a> HeadEdit<'a> {
         HeadEdit::under((replica.lock_branch(name)?, None), replica, name)
     }
 
+    /// Builds on saves that may not be durable yet. Nothing may be told of the edit before it is
+    /// [appended](HeadEdit::append) and awaited, and the thread must not be in a transaction.
+    pub fn begin_ahead(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+        // A copy's saves are dealt with in the ordinary way.
+        if replica.0.has_looked_for_copy.load(Acquire) {
+            let (turn, session) = Lock::Branch(name).take_ahead(replica.store())?;
+            let edit = HeadEdit::read_in(session, (turn, None), replica, name)?;
+            if !edit.is_doubted()? {
+                return Ok(edit);
+            }
+        }
+        HeadEdit::begin(replica, name)
+    }
+
     /// For an edit that takes on commits which are stored already. None is dropped until it ends.
     pub fn begin_adopting(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
         HeadEdit::under((replica.lock_branch(name)?, Some(replica.lock(Lock::Commits)?)), replica, name)
@@ -59,7 +74,16 @@ impl<'a> HeadEdit<'a> {
     }
 
     fn read(turn: (Locked, Option<Locked>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
-        let (session, name) = (replica.session()?, name.to_owned());
+        HeadEdit::read_in(replica.session()?, turn, replica, name)
+    }
+
+    fn read_in(
+        session: Session,
+        turn: (Locked, Option<Locked>),
+        replica: &'a Replica,
+        name: &str,
+    ) -> Result<HeadEdit<'a>> {
+        let name = name.to_owned();
         let head = tables::BRANCHES.get(&session, &name)?;
         let head = head.ok_or_else(|| Error::NotFound { kind: "branch", name: name.clone() })?;
         let (batch, fresh, original) = (Batch::default(), Vec::new(), head.clone());
@@ -232,7 +256,19 @@ impl<'a> HeadEdit<'a> {
         Ok(Snapshot::new(session, self.head))
     }
 
+    /// Writes the edit and frees the branch, so that the next edit can be made while this one waits for the disk.
+    pub fn append(mut self) -> Result<Appended> {
+        let batch = self.take_batch()?;
+        Ok(self.session.append(batch)?)
+    }
+
     fn store(&mut self) -> Result<()> {
+        let batch = self.take_batch()?;
+        if batch.is_empty() { Ok(()) } else { Ok(self.session.commit(batch)?) }
+    }
+
+    /// All that the edit has to store.
+    fn take_batch(&mut self) -> Result<Batch> {
         if self.head.moves < self.original.moves {
             crate::files::forget_move(&self.session, &mut self.batch, &self.name, self.head.moves)?;
         }
@@ -241,8 +277,7 @@ impl<'a> HeadEdit<'a> {
             SaveTimes::store(&self.session, &mut self.batch, &self.name, times)?;
             tables::BRANCHES.expect_unchanged(&mut self.batch, &self.session, &self.name)?;
             tables::BRANCHES.set(&mut self.batch, &self.name, &self.head);
-            self.session.commit(std::mem::take(&mut self.batch))?;
         }
-        Ok(())
+        Ok(std::mem::take(&mut self.batch))
     }
 }

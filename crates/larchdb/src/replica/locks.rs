@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use larch_store::{Guard, Store};
+use larch_store::{Guard, Session, Store};
 use parking_lot::Mutex;
 
 use super::Replica;
@@ -55,12 +55,23 @@ impl Drop for Noted {
 impl Lock<'_> {
     /// Waits for the lock.
     pub fn take(self, store: &Store) -> Result<Locked> {
+        self.check_order();
+        Ok(self.held_by(store.lock(&self.name())?))
+    }
+
+    fn check_order(self) {
         debug_assert!(
             HELD.with(|held| held.lock().iter().all(|held| *held < self)),
             "{self:?} is awaited under {:?}",
             HELD.with(|held| held.lock().clone())
         );
-        Ok(self.held_by(store.lock(&self.name())?))
+    }
+
+    /// As [`Store::lock_ahead`].
+    pub fn take_ahead(self, store: &Store) -> Result<(Locked, Session)> {
+        self.check_order();
+        let (guard, session) = store.lock_ahead(&self.name())?;
+        Ok((self.held_by(guard), session))
     }
 
     /// Takes the lock if it is free. That cannot deadlock, so any order will do.

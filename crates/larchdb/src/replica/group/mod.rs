@@ -61,12 +61,16 @@ impl SaveQueues {
         let leading = Leading(self, &branch.name);
         let waiters = std::mem::take(self.waiting.lock().entry(branch.name.clone()).or_default());
         let (saves, callers): (Vec<_>, Vec<_>) = waiters.into_iter().map(|it| (it.save, it.wake)).unzip();
-        let outcomes = HeadEdit::begin(&branch.replica, &branch.name).and_then(|mut edit| {
+        // A guard may be the caller's own code, which must be shown nothing that is not durable.
+        let is_guarded = saves.iter().any(|save| !save.branch.terms.are_plain());
+        let begin = if is_guarded { HeadEdit::begin } else { HeadEdit::begin_ahead };
+        let appended = begin(&branch.replica, &branch.name).and_then(|mut edit| {
             let outcomes = self.rewriters.apply(&mut edit, &saves);
-            edit.finish().map(|_| outcomes)
+            Ok((edit.append()?, outcomes))
         });
-        // Waking the callers takes a while, so the next group starts first.
+        // The next group rewrites the tree while this one waits for the disk.
         drop(leading);
+        let outcomes = appended.and_then(|(appended, outcomes)| Ok(appended.wait().map(|()| outcomes)?));
         let outcomes = outcomes.unwrap_or_else(|error| match callers.len() {
             1 => vec![Err(error)],
             count => std::iter::repeat_n(Arc::new(error), count).map(|it| Err(Error::Shared(it))).collect(),

@@ -16,7 +16,7 @@ use crate::replica::{Branch, HeadEdit, Snapshot, undo};
 /// Undo keeps the keys of a round in one record.
 const MOST_KEY_BYTES: usize = 64 << 10;
 /// Fewer edits are quicker on the thread that leads.
-const FEWEST_TO_SHARE: usize = 12;
+const FEWEST_TO_SHARE: usize = 8;
 const MOST_THREADS: usize = 4;
 
 /// What one caller asks for.
