@@ -11,7 +11,7 @@ use crate::engines::{Engine, Name};
 use crate::files::megabytes;
 use crate::lookups::{READS, read, scan};
 use crate::measure::{announce, report};
-use crate::replica::{days, days_of};
+use crate::replica::time_diff;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -70,11 +70,19 @@ pub fn run(options: &Options) -> Result<()> {
     }
     let Some(edits) = options.edits else { return Ok(()) };
     options.each(|engine, _| {
-        let model = &mut Model::new(workload);
-        // DoltLite is far quicker on a day that adds and deletes no key, so both kinds are timed.
-        (0..options.runs).filter(|_| engine.versions().is_some()).try_for_each(|_| {
-            days_of(engine, model, edits, "updates", |model| model.day_of_updates(edits))?;
-            days(engine, model, Kind::Scattered, edits, "scattered")
-        })
+        let (model, Some(versions)) = (&mut Model::new(workload), engine.versions()) else { return Ok(()) };
+        for _ in 0..options.runs {
+            // DoltLite is far quicker on a day that adds and deletes no key, so both kinds are timed.
+            let days =
+                [("updates", model.day_of_updates(edits)), ("scattered", model.day(Kind::Scattered, edits))];
+            for (kind, day) in days {
+                versions.fork(&model.day(Kind::Scattered, 1))?;
+                engine.save(&day)?;
+                versions.commit()?;
+                report(&format!("{kind}_diff_ms"), time_diff(versions, &day)? * 1e3);
+                versions.drop_fork()?;
+            }
+        }
+        Ok(())
     })
 }

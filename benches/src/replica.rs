@@ -68,19 +68,9 @@ pub fn run(options: &Options) -> Result<()> {
 
 /// Two crews each work a day from the same version, and the second's is merged into the first's.
 pub fn days(engine: &dyn Engine, model: &mut Model, kind: Kind, edits: usize, label: &str) -> Result<()> {
-    days_of(engine, model, edits, label, |model| model.day(kind, edits))
-}
-
-pub fn days_of(
-    engine: &dyn Engine,
-    model: &mut Model,
-    edits: usize,
-    label: &str,
-    day: impl Fn(&mut Model) -> Vec<Change>,
-) -> Result<()> {
     let mut times: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
     for _ in 0..FEWEST_EDITS.div_ceil(edits) {
-        let (ours, theirs) = (day(model), day(model));
+        let (ours, theirs) = (model.day(kind, edits), model.day(kind, edits));
         let mut note = |row, time| times.entry(row).or_default().push(time);
         match engine.versions() {
             Some(versions) => versioned_days(engine, versions, &ours, &theirs, &mut note)?,
@@ -108,16 +98,22 @@ fn versioned_days(
     let save = seconds(|| engine.save(ours))?;
     note("save", save);
     note("save_and_commit", save + seconds(|| versions.commit())?);
+    note("diff", time_diff(versions, ours)?);
+    note("merge", seconds(|| versions.merge())?);
+    versions.drop_fork()
+}
+
+/// `ours` must be all that has changed since the fork.
+pub fn time_diff(versions: &dyn Versions, ours: &[Change]) -> Result<f64> {
     let (mut expected, mut right, mut all) = (ours.iter(), 0, 0);
     let mut check = |key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>| {
         let is_right = |it: &Change| (&it.key[..], it.old.as_deref(), it.new.as_deref()) == (key, old, new);
         right += usize::from(expected.next().is_some_and(is_right));
         all += 1;
     };
-    note("diff", seconds(|| versions.diff(&mut check))?);
+    let time = seconds(|| versions.diff(&mut check))?;
     ensure!(right == ours.len() && all == right, "{right} of a diff's {all} rows were right");
-    note("merge", seconds(|| versions.merge())?);
-    versions.drop_fork()
+    Ok(time)
 }
 
 pub fn shuffled_day(model: &mut Model, count: usize) -> Vec<Change> {
