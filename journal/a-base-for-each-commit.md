@@ -24,6 +24,29 @@ are dense and numeric. Random keys cost their whole length, which is why any sha
 
 A bulk commit already keeps the whole version that it started from, so the same form serves it with no keys at all.
 
+### What other shapes showed
+
+That 2% flattered it. Measured on every shape, three days' commits to a depot that had dropped their mainline cost up to 1.86 times direct, and 40 commits
+to a van that was behind cost 1.82. There were three causes, and we mended each where it arose (250,000 records, one run each):
+
+| Change | To the depot: parcels, random keys | To the van: parcels, random keys |
+|---|--:|--:|
+| Whole keys, guessed from the receiver's mainline | 1.16, 1.86 | 1.27, 1.82 |
+| Only enough of a key to tell it from its neighbour; a depot undoes later writes through its index | 1.12, 1.17 | 1.30, 1.33 |
+| The receiver guesses mainline's values, and the crew's own earlier edits follow as patches | 1.05, 1.08 | 1.07, 1.24 |
+
+A wrong guess costs a whole value, where a patch would cost a tenth of one. A van that is behind has no commits to undo, so it still pays that for each key
+that mainline has changed. It could wait for the sender's mainline and then pay nothing, and would fetch the ledger only once. We kept the commits first, for the reason in the table above.
+
+## A revert on a van
+
+A van that reverted a wipe uploaded every value again, although the depot keeps the mainline from before a large loss for just this case. The depot's own reverts
+already used it. The sender now samples 64 of the commit's new values against each such mainline, and picks from the one that has over an eighth of them.
+
+That took parcels from 1.0 times the lost data to 0.002, but random keys only to 0.27. We had forgotten the marks, which name every withdrawn key, and were spelt out. They
+now go by rank in every form of commit, which gives 0.0005. The van's peak rose from 137 to about 570 MiB for 125,000 keys. We blamed looking the keys up one by one, but batches changed nothing.
+The likelier cause is that the codec now reads each key's old value, as it does for a rewrite of every record.
+
 ## Knowing what the receiver holds
 
 A list of mainlines in each request would be as large as a small commit. Guessing wastes up to 32 KB, since small changes come with
@@ -53,8 +76,7 @@ a chain of vans with no depot passes work along more slowly than it did.
 The grace for a depot to answer ran from the opening of each link, so links that dropped every few seconds never passed it. It now
 runs from when the van first found company.
 
-## Not done
+A carrier counted as having a way to a depot whenever it looked as near as the van itself. A van that tried other links each minute changed its own distance each time,
+and for a moment a carrier *behind* it passed that test, so the wait for a second carrier never ran out. One simulated fleet in 3,000 stalled so. Time with a way now only works off time without one.
 
-A depot still decodes a commit only when all of it has arrived, and nothing is pushed before it is asked for. By counting round trips, a push
-would save two, which is 0.1 s at 50 ms. A day of 10,000 parcel edits is one block of the delta, so decoding early would need a decoder that can
-stop inside a block.
+A depot that waited for a large commit listed it as missing, and its author then offered it to every neighbour. A van that is linked to a depot no longer does that for commits in its inbox.

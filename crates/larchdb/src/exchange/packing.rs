@@ -9,14 +9,15 @@
 mod base;
 mod copies;
 mod head_start;
-pub mod two_legs;
+pub mod replaced;
+mod two_legs;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 use larch_tree::{Difference, Edit, KeyRange, Nodes, Tree};
 
-pub use self::base::{Base, is_tiny};
+pub use self::base::{Base, is_tiny, restored_from};
 pub use self::head_start::HeadStart;
 use self::two_legs::Start;
 use super::Exchange;
@@ -25,7 +26,7 @@ use super::sections::{self, Reader, Section};
 use crate::history::{
     Change, Commit, CommitId, Counts, HeldCommit, Mainline, State, Update, Version, tables,
 };
-use crate::replica::{HeadEdit, LARGEST_STEP, current};
+use crate::replica::{HeadEdit, LARGEST_STEP, current, retained};
 use crate::streams::batches;
 use crate::tables::PACKED;
 use crate::{Error, Result};
@@ -69,10 +70,10 @@ impl Exchange {
         let missing = || Error::NotRetained(format!("the base of commit {}", held.id.short()));
         let mut mainline = base.mainline(session, &held.commit)?.ok_or_else(missing)?;
         if let Base::Replaced(_) = base {
-            mainline.version = held.change.before;
+            mainline.version = replaced::replaced(session, held)?;
         }
         if let Some(start) = start_of_two_legs(session, base, mainline, &held.commit)? {
-            return Ok(two_legs::sections(session, start, held));
+            return two_legs::sections(session, start, held);
         }
         // Only this replica's own word on what it edited is taken without reading the base.
         let is_ours = held.commit.certificate.key() == self.replica.key();
@@ -165,11 +166,7 @@ fn sections_from<'a>(
     ];
     let bases = version.trees().into_iter().cycle();
     let selections = conflicted.trees_mut().zip(bases).map(|(tree, base)| selection(session, base, *tree));
-    patches
-        .into_iter()
-        .chain(selections)
-        .chain([Section::between(session, Tree::EMPTY, held.marks)])
-        .collect()
+    patches.into_iter().chain(selections).chain([selection(session, start, held.marks)]).collect()
 }
 
 /// The entries of `tree`. One that `base` has too travels as its deletion, which costs only its rank. So a crew
@@ -208,7 +205,7 @@ pub fn unpack_rest(
         *tree = read_selection(&mut reader, session, base)?;
     }
     rebuilt.add(session, commit, conflicted.updates(session))?;
-    let marks = reader.apply(session, Tree::EMPTY)?;
+    let marks = read_selection(&mut reader, session, start)?;
     let sources = [base.contents, start, rebuilt.change.after.contents];
     rebuilt.add(session, commit, copies::read(&mut reader, session, sources))?;
     rebuilt.check(commit, marks)
@@ -237,6 +234,12 @@ fn start_of_two_legs(
 ) -> Result<Option<Start>> {
     Ok(match base {
         Base::Replaced(_) => Some(Start::Replaced(mainline.version)),
+        Base::Restoring { old, .. } => {
+            Some(match old.map(|id| retained(session, id)).transpose()?.flatten() {
+                Some(old) => Start::Both(Change { before: old.version, after: mainline.version }),
+                None => Start::Later(mainline.version),
+            })
+        }
         Base::Other(_) if mainline.ledger.has_merged(session, commit.id())? => {
             Some(Start::Later(mainline.version))
         }

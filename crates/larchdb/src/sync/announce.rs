@@ -112,7 +112,7 @@ impl Node {
             told.offers.retain(|id| view.inbox.contains_key(id));
         }
 
-        self.tell_of_search(peer, &mut told, &mut news);
+        self.tell_of_search(peer, view, distance, &mut told, &mut news);
 
         if told.news_sent == 0 || news != News::default() {
             told.news_sent += 1;
@@ -131,13 +131,22 @@ impl Node {
         Ok(())
     }
 
-    fn tell_of_search(&self, peer: &Peer, told: &mut Told, news: &mut News) {
+    fn tell_of_search(
+        &self,
+        peer: &Peer,
+        view: &View,
+        distance: Option<u8>,
+        told: &mut Told,
+        news: &mut News,
+    ) {
         let search = self.search.lock();
         if !peer.is_depot() && told.sought != search.sought {
             told.sought = search.sought.clone();
             news.sought = Some(search.sought.clone());
         }
-        let found = &search.found & &peer.state().sought;
+        let mut found = &search.found & &peer.state().sought;
+        // A van that is linked to a depot is sending it the inbox already, and needs no neighbour's help.
+        found.retain(|id| distance != Some(1) || !view.inbox.contains_key(id));
         news.offers.extend(found.difference(&told.found));
         told.found = found;
     }

@@ -11,7 +11,7 @@ use super::message::{Request, ask};
 use super::peer::Peer;
 use crate::Result;
 use crate::exchange::offers::MOST_ASKED;
-use crate::exchange::packing::is_tiny;
+use crate::exchange::packing::{is_tiny, restored_from};
 use crate::history::{CommitId, MainlineId, tables};
 
 const MOST_REMEMBERED: usize = 256;
@@ -20,10 +20,10 @@ type Answer = Arc<OnceCell<Vec<MainlineId>>>;
 
 /// The peer's answers. The many commits that were made on one mainline share one question.
 #[derive(Default)]
-pub struct HeldByPeer(Mutex<BTreeMap<[MainlineId; 2], Answer>>);
+pub struct HeldByPeer(Mutex<BTreeMap<Vec<MainlineId>, Answer>>);
 
 impl Node {
-    /// Those that `peer` holds of the mainline that the commit was made on, ours, and its own.
+    /// Those that `peer` holds of the mainline that the commit was made on, one that it restores, ours, and its own.
     pub(super) async fn mainlines_of(
         &self,
         peer: &Peer,
@@ -33,17 +33,25 @@ impl Node {
         let reading = self.work(move |node| -> Result<_> {
             let session = node.replica.session()?;
             let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
-            Ok(Some((held.commit.mainline, held.ledger.len(), is_tiny(&session, &held))))
+            Ok(Some((
+                held.commit.mainline,
+                held.ledger.len(),
+                is_tiny(&session, &held),
+                restored_from(&session, &held)?,
+            )))
         });
-        let Some((made_on, length, is_tiny)) = reading.await? else { return Ok(Vec::new()) };
-        let (reported, among) = (peer.state().mainline(), [made_on, self.view().mainline]);
+        let Some((made_on, length, is_tiny, restored)) = reading.await? else { return Ok(Vec::new()) };
+        let (reported, among) = (
+            peer.state().mainline(),
+            Vec::from_iter([made_on, self.view().mainline].into_iter().chain(restored)),
+        );
         // Depots move in step, so one still has the mainline that it has just passed.
         let has_passed = self.replica.is_depot() && peer.is_depot() && peer.state().commits() > length;
         // A clone does not report its mainline until it is finished.
         let is_there = reported == made_on && (peer.state().head.is_some() || self.view().commits == 0);
-        if !is_stale && (is_there || is_tiny) {
+        if !is_stale && (is_tiny || is_there && restored.is_none()) {
             return Ok(vec![reported]);
-        } else if !is_stale && has_passed {
+        } else if !is_stale && has_passed && restored.is_none() {
             return Ok(vec![made_on, reported]);
         }
         let answer = {
@@ -51,9 +59,9 @@ impl Node {
             if is_stale || answers.len() > MOST_REMEMBERED {
                 answers.clear();
             }
-            answers.entry(among).or_default().clone()
+            answers.entry(among.clone()).or_default().clone()
         };
-        let request = Request::Holds { among: among.into() };
+        let request = Request::Holds { among };
         let held = answer.get_or_try_init(|| ask(&peer.caller, &request)).await?;
         Ok(held.iter().copied().take(MOST_ASKED).chain((!is_stale).then_some(reported)).collect())
     }

@@ -12,7 +12,7 @@ use super::message::{Cargo, Package};
 use super::peer::Peer;
 use super::view::View;
 use crate::Result;
-use crate::exchange::packing::{Base, is_tiny};
+use crate::exchange::packing::{Base, is_tiny, restored_from};
 use crate::history::{CommitId, HeldCommit};
 use crate::replica::held;
 
@@ -56,7 +56,10 @@ impl Node {
                     let session = node.replica.session()?;
                     let held = held(&session, id)?;
                     if !is_tiny(&session, &held) && !is_first_load(&held) {
-                        node.pack_commit(&session, &held, Base::MadeOn)?;
+                        let kept = Vec::from_iter(
+                            restored_from(&session, &held)?.into_iter().chain([held.commit.mainline]),
+                        );
+                        node.pack_commit(&session, &held, node.choose_base(&session, &held, &kept)?)?;
                     }
                     Ok(())
                 });

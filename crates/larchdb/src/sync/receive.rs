@@ -8,7 +8,7 @@ use super::Node;
 use super::message::{Cargo, Package, Request, ask};
 use super::peer::Peer;
 use crate::exchange::packing::Base;
-use crate::exchange::packing::two_legs::guess_replaced;
+use crate::exchange::packing::replaced::guess_replaced;
 use crate::exchange::packing::{HeadStart, keep_commit, unpack_from, unpack_rest};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::Reader;
@@ -112,13 +112,10 @@ impl Node {
         parcel: Parcel,
         roots: [Hash; 3],
     ) -> Result<Version> {
-        let (session, commit) = (arriving.sessions[0].clone(), arriving.held.commit.clone());
+        let (session, held) = (arriving.sessions[0].clone(), arriving.held.clone());
         let turn = self.coders.turn(0, || false).await;
-        let guessing = self.work(move |node| {
-            let (reader, own) =
-                (Reader::new(node.shelf.blocks(parcel)?), current(&session)?.mainline.version);
-            guess_replaced(reader, &session, own, &commit)
-        });
+        let guessing =
+            self.work(move |node| guess_replaced(Reader::new(node.shelf.blocks(parcel)?), &session, &held));
         let guess = guessing.await?;
         drop(turn);
         self.fetch_version(peer, roots, guess, &mut arriving.sessions).await

@@ -1,14 +1,17 @@
 //! What a commit's change is patched against: the nearest version that both ends hold.
 
 use larch_store::{Batch, Session};
-use larch_tree::Hash;
+use larch_tree::{Hash, Value};
 use serde::{Deserialize, Serialize};
 
+use super::replaced::replaced;
 use crate::Result;
 use crate::encoding::{digest, encode};
 use crate::exchange::Exchange;
-use crate::history::{Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Update, Version, tables};
-use crate::replica::retained;
+use crate::history::{
+    Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Update, Version, tables,
+};
+use crate::replica::{before_losses, retained};
 use crate::tables::LENT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +24,12 @@ pub enum Base {
     Replaced([Hash; 3]),
     /// Values travel whole.
     Nothing,
+    /// The commit brings back values that mainline `new` had before a large loss. Its old values are picked from `old`,
+    /// or else patched against the new.
+    Restoring {
+        old: Option<MainlineId>,
+        new: MainlineId,
+    },
 }
 
 impl Base {
@@ -29,6 +38,8 @@ impl Base {
         match self {
             Base::MadeOn => retained(session, commit.mainline),
             Base::Other(id) => retained(session, id),
+            Base::Restoring { old: Some(old), .. } if retained(session, old)?.is_none() => Ok(None),
+            Base::Restoring { new, .. } => retained(session, new),
             Base::Replaced(_) | Base::Nothing => Ok(Some(Mainline::default())),
         }
     }
@@ -49,6 +60,37 @@ pub fn is_tiny(session: &Session, held: &HeldCommit) -> bool {
     !held.commit.bulk && held.change.updates(session).all(&mut fits)
 }
 
+/// The mainline from before a large loss whose values the commit brings back, as a revert or a restore does.
+pub fn restored_from(session: &Session, held: &HeldCommit) -> Result<Option<MainlineId>> {
+    const SAMPLES: u64 = 64;
+    /// Picking old and new values apart names each key twice, which pays once this share of them comes back.
+    const LEAST_SHARE: usize = 8;
+    let (sources, Change { before, after }) = (before_losses(session)?, held.change);
+    if sources.is_empty() {
+        return Ok(None);
+    }
+    let stride = after.contents.len().div_ceil(SAMPLES).max(1) as usize;
+    let ranks = Vec::from_iter((0..after.contents.len()).step_by(stride));
+    let (keys, new): (Vec<_>, Vec<_>) = after.contents.select_entries(session, &ranks)?.into_iter().unzip();
+    let old = before.contents.get_many_unloaded(session, &keys)?;
+    let changed = Vec::from_iter((0..keys.len()).filter(|&at| !is_same(&old[at], &new[at])));
+    let mut best = (changed.len() / LEAST_SHARE, None);
+    for source in sources {
+        let kept = source.version.contents.get_many_unloaded(session, &keys)?;
+        let restored = changed.iter().filter(|&&at| is_same(&kept[at], &new[at])).count();
+        best = if restored > best.0 { (restored, Some(source.id())) } else { best };
+    }
+    Ok(best.1)
+}
+
+fn is_same(left: &Option<Value>, right: &Value) -> bool {
+    match (left, right) {
+        (Some(Value::Small(left)), Value::Small(right)) => left == right,
+        (Some(Value::Large(left)), Value::Large(right)) => left == right,
+        _ => false,
+    }
+}
+
 impl Exchange {
     /// The best base for a peer that holds the mainlines `theirs`.
     pub fn choose_base(&self, session: &Session, held: &HeldCommit, theirs: &[MainlineId]) -> Result<Base> {
@@ -60,6 +102,10 @@ impl Exchange {
         let nearest = shared.into_iter().min_by_key(|it| it.ledger.len().abs_diff(held.ledger.len()));
         // Everybody holds the empty mainline, but it saves no bytes.
         let is_empty = held.commit.mainline == Mainline::default().id();
+        if let Some(new) = restored_from(session, held)?.filter(|id| theirs.contains(id)) {
+            let made_on = retained(session, held.commit.mainline)?.filter(|it| theirs.contains(&it.id()));
+            return Ok(Base::Restoring { old: made_on.map(|it| it.id()), new });
+        }
         if theirs.contains(&held.commit.mainline)
             && !(is_empty && nearest.is_some())
             && (retained(session, held.commit.mainline)?.is_some()
@@ -70,11 +116,16 @@ impl Exchange {
         if let Some(nearest) = nearest {
             return Ok(Base::Other(nearest.id()));
         }
-        let before = held.change.before;
-        let is_worthwhile = !before.is_empty() && !is_tiny(session, held);
-        // A bulk commit's trees are always served. With a full disk, any other can still leave whole.
-        let is_served = || held.commit.bulk || self.lend(session, before).is_ok();
-        Ok(if is_worthwhile && is_served() { Base::Replaced(before.roots()) } else { Base::Nothing })
+        if held.change.before.is_empty() || is_tiny(session, held) {
+            return Ok(Base::Nothing);
+        }
+        // A bulk commit's trees are always served.
+        if held.commit.bulk {
+            return Ok(Base::Replaced(held.change.before.roots()));
+        }
+        // With a full or a damaged disk, the commit can still leave whole.
+        let lent = replaced(session, held).and_then(|version| self.lend(session, version).map(|()| version));
+        Ok(lent.map_or(Base::Nothing, |version| Base::Replaced(version.roots())))
     }
 
     /// Lets peers compare trees with `version` for a while.

@@ -1,17 +1,17 @@
 //! A change as two deltas: from the base to the nearer end of the change, and from there to its other end.
 //!
-//! Each of a version's three trees has a section for either leg, and the commit's marks come last. No more than a
+//! Each of a version's three trees has a section for either leg, and the commit's marks come last, as a selection. No more than a
 //! window of edits is in memory, so this suits a change of any size.
 
-use itertools::{Itertools, izip};
+use itertools::izip;
 use larch_store::Session;
-use larch_tree::{Difference, Edit, KeyRange, Tree};
+use larch_tree::Tree;
 
+use super::replaced::key_starts;
 use super::{Rebuilt, read_selection, selection};
+use crate::Result;
 use crate::exchange::sections::{Reader, Section};
-use crate::history::{Change, Commit, HeldCommit, Update, Version};
-use crate::streams::batches;
-use crate::{Bytes, Result};
+use crate::history::{Change, Commit, HeldCommit, Version};
 
 /// How the receiver comes by the nearer end.
 #[derive(Clone, Copy)]
@@ -20,54 +20,39 @@ pub enum Start {
     Earlier(Version),
     /// From a version that has merged it, to the new values.
     Later(Version),
-    /// It has the old values, or gets them another way.
+    /// From [what the commit replaced](super::replaced), which it gets another way, to the old values.
     Replaced(Version),
+    /// Each end comes from a version of its own.
+    Both(Change),
 }
 
-pub fn sections<'a>(session: &'a Session, start: Start, held: &HeldCommit) -> Vec<Section<'a>> {
+pub fn sections<'a>(session: &'a Session, start: Start, held: &HeldCommit) -> Result<Vec<Section<'a>>> {
     let Change { before, after } = held.change;
     let (base, near, far) = match start {
-        Start::Earlier(base) | Start::Replaced(base) => (base, before, after),
+        Start::Earlier(base) | Start::Replaced(base) | Start::Both(Change { before: base, .. }) => {
+            (base, before, after)
+        }
         Start::Later(base) => (base, after, before),
     };
-    let legs = izip!(base.trees(), near.trees(), far.trees()).flat_map(|(base, near, far)| {
+    let pick = |base, end| {
         let is_selected = !held.commit.bulk && !matches!(start, Start::Replaced(_));
-        let first =
-            if is_selected { selection(session, base, near) } else { Section::between(session, base, near) };
-        [first, Section::between(session, near, far)]
+        if is_selected { selection(session, base, end) } else { Section::between(session, base, end) }
+    };
+    let legs = izip!(0.., base.trees(), near.trees(), far.trees()).flat_map(|(tree, base, near, far)| {
+        let second = match start {
+            Start::Both(bases) => pick(bases.after.trees()[tree], far),
+            _ => Section::between(session, near, far),
+        };
+        [pick(base, near), second]
     });
-    let mut sections = legs.chain([Section::between(session, Tree::EMPTY, held.marks)]).collect_vec();
-    if !held.commit.bulk && matches!(start, Start::Replaced(_)) {
-        sections[0] = keys_of(session, before.contents);
-    }
-    sections
+    let has_keys = !held.commit.bulk && matches!(start, Start::Replaced(_));
+    let keys = has_keys.then(|| key_starts(session, base.contents)).transpose()?;
+    Ok(keys.into_iter().chain(legs).chain([selection(session, most_keys(held.change), held.marks)]).collect())
 }
 
-fn keys_of(session: &Session, tree: Tree) -> Section<'_> {
-    let key_alone = |(key, _)| Difference { key, old: None, new: Some(Bytes::new()) };
-    Section { base: Tree::EMPTY, changes: Box::new(tree.range(session, KeyRange::ALL).map_ok(key_alone)) }
-}
-
-/// What `own` has for the keys whose values the change replaced. It is nearly what the change starts from.
-pub fn guess_replaced(
-    mut reader: Reader,
-    session: &Session,
-    own: Version,
-    commit: &Commit,
-) -> Result<Version> {
-    if commit.bulk {
-        return Ok(own);
-    }
-    let mut guess = Tree::EMPTY;
-    let keys = reader.changes(session, Tree::EMPTY).map_ok(|it| it.key);
-    for keys in batches(keys.take(commit.summary.edits as usize), |key| key.len() + size_of::<Update>()) {
-        let keys = keys?;
-        let values = own.contents.get_many_unloaded(session, &keys)?;
-        let found = izip!(keys, values).filter_map(|(key, value)| Some((key, value?)));
-        guess =
-            guess.apply(session, found.map(|(key, it)| Ok(Edit { key, value: Some(it.load(session)?) })))?;
-    }
-    Ok(Version { contents: guess, ..Version::default() })
+/// The tree in which most of a commit's marks can name their keys by rank.
+fn most_keys(Change { before, after }: Change) -> Tree {
+    std::cmp::max_by_key(before.contents, after.contents, Tree::len)
 }
 
 /// The change and the marks that `reader` holds, checked against `commit`.
@@ -77,18 +62,29 @@ pub fn unpack(
     start: Start,
     commit: &Commit,
 ) -> Result<(Change, Tree)> {
-    let (Start::Earlier(mut near) | Start::Later(mut near) | Start::Replaced(mut near)) = start;
+    let (Start::Earlier(mut near)
+    | Start::Later(mut near)
+    | Start::Replaced(mut near)
+    | Start::Both(Change { before: mut near, .. })) = start;
+    let is_replaced = matches!(start, Start::Replaced(_));
+    if is_replaced && !commit.bulk {
+        reader.changes(session, Tree::EMPTY).try_for_each(|key| key.map(drop))?;
+    }
+    let pick = |reader: &mut Reader, base| match commit.bulk || is_replaced {
+        true => reader.apply(session, base),
+        false => read_selection(reader, session, base),
+    };
     let mut far = Version::default();
-    for (near, far) in izip!(near.trees_mut(), far.trees_mut()) {
-        match start {
-            Start::Replaced(_) => reader.changes(session, Tree::EMPTY).try_for_each(|key| key.map(drop))?,
-            _ if commit.bulk => *near = reader.apply(session, *near)?,
-            _ => *near = read_selection(&mut reader, session, *near)?,
-        }
-        *far = reader.apply(session, *near)?;
+    for (tree, near, far) in izip!(0.., near.trees_mut(), far.trees_mut()) {
+        *near = pick(&mut reader, *near)?;
+        *far = match start {
+            Start::Both(bases) => pick(&mut reader, bases.after.trees()[tree])?,
+            _ => reader.apply(session, *near)?,
+        };
     }
     let (before, after) = if matches!(start, Start::Later(_)) { (far, near) } else { (near, far) };
-    let (change, marks) = (Change { before, after }, reader.apply(session, Tree::EMPTY)?);
+    let change = Change { before, after };
+    let marks = read_selection(&mut reader, session, most_keys(change))?;
     if commit.bulk {
         return commit.check_bulk_change(session, change, marks);
     }
