@@ -7,7 +7,7 @@ the one that a van was downloading.
 
 **The choice.** Steps form a graph, and nothing in it is replaced. A van says which mainlines it holds and which bytes have arrived, and gets
 the path with the fewest bytes left. Every other feature only adds an edge or a start: joined steps, direct steps, the version before a loss,
-the van's own branch. [Sync](../docs/sync.md#what-bad-nights-cost) has the figures. The options below were weighed by reasoning, and only the
+the van's own branch. [The manual](../docs/night-costs.md) has the figures. The options below were weighed by reasoning, and only the
 ones in bold were built.
 
 ## Resuming
@@ -44,6 +44,19 @@ For nearly every key, the first undone write records the state to go back to. Wh
 again by the code that merges. We first planned the forward merge, and dropped it on seeing that it fails whenever a collection has run.
 The same rebuilding serves a new or restored depot that has no steps, and a step from a van's own branch.
 
+**Following the other chain on the side** looked free, since the link is otherwise idle. The guard on bytes showed what it costs. Say the van's chain has `a` edits
+since the fork, and the other `b`. When the depots meet, the van needs `a` again from the side, or `b` again from its own mainline.
+
+| Option | Bytes | Left to download when the depots meet |
+|---|---|---|
+| Always follow, as at first | `a + b`, and the smaller again: up to 1.5 times | `a` |
+| Never follow | `a + b` | `b`, which can be most of a night |
+| Follow, and end with a step that draws on both chains | a little over `a + b` | little, but the depot must rebuild a mainline for each van first. Not built |
+| **Follow once `b` is three times `a`** | at most 1.25 times | at most `3a` |
+
+A bundle cannot be asked for its ledger, and its maker does not know where the fork was. The whole ledger grows for ever, and the ledger that a depot
+has called safe never reaches a van that only carries bundles. So a bundle lists its last 2,048 commits, by six bytes each, against earlier ledgers at doubling distances.
+
 ## A wipe and its revert
 
 The step from before the wipe is built when the revert is published, and is announced as the head. Had it been built on request, vans that were
@@ -51,8 +64,17 @@ linked would never have asked: they take the announced step. And a van that is w
 The plain step from the wiped version is encoded as well, for vans that had no room to keep the old one. At full size that delays the revert's
 publication by as long as encoding all the data takes, which we have not measured.
 
-A step has one base, so a van that took the wipe downloads again the work that was merged between the wipe and the revert. In the simulator's
-nights that made 2.7 times a direct delta for a van that came back a few seconds before the revert merged. A delta that could refer to two versions would avoid it.
+At first a step had one base, and we expected the trouble with that to be the revert, which repeated all work merged since the wipe. The guard's traces showed that
+the wipe's own night was the commoner miss, with about half of all costly nights. Each edit to a wiped record travelled as a whole value, so a step of 250 edits took 8 to 12 KB in place of 4.
+
+| Option | Why not, or why |
+|---|---|
+| Start every later step from before the wipe | Each repeats all those before it |
+| Teach the codec a second base | Every part of it, and the blocks of conflicts, would need to know |
+| **Pick keys from the second version, and then take an ordinary step from the blend** | The codec is unchanged: a pick is encoded as a deletion from that version. The picked leaves are written twice |
+
+A claim's layout is stored and signed in format 1, and a second id would cost every ordinary step 32 bytes. So `from` holds half of each id. That gives the step its own key in the table,
+a scan by the first half finds all steps from a mainline, and a wrong match can only fail the check of the result.
 
 What counts as a loss is a threshold, and we could not remove it: a van has room for about one old version, and cannot keep one for every edit
 that might be reverted. Below it, a revert costs its own bytes, which is at most an eighth of the data.
@@ -62,3 +84,9 @@ that might be reverted. Below it, a revert costs its own bytes, which is at most
 A step from the van's branch is encoded for that van alone. Its neighbours cannot fetch it from the van, and the van then lacks the usual steps
 to serve a neighbour that has no depot. So it is kept for uploads that are large, and the ordinary day still comes back inside the shared steps,
 where it is one part in 800.
+
+In a fleet of five it is one part in five, so a van now works out any step that holds only its own commits, wherever that is in its route. We thought that this would replace the
+step from the van's branch, and it failed its first test: one conflict spoils it, because only a depot knows who wrote the other side. Both therefore stay. A step that draws on the van's own
+commit would serve every case, but the depot would have to tell the van when to ask, or all 800 would ask about each of a night's first steps. That is not built.
+
+A van cannot see from a claim whose commits a step holds, so it guesses from the count of edits. A wrong guess delays that one download until the step's turn comes.

@@ -62,9 +62,14 @@ impl Exchange {
             Some(route) if is_rebuilt => budget_against(route.bytes),
             Some(route) => promising_budget(&session, base, target, route)?,
         };
-        if let Some(budget) = budget
-            && self.step_within(&session, &mut batch, base.into(), target, budget)?.is_some()
-        {
+        let Some(budget) = budget else { return Ok(Ok(())) };
+        // Whatever made the stored route start elsewhere can serve this step too.
+        let other = stored.filter(|it| it.allowed == Steps::All).and_then(Route::start);
+        let other =
+            other.filter(|id| *id != base.id()).map(|id| retained(&session, id)).transpose()?.flatten();
+        let edits = base.ledger.edits_until(&session, target.ledger)?;
+        let bases = Bases::drawing_on(&session, base, other, target, edits)?;
+        if self.step_within(&session, &mut batch, bases, target, budget)?.is_some() {
             session.commit(batch)?;
         }
         Ok(Ok(()))

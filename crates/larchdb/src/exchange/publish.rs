@@ -1,13 +1,12 @@
 //! Turning a depot's mainlines into signed, stored steps.
 
-use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 
 use super::Exchange;
 use super::direct::budget_against;
 use super::sections::step_blocks;
-use super::step::blend::{Bases, picks};
+use super::step::blend::{Bases, EDITS_PER_PICK};
 use super::step::{Claim, Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, MainlineId, tables};
@@ -16,8 +15,6 @@ use crate::tables::{HEAD, NEXT};
 
 /// A depot that merged this many times while it was not serving publishes only the result.
 const MOST_UNPUBLISHED: u64 = 64;
-/// A whole value costs about ten patches, so fewer picks than this could not save much of a step.
-const EDITS_PER_PICK: u64 = 32;
 /// Up to this many keys, a first copy goes as a step.
 pub const SMALL_COPY: u64 = 10_000;
 
@@ -80,10 +77,14 @@ impl Exchange {
             let mut candidates = Vec::new();
             // This serves a van that missed the loss, and never has to apply it.
             candidates.extend(is_large_for(kept, edits).then_some(Bases::from(kept)));
-            if let Some(start) = start
-                && draws_much(session, start, kept, to, edits)?
-            {
-                candidates.push(Bases { start, second: Some(kept) });
+            // Only a step that is large, or much in conflict with the loss, is searched for picks.
+            let conflicts =
+                |start: &Mainline| to.version.conflicts.len().abs_diff(start.version.conflicts.len());
+            let may_draw =
+                |start: &Mainline| is_large_for(kept, edits) || conflicts(start) >= edits / EDITS_PER_PICK;
+            if let Some(start) = start.filter(may_draw) {
+                let bases = Bases::drawing_on(session, start, Some(kept), to, edits)?;
+                candidates.extend(bases.second.map(|_| bases));
             }
             for bases in candidates {
                 if let Some(budget) = cheapest.claim.parcel.and_then(|parcel| budget_against(parcel.bytes)) {
@@ -126,15 +127,4 @@ impl Exchange {
         let repacked = if edits <= LARGEST_STEP { self.repack_as_step(session, base, to)? } else { None };
         repacked.map_or_else(|| Ok(self.code(|| self.shelf.put(step_blocks(session, edits, base, to)))?), Ok)
     }
-}
-
-/// Whether a step of `edits` would pick enough from `kept` to try that. Only a step that is large, or that is much in
-/// conflict with the loss, is looked at.
-fn draws_much(session: &Session, start: Mainline, kept: Mainline, to: Mainline, edits: u64) -> Result<bool> {
-    let enough = edits.div_ceil(EDITS_PER_PICK);
-    let conflicts = to.version.conflicts.len().abs_diff(start.version.conflicts.len());
-    if conflicts < enough && !is_large_for(kept, edits) {
-        return Ok(false);
-    }
-    Ok(picks(session, start, kept, to).take(enough as usize).fold_ok(0, |count, _| count + 1)? == enough)
 }

@@ -37,6 +37,7 @@ pub struct Holdings {
 #[derive(Clone)]
 pub struct Route {
     start: MainlineId,
+    pub allowed: Steps,
     pub steps: Vec<Step>,
     /// What is left to download.
     pub bytes: u64,
@@ -107,7 +108,7 @@ impl Exchange {
             if at == to {
                 let mut steps = way_back().map(|(_, step)| step).collect_vec();
                 steps.reverse();
-                return Ok(Some(Route { start: holdings.starts[rank], steps, bytes }));
+                return Ok(Some(Route { start: holdings.starts[rank], allowed, steps, bytes }));
             }
             let held = || holdings.starts.iter().copied().chain(way_back().map(|(from, _)| from));
             let is_open = |step: &Step| {

@@ -23,6 +23,8 @@ use crate::{Error, Result};
 const PICKS: u8 = u8::MAX;
 /// A step names both of its versions in `from`, by this many bytes of each. The result is checked in any case.
 pub const HALF: usize = 16;
+/// A whole value costs about ten patches, so fewer picks than one in so many edits could not save much of a step.
+pub const EDITS_PER_PICK: u64 = 32;
 
 type Block = larch_transfer::Result<Bytes>;
 
@@ -68,6 +70,20 @@ impl Bases {
         Ok(Bases { start: find(start)?, second: Some(find(second)?) })
     }
 
+    /// For a step of about so many `edits`: `start`, and `second` too if enough would be picked from it.
+    pub fn drawing_on(
+        session: &Session,
+        start: Mainline,
+        second: Option<Mainline>,
+        to: Mainline,
+        edits: u64,
+    ) -> Result<Bases> {
+        let enough = (edits / EDITS_PER_PICK + 1) as usize;
+        let found = second.into_iter().flat_map(|second| picks(session, start, second, to)).take(enough);
+        let is_enough = found.process_results(|found| found.count() == enough)?;
+        Ok(Bases { start, second: second.filter(|_| is_enough) })
+    }
+
     pub fn id(self) -> MainlineId {
         let mut id = self.start.id();
         self.second.inspect(|second| id.0.0[HALF..].copy_from_slice(&second.id().0.0[..HALF]));
@@ -107,7 +123,7 @@ impl Bases {
 
 /// The entries of `second` that `to` brings back, and those that `start` lacks and the step touches. Each is given
 /// as its deletion from `second`, which costs only its rank.
-pub fn picks(
+fn picks(
     session: &Session,
     start: Mainline,
     second: Mainline,
