@@ -7,7 +7,7 @@ the one that a van was downloading.
 
 **The choice.** Steps form a graph, and nothing in it is replaced. A van says which mainlines it holds and which bytes have arrived, and gets
 the path with the fewest bytes left. Every other feature only adds an edge or a start: joined steps, direct steps, the version before a loss,
-the van's own branch. [The manual](../docs/night-costs.md) has the figures. The options below were weighed by reasoning, and only the
+the van's own commits. [The manual](../docs/night-costs.md) has the figures. The options below were weighed by reasoning, and only the
 ones in bold were built.
 
 ## Resuming
@@ -42,7 +42,7 @@ The new depot never had the van's mainline, but it has every commit in it.
 
 For nearly every key, the first undone write records the state to go back to. Where that write had not seen another that stays, the key is settled
 again by the code that merges. We first planned the forward merge, and dropped it on seeing that it fails whenever a collection has run.
-The same rebuilding serves a new or restored depot that has no steps, and a step from a van's own branch.
+The same rebuilding serves a new or restored depot that has no steps.
 
 **Following the other chain on the side** looked free, since the link is otherwise idle. The guard on bytes showed what it costs. Say the van's chain has `a` edits
 since the fork, and the other `b`. When the depots meet, the van needs `a` again from the side, or `b` again from its own mainline.
@@ -81,12 +81,13 @@ that might be reverted. Below it, a revert costs its own bytes, which is at most
 
 ## A van's own upload
 
-A step from the van's branch is encoded for that van alone. Its neighbours cannot fetch it from the van, and the van then lacks the usual steps
-to serve a neighbour that has no depot. So it is kept for uploads that are large, and the ordinary day still comes back inside the shared steps,
-where it is one part in 800.
+We first treated the van's branch as one more start, which the depot rebuilt by undoing the others' commits (6267a84 still has it). That brought other crews' work twice if the
+van had taken it during the upload. It also needed the branch to be exactly a mainline, and a branch that has met a conflict is not: only a depot knows who wrote the other side.
+A step that draws on the commits themselves needs no rebuilding, and has neither fault.
 
-In a fleet of five it is one part in five, so a van now works out any step that holds only its own commits, wherever that is in its route. We thought that this would replace the
-step from the van's branch, and it failed its first test: one conflict spoils it, because only a depot knows who wrote the other side. Both therefore stay. A step that draws on the van's own
-commit would serve every case, but the depot would have to tell the van when to ask, or all 800 would ask about each of a night's first steps. That is not built.
+Such a step is encoded for one van. Its neighbours cannot fetch it from the van, and the van then lacks the usual step to serve a neighbour that has no depot. So it is kept for
+uploads that are large, and the ordinary day still comes back inside the shared steps, where it is one part in 800. In a fleet of five it is one part in five. To use it there too, the depot would have to
+tell a van when to ask, or all 800 would ask about each of a night's first steps, and the van would have to encode the usual step again. That is not built.
 
+A van does work out any step that holds only its own commits, wherever that is in its route. We thought that this would do for large uploads too, and one conflict spoilt its first test.
 A van cannot see from a claim whose commits a step holds, so it guesses from the count of edits. A wrong guess delays that one download until the step's turn comes.

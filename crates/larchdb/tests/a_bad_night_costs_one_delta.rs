@@ -208,9 +208,18 @@ fn a_van_does_not_download_its_own_upload_when_another_crew_merges_first() {
         work_a_day(&other, workload, 10 + night, 2000);
         fleet.sync(&other);
         collect(&fleet.depot);
-        // The other crew's day may come twice: once during the upload, and once in the step from this branch.
+        // On the second night the van's branch has already met the other crew's day, and shows conflicts.
+        if night == 1 {
+            let (mut request, mut reply) = (Vec::new(), Vec::new());
+            van.write_bundle(&Scope::Commits, &mut request).unwrap();
+            fleet
+                .depot
+                .write_bundle(&Scope::Reply(Bundle::read(&request[..]).unwrap().into()), &mut reply)
+                .unwrap();
+            van.apply_bundle(&reply[..]).unwrap();
+        }
         let received = catch_up(&van, &fleet.served).bytes;
-        assert!(received < 10_000_000 / 100, "{received} bytes");
+        assert!(received < 10_000_000 / 200, "{received} bytes");
         collect(&van);
     }
     assert!(main_of(&van).conflict_count() > 0);

@@ -30,6 +30,7 @@ fn with_only_a_van_that_has_no_steps_in_reach() {
     assert_eq!(larch.json("-C behind status")[0]["mainline"]["compared_trees"]["reason"], "no_depot");
     let mut server = larch.start("-C behind serve --http 127.0.0.1:0 --json");
     let url = server.until(|line| line["event"] == "http")["url"].as_str().unwrap().to_owned();
-    let metrics = Client::new(&url, &larch.ok("-C behind token --read-only")).ok("GET /metrics").text().to_owned();
+    let metrics =
+        Client::new(&url, &larch.ok("-C behind token --read-only")).ok("GET /metrics").text().to_owned();
     assert!(metrics.contains("larch_tree_comparisons_total{reason=\"no_depot\"} 1\n"), "{metrics}");
 }

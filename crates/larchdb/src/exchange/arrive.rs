@@ -7,8 +7,8 @@ use super::apply::forget_partial_step;
 use super::step::{Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, tables};
-use crate::replica::{Lock, current, retained};
-use crate::tables::{HEAD, IDENTITY, OWN_BASE};
+use crate::replica::{Lock, current};
+use crate::tables::{HEAD, IDENTITY};
 
 impl Exchange {
     /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
@@ -20,8 +20,6 @@ impl Exchange {
         if merges || tables::RETAINED.has(&session, &new.id())? {
             return Ok(());
         }
-        // What a step from the van's own branch costs and loses is reckoned from the mainline that it leaves.
-        let base = retained(&session, base.id())?.unwrap_or(current(&session)?.mainline);
         let kept = self.replica.retain(&session, &mut batch, base, new)?;
         forget_partial_step(&mut batch);
         if has_parcel {
@@ -30,7 +28,6 @@ impl Exchange {
         if new.ledger.succeeds(&session, current(&session)?.mainline.ledger)? {
             self.replica.install(&session, &mut batch, &kept)?;
             HEAD.set(&mut batch, &(), step);
-            OWN_BASE.remove(&mut batch, &());
         } else {
             tracing::debug!(mainline = ?new.id(), "a mainline that lacks commits of ours is kept on the side");
         }

@@ -11,10 +11,10 @@ use super::net_change::lasting_edits;
 use super::no_delta::NoDelta;
 use super::publish::SMALL_COPY;
 use super::route::{Holdings, Route, STEP_OVERHEAD, Steps};
-use super::step::blend::Bases;
+use super::step::blend::{Bases, Second};
 use super::step::{Claim, Step, keep_step};
 use crate::Result;
-use crate::history::{Ledger, Mainline, MainlineId, rewind, tables};
+use crate::history::{CommitId, Ledger, Mainline, MainlineId, rewind, tables};
 use crate::replica::{BYTES_PER_EDIT, current, retained};
 use crate::tables::HEAD;
 
@@ -46,8 +46,14 @@ impl Exchange {
         Ok(self.route_to_head(&session, holdings, Steps::All)?.filter(|route| !is_worse_than_a_copy(route)))
     }
 
-    /// Stores a step from `base` to the head, if that beats `stored`. If it cannot, says why.
-    pub fn add_direct_step(&self, base: Base, stored: Option<&Route>) -> Result<Result<(), NoDelta>> {
+    /// Stores a step from `base` to the head, if that beats `stored`. It draws on the van's `own` commit, if given.
+    /// If there can be no such step, says why.
+    pub fn add_direct_step(
+        &self,
+        base: Base,
+        own: Option<CommitId>,
+        stored: Option<&Route>,
+    ) -> Result<Result<(), NoDelta>> {
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         let head = HEAD.get(&session, &())?.map(|head| retained(&session, head.claim.to)).transpose()?;
         let Some(target) = head.flatten() else { return Ok(Err(NoDelta::NothingShared)) };
@@ -59,7 +65,7 @@ impl Exchange {
         let budget = match stored {
             None => Some(u64::MAX),
             // Rebuilding has cost more than encoding will, so there is no need to guess.
-            Some(route) if is_rebuilt => budget_against(route.bytes),
+            Some(route) if is_rebuilt || own.is_some() => budget_against(route.bytes),
             Some(route) => promising_budget(&session, base, target, route)?,
         };
         let Some(budget) = budget else { return Ok(Ok(())) };
@@ -68,7 +74,10 @@ impl Exchange {
         let other =
             other.filter(|id| *id != base.id()).map(|id| retained(&session, id)).transpose()?.flatten();
         let edits = base.ledger.edits_until(&session, target.ledger)?;
-        let bases = Bases::drawing_on(&session, base, other, target, edits)?;
+        let bases = match own {
+            Some(tip) => Bases { start: base, second: Some(Second::Commits(tip)) },
+            None => Bases::drawing_on(&session, base, other, target, edits)?,
+        };
         if self.step_within(&session, &mut batch, bases, target, budget)?.is_some() {
             session.commit(batch)?;
         }

@@ -1,29 +1,27 @@
-//! A van need not download what it has uploaded. Its branch is the mainline that its commits alone would make.
+//! A van need not download what it has uploaded. It works a step out, or asks for one that draws on its commits.
 
 use itertools::Itertools;
-use larch_store::{Batch, Session};
-use larch_tree::Hash;
+use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
 use super::Exchange;
 use super::direct::budget_against;
 use super::route::Route;
 use super::step::Step;
-use crate::history::{BranchHead, CommitId, HeldCommit, Ledger, Mainline, MainlineId, Retained, tables};
+use super::step::blend::Second;
+use crate::history::{BranchHead, CommitId, HeldCommit, Mainline, MainlineId, tables};
 use crate::replica::{base_for, held, retained};
-use crate::tables::{HEAD, OWN_BASE, PACKED};
+use crate::tables::PACKED;
 use crate::{Error, Result};
 
 const MOST_OWN_COMMITS: usize = 1024;
 
-/// A van's branch, as a place for a step to start from.
+/// The commits of a van's branch that its mainline lacks.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OwnWork {
-    pub start: MainlineId,
-    /// The ledger of the mainline that the branch rests on.
-    ledger: Hash,
+    /// Lowest first.
     commits: Vec<CommitId>,
-    /// What it took to send those.
+    /// What it took to send them.
     bytes: u64,
 }
 
@@ -51,7 +49,7 @@ impl Exchange {
         } else {
             return Ok(false);
         };
-        let new = as_mainline(&session, &branch, &own)?;
+        let new = Mainline { version: branch.sealed, ledger: base.ledger.with(&session, &own)? };
         if new.id() != claim.to {
             return Ok(false);
         }
@@ -63,24 +61,17 @@ impl Exchange {
         self.arrive(base, new, step, has_parcel).map(|()| true)
     }
 
-    /// The default branch, if its commits that mainline lacks took at least `least_bytes` to send.
-    pub fn own_work(&self, session: &Session, least_bytes: u64) -> Result<Option<(OwnWork, Mainline)>> {
-        let Some((branch, pending)) = self.pending_work(session)? else { return Ok(None) };
+    /// The default branch's commits that mainline lacks, if they took at least `least_bytes` to send.
+    pub fn own_work(&self, session: &Session, least_bytes: u64) -> Result<Option<OwnWork>> {
+        let Some((_, pending)) = self.pending_work(session)? else { return Ok(None) };
         let mut bytes = 0;
         for held in &pending {
             if tables::INBOX.has(session, &held.id)? {
                 bytes += PACKED.get(session, &held.id)?.map_or(0, |packed| packed.parcel.bytes);
             }
         }
-        if bytes < least_bytes || pending.len() > MOST_OWN_COMMITS {
-            return Ok(None);
-        }
-        let mainline = as_mainline(session, &branch, &pending)?;
-        let commits = pending.iter().map(|held| held.id).collect();
-        Ok(Some((
-            OwnWork { start: mainline.id(), ledger: branch.mainline.ledger.hash(), commits, bytes },
-            mainline,
-        )))
+        let commits = pending.iter().map(|held| held.id).take(MOST_OWN_COMMITS).collect();
+        Ok((bytes >= least_bytes).then_some(OwnWork { commits, bytes }))
     }
 
     fn pending_work(&self, session: &Session) -> Result<Option<(BranchHead, Vec<HeldCommit>)>> {
@@ -91,45 +82,26 @@ impl Exchange {
     }
 }
 
-fn as_mainline(session: &Session, branch: &BranchHead, pending: &[HeldCommit]) -> Result<Mainline> {
-    Ok(Mainline { version: branch.sealed, ledger: branch.mainline.ledger.with(session, pending)? })
-}
-
 impl OwnWork {
-    /// On a depot: the branch's ledger, if `route` would send enough of its commits back to be worth avoiding.
-    pub fn ledger_to_start_from(&self, session: &Session, route: &Route) -> Result<Option<Ledger>> {
-        let ledger_of = |id| Ok::<_, crate::Error>(retained(session, id)?.map(|mainline| mainline.ledger));
+    /// The names by which a step may draw on these commits.
+    pub fn names(&self) -> impl Iterator<Item = MainlineId> {
+        self.commits.iter().take(MOST_OWN_COMMITS).map(|&id| Second::Commits(id).id())
+    }
+
+    /// On a depot: the newest of the commits that `route` would send back, if that is worth avoiding.
+    pub fn to_draw_on(&self, session: &Session, route: &Route) -> Result<Option<CommitId>> {
         let is_much =
             budget_against(route.bytes).is_some_and(|budget| route.bytes.saturating_sub(self.bytes) < budget);
-        let (Some(start), Some(head), Some(under)) =
-            (route.start(), HEAD.get(session, &())?, tables::LEDGERS.get(session, &self.ledger)?)
-        else {
+        let Some((start, last)) = route.start().zip(route.steps.last()).filter(|_| is_much) else {
             return Ok(None);
         };
-        if !is_much || start == self.start || self.commits.len() > MOST_OWN_COMMITS {
-            return Ok(None);
-        }
-        let (before, after) =
-            (ledger_of(start)?.unwrap_or_default(), ledger_of(head.claim.to)?.unwrap_or_default());
-        let (mut commits, mut is_on_route) = (Vec::new(), false);
-        for &id in &self.commits {
-            if !after.has_merged(session, id)? {
-                return Ok(None);
+        let ledger_of = |id| Ok::<_, Error>(retained(session, id)?.unwrap_or_default().ledger);
+        let (before, after) = (ledger_of(start)?, ledger_of(last.claim.to)?);
+        for &id in self.commits.iter().take(MOST_OWN_COMMITS).rev() {
+            if after.has_merged(session, id)? {
+                return Ok((!before.has_merged(session, id)?).then_some(id));
             }
-            is_on_route |= !before.has_merged(session, id)?;
-            commits.push(held(session, id)?);
         }
-        is_on_route.then(|| under.ledger.with(session, &commits)).transpose()
+        Ok(None)
     }
-}
-
-/// Keeps a branch that a step starts from, until mainline next moves.
-pub fn keep_own_base(session: &Session, mainline: Mainline) -> Result<()> {
-    let mut batch = Batch::default();
-    OWN_BASE.set(&mut batch, &(), &Retained { mainline, ..Retained::default() });
-    Ok(session.commit(batch)?)
-}
-
-pub fn own_base(session: &Session) -> Result<Option<Mainline>> {
-    Ok(OWN_BASE.get(session, &())?.map(|kept| kept.mainline))
 }

@@ -8,8 +8,7 @@ use larch_store::Session;
 use larch_tree::Hash;
 
 use super::Exchange;
-use super::own_step::own_base;
-pub use super::own_step::{OwnWork, keep_own_base};
+pub use super::own_step::OwnWork;
 use super::step::{Step, steps_from};
 use crate::Result;
 use crate::history::{MainlineId, tables};
@@ -29,7 +28,7 @@ pub struct Holdings {
     pub starts: Vec<MainlineId>,
     /// How many bytes have arrived of each delta that it has not applied.
     pub arrived: BTreeMap<Hash, u64>,
-    /// Its branch, which is also among the starts, if it has just sent much.
+    /// Its own commits, if it has just sent much.
     pub own_work: Option<OwnWork>,
 }
 
@@ -92,10 +91,7 @@ impl Exchange {
         allowed: Steps,
     ) -> Result<Option<Route>> {
         let roster = self.replica.roster(session)?;
-        // A van's branch may be the head already, but it still needs a step that says so.
-        let is_start =
-            |id: &MainlineId| *id != to || holdings.own_work.as_ref().is_none_or(|it| it.start != to);
-        let starts = holdings.starts.iter().enumerate().filter(|(_, id)| is_start(id));
+        let starts = holdings.starts.iter().enumerate();
         let mut waiting: BTreeMap<_, Option<(MainlineId, Step)>> =
             starts.map(|(rank, &id)| ((0u64, rank, id), None)).collect();
         let mut reached_by = BTreeMap::new();
@@ -110,7 +106,10 @@ impl Exchange {
                 steps.reverse();
                 return Ok(Some(Route { start: holdings.starts[rank], allowed, steps, bytes }));
             }
-            let held = || holdings.starts.iter().copied().chain(way_back().map(|(from, _)| from));
+            let held = || {
+                let own = holdings.own_work.iter().flat_map(OwnWork::names);
+                holdings.starts.iter().copied().chain(own).chain(way_back().map(|(from, _)| from))
+            };
             let is_open = |step: &Step| {
                 step.still_counts(&roster)
                     && step.claim.is_open(at, held().take_while(|_| allowed == Steps::All))
@@ -152,11 +151,7 @@ pub fn newest_first(session: &Session) -> Result<Vec<MainlineId>> {
 /// The mainlines that a route is likely to start from, apart from the newest.
 pub fn likeliest_starts(session: &Session) -> Result<Vec<MainlineId>> {
     let before_losses = BEFORE_LOSS.keys(session)?.into_iter().take(MOST_STARTS);
-    Ok([current(session)?.mainline.id()]
-        .into_iter()
-        .chain(before_losses)
-        .chain(own_base(session)?.map(|it| it.id()))
-        .collect())
+    Ok([current(session)?.mainline.id()].into_iter().chain(before_losses).collect())
 }
 
 /// The edits that mainline has gained since `earlier`. None, if that is on another chain or is gone.

@@ -9,7 +9,6 @@ use super::directions::Directions;
 use super::message::{Request, ask};
 use super::peer::Peer;
 use crate::exchange::no_delta::NoDelta;
-use crate::exchange::route::keep_own_base;
 use crate::exchange::route::{edits_beyond, likeliest_starts, newest_first};
 use crate::exchange::step::Step;
 use crate::history::MainlineId;
@@ -34,15 +33,10 @@ pub enum Way {
 impl Node {
     /// Checked steps, at least one, from `last` or from a mainline that is here. `last` is where the queued steps end.
     pub(super) async fn route_from(&self, peer: &Peer, last: Option<MainlineId>) -> Result<Way> {
-        let least_bytes = self.least_own_work().filter(|_| peer.is_depot());
-        let (session, own) = match least_bytes {
-            None => (None, None),
-            Some(least) => {
-                let session = self.replica.session()?;
-                (Some(session.clone()), self.work(move |node| node.own_work(&session, least)).await?)
-            }
+        let own_work = match self.least_own_work().filter(|_| peer.is_depot()) {
+            None => None,
+            Some(least) => self.work(move |node| node.own_work(&node.replica.session()?, least)).await?,
         };
-        let (own_work, branch) = own.unzip();
         let view = self.view();
         let start = last.unwrap_or(view.mainline);
         let queued = self.unapplied.lock().iter().map(|step| step.claim.to).collect_vec();
@@ -62,8 +56,7 @@ impl Node {
             let arrived = if last.is_none() { node.unapplied_downloads(&session)? } else { Vec::new() };
             Ok((newest_first(&session)?, likeliest_starts(&session)?, arrived))
         });
-        let (held, mut likeliest, arrived) = listing.await?;
-        likeliest.extend(branch.map(|branch| branch.id()));
+        let (held, likeliest, arrived) = listing.await?;
         let starts = last.into_iter().chain(held).chain(likeliest.clone()).unique_by(|id| id.0).collect_vec();
         let ask_from = async |from| {
             let request = Request::Route { from, arrived: arrived.clone(), own_work: own_work.clone() };
@@ -99,10 +92,6 @@ impl Node {
         }
         let roster = self.view().roster.clone();
         let is_trusted = steps.iter().all(|step| step.check(&roster).is_ok());
-        if let Some((session, branch)) = session.zip(branch).filter(|(_, it)| it.id() == steps[0].claim.from)
-        {
-            self.work(move |_| keep_own_base(&session, branch)).await?;
-        }
         Ok(if is_trusted { Way::Steps(steps) } else { Way::None(NoDelta::NothingShared) })
     }
 
@@ -119,7 +108,7 @@ impl Node {
         })
     }
 
-    /// How much this van must have sent for a step from its own branch to be worth asking for. No other van can
+    /// How much this van must have sent for a step that draws on its commits to be worth asking for. No other van can
     /// use that step, so `None` if one depends on this van for its steps.
     fn least_own_work(&self) -> Option<u64> {
         let peers = self.peers();

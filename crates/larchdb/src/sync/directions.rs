@@ -16,7 +16,8 @@ use crate::exchange::direct::{Base, budget_against};
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, Route};
 use crate::exchange::step::Step;
-use crate::history::{Ledger, MainlineId, tables};
+use crate::exchange::step::blend::Second;
+use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::{current, retained};
 use crate::{Result, encoding};
 
@@ -44,13 +45,11 @@ impl Directions {
 }
 
 /// A van's version that a direct step might start from.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 enum Start {
     Retained(MainlineId),
     /// A mainline that is not here. The van must be asked for its ledger.
     Unknown(MainlineId),
-    /// With its ledger, and the session that keeps that.
-    Branch(MainlineId, Ledger, Session),
 }
 
 /// The direct steps that are being built or have been tried, by where they start.
@@ -97,10 +96,9 @@ impl Node {
         let mut stored = self.stored_route_for(&holdings).await?;
         if self.replica.is_depot() {
             why_none = NoDelta::NothingShared;
-            let mut starts = Vec::from_iter(self.branch_start(&holdings, stored.clone()).await?);
-            starts.extend(self.direct_starts(van, &holdings, stored.as_ref()).await?);
-            for start in starts {
-                match self.try_direct(van, &holdings, start.clone()).await {
+            let own = self.own_commit_on(stored.clone(), &holdings).await?;
+            for start in self.direct_starts(van, &holdings, stored.as_ref(), own.is_some()).await? {
+                match self.try_direct(van, &holdings, start, own).await {
                     Ok(outcome) => why_none = why_none.max(outcome.err().unwrap_or(why_none)),
                     Err(error) if matches!(start, Start::Retained(_)) && stored.is_none() => {
                         return Err(error);
@@ -126,16 +124,10 @@ impl Node {
         self.work(move |node| node.stored_route(&holdings)).await
     }
 
-    /// The van's own branch, if `stored` would mostly send the van what it has just uploaded.
-    async fn branch_start(&self, holdings: &Holdings, stored: Option<Route>) -> Result<Option<Start>> {
+    /// The van's newest commit that `stored` would send back to it, if much of that route is the van's own work.
+    async fn own_commit_on(&self, stored: Option<Route>, holdings: &Holdings) -> Result<Option<CommitId>> {
         let Some((work, route)) = holdings.own_work.clone().zip(stored) else { return Ok(None) };
-        self.work(move |node| {
-            let session = node.replica.session()?;
-            Ok(work
-                .ledger_to_start_from(&session, &route)?
-                .map(|ledger| Start::Branch(work.start, ledger, session)))
-        })
-        .await
+        self.work(move |node| work.to_draw_on(&node.replica.session()?, &route)).await
     }
 
     /// The van's mainlines that a direct step might start from, nearest first.
@@ -144,6 +136,7 @@ impl Node {
         van: &Peer,
         holdings: &Holdings,
         stored: Option<&Route>,
+        has_own_work: bool,
     ) -> Result<Vec<Start>> {
         if stored.is_some_and(|route| budget_against(route.bytes).is_none()) {
             return Ok(Vec::new());
@@ -154,6 +147,7 @@ impl Node {
             .filter(|it| [own, holdings.starts.first().copied()].contains(&Some(*it)));
         // Steps lead from where the van is. No mainline is rebuilt merely to improve on them.
         let (own, others) = match near_start {
+            Some(start) if has_own_work => (Some(start), Vec::new()),
             Some(_) if stored.is_some_and(|route| route.steps.len() == 1) => return Ok(Vec::new()),
             Some(start) => (None, vec![start]),
             None => (own, holdings.starts.clone()),
@@ -174,9 +168,11 @@ impl Node {
         van: &Peer,
         holdings: &Arc<Holdings>,
         start: Start,
+        own: Option<CommitId>,
     ) -> Result<Result<u64, NoDelta>> {
-        let (Start::Retained(id) | Start::Unknown(id) | Start::Branch(id, ..)) = start;
-        let (attempt, head) = (self.attempts.from(id), self.view().head.map(|head| head.claim.to));
+        let (Start::Retained(id) | Start::Unknown(id)) = start;
+        let name = own.map_or(id, |tip| Second::Commits(tip).id());
+        let (attempt, head) = (self.attempts.from(name), self.view().head.map(|head| head.claim.to));
         if let Some(Attempt { outcome: Err(reason), .. }) = attempt.lock().await.filter(|it| it.head == head)
         {
             return Ok(Err(reason));
@@ -189,15 +185,12 @@ impl Node {
                 Some(ledger) => Base::Rebuilt(id, ledger),
                 None => return Ok(Err(NoDelta::NothingShared)),
             },
-            Start::Branch(_, ledger, session) => {
-                sessions.push(session);
-                Base::Rebuilt(id, ledger)
-            }
         };
         let mut attempt = attempt.lock_owned().await;
         let stored = self.stored_route_for(holdings).await?;
-        let is_built = stored.as_ref().is_some_and(|it| {
-            it.start() == Some(id) && (matches!(base, Base::Rebuilt(..)) || it.steps.len() == 1)
+        let is_built = stored.as_ref().is_some_and(|it| match own {
+            Some(_) => it.steps.iter().any(|step| step.claim.draws_on(name)),
+            None => it.start() == Some(id) && (matches!(base, Base::Rebuilt(..)) || it.steps.len() == 1),
         });
         let bytes = stored.as_ref().map_or(0, |route| route.bytes);
         if let Some(earlier) = attempt.filter(|it| it.stands_for(head, stored.as_ref())) {
@@ -213,7 +206,7 @@ impl Node {
         let Some(turn) = turn.filter(|_| !is_built) else { return Ok(Ok(bytes)) };
         // The job keeps the lock, since it carries on if the van hangs up.
         self.work(move |node| {
-            let outcome = node.add_direct_step(base, stored.as_ref())?.map(|()| bytes);
+            let outcome = node.add_direct_step(base, own, stored.as_ref())?.map(|()| bytes);
             *attempt = Some(Attempt { head, outcome });
             drop((turn, sessions));
             Ok(outcome)

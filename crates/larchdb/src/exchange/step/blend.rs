@@ -1,8 +1,8 @@
 //! Steps that draw on a second version, so that values which a van still has there do not travel again.
 //!
 //! Such a step first names the keys to pick from the second version. The rest is an ordinary step, from the *blend*:
-//! its start with those values put in. A revert then costs a rank for each key, and an edit to a record that was
-//! wiped costs its patch.
+//! its start with those values put in. A revert then costs a rank for each key, so does a van's own upload, and an
+//! edit to a record that was wiped costs its patch.
 
 use std::iter::Peekable;
 
@@ -13,10 +13,9 @@ use larch_store::Session;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::Claim;
-use crate::exchange::own_step::own_base;
 use crate::exchange::sections::{step_blocks, unnumbered_blocks};
-use crate::history::{Mainline, MainlineId, tables};
-use crate::replica::retained;
+use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, tables};
+use crate::replica::{held, retained};
 use crate::{Error, Result};
 
 /// The section of the picks, which comes before those of an ordinary step.
@@ -32,7 +31,40 @@ type Block = larch_transfer::Result<Bytes>;
 #[derive(Clone, Copy)]
 pub struct Bases {
     pub start: Mainline,
-    pub second: Option<Mainline>,
+    pub second: Option<Second>,
+}
+
+/// A version that a step draws on.
+#[derive(Clone, Copy)]
+pub enum Second {
+    Mainline(Mainline),
+    /// The new values of a van's commit, and of its ancestors that the step's start lacks.
+    Commits(CommitId),
+}
+
+impl Second {
+    pub fn id(self) -> MainlineId {
+        match self {
+            Second::Mainline(mainline) => mainline.id(),
+            Second::Commits(tip) => MainlineId(tip.hash),
+        }
+    }
+
+    fn contents(self, session: &Session, start: Mainline) -> Result<Tree> {
+        let tip = match self {
+            Second::Mainline(mainline) => return Ok(mainline.version.contents),
+            Second::Commits(tip) => tip,
+        };
+        let mut values = None::<Tree>;
+        for id in
+            (BranchHead { mainline: start, tips: vec![tip], ..Default::default() }).pending(session, &[])?
+        {
+            let Change { before, after } = held(session, id)?.change;
+            let edits = before.contents.diff(session, after.contents, KeyRange::ALL).map_ok(Edit::from);
+            values = Some(values.map_or(Ok(after.contents), |tree| tree.apply(session, edits))?);
+        }
+        Ok(values.unwrap_or_default())
+    }
 }
 
 impl From<Mainline> for Bases {
@@ -59,7 +91,7 @@ impl Claim {
 impl Bases {
     /// Those that a step `from` there applies to.
     pub fn read(session: &Session, from: MainlineId) -> Result<Bases> {
-        if let Some(start) = retained(session, from)?.or(own_base(session)?.filter(|it| it.id() == from)) {
+        if let Some(start) = retained(session, from)? {
             return Ok(start.into());
         }
         let find = |half| -> Result<Mainline> {
@@ -67,7 +99,11 @@ impl Bases {
             Ok(found.ok_or_else(|| Error::NotRetained(format!("mainline {from}")))?.1.mainline)
         };
         let (start, second) = from.0.0.split_at(HALF);
-        Ok(Bases { start: find(start)?, second: Some(find(second)?) })
+        let second = match tables::INBOX.keys(session)?.into_iter().find(|id| id.hash.0.starts_with(second)) {
+            Some(tip) => Second::Commits(tip),
+            None => Second::Mainline(find(second)?),
+        };
+        Ok(Bases { start: find(start)?, second: Some(second) })
     }
 
     /// For a step of about so many `edits`: `start`, and `second` too if enough would be picked from it.
@@ -79,9 +115,12 @@ impl Bases {
         edits: u64,
     ) -> Result<Bases> {
         let enough = (edits / EDITS_PER_PICK + 1) as usize;
-        let found = second.into_iter().flat_map(|second| picks(session, start, second, to)).take(enough);
+        let found = second
+            .into_iter()
+            .flat_map(|second| picks(session, start, second.version.contents, to))
+            .take(enough);
         let is_enough = found.process_results(|found| found.count() == enough)?;
-        Ok(Bases { start, second: second.filter(|_| is_enough) })
+        Ok(Bases { start, second: second.filter(|_| is_enough).map(Second::Mainline) })
     }
 
     pub fn id(self) -> MainlineId {
@@ -95,10 +134,11 @@ impl Bases {
         let Some(second) = self.second else {
             return Ok(Either::Left(step_blocks(session, 0, self.start, to)));
         };
+        let second = second.contents(session, self.start)?;
         let picks = || picks(session, self.start, second, to);
         let mut blend = self.start;
         blend.version.contents = with_picks(session, blend.version.contents, picks().map(|it| Ok(it?)))?;
-        let named = larch_delta::encode(session, second.version.contents, picks(), Effort::Strong);
+        let named = larch_delta::encode(session, second, picks(), Effort::Strong);
         let named = unnumbered_blocks(named).map_ok(|block| [&[PICKS], &block[..]].concat().into());
         Ok(Either::Right(named.chain(step_blocks(session, 0, blend, to))))
     }
@@ -115,7 +155,8 @@ impl Bases {
             return Ok(None);
         };
         let named = std::iter::from_fn(|| blocks.next_if(is_picks)?.ok()).map(|block| Ok(block.slice(1..)));
-        let picks = larch_delta::decode(session, second.version.contents, named).map(|it| Ok(it?));
+        let picks =
+            larch_delta::decode(session, second.contents(session, self.start)?, named).map(|it| Ok(it?));
         blend.version.contents = with_picks(session, blend.version.contents, picks)?;
         Ok(Some(blend))
     }
@@ -126,7 +167,7 @@ impl Bases {
 fn picks(
     session: &Session,
     start: Mainline,
-    second: Mainline,
+    second: Tree,
     to: Mainline,
 ) -> impl Iterator<Item = larch_tree::Result<Difference>> {
     let (old, new) = (start.version, to.version);
@@ -139,7 +180,7 @@ fn picks(
     let touched = touched.dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a == b));
     let pick = move |key: larch_tree::Result<Bytes>| {
         let key = key?;
-        let [kept, before, after] = [second.version, old, new].map(|it| it.contents.get(session, &key));
+        let [kept, before, after] = [second, old.contents, new.contents].map(|it| it.get(session, &key));
         let (kept, before) = (kept?, before?);
         let is_of_use = kept.is_some() && kept != before && (before.is_none() || kept == after?);
         Ok(is_of_use.then_some(Difference { key, old: kept, new: None }))
