@@ -135,8 +135,6 @@ schema! {
     APPLYING = "applying", () => apply::Applying;
     /// The blend that the partly applied step has made of its two versions, if it has two.
     BLEND = "blend", () => Retained;
-    /// The branch that a step under way starts from. It is no mainline that any depot has signed, so it is kept apart.
-    OWN_BASE = "own-base", () => Retained;
     /// Changes that are encoded already, so that each is encoded once however many peers ask.
     PACKED = "packed/", CommitId => parcels::Packed;
     /// Since when a parcel that no record names has not grown. It may be a download that will resume.

@@ -47,6 +47,9 @@ pub struct Exchange {
 
 pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()> {
     let replica = context.replica()?;
+    // A replica too damaged to give its status may still be able to send its work.
+    let comparisons = || replica.status().ok().and_then(|status| status.tree_comparisons);
+    let earlier = comparisons();
     let Synced {
         peer,
         mainline,
@@ -73,6 +76,9 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
         context
             .out
             .note(format_args!("a sync sends only {branch}; merge {current} into it to share that work"));
+    }
+    if let Some(last) = comparisons().filter(|last| earlier.as_ref() != Some(last)) {
+        context.out.note(format_args!("mainline came by comparing trees, because {}", last.reason));
     }
     for tag in write_off_tags {
         context.out.note(format_args!(
