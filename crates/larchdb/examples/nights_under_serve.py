@@ -23,7 +23,6 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from scale_model import (
-    SHARE_EDITED,
     SHARE_IN_MEMORY,
     Cost,
     Fleet,
@@ -167,7 +166,6 @@ def run(stack: ExitStack, larch: str, given: argparse.Namespace) -> None:
 def main() -> None:
     parser = parser_for(__doc__)
     parser.add_argument("--memory", type=int, default=640, help="MiB for the van, beyond that fiftieth")
-    parser.add_argument("--percent", type=float, default=SHARE_EDITED * 100, help="of the keys, each night")
     parser.set_defaults(nights=10, depot=False)
     given = parser.parse_args()
     for larch in given.larch:

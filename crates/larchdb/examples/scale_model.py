@@ -24,7 +24,6 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-SHARE_EDITED = 0.004
 SHARE_IN_MEMORY = 1 / 50
 OWN_MEMORY = 1280 << 20
 # The kernel cannot always shrink a group to less.
@@ -263,6 +262,7 @@ def parser_for(description: str | None) -> argparse.ArgumentParser:
         "--kind", default="scattered", help="a kind of workload; clustered edits go by street"
     )
     parser.add_argument("--keys", type=int, default=10_000_000)
+    parser.add_argument("--percent", type=float, default=0.4, help="of the keys that a night edits")
     parser.add_argument("--steps", type=int, default=4, help="in each night")
     parser.add_argument("--aged-by", help="an older build, which loads and ages the stores")
     parser.add_argument("--nights", type=int, default=1, help="nights to measure")
@@ -279,7 +279,7 @@ def main() -> None:
     parser.add_argument("--age", type=int, default=0, help="nights of one step each, before any is measured")
     parser.add_argument("--depot", action="store_true", help="measure the depot too, which takes more room")
     given = parser.parse_args()
-    step_edits = round(given.keys * SHARE_EDITED / given.steps)
+    step_edits = round(given.keys * given.percent / 100 / given.steps)
     for larch in given.larch:
         with ExitStack() as stack:
             fleet = Fleet(stack, given.aged_by or larch, given)
