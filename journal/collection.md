@@ -33,6 +33,8 @@ A separate, thorough mode for `larch gc` was considered and not built: a van tha
 | **Rounds: all cores read nodes and drop the children that are marked already, and one thread marks the rest** | The same course every time. The serial part is one bit for each live node, and not for each link of each version |
 | Keep the marks of commits' changes, which never die, between collections | Not built. It is the one way to make a depot's marking independent of its age, but wrong marks on the disk would lose data, and mending moves children. It needs its own safety argument |
 
+Nearly all that marking reads are parents of leaves, and a child's place is stored in front of its parent's packed bytes. So those are no longer unpacked (5cf2742).
+
 Roots wait until a round is full, so that thousands of small changes share one. `verify` still finishes each tree before the next, so
 that damage is blamed on the same record as before.
 
@@ -52,6 +54,12 @@ profile why, nor measure what that disk can do. A backup still writes and syncs 
 
 A van looked idle if mainline had not moved for 10 s and nothing was downloading. That is also true of a van that is applying a large step.
 It now asks whether any step is unapplied.
+
+At first such a van still collected once its store had grown by half. A dense night on a small store does that about five times, each time copying leaves that the next
+step replaced. Only its disk's room can start one now (d39015b). We had thought of the rule as a bound on the peak. But a real night writes a fifth of the store, so the rule
+only ever fired where it did harm.
+
+A van also walked its whole store every six hours, in case history had aged. It now drops the history first, as a depot does, and walks only if a mainline went.
 
 A depot took the bytes that it had written for garbage. But a step frees nothing until the mainline before it is dropped. So a depot first drops old history, which is cheap,
 and collects only if that dropped a mainline, or if it has written much more than its new steps explain. The guess at an edit's cost could be wrong,
