@@ -92,10 +92,14 @@ impl Branch {
     fn save(&self, py: Python, edits: Bound<PyAny>, deletes: bool, replace: bool) -> Result<Snapshot> {
         let (branch, mut edits) = (self.branch.get()?.clone(), edits.try_iter()?);
         let mut sorter = Sorter::new(&self.dir);
-        loop {
+        for number in 0.. {
             let chunk = edits.by_ref().take(EDITS_BETWEEN_PAUSES).map(|pair| to_edit(&pair?, deletes));
             let chunk: Vec<Edit> = chunk.collect::<PyResult<_>>()?;
             let is_last = chunk.len() < EDITS_BETWEEN_PAUSES;
+            // As in `put`.
+            if number == 0 && is_last && !replace && !is_main_thread(py)? {
+                return Ok(py.detach(|| branch.save(chunk))?.into());
+            }
             py.detach(|| chunk.into_iter().try_for_each(|edit| sorter.push(edit)))?;
             if is_last {
                 break;
