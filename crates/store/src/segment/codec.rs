@@ -16,8 +16,6 @@ use super::{branches, template};
 const WORTH_A_TRIAL: usize = 12;
 /// By how many 256ths a template may be larger than zstd's result.
 const TEMPLATE_ALLOWANCE: usize = 32;
-/// The same for a piece of a large value under LZ4.
-const LZ4_ALLOWANCE: usize = 64;
 /// Leaves differ, so those that follow a trial may be larger than its limit by one part in this many.
 const SLACK_ONE_IN: usize = 4;
 
@@ -59,10 +57,6 @@ pub(super) enum Packed<'a> {
         len: u16,
         block: Field<'a>,
     },
-    Lz4 {
-        len: u16,
-        block: Field<'a>,
-    },
 }
 
 fn compress(bytes: &[u8]) -> io::Result<Field<'static>> {
@@ -100,10 +94,6 @@ impl Packed<'_> {
         Ok(Packed::Numbers { len: bytes.len() as u16, skeleton, shapes, digits: Field(parts.digits.into()) })
     }
 
-    fn lz4(bytes: &[u8]) -> Self {
-        Packed::Lz4 { len: bytes.len() as u16, block: Field(lz4_flex::block::compress(bytes).into()) }
-    }
-
     fn squeezed(template: &[u8]) -> Option<Self> {
         let len = template.len().try_into().ok()?;
         Some(Packed::SqueezedTemplate { len, block: Field(lz4_flex::block::compress(template).into()) })
@@ -126,7 +116,6 @@ impl Packed<'_> {
             | Packed::Zstd(field)
             | Packed::Template(field)
             | Packed::SqueezedTemplate { block: field, .. }
-            | Packed::Lz4 { block: field, .. }
             | Packed::Branches(field) => field.0.len(),
             Packed::Numbers { skeleton, shapes, digits, .. } => {
                 skeleton.0.len() + shapes.0.len() + digits.0.len()
@@ -139,7 +128,6 @@ impl Packed<'_> {
         match self {
             Packed::Plain(field) => Some(field.0.to_vec()),
             Packed::Zstd(frame) => decompress(frame),
-            Packed::Lz4 { len, block } => lz4_flex::block::decompress(&block.0, (*len).into()).ok(),
             Packed::Template(_) | Packed::SqueezedTemplate { .. } => template::unpack(&self.template()?),
             Packed::Branches(field) => branches::unpack(&field.0),
             Packed::Numbers { len, skeleton, shapes, digits } => {
@@ -163,7 +151,6 @@ enum Method {
     },
     Numbers,
     Zstd,
-    Lz4,
 }
 
 /// No method suits all data, so the first leaf of a batch is packed in several ways, and the rest as the
@@ -181,6 +168,8 @@ impl Chooser {
         let bytes = node.canonical();
         let packed = match self.method {
             _ if node.level() > 0 => Packed::Branches(Field(branches::pack(node).into())),
+            // No template fits a piece, and taking its numbers apart slows a save by far more than it shrinks it.
+            _ if node.kind() == Kind::Value => Packed::zstd(bytes)?,
             Some(Method::Untried) => match template::pack(node) {
                 Some(template) if template.len() <= bytes.len() / 2 => {
                     Packed::Template(Field(template.into()))
@@ -192,19 +181,9 @@ impl Chooser {
             }
             Some(Method::Numbers) => Packed::numbers(bytes)?,
             Some(Method::Zstd) => Packed::zstd(bytes)?,
-            Some(Method::Lz4) => Packed::lz4(bytes),
-            None if node.kind() == Kind::Value => self.hold_trial_of_pieces(bytes)?,
             None => self.hold_trial(node)?,
         };
         Ok(if packed.size() < bytes.len() { packed } else { Packed::Plain(bytes[..].into()) })
-    }
-
-    /// Prose gains little from zstd in so small a piece, and pays for it with most of a save's time.
-    fn hold_trial_of_pieces(&mut self, piece: &[u8]) -> io::Result<Packed<'static>> {
-        let (zstd, lz4) = (Packed::zstd(piece)?, Packed::lz4(piece));
-        let is_close = lz4.size() <= zstd.size() * (256 + LZ4_ALLOWANCE) / 256;
-        self.method = Some(if is_close { Method::Lz4 } else { Method::Zstd });
-        Ok(if is_close { lz4 } else { zstd })
     }
 
     fn hold_trial(&mut self, leaf: &Node) -> io::Result<Packed<'static>> {
@@ -275,25 +254,6 @@ mod tests {
         }
     }
 
-    #[test]
-    fn large_values_get_lz4_unless_zstd_is_much_smaller() {
-        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
-        // Hexadecimal digits have no repeats to find, but zstd halves them.
-        for (symbols, is_zstd) in [(0..=255, false), (b'a'..=b'p', true)] {
-            let half = |_| Vec::from_iter((0..2000).map(|_| rng.random_range(symbols.clone())));
-            let (nodes, values) = (MemoryNodes::new(), (0..16).map(half).map(|half| half.repeat(2)));
-            let records = values.enumerate().map(|(key, value)| Ok(Edit::put(vec![key as u8], value)));
-            Tree::EMPTY.apply(&nodes, records).unwrap();
-            let mut chooser = Chooser::for_batch(16);
-            for piece in &nodes.written_since(0)[..16] {
-                let packed = chooser.pack(piece).unwrap();
-                assert_eq!(matches!(packed, Packed::Zstd(_)), is_zstd);
-                assert!(packed.size() < 2200);
-                assert_eq!(packed.unpack().unwrap(), piece.canonical()[..]);
-            }
-        }
-    }
-
     fn assert_survives_damage(packed: &Packed, rng: &mut impl Rng) {
         let mut stored = postcard::to_stdvec(packed).unwrap();
         let at = rng.random_range(0..stored.len());
@@ -307,8 +267,7 @@ mod tests {
         let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
         for _ in 0..5000 {
             let text = text(rng);
-            for packed in [Packed::zstd(&text).unwrap(), Packed::numbers(&text).unwrap(), Packed::lz4(&text)]
-            {
+            for packed in [Packed::zstd(&text).unwrap(), Packed::numbers(&text).unwrap()] {
                 assert_eq!(packed.unpack().unwrap(), text);
                 assert_survives_damage(&packed, rng);
             }
