@@ -24,6 +24,14 @@ fn a_day_costs_about_its_information() -> Result<()> {
 }
 
 #[test]
+fn a_word_that_its_field_has_had_is_not_spelled_again() -> Result<()> {
+    // Spelling every word took 0.0753.
+    let size = ratio(&ranges::reference(Kind::Text, 10_000)?, Effort::Strong)?;
+    assert!(size < 0.069, "{size}");
+    Ok(())
+}
+
+#[test]
 fn no_shape_of_records_is_larger_than_under_zstd() -> Result<()> {
     let shapes = [records::JSON, records::CSV, records::PACKED, records::RANDOM, records::KEYS_IN_VALUES];
     let named = assorted::SHAPES.into_iter().chain(formats::SHAPES).map(|(_, shape)| shape);

@@ -43,6 +43,7 @@ fn cases() -> Result<Vec<(Case, Effort)>> {
         repeats::ONE_BLOB.import(250)?,
         records::JSON.case(300)?,
         records::PACKED.case(300)?,
+        ranges::reference(larch_workload::Kind::Text, 300)?,
     ];
     for (_, notation) in land::NOTATIONS {
         cases.push(land::resurvey(200, notation)?);

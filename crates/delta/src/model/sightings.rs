@@ -1,5 +1,8 @@
 //! Where each run of tokens or bytes was last seen.
 
+/// A map whose keys are hashes already, and so need only a quick one more.
+pub type ByHash<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
+
 /// A lossy map from hashes to indexes below 2 to the 24. A byte of the hash is kept with each,
 /// which spares most misses a visit to the token itself.
 pub struct Sightings(Vec<u32>);
@@ -13,7 +16,7 @@ impl Sightings {
     #[inline]
     pub fn get(&self, hash: u64) -> usize {
         let entry = self.0[self.slot(hash)];
-        if entry as u8 == (hash >> 32) as u8 { entry as usize >> 8 } else { 0 }
+        std::hint::select_unpredictable(entry as u8 == (hash >> 32) as u8, entry as usize >> 8, 0)
     }
 
     /// Stores `index`, and returns the one before.

@@ -73,7 +73,11 @@ impl Values {
                     [measures, last_measures],
                     frame,
                 )?;
-                (room, last_measures) = (left, measures);
+                last_measures = measures;
+            }
+            // Searching a random value for paths takes time too.
+            if form != Form::Patched || self.edition != Edition::First {
+                room = left;
             }
         }
         predictor.coder.is_priming = false;

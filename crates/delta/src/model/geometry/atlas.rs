@@ -1,9 +1,8 @@
 //! The vertices that a block has sent, since neighbouring outlines share them.
 
-use std::collections::HashMap;
-
 use super::notation::{MOST_AXES, Point};
 use crate::model::predictor::context;
+use crate::model::sightings::ByHash;
 
 /// Beyond this many vertices the atlas starts afresh, which bounds its memory.
 const MOST_VERTICES: usize = 200_000;
@@ -23,9 +22,9 @@ struct Vertex {
 #[derive(Default)]
 pub struct Atlas {
     vertices: Vec<Vertex>,
-    by_point: HashMap<u64, u32>,
+    by_point: ByHash<u64, u32>,
     /// Where each old vertex went.
-    by_origin: HashMap<u64, u32>,
+    by_origin: ByHash<u64, u32>,
     /// For each axis, a bit for each coordinate that has occurred. Many maps are drawn on a grid.
     seen: Vec<u8>,
     /// Positive while new vertices fall on seen coordinates far more often than chance would have it.

@@ -11,6 +11,7 @@ mod shape;
 mod trace;
 
 pub use measures::Measures;
+pub use notation::power_of_ten;
 pub use shape::{Path, Shape};
 
 use atlas::Atlas;
@@ -129,7 +130,7 @@ impl GeometryModel {
 
 /// Codes what each mark of `frame` stands for.
 pub fn code_holes(predictor: &mut Predictor, frame: &[u8], paths: usize, given: &[Hole]) -> Vec<Hole> {
-    let mut marks = frame.iter().filter(|&&byte| byte == MARK).count();
+    let mut marks = memchr::memchr_iter(MARK, frame).count();
     let (mut holes, mut paths) = (Vec::with_capacity(marks), paths);
     while marks > 0 {
         let contexts = contexts![context!(11u8, marks.saturating_sub(paths).min(2) as u8, paths == 0)];

@@ -49,8 +49,17 @@ pub struct Notation {
     pub is_counted: bool,
 }
 
+#[inline]
 pub fn power_of_ten(scale: u8) -> i64 {
-    10i64.pow(scale.min(MOST_DECIMALS).into())
+    static POWERS: [i64; MOST_DECIMALS as usize + 1] = {
+        let (mut table, mut at) = ([1; MOST_DECIMALS as usize + 1], 1);
+        while at < table.len() {
+            table[at] = 10 * table[at - 1];
+            at += 1;
+        }
+        table
+    };
+    POWERS[usize::from(scale.min(MOST_DECIMALS))]
 }
 
 impl Notation {
@@ -61,6 +70,7 @@ impl Notation {
         key(self) == key(other) && self.separators == other.separators
     }
 
+    #[inline]
     pub fn real(&self, axis: usize, number: i64) -> f64 {
         match (self.scales[axis], self.medium) {
             (RAW, Medium::Single) => f32::from_bits(number as u32).into(),
@@ -132,18 +142,23 @@ impl Notation {
     }
 
     fn write_decimal(&self, number: i64, mut scale: u8, out: &mut Vec<u8>) {
-        let (mut left, start) = (number.unsigned_abs(), out.len());
-        while self.zeros != Zeros::Kept && scale > self.zeros as u8 && left % 10 == 0 {
+        let mut left = number.unsigned_abs();
+        while self.zeros != Zeros::Kept && scale > self.zeros as u8 && left.is_multiple_of(10) {
             (left, scale) = (left / 10, scale - 1);
         }
-        let mut written = 0;
-        while left > 0 || written <= scale {
-            out.extend((written == scale && written > 0).then_some(b'.'));
-            out.push(b'0' + (left % 10) as u8);
-            (left, written) = (left / 10, written + 1);
+        // Zeros pad it to a digit before the point.
+        let (mut text, mut start) = ([b'0'; 24], 24);
+        while left > 0 {
+            start -= 1;
+            (text[start], left) = (b'0' + (left % 10) as u8, left / 10);
         }
+        let point = text.len() - usize::from(scale);
         out.extend((number < 0).then_some(b'-'));
-        out[start..].reverse();
+        out.extend_from_slice(&text[start.min(point - 1)..point]);
+        if scale > 0 {
+            out.push(b'.');
+            out.extend_from_slice(&text[point..]);
+        }
     }
 
     /// Writes this notation, or ignores it and reads one.

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use memchr::memchr_iter;
+
 use super::notation::{Medium, Notation, Point, RAW};
 use super::{in_floats, in_text};
 use crate::error::require;
@@ -109,15 +111,15 @@ impl Shape {
     }
 
     fn keep_but(&mut self, envelope: &[u8], mut bytes: &[u8]) {
-        while let Some((&byte, rest)) = bytes.split_first() {
-            if envelope.first() == Some(&byte) && bytes.starts_with(envelope) {
-                self.take_out(Hole::Envelope);
-                bytes = &bytes[envelope.len()..];
-                continue;
-            }
-            self.frame.push(byte);
-            self.holes.extend((byte == MARK).then_some(Hole::Itself));
-            bytes = rest;
+        loop {
+            let is_envelope = |&at: &usize| bytes[at..].starts_with(envelope);
+            let found = envelope.first().and_then(|&first| memchr_iter(first, bytes).find(is_envelope));
+            let kept = &bytes[..found.unwrap_or(bytes.len())];
+            self.frame.extend_from_slice(kept);
+            self.holes.extend(memchr_iter(MARK, kept).map(|_| Hole::Itself));
+            let Some(at) = found else { return };
+            self.take_out(Hole::Envelope);
+            bytes = &bytes[at + envelope.len()..];
         }
     }
 
@@ -130,8 +132,10 @@ impl Shape {
         let mismatch = || Error::Malformed("a value's paths do not fit its frame");
         let (mut paths, mut value) = (self.paths.iter(), Vec::with_capacity(4 * self.frame.len()));
         let (mut holes, mut bounds) = (self.holes.iter(), None);
-        for text in self.frame.split(|&byte| byte == MARK) {
-            value.extend_from_slice(text);
+        let mut start = 0;
+        for end in memchr_iter(MARK, &self.frame).chain([self.frame.len()]) {
+            value.extend_from_slice(&self.frame[start..end]);
+            start = end + 1;
             match holes.next() {
                 Some(Hole::Path) => paths
                     .next()

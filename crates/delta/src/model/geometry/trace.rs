@@ -1,5 +1,7 @@
 //! Codes a path vertex by vertex, while a cursor goes round the old one.
 
+use arrayvec::ArrayVec;
+
 use super::atlas::{Atlas, LINKS};
 use super::notation::Point;
 use super::offsets::{minus, plus};
@@ -119,7 +121,7 @@ impl Trace<'_> {
     }
 
     /// Where the atlas leads from the last vertex, other than back or to where the next old one `moved`.
-    fn links(&self, moved: Option<u32>) -> Vec<u32> {
+    fn links(&self, moved: Option<u32>) -> ArrayVec<u32, LINKS> {
         let [last, before] = self.state.vertices;
         let links = last.into_iter().flat_map(|last| self.atlas.links(last));
         links.filter(|&link| Some(link) != before && Some(link) != moved).collect()

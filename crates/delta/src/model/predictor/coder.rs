@@ -75,6 +75,25 @@ impl<'a> Coder<'a> {
         (symbol, share)
     }
 
+    /// As `symbol`, for an alphabet of any size.
+    pub fn item(
+        &mut self,
+        total: u32,
+        item: usize,
+        item_at: impl FnOnce(u32) -> usize,
+        share_of: impl FnOnce(usize) -> Share,
+    ) -> usize {
+        if self.is_priming {
+            return item;
+        }
+        let unit = self.range / u64::from(total);
+        let item =
+            if self.is_reader { item_at((self.point / unit).min(u64::from(total) - 1) as u32) } else { item };
+        let share = share_of(item);
+        self.narrow(unit * u64::from(share.start), unit * u64::from(share.end - share.start));
+        item
+    }
+
     /// The low `count` bits of `bits`, all equally likely.
     pub fn plain_bits(&mut self, count: u32, bits: u64) -> u64 {
         let (mut left, mut found) = (count, 0);

@@ -12,8 +12,10 @@ mod mixer;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod urn;
 
 pub use coder::Coder;
+pub use urn::Urn;
 
 use fearless_simd::Level;
 
@@ -52,11 +54,12 @@ pub enum Topic {
     Edge,
     Reference,
     Residual,
+    Word,
 }
 
 /// Later parts of a symbol share the last stage.
 const STAGES: usize = 4;
-const TOPICS: usize = Topic::Residual as usize + 1;
+const TOPICS: usize = Topic::Word as usize + 1;
 
 /// Combines two contexts into one.
 #[inline(always)]

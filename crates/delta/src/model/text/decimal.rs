@@ -2,6 +2,7 @@
 
 use crate::Result;
 use crate::error::require;
+use crate::model::geometry::power_of_ten;
 use crate::model::predictor::{Predictor, Topic, context, contexts};
 use crate::streams::{unzigzag, zigzag};
 
@@ -43,16 +44,16 @@ impl Decimal {
 
     /// The last decimal of a number of this scale.
     pub fn unit(scale: u32) -> f64 {
-        1.0 / 10i64.pow(scale) as f64
+        1.0 / power_of_ten(scale as u8) as f64
     }
 
     pub fn real(self) -> f64 {
-        self.digits as f64 / 10i64.pow(self.scale) as f64
+        self.digits as f64 / power_of_ten(self.scale as u8) as f64
     }
 
     /// The decimal nearest to `real`, and the quarter of a unit in which `real` lies.
     pub fn nearest(real: f64, scale: u32) -> Option<(Decimal, u8)> {
-        let quarters = (real * 10i64.pow(scale) as f64 * 4.0 + 2.0).floor();
+        let quarters = (real * power_of_ten(scale as u8) as f64 * 4.0 + 2.0).floor();
         let decimal = Decimal { digits: quarters as i64 >> 2, scale, padded_width: 0 };
         (quarters.abs() < 1e18).then_some((decimal, quarters as i64 as u8 & 3))
     }

@@ -1,11 +1,10 @@
 //! Estimates a number from its record's outline and from the numbers before it.
 
-use std::collections::HashMap;
-
 use super::decimal::Decimal;
 use super::fit::{FEATURES, Fit};
 use super::{TextModel, Walk};
 use crate::model::geometry::Measures;
+use crate::model::sightings::ByHash;
 
 /// Later fields go without a fit, which bounds memory and time.
 const MOST_FITS: usize = 64;
@@ -16,7 +15,7 @@ const REACH: usize = 10;
 pub struct Estimates {
     /// Of the value being coded, and of its reference.
     pub measures: [Measures; 2],
-    by_field: HashMap<u32, Field>,
+    by_field: ByHash<u32, Field>,
 }
 
 #[derive(Default)]

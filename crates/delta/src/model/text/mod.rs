@@ -7,15 +7,20 @@ mod choice;
 mod decimal;
 mod estimates;
 mod fit;
+mod listing;
 mod long_words;
 mod origin;
 mod place;
 mod spelling;
 mod tokens;
+mod vocabulary;
+
+use std::hint::select_unpredictable;
 
 use choice::Lookout;
 use decimal::{Decimal, Differences};
 use estimates::Estimates;
+use listing::Vocabularies;
 use long_words::LongWords;
 use origin::{Choice, Origin};
 use place::Place;
@@ -46,6 +51,9 @@ struct FieldMemory {
     /// How many of its words in a row have had no source.
     failures: u16,
     has_fit: bool,
+    /// How many words that a vocabulary would take have been spelled there.
+    spelled: u8,
+    vocabulary: Option<u8>,
 }
 
 pub struct TextModel {
@@ -61,6 +69,7 @@ pub struct TextModel {
     /// By the hash of two tokens, the index in the history of the token after them.
     followers: Sightings,
     long_words: LongWords,
+    vocabularies: Vocabularies,
     lookout: Lookout,
     /// The text of the token being coded.
     token: Vec<u8>,
@@ -88,6 +97,8 @@ struct Walk {
     sources: u16,
     /// A hash of which fields have changed.
     changed: u64,
+    /// The hash of the last word that was not kept.
+    last_new: u32,
 }
 
 impl TextModel {
@@ -104,6 +115,7 @@ impl TextModel {
             fields: vec![FieldMemory::default(); 1 << scale.clamp(9, 13)],
             followers: Sightings::new(scale.saturating_sub(3).clamp(8, 16)),
             long_words: LongWords::new(scale),
+            vocabularies: Vocabularies::default(),
             lookout: Lookout::default(),
             differences: Differences::default(),
             token: Vec::new(),
@@ -137,7 +149,8 @@ impl TextModel {
             Walk { relation, serial: self.values, start: self.history.list.len(), ..Walk::default() };
         let mut room = LONGEST_MODELLED;
         for index in 0.. {
-            let choice = if predictor.is_reading() { Choice::default() } else { self.choose(&walk, index) };
+            let choice =
+                if predictor.is_reading() { Choice::default() } else { self.choose_or_list(&walk, index) };
             let choice = self.code_choice(predictor, &mut walk, choice);
             let length = if choice.origin == Origin::Kept {
                 self.history.push_from(&self.reference, walk.cursor);
@@ -151,6 +164,7 @@ impl TextModel {
             if length == 0 {
                 break;
             }
+            self.list_words(&walk, choice.origin, predictor.coder.is_priming);
             if self.edition != Edition::First && choice.origin != Origin::Kept {
                 self.learn_number(&walk);
             }
@@ -180,6 +194,9 @@ impl TextModel {
     ) -> Result<usize> {
         let (mut differences, mut text) = (self.differences, std::mem::take(&mut self.token));
         text.clear();
+        if choice.origin == Origin::Listed {
+            self.code_listed(predictor, walk, index, &mut text)?;
+        }
         let wanted = self.target.get(index).unwrap_or_default();
         let source = self
             .source(walk, choice.origin, choice.distance)
@@ -207,7 +224,7 @@ impl TextModel {
             let family = context!(place, from as u8, walk.relation as u8);
             let target = Decimal::parse(wanted.word).unwrap_or_default();
             differences.code(predictor, family, origin, target, &mut text)?;
-        } else {
+        } else if choice.origin != Origin::Listed {
             text.extend_from_slice(source.word);
         }
         let (word_length, word_hash) = (text.len(), tokens::hash(&text));
@@ -235,6 +252,7 @@ impl TextModel {
         let newest = self.history.list.len() - 1;
         if choice.origin != Origin::Kept {
             walk.changed = context!(walk.changed, walk.place.field);
+            walk.last_new = self.history.list[newest].word_hash;
         }
         if choice.origin == Origin::Kept && walk.place == self.places[walk.cursor] {
             walk.place = self.places[walk.cursor + 1];
@@ -245,9 +263,10 @@ impl TextModel {
         let hash = self.history.list[newest].hash();
         let follower =
             self.followers.exchange(context!(self.history.list[newest - 1].hash(), hash), newest + 1);
-        let echo_goes_on = walk.echo > 0 && self.history.list[walk.echo].hash() == hash;
-        (walk.echo, walk.echo_length) =
-            if echo_goes_on { (walk.echo + 1, (walk.echo_length + 1).min(4)) } else { (follower, 0) };
+        // Both reads often miss the cache, and with no branch on them a run of kept tokens need not wait.
+        let echo_goes_on = (walk.echo > 0) & (self.history.list[walk.echo].hash() == hash);
+        walk.echo_length = select_unpredictable(echo_goes_on, (walk.echo_length + 1).min(4), 0);
+        walk.echo = select_unpredictable(echo_goes_on, walk.echo + 1, follower);
 
         let places = &self.places;
         if choice.origin == Origin::Jump {

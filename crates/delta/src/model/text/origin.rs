@@ -27,12 +27,16 @@ pub enum Origin {
     Key,
     /// What the fit of this field gives. It is always a number to be near.
     Estimate,
+    /// A word of this field's vocabulary. It takes the symbol of an exact estimate, which there never is.
+    Listed,
 }
 
 const ORIGINS: [Origin; 9] = {
     use Origin::*;
     [Kept, Spelled, Cursor, Jump, Back, Field, Echo, Key, Estimate]
 };
+
+const LISTED: usize = 14;
 
 /// `Kept`, `Spelled`, and then each other origin twice: exact and near. The first edition has no estimates.
 fn sources(edition: Edition) -> usize {
@@ -72,6 +76,7 @@ impl TextModel {
         ];
         let symbol = match given.origin {
             Origin::Kept | Origin::Spelled => given.origin as usize,
+            Origin::Listed => LISTED,
             origin => 2 * (origin as usize - 1) + usize::from(given.is_near),
         };
         let symbol = predictor.symbol(
@@ -79,7 +84,11 @@ impl TextModel {
             sources(self.edition),
             symbol,
         );
-        let origin = ORIGINS[if symbol < 2 { symbol } else { symbol / 2 + 1 }];
+        let origin = if symbol == LISTED {
+            Origin::Listed
+        } else {
+            ORIGINS[if symbol < 2 { symbol } else { symbol / 2 + 1 }]
+        };
         let mut found = Choice { origin, is_near: symbol > 2 && symbol % 2 == 1, distance: 0 };
         if matches!(origin, Origin::Jump | Origin::Back | Origin::Key) {
             let kind = context!(symbol as u8 / 2, walk.relation as u8);
@@ -94,7 +103,9 @@ impl TextModel {
             found.distance =
                 unzigzag(predictor.number(Topic::Distance.given(kind, contexts), zigzag(given.distance)));
         }
-        walk.sources = walk.sources << 4 | symbol as u16;
+        // Whether a new word was listed says little about the next.
+        walk.sources =
+            walk.sources << 4 | if symbol == LISTED { Origin::Spelled as u16 } else { symbol as u16 };
         found
     }
 
@@ -103,7 +114,12 @@ impl TextModel {
     pub(super) fn source(&self, walk: &Walk, origin: Origin, distance: i64) -> Option<Piece<'_>> {
         let before = |end: usize| end.checked_sub(usize::try_from(distance).ok()?)?.checked_sub(1);
         match origin {
-            Origin::Kept | Origin::Spelled | Origin::Cursor | Origin::Jump | Origin::Estimate => {
+            Origin::Kept
+            | Origin::Spelled
+            | Origin::Cursor
+            | Origin::Jump
+            | Origin::Estimate
+            | Origin::Listed => {
                 self.reference.get(walk.cursor.checked_add_signed(isize::try_from(distance).ok()?)?)
             }
             Origin::Back => self.history.get(before(self.history.list.len())?),
