@@ -33,8 +33,6 @@ from scale_model import (
     steps_of,
 )
 
-# A server looks for a lull every 10 s, and needs two looks.
-LULL = 25
 LAST_KEY = "the end of the night"
 NOT_FOUND = 3
 
@@ -86,8 +84,8 @@ class ServingVan:
             time.sleep(0.2)
         self.van.costs[label].update(self.spent() - before)
 
-    def has_gone_quiet(self) -> Callable[[], bool]:
-        until, seen = time.monotonic() + LULL, self.van.machine.traffic()
+    def has_gone_quiet(self, lull: float) -> Callable[[], bool]:
+        until, seen = time.monotonic() + lull, self.van.machine.traffic()
 
         def is_quiet() -> bool:
             nonlocal until, seen
@@ -143,7 +141,7 @@ def run(stack: ExitStack, larch: str, given: argparse.Namespace) -> None:
             fleet.depot.run("gc")
         before, taken = Counter(van.costs["van night"]), served.steps
         served.measure("van night", lambda: served.root == root)  # noqa: B023
-        served.measure("van collection", served.has_gone_quiet())
+        served.measure("van collection", served.has_gone_quiet(given.lull))
         cost = row(van.costs["van night"] - before, step_edits * given.steps, is_projected=True)
         print(f"night {night + 1:<2} {served.steps - taken} steps  {cost}", flush=True)
     van.peak_memory = served.memory("VmHWM")
@@ -151,6 +149,7 @@ def run(stack: ExitStack, larch: str, given: argparse.Namespace) -> None:
         fleet.report(step_edits * given.steps * given.nights)
 
     with served.asleep():
+        van.set_day(given.nights)
         make_steps(fleet, depot, steps, given.steps)
         fleet.crew.run("put", LAST_KEY, "")
         fleet.crew.run("sync", depot)
@@ -166,6 +165,10 @@ def run(stack: ExitStack, larch: str, given: argparse.Namespace) -> None:
 def main() -> None:
     parser = parser_for(__doc__)
     parser.add_argument("--memory", type=int, default=640, help="MiB for the van, beyond that fiftieth")
+    # A server looks for a lull every 10 s, and needs two looks.
+    parser.add_argument(
+        "--lull", type=float, default=25, help="seconds that the van gets to start collecting"
+    )
     parser.set_defaults(nights=10, depot=False)
     given = parser.parse_args()
     for larch in given.larch:
