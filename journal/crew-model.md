@@ -112,6 +112,15 @@ The first 4,000 histories found these, and `tests/files_and_keys_cost_no_write.r
 Two things stay, and the docs give both as limits. A file that is edited until it equals an earlier one of its name cannot be told from
 it, so the model's crew drops such a file if the import changed nothing. A bundle whose mainline bears a replaced key's signature is refused.
 
+## The next 100,000
+
+Seeds 1,000,000 to 1,099,999, at cbee594, gave five failures. `tests/rare_meetings_end_right.rs` has their kinds.
+
+- **An undo did nothing.** Two saves that cancelled were counted to the next commit. Undoing one of them became a put-back of a write that was already withdrawn. It is now an ordinary write.
+- **A row that was added to the newest export was read as an edit of an older one,** and so merged by field where it should have made a conflict. The fix for the opposite
+  mistake had charged every export for an added row. Now only an export that is older than one with the row pays.
+- The other three were the oracle's, and are the last two rows of the table below.
+
 ## Wrong guesses
 
 - **Judging mainline is enough.** It missed a van that shows a conflict between two fields: the crew resolves it, and then
@@ -133,3 +142,5 @@ Each of these was reported as a fault, and was then judged to be right by the de
 | Reverting a commit leaves its put-backs alone, and undoing a put-back writes afresh | A withdrawal is final. |
 | A cherry-pick of an undo that reopened a conflict brings only the sides that the undo added | Its other side is what the commit started from, and so is no part of its change. |
 | A write conflicts with its own crew's earlier one, while a commit between them on another key is written off | Only the lost commit named the earlier one as its parent. The side is reported, and goes when that commit turns up. |
+| A record keeps fields from a commit that was written off, two write-offs deep | The oracle followed only one step of what a write rests on. |
+| A save puts back a merged branch's write, while an earlier put-back hides another crew's equal write | The branch never showed that crew's write, so it stands. |

@@ -115,13 +115,18 @@ impl<'a> Draft<'a> {
                 let (acts, before) = (acts(&reader, &writers)?, reader.shrink(update.old.clone()));
                 // Undoing a put-back is a write like any other, since withdrawal is final.
                 let is_first = |act: &Act| act.kind != Kind::PutBack && act.old.reads_like(&before);
-                if !self.own(&acts).any(|act| act.id == commit && is_first(act)) {
+                let (mut targets, mut has_standing) = (Vec::new(), false);
+                for act in self.own(&acts) {
+                    if act.id == commit || self.sight.saw(act.id, commit)? {
+                        targets.push(act.id);
+                        has_standing |= act.kind != Kind::PutBack
+                            && !acts.iter().any(|other| other.targets.contains(&act.id));
+                    }
+                }
+                // With nothing left to withdraw, a put-back would not bring the old value back.
+                if !has_standing || !self.own(&acts).any(|act| act.id == commit && is_first(act)) {
                     others.push(update);
                     continue;
-                }
-                let mut targets = Vec::new();
-                for act in self.own(&acts) {
-                    targets.extend((act.id == commit || self.sight.saw(act.id, commit)?).then_some(act.id));
                 }
                 marked.push((update.key.clone(), Mark::PutBack(targets)));
                 states.push(Ok((update.key, update.old)));

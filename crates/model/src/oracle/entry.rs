@@ -170,7 +170,10 @@ impl Entry {
             }
             // With no other pending write under the first, only mainline's value can be left.
             let rests_on_pending = !first.pending.is_disjoint(&self.pending);
-            if rests_on_pending || on_mainline.is_none_or(|held| *held == self.deed.written) {
+            // A pending withdrawal of a merged write also makes the branch show something else than mainline.
+            let rewinds = |at: &usize| !earlier[*at].takes_back.may.is_subset(&self.pending);
+            let is_rewound = self.pending.difference(&run).any(rewinds);
+            if rests_on_pending || is_rewound || on_mainline.is_none_or(|held| *held == self.deed.written) {
                 may.extend(run);
             }
         }

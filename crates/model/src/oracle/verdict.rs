@@ -15,7 +15,8 @@ use crate::{Fault, Sides, Value};
 struct Case<'a> {
     entries: &'a [Entry],
     present: Positions,
-    /// Entries that are written off, though one that is present had seen them. They may still count through it.
+    /// Entries that are written off, though one that is present rests on them, perhaps by way of others that are.
+    /// They may still count through it.
     missing: Positions,
     gone: Bounds<usize>,
     /// Whether a write-off hides who built on what.
@@ -73,8 +74,13 @@ fn require_all<'a>(found: &Sides, field: usize, needed: impl Iterator<Item = &'a
 impl<'a> Case<'a> {
     fn new(entries: &'a [Entry], holds: impl Fn(&CommitId) -> bool) -> Case<'a> {
         let present = among(entries, &holds);
-        let missing: Positions =
-            &present.iter().flat_map(|&at| &entries[at].knew).copied().collect() - &present;
+        let mut reached = present.clone();
+        for (at, entry) in entries.iter().enumerate().rev() {
+            if reached.contains(&at) {
+                reached.extend(&entry.knew);
+            }
+        }
+        let missing = &reached - &present;
         let may = taken_back(entries, &(&present | &missing)).may;
         let has_holes = !missing.is_empty() || !present.iter().flat_map(|&at| &entries[at].chain).all(holds);
         Case { entries, gone: Bounds { may, ..taken_back(entries, &present) }, present, missing, has_holes }
