@@ -1,7 +1,7 @@
 # Cached reads and scans
 
 **Problem.** With everything cached, point reads were 1.5 times prolly-map's and scans 1.6 times. At 10,000 keys reads were
-0.8 to 1.0 times. The aim is twice. [Performance](../docs/performance.md#one-replica) has the result.
+0.8 to 1.0 times. The aim is twice. The shortcuts below have since given way to [hot keys](hot-keys.md).
 
 The figures here are millions a second, from `larch-bench reads` on six cores of a busy machine, with the builds taking turns.
 

@@ -8,6 +8,9 @@ results was too flattering or too harsh, and was changed.
 | prolly-map did not finish a merge of two scattered days in 5 minutes | It is quick only between trees whose lineage it remembers | Days are saved with `batch_with_lineage`, and the merge takes 2 to 5 s |
 | prolly-map read 11,000 keys a second, against 450,000 in an earlier study | Its default nodes are 26 KB, and a miss hashes and decodes one | It also runs with 4 KiB nodes, each row takes the better, and reads are measured with an ample cache too |
 | git needed 49 times the raw bytes for a scattered day | git pairs files for deltas by a weak hash of the name's end, and numbered names collide | Names end in a checksum, and the window is 50 |
+| DoltLite's diff looked 70 times slower than Larch's | It is far quicker on a day that adds and deletes no key | Both kinds of day are timed |
+| Larch beat every peer on every row | The reference parcels fit its templates | Eight shapes of record, two of them kept unseen, and real parcels |
+| Larch's skewed reads were timed on a half-empty cache, and LMDB's on a whole mapping | One round of warming | Up to six rounds, for every engine |
 | A sync looked free of overhead | The peers have no handshake | Only Larch pays for TLS and its protocol, counted by a relay |
 
 DoltLite is driven through its C API, so Python costs it nothing. No engine gets huge pages, since the `larch` program
