@@ -30,3 +30,9 @@ fn a_put_back_leaves_a_write_that_an_earlier_put_back_hid() {
         "v2 fork; v2 set k B; v1 meet v2; d2 set k B; v1 sync d2; v2/t set k B; v2 set k A; v1 meet v2";
     ends("k=B", &format!("{hidden}; v2 merge t; v2 set k A"));
 }
+
+#[test]
+fn a_rewritten_row_conflicts_with_a_deletion_though_an_older_export_lacks_it() {
+    let deleted = "records; v1 export; d1 set j .x.; v1 sync d1; v1 tabulate; v1/t set j -; v1 merge t";
+    ends("j=-|Byp", &format!("{deleted}; v1 reimport j Byp"));
+}

@@ -98,16 +98,15 @@ impl<'a> Recogniser<'a> {
             };
             let current = self.contents.get(self.session, &edit.key)?;
             let now = against(&current);
-            let mut is_in_a_newer = false;
+            let mut edits_in_a_newer = None;
             for at in covering.take(MOST_CANDIDATES) {
                 let (base, fit) = (self.baselines[at].get(self.session, &edit.key)?, &mut fits[at]);
                 let then = if base == current { now } else { against(&base) };
                 fit.covered += 1;
                 // An older export must not win by taking a rewritten record for one that was added in one edit.
                 let is_added = base.is_none() && edit.value.is_some();
-                let edited =
-                    if is_added && is_in_a_newer { then.edited.max(now.edited) } else { then.edited };
-                is_in_a_newer |= base.is_some();
+                let edited = then.edited.max(edits_in_a_newer.filter(|_| is_added).unwrap_or(0));
+                edits_in_a_newer = edits_in_a_newer.or(base.is_some().then_some(edited));
                 fit.cost += edited as i64 - now.edited as i64;
                 if edit.value.is_some() && base.is_some() {
                     // A file of ids alone has nothing else to agree in.
