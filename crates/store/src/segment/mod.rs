@@ -8,6 +8,7 @@ mod footer;
 mod id;
 mod numbers;
 mod open;
+pub(crate) mod patch;
 mod sealed;
 mod spans;
 mod template;
