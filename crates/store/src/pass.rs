@@ -14,7 +14,7 @@ use crate::Session;
 use crate::disk::DirectReader;
 use crate::load::{Source, read_spans, read_spans_directly};
 use crate::nodes::in_tasks;
-use crate::segment::{Entry, patch};
+use crate::segment::Entry;
 use crate::store::Core;
 
 /// A leaf between its two readers.
@@ -95,24 +95,7 @@ impl<'a> Pass<'a> {
     fn load(&self, links: &[Link], mut take: impl FnMut(usize, Arc<Node>)) {
         let (room, taken) = (self.core.log.options.room_for_a_pass(), self.shared.lock().bytes);
         let mut kept = Vec::new();
-        // Patches are small and lie together, so they go through the system's cache. Their bases do not.
-        let patched = links.iter().positions(|link| patch::base_of(link.place).is_some()).collect_vec();
-        let mut patches = vec![Vec::new(); links.len()];
-        let own = patched.iter().map(|&index| links[index]).collect_vec();
-        self.core.visit_stored(&own, |at, stored| patches[patched[at]] = stored.into());
-        let whole = |link: &Link| Link { place: patch::base_of(link.place).unwrap_or(link.place), ..*link };
-        let wholes = links.iter().map(whole).collect_vec();
         let mut arrive = |index: usize, stored: &[u8], source| {
-            if wholes[index] != links[index] {
-                let Some(node) = patch::apply(&patches[index], stored, &links[index]).map(Arc::new) else {
-                    return;
-                };
-                kept.extend(
-                    (self.is_ahead && taken < room)
-                        .then(|| (links[index].place, Waiting::Whole(node.clone()))),
-                );
-                return take(index, node);
-            }
             let Ok(node) = Entry::decode(stored, &links[index]).map(Arc::new) else { return };
             // Most of the room is left for packed leaves, which save a read and not only some work.
             if self.is_ahead && taken < room / 3 && Entry::is_slow_to_unpack(stored) {
@@ -122,7 +105,7 @@ impl<'a> Pass<'a> {
             }
             take(index, node);
         };
-        self.core.with_spans(&wholes, |spans| {
+        self.core.with_spans(links, |spans| {
             // With no room here, the system's cache has to keep them for the writer.
             if self.is_ahead && taken >= room {
                 return read_spans(spans, |index, stored| arrive(index, stored, Source::Cache));
@@ -154,9 +137,5 @@ impl Nodes for Pass<'_> {
 
     fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
         self.session.write(nodes)
-    }
-
-    fn write_over(&self, nodes: &[Arc<Node>], formers: &[larch_tree::Former]) -> Result<Vec<Place>> {
-        self.session.write_over(nodes, formers)
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 pub use commit::Appended;
 use itertools::Itertools;
-use larch_tree::{Former, Found, Kind, Link, Node, Nodes, Place, Tree};
+use larch_tree::{Found, Link, Node, Nodes, Place, Tree};
 use parking_lot::Mutex;
 
 use crate::catalog::Catalog;
@@ -18,7 +18,7 @@ use crate::nodes::map_batch;
 use crate::pass::Pass;
 use crate::point_read::{Patience, would_wait};
 use crate::processes::Pin;
-use crate::segment::{Entry, SegmentId, Stream, patch};
+use crate::segment::{Entry, SegmentId, Stream};
 use crate::store::Core;
 use crate::{Record, Result};
 
@@ -174,44 +174,6 @@ impl Nodes for Session {
 
     fn for_one_pass(&self) -> Option<[Box<dyn Nodes + '_>; 2]> {
         Some(Pass::pair(self, &self.0.core).map(|side| Box::new(side) as _))
-    }
-
-    fn write_over(&self, nodes: &[Arc<Node>], formers: &[Former]) -> larch_tree::Result<Vec<Place>> {
-        let State { core, written, uncommitted, is_folding, .. } = &*self.0;
-        let is_parent = nodes[0].level() > 0;
-        if patch::LIMITS[usize::from(is_parent)] == 0 || nodes.len() < 4 || *is_folding {
-            return self.write(nodes);
-        }
-        let links = formers.iter().flatten().map(|(node, place)| node.link(*place));
-        let links = links.filter(|link| patch::base_of(link.place).is_some()).collect_vec();
-        let mut earlier = std::collections::HashMap::new();
-        core.visit_stored(&links, |index, stored| _ = earlier.insert(links[index].place, stored.to_vec()));
-        let (mut patches, mut bases, mut whole) = (Vec::new(), Vec::new(), Vec::new());
-        for (node, former) in nodes.iter().zip(formers) {
-            let former = former.filter(|(former, _)| [node.kind(), former.kind()] == [Kind::Keys; 2]);
-            let made = former.and_then(|(former, place)| {
-                patch::make(node, former, place, earlier.get(&place).map(Vec::as_slice))
-            });
-            bases.push(made.as_ref().map(|(_, base)| *base));
-            match made {
-                Some((entry, _)) => patches.push(entry),
-                None => whole.push(node.clone()),
-            }
-        }
-        uncommitted.fetch_add(core.log.options.bulk_threshold(), Relaxed);
-        let stream = if is_parent { Stream::ParentPatches } else { Stream::LeafPatches };
-        let mut patched = Vec::new().into_iter();
-        if !patches.is_empty() {
-            let (pin, places) = core.bulk.append(stream, &patches)?;
-            written.lock().insert(pin.segment, pin);
-            patched = places.into_iter();
-        }
-        let mut whole = self.write(&whole)?.into_iter();
-        let places = bases.into_iter().map(|base| match base {
-            Some(base) => patch::joined(base, patched.next()?),
-            None => whole.next(),
-        });
-        places.collect::<Option<_>>().ok_or_else(|| larch_tree::Error::other("a patch's place does not fit"))
     }
 
     fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {

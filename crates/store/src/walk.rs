@@ -94,8 +94,6 @@ pub(crate) struct Walk<'a> {
     pub gauge: &'a dyn Fn(u64),
     reached: u64,
     marks: Marks,
-    /// The bases of patches, which are kept though their children may not be.
-    bases: Vec<Place>,
     /// Marked, and still to be read. The last go first, so that a walk goes down before it goes on.
     unread: Vec<Reached>,
     pub nodes_read: u64,
@@ -115,7 +113,6 @@ impl<'a> Walk<'a> {
             gauge: &|_| (),
             reached,
             marks,
-            bases: Vec::new(),
             unread,
             nodes_read,
             bytes_read,
@@ -131,7 +128,6 @@ impl<'a> Walk<'a> {
     /// All that the trees reach. Damage is an error, since it hides what lies below.
     pub fn into_marks(mut self) -> Result<Marks> {
         self.read_while(1, &mut |_, error| Err(error))?;
-        self.bases.iter().for_each(|base| _ = self.marks.insert(*base));
         Ok(self.marks)
     }
 
@@ -158,7 +154,6 @@ impl<'a> Walk<'a> {
     /// Returns whether the place is new.
     fn reach(&mut self, place: Place) -> bool {
         let is_new = self.marks.insert(place);
-        self.bases.extend(crate::segment::patch::base_of(place).filter(|_| is_new));
         self.reached += u64::from(is_new);
         is_new
     }
@@ -171,7 +166,7 @@ impl<'a> Walk<'a> {
     ) -> Result<()> {
         while self.unread.len() >= fewest {
             let mut round = self.unread.split_off(self.unread.len().saturating_sub(NODES_PER_ROUND));
-            round.sort_unstable_by_key(|node| split(node.link.place));
+            round.sort_unstable_by_key(|node| node.link.place.0);
             let (core, inspects, marks) = (self.core, self.inspects, &self.marks);
             let tasks = round.chunks(NODES_PER_TASK).collect_vec();
             for found in map_batch(&tasks, |nodes| read(core, inspects, marks, nodes)) {

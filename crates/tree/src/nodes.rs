@@ -45,15 +45,7 @@ pub trait Nodes: Send + Sync {
 
     /// Keeps nodes, which are readable at once, and says where each one is.
     fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>>;
-
-    /// The same, given the node that each takes the place of.
-    fn write_over(&self, nodes: &[Arc<Node>], _formers: &[Former]) -> Result<Vec<Place>> {
-        self.write(nodes)
-    }
 }
-
-/// A node that is being replaced, and where it is.
-pub type Former<'a> = Option<(&'a Node, Place)>;
 
 /// Reads a node and checks that it is what `link` says, which every walk relies on.
 #[inline]

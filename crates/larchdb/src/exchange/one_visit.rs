@@ -176,12 +176,4 @@ impl Nodes for HeldLeaves<'_> {
     fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
         self.nodes.write(nodes)
     }
-
-    fn write_over(
-        &self,
-        nodes: &[Arc<Node>],
-        formers: &[larch_tree::Former],
-    ) -> larch_tree::Result<Vec<Place>> {
-        self.nodes.write_over(nodes, formers)
-    }
 }

@@ -11,7 +11,7 @@ use larch_tree::{Link, Node, Place};
 
 use crate::directory::read_range;
 use crate::disk::DirectReader;
-use crate::segment::{Entry, Row, Segment, patch, split};
+use crate::segment::{Entry, Row, Segment, split};
 use crate::store::Core;
 use crate::{DiskFile, Result};
 
@@ -116,20 +116,7 @@ impl Core {
     /// Loads nodes, in the order of `links`.
     pub fn load_together(&self, links: &[Link]) -> Vec<Result<Node>> {
         let mut nodes = links.iter().map(|_| None).collect_vec();
-        let patched = links.iter().positions(|link| patch::base_of(link.place).is_some()).collect_vec();
-        let base = |&index: &usize| Some(Link { place: patch::base_of(links[index].place)?, ..links[index] });
-        let all = links.iter().copied().chain(patched.iter().filter_map(base)).collect_vec();
-        let mut halves: Vec<Option<Vec<u8>>> = vec![None; links.len()];
-        self.visit_stored(&all, |at, stored| {
-            let index = at.checked_sub(links.len()).map_or(at, |at| patched[at]);
-            let link = &links[index];
-            nodes[index] = match (patch::base_of(link.place), halves[index].take()) {
-                (None, _) => Entry::decode(stored, link).ok(),
-                (Some(_), None) => return halves[index] = Some(stored.into()),
-                (Some(_), Some(base)) if at == index => patch::apply(stored, &base, link),
-                (Some(_), Some(own)) => patch::apply(&own, stored, link),
-            }
-        });
+        self.visit_stored(links, |index, stored| nodes[index] = Entry::decode(stored, &links[index]).ok());
         // Any failure is met again, and reported, by reading that node alone.
         nodes.into_iter().zip(links).map(|(node, link)| node.map_or_else(|| self.load(link), Ok)).collect()
     }
@@ -143,7 +130,7 @@ impl Core {
     /// Lends the span of each link that can be found, with its index, in the order of their places.
     pub fn with_spans(&self, links: &[Link], read: impl FnOnce(&[(usize, Span<'_>)])) {
         let holders = (0..links.len())
-            .sorted_unstable_by_key(|&index| patch::own(links[index].place).0)
+            .sorted_unstable_by_key(|&index| links[index].place.0)
             .filter_map(|index| Some((index, self.holder(links[index].place).ok()?)))
             .collect_vec();
         let (mut spans, mut unknown) = (vec![None; links.len()], Vec::new());
@@ -164,15 +151,7 @@ impl Core {
     }
 
     pub fn load(&self, link: &Link) -> Result<Node> {
-        let attempt = || match patch::base_of(link.place) {
-            None => Entry::decode(&self.stored(link.place)?, link),
-            Some(base) => {
-                patch::apply(&self.stored(link.place)?, &self.stored(base)?, link).ok_or_else(|| {
-                    larch_tree::Error::Damaged { hash: link.hash, reason: "its patch or its base is wrong" }
-                        .into()
-                })
-            }
-        };
+        let attempt = || Entry::decode(&self.stored(link.place)?, link);
         match attempt() {
             // Another process may have mended the segment since this one opened it.
             Err(error) if error.is_damage() => self.segments.close(split(link.place).0),

@@ -27,8 +27,6 @@ const WRITE_BEHIND: u32 = 2 << 20;
 pub(crate) enum Stream {
     Childless,
     Parents,
-    LeafPatches,
-    ParentPatches,
 }
 
 impl Stream {
@@ -88,7 +86,7 @@ impl Bulk {
         let start = segment.end;
         let places = segment.append(entries)?;
         let (pin, file, end) = (segment.pin.clone(), segment.file.clone(), segment.end);
-        let is_full = end >= self.options.segment_bytes || segment.rows.len() >= MAX_ORDINALS / 32;
+        let is_full = end >= self.options.segment_bytes || segment.rows.len() >= MAX_ORDINALS / 2;
         if is_full {
             segment.state = State::Full;
         }
@@ -126,8 +124,6 @@ impl Bulk {
         ids.peek()?;
         let unsealed = self.unsealed.lock();
         let last = ids.filter_map(|id| position_of(&unsealed, id)).max()?;
-        // Patches and whole nodes name each other, so no order of sealing is safe but all at once.
-        let last = if *super::patch::LIMITS == [0; 2] { last } else { unsealed.len() - 1 };
         Some(unsealed[last].pin.segment)
     }
 

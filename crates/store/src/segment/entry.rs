@@ -38,24 +38,10 @@ impl Entry {
             let packed = chooser.pack(node)?;
             let room = Vec::with_capacity(16 + node.places().len() * 6 + packed.size());
             let body = postcard::to_extend(&(node.places(), packed), room)?;
-            Ok(Entry::of_body(node, body))
+            let fingerprint = fingerprint(node.hash());
+            Ok(Entry { fingerprint, checksum: xxh3_64_with_seed(&body, fingerprint), body })
         };
         nodes.iter().map(encode).collect()
-    }
-
-    pub fn of_body(node: &Node, body: Vec<u8>) -> Entry {
-        let fingerprint = fingerprint(node.hash());
-        Entry { fingerprint, checksum: xxh3_64_with_seed(&body, fingerprint), body }
-    }
-
-    pub fn body(stored: &[u8], fingerprint: u64, place: Place) -> Option<&[u8]> {
-        Entry::is_intact(stored, fingerprint, place).then(|| &stored[CHECKSUM..])
-    }
-
-    /// A patch's base, of whose hash only the fingerprint is known.
-    pub fn decode_base(stored: &[u8], fingerprint: u64, place: Place) -> Option<Node> {
-        let (canonical, places) = unpack(Entry::body(stored, fingerprint, place)?)?;
-        Node::from_stored(Hash([0; 32]), canonical, places).ok()
     }
 
     /// Its stored size, which always fits a row.

@@ -19,7 +19,6 @@ pub(crate) struct SegmentId(pub u32);
 
 /// A place's segment and ordinal.
 pub(crate) fn split(place: Place) -> (SegmentId, usize) {
-    let place = super::patch::own(place);
     (SegmentId((place.0 >> ORDINAL_BITS) as u32), place.0 as usize % MAX_ORDINALS)
 }
 

@@ -8,7 +8,6 @@ mod footer;
 mod id;
 mod numbers;
 mod open;
-pub(crate) mod patch;
 mod sealed;
 mod spans;
 mod template;

@@ -46,12 +46,7 @@ impl Draft {
     }
 
     pub fn finish(self) -> Result<Node> {
-        let hash = Hash::of(&self.bytes);
-        self.finish_as(hash)
-    }
-
-    pub fn finish_as(self, hash: Hash) -> Result<Node> {
-        Node::from_stored(hash, self.bytes, self.places)
+        Node::from_stored(Hash::of(&self.bytes), self.bytes, self.places)
     }
 }
 

@@ -18,7 +18,6 @@ mod guide;
 mod prefetch;
 mod run;
 mod search;
-mod splice;
 mod tags;
 mod words;
 
@@ -29,7 +28,6 @@ pub(crate) use draft::Draft;
 pub(crate) use entry::{Entry, MAX_ENTRY};
 use guide::Guide;
 pub(crate) use run::Run;
-pub use splice::Piece;
 use tags::Tags;
 pub(crate) use words::precedes;
 

@@ -49,8 +49,7 @@ pub(super) fn write_all(
         // Most values are one piece or two, so the pieces of many are written together.
         let values = Vec::from_iter(edits.iter().flat_map(|edit| &edit.value).map(|value| pieces(value)));
         let mut links =
-            save(nodes, threads, &values.concat(), |piece| Draft::piece(piece), existing, |_| None)?
-                .into_iter();
+            save(nodes, threads, &values.concat(), |piece| Draft::piece(piece), existing)?.into_iter();
         let tops = values
             .iter()
             .map(|own| join(nodes, links.by_ref().take(own.len()).collect(), &existing, threads));
@@ -96,7 +95,7 @@ fn join(
         let cuts = boundary::cuts(&boundary::marks(sizes));
         let groups: Vec<&[Run]> =
             cuts.iter().map(|cut| &runs[std::mem::replace(&mut start, cut.after)..cut.after]).collect();
-        links = save(nodes, threads, &groups, |group| Draft::of(first.level + 1, group), existing, |_| None)?;
+        links = save(nodes, threads, &groups, |group| Draft::of(first.level + 1, group), existing)?;
     }
     Ok(links[0])
 }

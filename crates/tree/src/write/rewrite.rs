@@ -71,7 +71,7 @@ struct Task<'a> {
     arena: &'a Arena<Arc<Node>>,
     stretch: Stretch<'a>,
     /// The old nodes of every stretch so far, in order, with their last keys.
-    replaced: Vec<(&'a [u8], Spot, &'a Node)>,
+    replaced: Vec<(&'a [u8], Spot)>,
     plan: Plan<'a>,
 }
 
@@ -117,29 +117,24 @@ impl<'a> Task<'a> {
             None => self.old.read(&spot.link)?,
         };
         let node: &'a Node = self.arena.alloc(node);
-        self.replaced.push((node.last_key(), spot.clone(), node));
+        self.replaced.push((node.last_key(), spot.clone()));
         Ok(node)
     }
 
     fn finish(self, is_whole_level: bool) -> Result<Outcome> {
         let Task { old, level, replaced, plan, .. } = self;
         let unchanged = |node: &Node| {
-            let index = replaced.binary_search_by(|(key, ..)| (*key).cmp(node.last_key())).ok()?;
+            let index = replaced.binary_search_by(|(key, _)| (*key).cmp(node.last_key())).ok()?;
             Some(replaced[index].1.link).filter(|link| link.hash == node.hash()).map(|link| link.place)
         };
-        let former = |node: &Node| {
-            let (_, spot, former) =
-                replaced.get(replaced.partition_point(|(key, ..)| *key < node.last_key()))?;
-            Some((*former, spot.link.place))
-        };
         let make = |(range, _): &(Range<usize>, bool)| Draft::of(level, &plan.runs[range.clone()]);
-        let links: Vec<Link> = save(old.nodes, old.threads, &plan.nodes, make, unchanged, former)?;
+        let links: Vec<Link> = save(old.nodes, old.threads, &plan.nodes, make, unchanged)?;
         let mut new = links
             .iter()
             .zip(&plan.nodes)
             .map(|(link, (runs, _))| (plan.runs[runs.end - 1].last_key(), link))
             .peekable();
-        for (key, spot, _) in &replaced {
+        for (key, spot) in &replaced {
             while new.next_if(|(last, _)| last < key).is_some() {}
             if new.peek().is_none_or(|(_, link)| link.place != spot.link.place) {
                 old.nodes.replaced(&spot.link);
@@ -150,23 +145,19 @@ impl<'a> Task<'a> {
         }
 
         // The old root has no parent to remove it from.
-        let mut replaced = replaced
-            .iter()
-            .map(|(key, spot, _)| (*key, spot))
-            .filter(|(_, spot)| spot.last_key().is_some())
-            .peekable();
+        let mut replaced = replaced.iter().filter(|(_, spot)| spot.last_key().is_some()).peekable();
         let mut children = Vec::with_capacity(links.len());
         for (link, (range, firm)) in links.iter().zip(&plan.nodes) {
             let key = plan.runs[range.end - 1].last_key();
             while let Some((gone, _)) = replaced.next_if(|(old_key, _)| *old_key < key) {
-                children.push((Box::from(gone), None));
+                children.push((Box::from(*gone), None));
             }
             let before = replaced.next_if(|(old_key, _)| *old_key == key);
             if before.is_none_or(|(_, spot)| (spot.link.hash, spot.firm) != (link.hash, *firm)) {
                 children.push((key.into(), Some(Child::new(link, *firm))));
             }
         }
-        children.extend(replaced.map(|(gone, _)| (Box::from(gone), None)));
+        children.extend(replaced.map(|(gone, _)| (Box::from(*gone), None)));
         Ok(Outcome::Children(children))
     }
 }

@@ -28,13 +28,12 @@ impl Child {
 }
 
 /// Makes a node from each plan, and writes those that `existing` does not know the place of.
-pub(super) fn save<'a, P: Sync>(
+pub(super) fn save<P: Sync>(
     nodes: &dyn Nodes,
     threads: Threads,
     plans: &[P],
     make: impl Fn(&P) -> Draft + Sync,
     existing: impl Fn(&Node) -> Option<Place> + Sync,
-    former: impl Fn(&Node) -> crate::Former<'a> + Sync,
 ) -> Result<Vec<Link>> {
     threads.flat_map(plans, WRITES_PER_TASK, |plans| {
         let (mut links, mut fresh, mut positions) = (Vec::with_capacity(plans.len()), Vec::new(), Vec::new());
@@ -47,8 +46,7 @@ pub(super) fn save<'a, P: Sync>(
                 fresh.push(Arc::new(node));
             }
         }
-        let formers = Vec::from_iter(fresh.iter().map(|node| former(node)));
-        let places = if fresh.is_empty() { Vec::new() } else { nodes.write_over(&fresh, &formers)? };
+        let places = if fresh.is_empty() { Vec::new() } else { nodes.write(&fresh)? };
         assert_eq!(places.len(), fresh.len(), "a store returns one place for each node");
         positions.into_iter().zip(places).for_each(|(position, place)| links[position].place = place);
         Ok(links)
