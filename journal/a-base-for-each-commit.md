@@ -80,3 +80,7 @@ A carrier counted as having a way to a depot whenever it looked as near as the v
 and for a moment a carrier *behind* it passed that test, so the wait for a second carrier never ran out. One simulated fleet in 3,000 stalled so. Time with a way now only works off time without one.
 
 A depot that waited for a large commit listed it as missing, and its author then offered it to every neighbour. A van that is linked to a depot no longer does that for commits in its inbox.
+
+## Not done
+
+A commit is not pushed before it is asked for. By counting round trips, a push would save two, which is 0.1 s at 50 ms.

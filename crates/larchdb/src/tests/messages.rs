@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_trust::Refusal;
+use larch_trust::{Fact, RecoveryKey, Refusal, Ruling};
 
 use super::support::frozen::Thawed;
 use super::support::{key, main_of};
 use crate::encoding::encode;
 use crate::exchange::packing::Base;
 use crate::exchange::packing::sections_of;
-use crate::exchange::sections;
+use crate::exchange::receipt::Finding;
+use crate::exchange::safekeeping::Around;
+use crate::exchange::{Exchange, sections};
 use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
+use crate::sync::NoDelta;
 use crate::sync::Node;
 use crate::sync::directions::Directions;
 use crate::sync::message::*;
@@ -54,8 +57,8 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     let HeldCommit { id, commit, signature, change, .. } = pending_commit(van);
     let (from, to, certificate) = (commit.mainline, mainline.id(), commit.certificate.clone());
     let news = News {
-        taken: Vec::new(),
-        addresses: Default::default(),
+        taken: vec![id],
+        addresses: [("depot-1".into(), "depot.example:7400".into())].into(),
         facts: facts.clone(),
         head: Some(head),
         has_parcel: true,
@@ -72,7 +75,52 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     let package =
         |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo, ledger_length: 3 }));
     let parcel = head.claim.parcel.unwrap();
+    let (ruling, exchange) = (ruling(depot), Exchange::open(van).unwrap());
+    let question = exchange.question(true, false).unwrap();
+    let receipt =
+        |finding| encode(&Some(Exchange::open(depot).unwrap().sign_receipt(&question, finding).unwrap()));
+    let own_work = exchange.own_work(&van.session().unwrap(), 0).unwrap();
+    let own = depot.identity(&session).unwrap();
+    let rarer_facts = vec![
+        Fact::Admitted(certificate.clone()),
+        own.endorse(ruling.key()).unwrap(),
+        Fact::Ruled(ruling.clone()),
+        own.adopt([id.hash.0]),
+    ];
+    let around = Some(Around(from, to));
     vec![
+        ("notice ruling", encode(&Notice::Ruling(ruling))),
+        ("notice outline", encode(&Notice::Outline(vec![(1, [1; 16]), (300, [2; 16])]))),
+        (
+            "notice of members",
+            encode(&Notice::News(Box::new(News { facts: rarer_facts, ..News::default() }))),
+        ),
+        ("notice paused", encode(&Notice::Paused)),
+        (
+            "request route with what has arrived",
+            encode(&Request::Route { from: vec![from], arrived: vec![(parcel.id, 300)], own_work }),
+        ),
+        ("request history after a commit", encode(&Request::History { key: key(1).into(), after: Some(id) })),
+        ("request commit again", encode(&Request::Commit { id, whole: false, again: true })),
+        ("request safekeep", encode(&Request::Safekeep { id, around })),
+        ("request receipt", encode(&Request::Receipt { question: question.clone(), hops: 3 })),
+        ("answer receipt", receipt(Finding::HasAll { mainline: to, commits: 300 })),
+        ("answer receipt that lacks", receipt(Finding::Lacks)),
+        ("answer receipt for an unknown mainline", receipt(Finding::UnknownMainline)),
+        ("answer holds", encode(&vec![from, to])),
+        ("answer safekeep", package(Cargo::Parcel { base: None, parcel })),
+        (
+            "answer commit against another mainline",
+            package(Cargo::Parcel { base: Some(Base::Other(to)), parcel }),
+        ),
+        (
+            "answer commit that restores",
+            package(Cargo::Parcel { base: Some(Base::Restoring { old: Some(from), new: to }), parcel }),
+        ),
+        (
+            "answer route with none",
+            encode(&Directions { steps: Vec::new(), why_none: encode(&NoDelta::LacksCommits).into() }),
+        ),
         ("notice hello", encode(&Notice::Hello(PROTOCOL, encode(&hello(van))))),
         ("notice refused", encode(&Notice::Refused(Refusal::OtherFleet))),
         ("notice news", encode(&Notice::News(Box::new(news)))),
@@ -88,7 +136,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("request holds", encode(&Request::Holds { among: vec![from, to] })),
         ("request settle", encode(&Request::Settle)),
         ("request history", encode(&Request::History { key: key(1).into(), after: None })),
-        ("request write", encode(&Request::Write { id, key: key(1).into(), part: 0 })),
+        ("request write", encode(&Request::Write { id, key: key(1).into(), part: 2 })),
         (
             "answer join",
             encode(&Ok::<_, Refusal>(Welcome { certificate, facts, recovery: depot.recovery().unwrap() })),
@@ -115,7 +163,16 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     ]
 }
 
-fn refusals() -> [Refusal; 15] {
+fn ruling(depot: &Replica) -> Ruling {
+    let (session, key) = (depot.session().unwrap(), RecoveryKey::new(depot.fleet(), [5; 32]));
+    let mut roster = (*depot.roster(&session).unwrap()).clone();
+    roster.trust(key.public());
+    let ruled = roster.rule(&key, &depot.identity(&session).unwrap().certificate, &[].into(), 6);
+    let Ok(Fact::Ruled(ruling)) = ruled else { panic!("{ruled:?}") };
+    ruling
+}
+
+fn refusals() -> [Refusal; 19] {
     use Refusal::*;
     let name = || "a".to_owned();
     [
@@ -134,5 +191,9 @@ fn refusals() -> [Refusal; 15] {
         ChainTooLong,
         NameTaken { name: name() },
         InvitationLapsed,
+        Unenforced { name: name() },
+        NotARecoveryKey,
+        NotAPublicKey,
+        OtherRecoveryKey,
     ]
 }

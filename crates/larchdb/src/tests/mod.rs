@@ -11,6 +11,7 @@ mod lies_about_history_merge_the_same_everywhere;
 mod messages;
 mod mutated_input_gives_errors;
 mod other_protocols_are_refused;
+mod protocol_2_keeps_its_bytes;
 mod rogue;
 mod rogue_vans_hold_nobody_up;
 mod steps_apply_as_they_arrive;
