@@ -18,6 +18,8 @@ use crate::history::{CommitId, Ledger, Mainline, MainlineId, rewind, tables};
 use crate::replica::{BYTES_PER_EDIT, current, retained};
 use crate::tables::HEAD;
 
+/// A van does not wait for a step that might save fewer bytes than this.
+const LEAST_SAVING: u64 = 2048;
 /// Each takes memory while a mainline is rebuilt. This is some weeks of a large fleet.
 const MOST_UNDONE_COMMITS: usize = 16_384;
 
@@ -62,13 +64,6 @@ impl Exchange {
             Ok(base) => base,
             Err(reason) => return Ok(Err(reason)),
         };
-        let budget = match stored {
-            None => Some(u64::MAX),
-            // Rebuilding has cost more than encoding will, so there is no need to guess.
-            Some(route) if is_rebuilt || own.is_some() => budget_against(route.bytes),
-            Some(route) => promising_budget(&session, base, target, route)?,
-        };
-        let Some(budget) = budget else { return Ok(Ok(())) };
         // Whatever made the stored route start elsewhere can serve this step too.
         let other = stored.filter(|it| it.allowed == Steps::All).and_then(Route::start);
         let other =
@@ -78,6 +73,13 @@ impl Exchange {
             Some(tip) => Bases { start: base, second: Some(Second::Commits(tip)) },
             None => Bases::drawing_on(&session, base, other, target, edits)?,
         };
+        let budget = match stored {
+            None => Some(u64::MAX),
+            // Rebuilding has cost more than encoding will, and a guess cannot see what picks save.
+            Some(route) if is_rebuilt || bases.second.is_some() => budget_against(route.bytes),
+            Some(route) => promising_budget(&session, base, target, route)?,
+        };
+        let Some(budget) = budget else { return Ok(Ok(())) };
         if self.step_within(&session, &mut batch, bases, target, budget)?.is_some() {
             session.commit(batch)?;
         }
@@ -164,7 +166,8 @@ fn promising_budget(
     target: Mainline,
     route: &Route,
 ) -> Result<Option<u64>> {
-    let Some(budget) = budget_against(route.bytes) else { return Ok(None) };
+    let budget = budget_against(route.bytes).filter(|budget| route.bytes - budget >= LEAST_SAVING);
+    let Some(budget) = budget else { return Ok(None) };
     // A route from another start says nothing of the bytes for each edit from this one.
     if route.start() != Some(base.id()) && base.ledger.edits_until(session, target.ledger)? <= route.edits() {
         return Ok(Some(budget));
