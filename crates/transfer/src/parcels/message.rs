@@ -5,11 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Parcel;
+use super::{PIECE, Parcel};
 
-/// The most runs of pieces in one [`Notice::Have`], which keeps it within [`MAX_BYTES`].
+/// The most runs of pieces in one [`Notice::Have`].
 pub const MAX_RUNS: usize = 1024;
-const MAX_BYTES: usize = 16 << 10;
+const MAX_BYTES: usize = PIECE + 1024;
 
 /// The one call. Its answer is the piece's bytes.
 #[derive(Serialize, Deserialize)]
@@ -26,6 +26,10 @@ pub enum Notice {
     Have { label: u64, runs: Vec<Range<u32>> },
     /// The salt that decides which pieces I take from my depot first, or none if I have no depot.
     Share(Option<u64>),
+    /// I am about to name this parcel, and its first pieces follow unasked.
+    Pushing(Parcel),
+    /// One of those, or none if it could not be read.
+    Pushed { parcel: Parcel, piece: u32, bytes: Option<Bytes> },
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {
@@ -48,5 +52,8 @@ mod tests {
         assert_eq!(encode(&Notice::Watch { parcel, label: 6 }), [&[0], &named[..], &[6]].concat());
         assert_eq!(encode(&Notice::Have { label: 6, runs: vec![2..4, 8..9] }), [1, 6, 2, 2, 4, 8, 9][..]);
         assert_eq!(encode(&Notice::Share(Some(9))), [2, 1, 9][..]);
+        assert_eq!(encode(&Notice::Pushing(parcel)), [&[3], &named[..]].concat());
+        let pushed = Notice::Pushed { parcel, piece: 1, bytes: Some("!".into()) };
+        assert_eq!(encode(&pushed), [&[4], &named[..], &[1, 1, 1, b'!']].concat());
     }
 }

@@ -9,6 +9,7 @@ mod layout;
 mod message;
 mod pace;
 mod plan;
+mod push;
 mod relaying;
 mod shelf;
 mod swarm;

@@ -1,12 +1,12 @@
 //! Runs the [`Plan`]: the tasks that call peers, answer them and use the disk.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::maybe_done;
+use futures::future::{Either, maybe_done, select};
 use larch_net::{Caller, Incoming, Reply, work};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -14,6 +14,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use super::layout::Layout;
 use super::message::{Notice, Request, decode, encode};
 use super::plan::{Job, PeerId, Plan, ServeQueue, Ticket};
+use super::push::{PUSHED, Pushed};
 use super::{PIECES, Parcel, Shelf};
 use crate::{Error, Result};
 
@@ -74,6 +75,18 @@ impl Swarm {
         Fetch { swarm: self.clone(), parcel, ticket, outcome }
     }
 
+    /// Sends a parcel's first pieces to a peer that is about to be told of it, and will then fetch it.
+    pub fn push(&self, to: &Caller, parcel: Parcel) {
+        to.notify(PIECES, encode(&Notice::Pushing(parcel)));
+        let (swarm, to) = (self.clone(), to.clone());
+        tokio::spawn(async move {
+            for piece in PUSHED {
+                let read = swarm.on_shelf(&swarm.0.reads, move |shelf| shelf.piece(parcel, piece)).await;
+                to.notify(PIECES, encode(&Notice::Pushed { parcel, piece, bytes: read.ok().flatten() }));
+            }
+        });
+    }
+
     /// The bytes held and the bytes wanted, over the fetches since there last were none.
     pub fn progress(&self) -> (u64, u64) {
         self.0.plan.lock().progress()
@@ -91,6 +104,12 @@ impl Swarm {
         match notice {
             Notice::Share(salt) => self.step(|plan| plan.share(id, salt)),
             Notice::Have { label, runs } => self.step(|plan| plan.have(id, label, runs)),
+            Notice::Pushing(parcel) => {
+                self.step(|plan| _ = plan.pushed_by(id).map(|pushed| *pushed = Pushed::of(parcel)));
+            }
+            Notice::Pushed { parcel, piece, bytes } => {
+                self.step(|plan| _ = plan.pushed_by(id).map(|pushed| pushed.arrive(parcel, piece, bytes)));
+            }
             Notice::Watch { parcel, label } => {
                 let pieces = Layout::of(parcel.bytes).ok()?.pieces();
                 self.step(|plan| plan.watch(id, parcel, label));
@@ -145,8 +164,15 @@ impl Swarm {
 
     fn start(self, job: Job) {
         match job {
-            Job::Ask { caller, peer, turn, parcel, piece, cancelled } => {
-                let call = async move { caller.call(PIECES, encode(&Request { parcel, piece })).await };
+            Job::Ask { caller, peer, turn, parcel, piece, pushed, cancelled } => {
+                let call = async move {
+                    if let Some(pushed) = pushed
+                        && let Either::Left((Ok(bytes), _)) = select(pushed, pin!(caller.closed())).await
+                    {
+                        return Ok(bytes);
+                    }
+                    caller.call(PIECES, encode(&Request { parcel, piece })).await
+                };
                 let mut call = Box::pin(maybe_done(call));
                 // Tasks start in any order. The first poll sends the request, so it is made here.
                 call.as_mut().now_or_never();

@@ -68,6 +68,46 @@ async fn pieces_are_asked_for_in_order() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pushed_pieces_save_a_round_trip_and_are_not_asked_for() {
+    let mut seconds = Vec::new();
+    for is_pushed in [false, true] {
+        let (depot, van, down) = (Replica::new("depot"), Replica::new("van"), Way::new(2.0, 600));
+        let (near, far) = links(Way::new(2.0, 600), down.clone(), 1).await;
+        let (parcel, to_van) = (depot.put(200_000, 1), depot.attach("van", far));
+        van.attach("depot", near);
+        sleep(Duration::from_secs(1)).await;
+        let start = Instant::now();
+        is_pushed.then(|| depot.swarm.push(&to_van, parcel));
+        // The message that names it takes this long.
+        sleep(Duration::from_millis(310)).await;
+        van.swarm.fetch(parcel, "depot").await.unwrap();
+        van.assert_holds(parcel);
+        assert!(down.carried() < 203_000, "{}", down.carried());
+        seconds.push(start.elapsed().as_secs_f64());
+    }
+    assert!(seconds[1] < seconds[0] - 0.5, "{seconds:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_push_that_fails_or_is_cut_holds_up_nothing() {
+    for is_cut in [false, true] {
+        let (depot, van) = (Replica::new("depot"), Replica::new("van"));
+        let parcel = Replica::new("depot-2").put(200_000, 1);
+        let cut_after = if is_cut { depot.put(200_000, 1).bytes / 20 } else { u64::MAX };
+        let (near, far) = links(Way::new(2.0, 50), Way { cut_after, ..Way::new(2.0, 50) }, 1).await;
+        van.attach("depot", near);
+        depot.swarm.push(&depot.attach("van", far), parcel);
+        sleep(Duration::from_millis(30)).await;
+        let fetch = van.swarm.fetch(depot.put(200_000, 1), "depot");
+        if is_cut {
+            sleep(Duration::from_secs(1)).await;
+            van.dial_at(&depot, 2.0, 50).await;
+        }
+        tokio::time::timeout(Duration::from_secs(2), fetch).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shared_radio_is_not_spent_on_relaying() {
     for round_trip_ms in [50, 600] {
         let night = night(Links::Radio, round_trip_ms).await;

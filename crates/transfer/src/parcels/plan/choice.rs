@@ -24,7 +24,8 @@ const HORIZONS_IN_THE_REST: usize = 3;
 /// Lower is asked for sooner. Ties go to the earlier piece.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Preference {
-    Manifest,
+    /// The manifest, and what is on its way already.
+    First,
     /// Ours to take from this peer.
     Own,
     /// This many pairs of neighbours have a better claim. The earliest has the furthest to come by way of vans, since
@@ -145,8 +146,8 @@ impl Plan {
         want: &Want,
         piece: u32,
     ) -> Preference {
-        if piece < want.layout.data().start {
-            return Preference::Manifest;
+        if piece < want.layout.data().start || peer.pushed.has(want.parcel, piece) {
+            return Preference::First;
         }
         if peer.is_van() || !self.relaying.is_likely() || !want.is_worth_trading() {
             return Preference::Own;
@@ -185,6 +186,7 @@ impl Plan {
             turn,
             parcel: want.parcel,
             piece,
+            pushed: peer.pushed.claim(want.parcel, piece),
             cancelled,
         });
         true

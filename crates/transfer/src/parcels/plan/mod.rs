@@ -11,6 +11,7 @@ mod want;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_net::Caller;
 pub use peer::ServeQueue;
@@ -22,6 +23,7 @@ use self::peer::Peer;
 use self::want::Want;
 use super::Parcel;
 use super::layout::Layout;
+use super::push::Pushed;
 use super::relaying::Relaying;
 use crate::{Error, Result};
 
@@ -40,6 +42,8 @@ pub enum Job {
         turn: Turn,
         parcel: Parcel,
         piece: u32,
+        /// The peer is sending it unasked.
+        pushed: Option<oneshot::Receiver<Bytes>>,
         cancelled: oneshot::Receiver<()>,
     },
     /// Check and write a piece, and report to [`Plan::stored`].
@@ -172,6 +176,10 @@ impl Plan {
             asks.collect_vec().into_iter().for_each(|((_, piece), _)| self.reopen(turn, piece));
             self.tidy();
         }
+    }
+
+    pub fn pushed_by(&mut self, id: PeerId) -> Option<&mut Pushed> {
+        self.peers.get_mut(&id).map(|peer| &mut peer.pushed)
     }
 
     /// Bytes held and bytes wanted.

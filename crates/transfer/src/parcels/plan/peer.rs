@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Turn;
 use crate::parcels::message::{Notice, Request, encode};
 use crate::parcels::pace::{SLACK, window};
+use crate::parcels::push::Pushed;
 use crate::parcels::{PIECES, Parcel};
 
 /// Asking pauses while this many of a peer's pieces wait for our disk.
@@ -31,6 +32,7 @@ pub struct Peer {
     /// The wants of which it has offered something.
     pub offering: BTreeSet<Turn>,
     pub asks: BTreeMap<(Turn, u32), Ask>,
+    pub pushed: Pushed,
     last_answer: Option<Instant>,
     usual_wait: Option<Duration>,
     /// Cloned into each of its pieces until that is stored.
@@ -66,6 +68,7 @@ impl Peer {
             is_depot: false,
             offering: BTreeSet::new(),
             asks: BTreeMap::new(),
+            pushed: Pushed::default(),
             last_answer: None,
             usual_wait: None,
             backlog: Arc::default(),
