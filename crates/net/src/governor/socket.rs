@@ -12,23 +12,30 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_util::io::{InspectReader, InspectWriter};
 
+use super::records::Records;
 use super::{Governor, Sample};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// Governs a socket after its writes, and counts what has `arrived` after its reads, so an idle link costs nothing.
-/// A socket that refuses either is merely slower.
+/// Governs a socket after its writes, and after its reads counts what has `arrived` and says when to wake next.
+/// So an idle link costs nothing. A socket that refuses any of it is merely slower.
 pub fn governed(stream: TcpStream, arrived: Arc<AtomicU64>) -> impl AsyncRead + AsyncWrite {
     let descriptor = stream.as_raw_fd();
     // SAFETY: only the wrappers that own the stream call this, just after they have used it.
     let socket = move || unsafe { BorrowedFd::borrow_raw(descriptor) };
     let (mut looked, mut packets) = (Instant::now(), 0);
     let mut governor = Governor::new(looked);
-    let stream = InspectReader::new(stream, move |_| {
-        if let Ok(info) = tcp_info(socket()) {
-            let new =
-                info.tcpi_data_segs_in.wrapping_sub(std::mem::replace(&mut packets, info.tcpi_data_segs_in));
-            arrived.fetch_add(u64::from(new) * u64::from(info.tcpi_rcv_mss), Relaxed);
+    let (mut records, mut awaited) = (Records::new(), 1);
+    let stream = InspectReader::new(stream, move |bytes| {
+        if records.read(bytes)
+            && let Ok(info) = tcp_info(socket())
+        {
+            let before = std::mem::replace(&mut packets, info.tcpi_data_segs_in);
+            arrived
+                .fetch_add(u64::from(packets.wrapping_sub(before)) * u64::from(info.tcpi_rcv_mss), Relaxed);
+        }
+        if std::mem::replace(&mut awaited, records.awaited()) != awaited {
+            _ = set_option(socket(), libc::SO_RCVLOWAT, awaited as u32);
         }
     });
     InspectWriter::new(stream, move |written| {
@@ -52,7 +59,7 @@ fn govern(governor: &mut Governor, socket: BorrowedFd, just_written: usize) -> i
     });
     let pace = orders.pace.map_or(u32::MAX, |pace| pace as u32);
     if orders.pace.is_some() || info.tcpi_max_pacing_rate < pace.into() {
-        set_max_pace(socket, pace)?;
+        set_option(socket, libc::SO_MAX_PACING_RATE, pace)?;
     }
     let socket = SockRef::from(&socket);
     if orders.restart && socket.tcp_congestion()?.starts_with(b"bbr\0") {
@@ -74,12 +81,10 @@ fn tcp_info(socket: BorrowedFd) -> io::Result<libc::tcp_info> {
     }
 }
 
-fn set_max_pace(socket: BorrowedFd, bytes_a_second: u32) -> io::Result<()> {
-    let (value, length) = ((&raw const bytes_a_second).cast(), size_of::<u32>() as libc::socklen_t);
+fn set_option(socket: BorrowedFd, name: libc::c_int, value: u32) -> io::Result<()> {
+    let (value, length) = ((&raw const value).cast(), size_of::<u32>() as libc::socklen_t);
     // SAFETY: the kernel reads `length` bytes at `value`.
-    checked(unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, value, length)
-    })
+    checked(unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, name, value, length) })
 }
 
 fn checked(code: libc::c_int) -> io::Result<()> {
