@@ -20,7 +20,7 @@ const LEVEL_SPANS: u32 = 2;
 const MEMORY: f64 = 6.0;
 /// What a relayed byte earns. Each byte of the depot's that it displaces costs one.
 const WORTH: f64 = 0.35;
-const MAX_DEBT: f64 = (4 * PIECE) as f64;
+const MAX_DEBT: f64 = (3 * PIECE) as f64;
 const MAX_CREDIT: f64 = (64 * PIECE) as f64;
 /// A shared radio stays full. If all links together carry less than this share of it, the depot itself has slowed.
 const FULL: f64 = 0.75;
@@ -77,6 +77,8 @@ pub struct Relaying {
     /// The end of the latest trial, and all that vans sent in it.
     together: Span,
     relayed: f64,
+    /// Whether they clearly added speed at some time in it.
+    had_gained: bool,
     failures: i32,
 }
 
@@ -84,6 +86,7 @@ pub struct Relaying {
 enum Phase {
     /// The depot sends alone, until its link stops speeding up.
     Measuring {
+        peak: f64,
         level_spans: u32,
     },
     On {
@@ -98,7 +101,7 @@ enum Phase {
 
 impl Default for Phase {
     fn default() -> Phase {
-        Phase::Measuring { level_spans: 0 }
+        Phase::Measuring { peak: 0.0, level_spans: 0 }
     }
 }
 
@@ -141,19 +144,21 @@ impl Relaying {
         let from_vans = now.from_vans.saturating_sub(since.from_vans) as f64;
         let span = Span { seconds: took.as_secs_f64(), from_depot: bytes as f64, from_vans };
         match self.phase {
-            Phase::Measuring { level_spans } => self.measure(span, level_spans),
+            Phase::Measuring { peak, level_spans } => self.measure(span, peak, level_spans),
             Phase::On { until, .. } if now.at >= until => *self = Relaying::default(),
             Phase::On { credit, until } => self.judge(span, credit, until),
             Phase::Off { sent } => self.wait(span, sent),
         }
     }
 
-    fn measure(&mut self, span: Span, level_spans: u32) {
-        if self.alone.seconds == 0.0 || span.depots_rate() >= STILL_GROWING * self.alone.depots_rate() {
-            (self.alone, self.phase) = (span, Phase::default());
+    fn measure(&mut self, span: Span, peak: f64, level_spans: u32) {
+        if span.depots_rate() >= STILL_GROWING * peak {
+            self.phase = Phase::Measuring { peak: span.depots_rate(), level_spans: 0 };
             return;
         }
-        (self.alone, self.phase) = (self.alone.and(span), Phase::Measuring { level_spans: level_spans + 1 });
+        // The span that last rose may be the burst after a stall, so it is left out.
+        self.alone = if level_spans == 0 { span } else { self.alone.and(span) };
+        self.phase = Phase::Measuring { peak, level_spans: level_spans + 1 };
         if level_spans + 1 == LEVEL_SPANS {
             self.try_vans();
         }
@@ -162,18 +167,21 @@ impl Relaying {
     fn judge(&mut self, span: Span, mut credit: f64, until: Instant) {
         let alone = self.alone.depots_rate() * span.seconds;
         if span.from_vans == 0.0 {
-            self.alone = self.alone.and(span);
             return;
         }
+        // One span's debt may be a stall, which the next repays.
+        let was_in_debt = credit < 0.0;
         if span.from_depot + span.from_vans >= FULL * alone {
-            credit = (credit + span.from_depot + WORTH * span.from_vans - alone).min(MAX_CREDIT);
+            let displaced = (alone - span.from_depot).min(span.from_vans);
+            credit = (credit + WORTH * span.from_vans - displaced).min(MAX_CREDIT);
         }
         (self.together, self.phase) = (self.together.and(span), Phase::On { credit, until });
         self.relayed += span.from_vans;
+        self.had_gained |= credit > 2.0 * MAX_DEBT;
         let is_doubtful = self.failures == 0
             && (self.relayed - span.from_vans..self.relayed).contains(&HEARING)
             && self.together.from_vans < FULL * self.together.from_depot;
-        if credit < -MAX_DEBT || is_doubtful {
+        if was_in_debt && credit < -MAX_DEBT || is_doubtful {
             tracing::debug!(is_doubtful, "other vans may add no speed; fetching from the depot alone");
             self.failures += 1;
             (self.alone, self.phase) = (Span::default(), Phase::Off { sent: 0.0 });
@@ -186,16 +194,21 @@ impl Relaying {
         if span.from_vans == 0.0 {
             self.alone = self.alone.and(span);
             let were_misjudged = self.alone.depots_rate() * (1.0 + REGROWTH / sent) < self.together.worth();
-            if were_misjudged || sent >= self.relayed * RESPITE * 4f64.powi(self.failures.min(3) - 1) {
+            // Either the first measure was low, or something slowed every link for a while.
+            let respite = if self.had_gained { HEARING / 2.0 } else { self.relayed.min(HEARING) * RESPITE };
+            if were_misjudged || sent >= respite * 2f64.powi(self.failures.min(4) - 1) {
                 self.try_vans();
             }
+        } else if span.worth() > self.together.worth() {
+            // What had been asked of the vans is still arriving, and may yet clear them.
+            self.together = self.together.and(span);
         }
     }
 
     fn try_vans(&mut self) {
         let rate = self.alone.depots_rate();
         tracing::debug!("the depot alone gives {rate:.0} bytes a second; trying other vans");
-        self.relayed = 0.0;
+        (self.relayed, self.had_gained) = (0.0, false);
         (self.together, self.phase) =
             (Span::default(), Phase::On { credit: 0.0, until: Instant::now() + TERM });
     }

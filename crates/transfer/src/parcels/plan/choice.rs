@@ -35,6 +35,13 @@ enum Preference {
     Relayed(Reverse<(Turn, u32)>),
 }
 
+/// The pieces of data that a depot is not asked for.
+enum Leave {
+    WhatAnyVanHas,
+    WhatAllVansHave,
+    Nothing,
+}
+
 impl Plan {
     /// How many pieces past the first open one a choice may reach. It must cover the time that a piece takes
     /// to travel a few hops, and no more, because a parcel can be held up by that many pieces of later ones.
@@ -54,15 +61,23 @@ impl Plan {
         }
         let (rate, share) = (self.relaying.depots_rate(), self.share_of_the_rest());
         let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(rate, share));
+        let is_warming = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| plan.is_warming(peer));
         let mut asked = true;
         while std::mem::take(&mut asked) && has_room(self) {
+            let was_warming = is_warming(self);
             for (_, turn, piece) in self.candidates(id) {
                 asked |= self.ask(id, turn, piece);
-                if !has_room(self) {
+                if !has_room(self) || was_warming && !is_warming(self) {
                     break;
                 }
             }
         }
+    }
+
+    /// While the depot is measured, a van is asked for two pieces, which start its link through TCP's slow start.
+    fn is_warming(&self, van: &Peer) -> bool {
+        let taken = van.caller.traffic().received as usize + van.asked_bytes();
+        van.is_van() && self.relaying.is_likely() && taken < 3 * PIECE / 2
     }
 
     fn missing(&self) -> usize {
@@ -83,14 +98,19 @@ impl Plan {
         let shares: Vec<u64> =
             self.peers.values().filter(|peer| peer.is_van()).filter_map(|van| van.share).collect();
         let wants = || peer.offering.iter().filter_map(|&turn| Some((turn, self.wants.get(&turn)?)));
-        let within_horizon = |leave_to_vans: bool| {
+        let within_horizon = |leave: Leave| {
             let (mut candidates, mut reach) = (Vec::new(), self.horizon());
             for (turn, want) in wants() {
                 let mut pieces = self.askable(id, peer, turn, want);
-                let relayed = self.left_to_vans(peer, want);
-                if leave_to_vans {
-                    pieces -= &relayed;
-                }
+                let offers = self.prompt_offers(peer, want);
+                let relayed = offers.iter().copied().union();
+                let mut left = match leave {
+                    Leave::WhatAnyVanHas => relayed.clone(),
+                    Leave::WhatAllVansHave => offers.into_iter().intersection(),
+                    Leave::Nothing => RoaringBitmap::new(),
+                };
+                left.remove_range(..want.layout.data().start);
+                pieces -= left;
                 // A large manifest is fetched whole before the data, so the horizon starts at its first open piece.
                 let Some(first) = pieces.min() else { continue };
                 let near = pieces.iter().take_while(|piece| piece - first < reach);
@@ -104,22 +124,19 @@ impl Plan {
             candidates.sort();
             candidates
         };
-        // What no neighbour has comes first, however far ahead. So a van that is behind still has something to give.
-        let fresh = (peer.is_depot && self.relaying.is_likely()).then(|| within_horizon(true));
-        fresh.filter(|fresh| !fresh.is_empty()).unwrap_or_else(|| within_horizon(false))
+        // What neighbours lack comes first, however far ahead. So a van that is behind still has something to give.
+        let trades = peer.is_depot && self.relaying.is_likely();
+        let choices = [Leave::WhatAnyVanHas, Leave::WhatAllVansHave].into_iter().filter(|_| trades);
+        choices.chain([Leave::Nothing]).map(within_horizon).find(|it| !it.is_empty()).unwrap_or_default()
     }
 
-    /// The pieces of data that vans can supply in good time.
-    fn left_to_vans(&self, depot: &Peer, want: &Want) -> RoaringBitmap {
-        if depot.is_van() {
-            return RoaringBitmap::new();
-        }
-        let keeps_up =
-            |van: &Peer| van.is_van() && !van.is_benched() && !crawls_beside(&van.caller, &depot.caller);
+    /// What each van has that could supply it in good time, in place of `depot`.
+    fn prompt_offers<'a>(&self, depot: &Peer, want: &'a Want) -> Vec<&'a RoaringBitmap> {
+        let keeps_up = |van: &Peer| {
+            depot.is_depot && van.is_van() && !van.is_benched() && !crawls_beside(&van.caller, &depot.caller)
+        };
         let is_source = |id| self.peers.get(id).is_some_and(keeps_up);
-        let mut pieces = want.offers.iter().filter(|(id, _)| is_source(*id)).map(|(_, offer)| offer).union();
-        pieces.remove_range(..want.layout.data().start);
-        pieces
+        want.offers.iter().filter(|(id, _)| is_source(*id)).map(|(_, offer)| offer).collect()
     }
 
     /// The open pieces that a peer has, less those that should come from elsewhere.
@@ -128,7 +145,8 @@ impl Plan {
         for (other, offer) in
             want.offers.iter().filter_map(|(other, offer)| Some((self.peers.get(other)?, offer)))
         {
-            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on();
+            let adds_nothing =
+                other.is_depot && !peer.is_depot && !self.relaying.is_on() && !self.is_warming(peer);
             if !other.is_benched() && (peer.is_benched() || adds_nothing) {
                 pieces -= offer;
             }
