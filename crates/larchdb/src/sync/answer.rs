@@ -12,7 +12,11 @@ use crate::{Error, Result};
 impl Node {
     pub(super) async fn answer(&self, peer: &Peer, request: Request) -> Result<Bytes> {
         Ok(match request {
-            Request::Commit { id, whole, again } => encode(&self.package(peer, id, whole, again).await?),
+            Request::Commit { id, whole, again } => {
+                let package = self.package(peer, id, whole, again).await?;
+                package.iter().for_each(|package| self.push_commit(peer, id, &package.cargo));
+                encode(&package)
+            }
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
             Request::Receipt { question, hops } => encode(&self.receipt(peer, question, hops).await?),
             Request::Safekeep { id, around } => {

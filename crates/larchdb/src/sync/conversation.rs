@@ -30,6 +30,7 @@ impl Node {
         let _present = Presence::new(self, peer);
         let Err(error) = tokio::select! { biased;
             ended = self.listen(peer, &mut link) => ended,
+            never = self.keep_pushing(peer) => match never {},
             ended = self.keep_announcing(peer) => ended,
             never = self.keep_pulling(peer) => match never {},
             never = self.retrying("fetching a commit", || self.pull_once_accepted(peer)) => match never {},

@@ -47,6 +47,7 @@ mod plan;
 mod publish;
 mod pull;
 mod pulse;
+mod pushing;
 mod receipts;
 mod receive;
 mod rejoin;

@@ -63,6 +63,8 @@ pub struct PeerState {
     pub withheld: BTreeMap<CommitId, Certificate>,
     /// Commits that it seeks for the depots.
     pub sought: BTreeSet<CommitId>,
+    /// A van's commits whose upload may have begun: those from before the link opened, and those pushed on it.
+    pub maybe_begun: BTreeSet<CommitId>,
     pub is_behind: bool,
     /// Set for a depot that led too slowly.
     pub passed_over_until: Option<Instant>,
