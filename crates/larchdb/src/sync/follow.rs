@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larch_transfer::{Fetch, Parcel};
+use larch_transfer::{Fetch, Parcel, Place};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,7 +33,7 @@ type Queue = mpsc::Sender<(Step, Parcel, Source)>;
 enum Source {
     Download(Fetch),
     /// The van will try to work the step out from its own commits. Failing that, this peer has it.
-    OwnCommits(String),
+    OwnCommits(String, Place),
 }
 
 /// The queue's downloads end with it, however that happens.
@@ -59,14 +59,14 @@ impl Node {
                     reached.into_iter().chain([self.view().mainline]).find(|id| step.claim.starts_at(*id))
                 {
                     self.make_room_for(step.claim.edits).await;
-                    if matches!(source, Source::OwnCommits(_)) {
+                    if matches!(source, Source::OwnCommits(..)) {
                         self.write(move |node| node.derive_step(start, &step)).await?;
                     }
                 }
                 // A parcel that has just been worked out is found on the shelf, and offered to the neighbours.
                 let fetch = match source {
                     Source::Download(fetch) => fetch,
-                    Source::OwnCommits(holder) => self.swarm.fetch(parcel, &holder),
+                    Source::OwnCommits(holder, place) => self.swarm.fetch_at(place, parcel, &holder),
                 };
                 self.download_and_apply(step, parcel, fetch).await?;
                 reached = Some(step.claim.to);
@@ -141,7 +141,7 @@ impl Node {
             let Claim { from, to, .. } = step.claim;
             tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
             let source = match self.may_be_own(&step) {
-                true => Source::OwnCommits(holder.name().into()),
+                true => Source::OwnCommits(holder.name().into(), self.swarm.place_in_line()),
                 false => Source::Download(self.swarm.fetch(parcel, holder.name())),
             };
             room.send((step, parcel, source));

@@ -16,6 +16,8 @@ const LEAST_SPAN: (Duration, u64) = (Duration::from_millis(400), 3 * PIECE as u6
 const STILL_GROWING: f64 = 1.25;
 /// A lost packet stops TCP's growth for one round trip, so one level span proves nothing.
 const LEVEL_SPANS: u32 = 2;
+/// A span of this many round trips is mostly past slow start, and is the whole measure.
+const SLOW_START: u32 = 6;
 /// The depot's rate alone is that of about so many spans.
 const MEMORY: f64 = 6.0;
 /// What a relayed byte earns. Each byte of the depot's that it displaces costs one.
@@ -116,6 +118,11 @@ impl Relaying {
         !matches!(self.phase, Phase::Off { .. })
     }
 
+    /// Whether a link this long should start on TCP's slow start while the depot is measured.
+    pub fn is_worth_warming(&self, round_trip: Duration) -> bool {
+        matches!(self.phase, Phase::Measuring { .. }) && round_trip * SLOW_START > LEAST_SPAN.0
+    }
+
     /// What the depot's link carries alone, as far as that is known.
     pub fn depots_rate(&self) -> u64 {
         self.alone.depots_rate() as u64
@@ -144,6 +151,11 @@ impl Relaying {
         let from_vans = now.from_vans.saturating_sub(since.from_vans) as f64;
         let span = Span { seconds: took.as_secs_f64(), from_depot: bytes as f64, from_vans };
         match self.phase {
+            Phase::Measuring { .. } if from_vans > 0.0 => {}
+            Phase::Measuring { .. } if took >= round_trip * SLOW_START => {
+                self.alone = span;
+                self.try_vans();
+            }
             Phase::Measuring { peak, level_spans } => self.measure(span, peak, level_spans),
             Phase::On { until, .. } if now.at >= until => *self = Relaying::default(),
             Phase::On { credit, until } => self.judge(span, credit, until),

@@ -8,9 +8,9 @@ use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::{Arrival, Job, PeerId, Plan, Turn};
-use crate::parcels::PIECES;
 use crate::parcels::relaying::Reading;
 use crate::parcels::shelf::{Holding, Stored};
+use crate::parcels::{PIECE, PIECES};
 
 const SHUN: Duration = Duration::from_secs(3600);
 /// A disk that keeps losing what it was given must not keep the link busy for ever.
@@ -144,7 +144,7 @@ impl Plan {
         let Some(peer) = self.peers.get(&id) else { return };
         if !peer.is_depot {
             self.relayed += bytes as u64;
-        } else if peer.is_sending() {
+        } else if peer.is_sending() && peer.caller.traffic().received > PIECE as u64 {
             // A second depot may share the first one's link.
             let from_depot = self.peers.values().filter(|it| it.is_depot).map(|it| it.caller.arrived()).sum();
             let reading = Reading { at: Instant::now(), from_depot, from_vans: self.relayed };

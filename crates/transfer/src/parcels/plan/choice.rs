@@ -77,7 +77,7 @@ impl Plan {
     /// While the depot is measured, a van is asked for two pieces, which start its link through TCP's slow start.
     fn is_warming(&self, van: &Peer) -> bool {
         let taken = van.caller.traffic().received as usize + van.asked_bytes();
-        van.is_van() && self.relaying.is_likely() && taken < 3 * PIECE / 2
+        van.is_van() && self.relaying.is_worth_warming(van.caller.round_trip()) && taken < 3 * PIECE / 2
     }
 
     fn missing(&self) -> usize {
