@@ -151,7 +151,7 @@ impl Relaying {
         let from_vans = now.from_vans.saturating_sub(since.from_vans) as f64;
         let span = Span { seconds: took.as_secs_f64(), from_depot: bytes as f64, from_vans };
         match self.phase {
-            Phase::Measuring { .. } if from_vans > 0.0 => {}
+            Phase::Measuring { .. } if 2.0 * from_vans > span.from_depot => {}
             Phase::Measuring { .. } if took >= round_trip * SLOW_START => {
                 self.alone = span;
                 self.try_vans();
