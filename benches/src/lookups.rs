@@ -14,7 +14,7 @@ use crate::measure::{processor_seconds, report};
 pub const READS: usize = 500_000;
 /// A slow engine makes as many of those as it can in this time.
 const MOST_READING: Duration = Duration::from_millis(800);
-const READS_PER_SNAPSHOT: usize = 5000;
+const READS_PER_SNAPSHOT: usize = 500;
 /// A cache is warmed by so many times the reads that are timed, or as many as it makes in twice their time.
 const WARMING_ROUNDS: u64 = 6;
 /// The data is scanned again until this has passed.

@@ -14,14 +14,14 @@ from .results import Results
 CORES = 4
 # The number of keys, and the cache in MiB.
 SHAPES = {
-    "scattered": (2_000_000, 91),
-    "random-keys": (2_000_000, 98),
-    "text": (2_000_000, 108),
-    "wkb": (2_000_000, 85),
-    "tiny": (5_000_000, 49),
-    "large": (100_000, 98),
-    "features": (800_000, 100),
-    "titles": (900_000, 100),
+    "scattered": (1_000_000, 45),
+    "random-keys": (1_000_000, 49),
+    "text": (1_000_000, 54),
+    "wkb": (1_000_000, 43),
+    "tiny": (3_000_000, 29),
+    "large": (50_000, 49),
+    "features": (400_000, 50),
+    "titles": (450_000, 50),
 }
 
 
