@@ -89,5 +89,6 @@ Such a step is encoded for one van. Its neighbours cannot fetch it from the van,
 uploads that are large, and the ordinary day still comes back inside the shared steps, where it is one part in 800. In a fleet of five it is one part in five. To use it there too, the depot would have to
 tell a van when to ask, or all 800 would ask about each of a night's first steps, and the van would have to encode the usual step again. That is not built.
 
-A van does work out any step that holds only its own commits, wherever that is in its route. We thought that this would do for large uploads too, and one conflict spoilt its first test.
-A van cannot see from a claim whose commits a step holds, so it guesses from the count of edits. A wrong guess delays that one download until the step's turn comes.
+We also tried having a van work out any step in its route that holds only its own commits (6267a84). A claim does not say whose commits a step holds, so the van guessed from the count of edits,
+and put off that download. One conflict spoils the result, so it spared only 51 of 2,407 steps in the guard, counting those that a van could already work out at the head. And in the fleet runner every crew
+makes as many edits as any other, so nearly every van guessed wrong. The download then joined the back of the queue, and nothing was applied for 45 s of a 58 s night. We had reckoned the cost of a wrong guess at a second. It is gone.

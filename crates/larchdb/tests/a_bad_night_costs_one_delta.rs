@@ -115,15 +115,12 @@ fn work_between_a_wipe_and_its_revert_comes_once_and_as_patches() {
 fn a_van_works_out_the_step_that_holds_only_its_own_day() {
     let workload = parcels(50_000);
     let fleet = fleet_of(workload);
-    let [van, crew, behind] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
+    let [van, behind] = ["van-1", "van-2"].map(|name| fleet.van(name));
     work_a_day(&van, workload, 0, 3000);
-    home(&crew).save((0..100).map(|n| Edit::put(format!("notes/{n}"), noise(n, 100)))).unwrap();
-    fleet.sync(&crew);
-    collect(&fleet.depot);
-    assert_within(1.2, catch_up(&van, &fleet.served));
+    assert_within(1.0, catch_up(&van, &fleet.served));
     // It has the depot's bytes for that step all the same, and can pass them on.
     collect(&van);
-    catch_up(&behind, &serve(&van, &[]));
+    assert_within(1.2, catch_up(&behind, &serve(&van, &[])));
 }
 
 #[test]
@@ -219,7 +216,8 @@ fn a_van_does_not_download_its_own_upload_when_another_crew_merges_first() {
             van.apply_bundle(&reply[..]).unwrap();
         }
         let received = catch_up(&van, &fleet.served).bytes;
-        assert!(received < 10_000_000 / 200, "{received} bytes");
+        // The other crew's day is 30 KB, and must not come twice.
+        assert!(received < 60_000, "{received} bytes");
         collect(&van);
     }
     assert!(main_of(&van).conflict_count() > 0);

@@ -10,7 +10,7 @@ use super::route::Route;
 use super::step::Step;
 use super::step::blend::Second;
 use crate::history::{BranchHead, CommitId, HeldCommit, Mainline, MainlineId, tables};
-use crate::replica::{base_for, held, retained};
+use crate::replica::{held, retained};
 use crate::tables::PACKED;
 use crate::{Error, Result};
 
@@ -26,39 +26,23 @@ pub struct OwnWork {
 }
 
 impl Exchange {
-    /// Takes `step` without its delta, if it leads to `base` with the next of this van's own commits and no others.
-    pub fn derive_step(&self, base: MainlineId, step: &Step) -> Result<bool> {
-        let (session, claim) = (self.replica.session()?, step.claim);
-        let Some((base, (branch, pending))) = retained(&session, base)?.zip(self.pending_work(&session)?)
-        else {
-            return Ok(false);
-        };
-        let is_new = |held: HeldCommit| Ok((!base.ledger.lists(&session, held.id)?).then_some(held));
-        let (all, count) = (pending.len(), claim.commits.saturating_sub(base.ledger.len()) as usize);
-        let own = pending.into_iter().map(is_new).flatten_ok().take(count).collect::<Result<Vec<_>>>()?;
-        let tips = own.iter().map(|held| held.id).collect_vec();
-        let branch = if own.is_empty() || own.len() < count {
-            return Ok(false);
-        } else if branch.mainline == base && count == all {
-            branch
-        } else if HeldCommit::edits_in(&own) == claim.edits && base_for(&session, &[base], &tips)?.is_some() {
-            match BranchHead::at(base).joined(&session, &[], base, &tips) {
-                Err(Error::MissingChange(_)) => return Ok(false),
-                joined => joined?,
-            }
-        } else {
-            return Ok(false);
-        };
-        let new = Mainline { version: branch.sealed, ledger: base.ledger.with(&session, &own)? };
-        if new.id() != claim.to {
+    /// Moves to `head` if it is the default branch's mainline with exactly that branch's commits.
+    pub fn derive_step(&self, head: &Step) -> Result<bool> {
+        let session = self.replica.session()?;
+        let Some((branch, pending)) = self.pending_work(&session)? else { return Ok(false) };
+        if branch.mainline.ledger.len() + pending.len() as u64 != head.claim.commits {
             return Ok(false);
         }
-        tracing::debug!(to = ?claim.to, "a step of this van's own commits is worked out");
+        let new =
+            Mainline { version: branch.sealed, ledger: branch.mainline.ledger.with(&session, &pending)? };
+        if new.id() != head.claim.to {
+            return Ok(false);
+        }
         // Encoding gives the depot's own bytes, so the step can still be relayed.
-        let parcel = claim.parcel.filter(|_| base.id() == claim.from);
-        let encoded = parcel.map(|_| self.encode_step(&session, base, new, claim.edits));
-        let has_parcel = encoded.transpose()?.is_some_and(|parcel| Some(parcel) == claim.parcel);
-        self.arrive(base, new, step, has_parcel).map(|()| true)
+        let parcel = head.claim.parcel.filter(|_| branch.mainline.id() == head.claim.from);
+        let encoded = parcel.map(|_| self.encode_step(&session, branch.mainline, new, head.claim.edits));
+        let has_parcel = encoded.transpose()?.is_some_and(|parcel| Some(parcel) == head.claim.parcel);
+        self.arrive(branch.mainline, new, head, has_parcel).map(|()| true)
     }
 
     /// The default branch's commits that mainline lacks, if they took at least `least_bytes` to send.

@@ -1,7 +1,5 @@
 //! How a van finds out which steps take it to a peer's head.
 
-use std::collections::BTreeSet;
-
 use itertools::Itertools;
 
 use super::Node;
@@ -93,19 +91,6 @@ impl Node {
         let roster = self.view().roster.clone();
         let is_trusted = steps.iter().all(|step| step.check(&roster).is_ok());
         Ok(if is_trusted { Way::Steps(steps) } else { Way::None(NoDelta::NothingShared) })
-    }
-
-    /// Whether the step is as large as a run of this van's unmerged commits. It may then need no download.
-    pub(super) fn may_be_own(&self, step: &Step) -> bool {
-        let view = self.view();
-        let mut sums = BTreeSet::from([0]);
-        let mut sum = 0u64;
-        view.inbox_of(self.replica.name()).any(|id| {
-            sum = sum.saturating_add(view.inbox[&id].edits);
-            let is_match = sum.checked_sub(step.claim.edits).is_some_and(|earlier| sums.contains(&earlier));
-            sums.insert(sum);
-            is_match
-        })
     }
 
     /// How much this van must have sent for a step that draws on its commits to be worth asking for. No other van can

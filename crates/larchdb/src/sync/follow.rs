@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use larch_transfer::{Fetch, Parcel, Place};
+use larch_transfer::{Fetch, Parcel};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,13 +28,7 @@ pub const STEPS_AHEAD: usize = 48;
 /// A peer that could not supply its mainline may have had a passing fault, or may have become the only source.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
-type Queue = mpsc::Sender<(Step, Parcel, Source)>;
-
-enum Source {
-    Download(Fetch),
-    /// The van will try to work the step out from its own commits. Failing that, this peer has it.
-    OwnCommits(String, Place),
-}
+type Queue = mpsc::Sender<(Step, Parcel, Fetch)>;
 
 /// The queue's downloads end with it, however that happens.
 struct Emptied<'a>(&'a Node);
@@ -53,21 +47,11 @@ impl Node {
         let _emptied = Emptied(self);
         let applying = async {
             let mut reached = None;
-            while let Some((step, parcel, source)) = queued.recv().await {
+            while let Some((step, parcel, fetch)) = queued.recv().await {
                 // A collection may drop any other mainline, such as the one where another depot's chain starts.
-                if let Some(start) =
-                    reached.into_iter().chain([self.view().mainline]).find(|id| step.claim.starts_at(*id))
-                {
+                if reached.into_iter().chain([self.view().mainline]).any(|id| step.claim.starts_at(id)) {
                     self.make_room_for(step.claim.edits).await;
-                    if matches!(source, Source::OwnCommits(..)) {
-                        self.write(move |node| node.derive_step(start, &step)).await?;
-                    }
                 }
-                // A parcel that has just been worked out is found on the shelf, and offered to the neighbours.
-                let fetch = match source {
-                    Source::Download(fetch) => fetch,
-                    Source::OwnCommits(holder, place) => self.swarm.fetch_at(place, parcel, &holder),
-                };
                 self.download_and_apply(step, parcel, fetch).await?;
                 reached = Some(step.claim.to);
                 self.unapplied.lock().pop_front();
@@ -102,7 +86,7 @@ impl Node {
             let last = unapplied.lock().back().map(|step| step.claim.to);
             if last.is_none()
                 && !view.inbox.is_empty()
-                && self.write(move |node| node.derive_step(node.view().mainline, &head)).await?
+                && self.write(move |node| node.derive_step(&head)).await?
             {
                 continue;
             }
@@ -140,11 +124,7 @@ impl Node {
         if let Some((parcel, room)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
             let Claim { from, to, .. } = step.claim;
             tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
-            let source = match self.may_be_own(&step) {
-                true => Source::OwnCommits(holder.name().into(), self.swarm.place_in_line()),
-                false => Source::Download(self.swarm.fetch(parcel, holder.name())),
-            };
-            room.send((step, parcel, source));
+            room.send((step, parcel, self.swarm.fetch(parcel, holder.name())));
             self.unapplied.lock().push_back(step);
             self.wake();
         }

@@ -18,7 +18,7 @@ pub use blocks::Blocks;
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 pub use shelf::Shelf;
-pub use swarm::{Fetch, Place, Swarm};
+pub use swarm::{Fetch, Swarm};
 
 /// The channel on which swarms talk.
 pub const PIECES: u8 = 1;

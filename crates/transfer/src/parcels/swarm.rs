@@ -67,22 +67,9 @@ impl Swarm {
     /// Starts to fetch a parcel. Earlier fetches go first. `holder` names a peer that is believed to have it,
     /// which is asked at once and again whenever it reconnects; other sources are discovered.
     pub fn fetch(&self, parcel: Parcel, holder: &str) -> Fetch {
-        self.fetch_at(self.place_in_line(), parcel, holder)
-    }
-
-    /// Keeps a place for a fetch that may turn out to be needed, ahead of those that are started meanwhile.
-    pub fn place_in_line(&self) -> Place {
-        Place(self.0.plan.lock().next_number())
-    }
-
-    /// [`fetch`](Swarm::fetch), at a place that was kept.
-    pub fn fetch_at(&self, Place(ticket): Place, parcel: Parcel, holder: &str) -> Fetch {
         let (done, outcome) = oneshot::channel();
         let ticket = match Layout::of(parcel.bytes) {
-            Ok(layout) => {
-                self.step(|plan| plan.want(ticket, parcel, layout, holder, done));
-                Some(ticket)
-            }
+            Ok(layout) => Some(self.step(|plan| plan.want(parcel, layout, holder, done))),
             Err(error) => done.send(Err(error)).ok().and(None),
         };
         Fetch { swarm: self.clone(), parcel, ticket, outcome }
@@ -232,9 +219,6 @@ impl Swarm {
         work(move || f(&shelf)).await
     }
 }
-
-/// A place in the order of fetches.
-pub struct Place(Ticket);
 
 /// Ready when the parcel is whole and durable. Dropping it cancels the fetch, and keeps what has arrived.
 #[must_use = "dropping a fetch cancels it"]

@@ -142,17 +142,6 @@ async fn earlier_fetches_go_first_and_a_dropped_one_stops() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fetch_that_kept_its_place_goes_before_later_ones() {
-    let (depot, van) = (Replica::new("depot"), Replica::new("van"));
-    van.dial_at(&depot, 2.0, 50).await;
-    let place = van.swarm.place_in_line();
-    let _later = van.swarm.fetch(depot.put(20 * MB, 1), "depot");
-    sleep(Duration::from_secs(1)).await;
-    van.swarm.fetch_at(place, depot.put(MB, 2), "depot").await.unwrap();
-    assert!(van.swarm.progress().0 < 2 * MB as u64);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_depot_that_stalls_during_their_trial_is_not_blamed_on_relays() {
     let (depot, neighbour, van) = (Replica::new("depot"), Replica::new("van-2"), Replica::new("van-1"));
     let (parcel, _) = (depot.put(20 * MB, 1), neighbour.put(20 * MB, 1));

@@ -141,12 +141,12 @@ impl Plan {
     /// Starts to fetch a parcel, or joins a fetch that is under way.
     pub fn want(
         &mut self,
-        ticket: Ticket,
         parcel: Parcel,
         layout: Layout,
         holder: &str,
         done: oneshot::Sender<Result<()>>,
-    ) {
+    ) -> Ticket {
+        let ticket = self.next_number();
         let turn = *self.turns.entry(parcel).or_insert(ticket);
         let want = self.wants.entry(turn).or_insert_with(|| {
             self.jobs.push(Job::Settle(turn, parcel));
@@ -161,6 +161,7 @@ impl Plan {
         if !std::mem::replace(&mut self.reviewing, true) {
             self.jobs.push(Job::StartReviews);
         }
+        ticket
     }
 
     /// Ends one wait, and the fetch if it was the last.
@@ -224,7 +225,7 @@ impl Plan {
         }
     }
 
-    pub fn next_number(&mut self) -> u64 {
+    fn next_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
     }
