@@ -4,7 +4,6 @@ Crews work and sync on both sides of the gap throughout. At the end every replic
 every acknowledged write in it. Exits with 1 if one does not.
 """
 
-import argparse
 import json
 import random
 import subprocess
@@ -16,7 +15,7 @@ from pathlib import Path
 
 from checks.harness.replica import ENVIRONMENT, PATIENCE
 from checks.record import Json
-from checks.upgrade import DEPOTS, VANS, Fleet, found
+from checks.upgrade import DEPOTS, VANS, Fleet, found, parse_arguments
 
 NAMES = [*DEPOTS, *VANS]
 ROUNDS_TO_SETTLE = 4
@@ -153,12 +152,7 @@ class MixedFleet:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser("python -m checks.mixed_fleet", description=__doc__)
-    parser.add_argument("old", type=Path, help="the `larch` of release 0.1")
-    parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
-    parser.add_argument("--seeds", type=int, default=20)
-    parser.add_argument("--threads", type=int, default=4)
-    arguments = parser.parse_args()
+    arguments = parse_arguments("checks.mixed_fleet", __doc__)
 
     def check(seed: int) -> Counter[str]:
         with tempfile.TemporaryDirectory() as scratch:

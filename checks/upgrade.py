@@ -179,13 +179,17 @@ def compare(old: Fleet, new: Fleet, history: History, label: str) -> None:
     history.tally.update(commits=right["commits"], conflicts=right["conflicts"])
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser("python -m checks.upgrade", description=__doc__)
+def parse_arguments(module: str, description: str | None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(f"python -m {module}", description=description)
     parser.add_argument("old", type=Path, help="the `larch` of release 0.1")
     parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
     parser.add_argument("--seeds", type=int, default=20)
     parser.add_argument("--threads", type=int, default=4)
-    arguments = parser.parse_args()
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments("checks.upgrade", __doc__)
 
     with tempfile.TemporaryDirectory() as scratch:
         start = Fleet(arguments.old, Path(scratch, "start"))

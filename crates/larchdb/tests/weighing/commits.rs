@@ -5,22 +5,39 @@ use larch_workload::Workload;
 use larchdb::{Edit, KeyRange, Replica, Role};
 
 use super::meter::{Meter, Serving, Way, sync};
-use super::{Weight, Yardstick, collect, collect_days_later, fleet_of, work_a_day};
+use super::{Weight, Yardstick, collect, collect_days_later, delta_bytes, fleet_of, work_a_day};
 use crate::support::{eventually, home, main_of, serve};
 
 /// A real day is 10,000 edits, which is one key in so many of a store of the usual size here.
 const KEYS_PER_EDIT: u64 = 25;
+/// A handshake and one piece of a parcel. A link that never carries that much gets nowhere.
+const LEAST_BETWEEN_CUTS: u64 = 40_000;
 
-/// Commits what `work` saves, and gives the bytes of one delta of it.
-fn commit(crew: &Replica, work: impl FnOnce()) -> u64 {
-    let before = Yardstick::at(&home(crew).snapshot().unwrap());
-    work();
-    home(crew).commit("").unwrap();
-    before.direct_bytes(&home(crew).snapshot().unwrap())
-}
+/// A crew's branch, with a copy of its contents to measure each commit against.
+struct Crew<'a>(&'a Replica, Yardstick);
 
-fn commit_a_day(crew: &Replica, workload: Workload, day: u64, edits: u64) -> u64 {
-    commit(crew, || work_a_day(crew, workload, day, edits))
+impl Crew<'_> {
+    fn of(van: &Replica) -> Crew<'_> {
+        Crew(van, Yardstick::at(&home(van).snapshot().unwrap()))
+    }
+
+    /// Commits what `work` saves, and gives the bytes of one delta of it.
+    fn commit(&mut self, work: impl FnOnce()) -> u64 {
+        let (branch, Yardstick(nodes, copy)) = (home(self.0), &mut self.1);
+        let before = branch.snapshot().unwrap();
+        work();
+        branch.commit("").unwrap();
+        let after = branch.snapshot().unwrap();
+        let updates = before.diff(&after, KeyRange::ALL).map(Result::unwrap);
+        let edits = updates.map(|it| Ok(Edit { value: it.new.value().cloned(), key: it.key }));
+        let old = std::mem::replace(copy, copy.apply(nodes, edits).unwrap());
+        delta_bytes(nodes, old, *copy)
+    }
+
+    fn commit_a_day(&mut self, workload: Workload, day: u64, edits: u64) -> u64 {
+        let van = self.0;
+        self.commit(|| work_a_day(van, workload, day, edits))
+    }
 }
 
 /// A van edits every record. Its depot collects, and then a second depot fetches the commit.
@@ -31,8 +48,8 @@ pub fn rewrite(workload: Workload) -> [Weight; 2] {
         value: workload.edit(0, 0, &key, Some(&value)).map(Into::into),
         key: key.into(),
     };
-    let direct =
-        commit(&van, || drop(home(&van).save(workload.records(0..workload.keys).map(edited)).unwrap()));
+    let direct = Crew::of(&van)
+        .commit(|| drop(home(&van).save(workload.records(0..workload.keys).map(edited)).unwrap()));
     let from_van = sync(&van, &fleet.served.address, Way::Up, direct);
     collect(&fleet.depot);
     // The bound on memory is for vans.
@@ -49,7 +66,7 @@ pub fn revert(workload: Workload) -> Weight {
     let wipe = home(&van).commit("").unwrap().unwrap();
     fleet.sync(&van);
     [&van, &fleet.depot].into_iter().for_each(collect);
-    let direct = commit(&van, || drop(home(&van).revert(&wipe.to_string()).unwrap()));
+    let direct = Crew::of(&van).commit(|| drop(home(&van).revert(&wipe.to_string()).unwrap()));
     let weight = sync(&van, &fleet.served.address, Way::Both, direct);
     assert_eq!(main_of(&fleet.depot).root(), whole);
     weight
@@ -59,9 +76,9 @@ pub fn revert(workload: Workload) -> Weight {
 pub fn late_upload(workload: Workload) -> Weight {
     let (fleet, edits) = (fleet_of(workload), workload.keys / 250);
     let [van, other] = ["van-1", "van-2"].map(|name| fleet.van(name));
-    let mut direct = 0;
+    let (mut crew, mut direct) = (Crew::of(&van), 0);
     for day in 0..3 {
-        direct += commit_a_day(&van, workload, day, 10 * edits);
+        direct += crew.commit_a_day(workload, day, 10 * edits);
         work_a_day(&other, workload, 10 + day, edits);
         fleet.sync(&other);
     }
@@ -77,8 +94,10 @@ pub fn through_neighbours(workload: Workload, drops: bool) -> [Weight; 2] {
     let fleet = fleet_of(workload);
     let [van, left, right] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
     let handshake = 2 * sync(&van, &fleet.served.address, Way::Up, 0).handshake;
-    let direct = commit_a_day(&van, workload, 0, workload.keys / KEYS_PER_EDIT);
-    let meter = |peer: &str| Meter::cutting(peer, if drops { direct * 2 / 5 } else { u64::MAX });
+    let direct = Crew::of(&van).commit_a_day(workload, 0, workload.keys / KEYS_PER_EDIT);
+    let meter = |peer: &str| {
+        Meter::cutting(peer, if drops { LEAST_BETWEEN_CUTS.max(direct * 2 / 5) } else { u64::MAX })
+    };
     let to_depot = [(); 2].map(|()| meter(&fleet.served.address));
     let neighbours = [Serving::start(&left, &to_depot[..1]), Serving::start(&right, &to_depot[1..])];
     let to_neighbours = neighbours.each_ref().map(|it| meter(&it.address));
@@ -140,7 +159,8 @@ pub fn meets_unsent_commits(workload: Workload) -> Weight {
     fleet.sync(&busy);
     collect(&busy);
     let alone = sync(&earlier, &serve(&busy, &[]).address, Way::Both, 0);
-    let unsent: u64 = (0..40).map(|day| commit_a_day(&busy, workload, day, workload.keys / 250)).sum();
+    let mut crew = Crew::of(&busy);
+    let unsent: u64 = (0..40).map(|day| crew.commit_a_day(workload, day, workload.keys / 250)).sum();
     let direct = alone.bytes - alone.handshake + unsent + 32 * MISSED;
     let weight = sync(&returning, &serve(&busy, &[]).address, Way::Both, direct);
     assert_eq!(returning.status().unwrap().inbox.len(), 40);

@@ -79,10 +79,14 @@ impl Yardstick {
 
     pub fn direct_bytes(&self, new: &Snapshot) -> u64 {
         let Yardstick(nodes, old) = self;
-        let changes = old.diff(nodes, copy_of(nodes, new), KeyRange::ALL);
-        let blocks = larch_delta::encode(nodes, *old, changes, larch_delta::Effort::Strong);
-        blocks.map(|it| it.unwrap().len() as u64).sum()
+        delta_bytes(nodes, *old, copy_of(nodes, new))
     }
+}
+
+fn delta_bytes(nodes: &MemoryNodes, old: Tree, new: Tree) -> u64 {
+    let blocks =
+        larch_delta::encode(nodes, old, old.diff(nodes, new, KeyRange::ALL), larch_delta::Effort::Strong);
+    blocks.map(|it| it.unwrap().len() as u64).sum()
 }
 
 fn copy_of(nodes: &MemoryNodes, snapshot: &Snapshot) -> Tree {
