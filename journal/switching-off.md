@@ -39,6 +39,9 @@ We reasoned about these and built the last. The depot signs the question with it
 A depot holds a question for up to ten seconds while its commits are arriving, so the wait ends one trip after the upload does.
 The price is that `wait --delivered` no longer succeeds on a van with no link, even if all its work was delivered last week. `status` still says what was last heard.
 
+The simulator starts waits at random, and checks each that succeeds. To test that check we made the depot vouch for any mainline, which is the old bug. Random waits found
+nothing in 1,500 seeds, since few began just after a restore. With half of the vans starting one then, 10 of the 1,500 failed, and none without the bug.
+
 A wait also makes the server seal saves at once, where it might otherwise rest for a minute. The waiting process reads only its ticket.
 
 An upload's size is shown only once the commit has been encoded. Edits times a usual size would be out a thousandfold for large values.
