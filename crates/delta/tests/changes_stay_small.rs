@@ -32,6 +32,14 @@ fn a_word_that_its_field_has_had_is_not_spelled_again() -> Result<()> {
 }
 
 #[test]
+fn text_after_ids_shares_one_vocabulary() -> Result<()> {
+    // With a field for each id, zstd won.
+    let size = ratio(&ranges::reference(Kind::Large, 400)?, Effort::Strong)?;
+    assert!(size < 0.052, "{size}");
+    Ok(())
+}
+
+#[test]
 fn no_shape_of_records_is_larger_than_under_zstd() -> Result<()> {
     let shapes = [records::JSON, records::CSV, records::PACKED, records::RANDOM, records::KEYS_IN_VALUES];
     let named = assorted::SHAPES.into_iter().chain(formats::SHAPES).map(|(_, shape)| shape);

@@ -44,6 +44,7 @@ fn cases() -> Result<Vec<(Case, Effort)>> {
         records::JSON.case(300)?,
         records::PACKED.case(300)?,
         ranges::reference(larch_workload::Kind::Text, 300)?,
+        ranges::reference(larch_workload::Kind::Large, 60)?,
     ];
     for (_, notation) in land::NOTATIONS {
         cases.push(land::resurvey(200, notation)?);

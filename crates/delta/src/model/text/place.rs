@@ -33,6 +33,12 @@ pub struct Place {
     pub kin: u32,
 }
 
+/// Whatever follows an id, as in a log or a map by digest, is one field and not a new one each time.
+#[inline(always)]
+fn is_id(word: &[u8]) -> bool {
+    word.len() >= 8 && word.iter().all(|byte| byte.is_ascii_hexdigit() || *byte == b'-')
+}
+
 impl Place {
     #[inline(always)]
     pub fn pass(&mut self, piece: Piece, edition: Edition) {
@@ -40,7 +46,9 @@ impl Place {
         let ends_tag = edition != Edition::First && piece.separator.first() == Some(&b'>');
         let (names, commas) = (marks >= NAMING || ends_tag, marks as u16);
         if names && piece.word.first().is_some_and(u8::is_ascii_alphabetic) {
-            (self.name, self.column, self.word) = (piece.token.word_hash | 1, commas, 0);
+            let is_id = edition != Edition::First && is_id(piece.word);
+            (self.name, self.column, self.word) =
+                (if is_id { 1 } else { piece.token.word_hash | 1 }, commas, 0);
         } else if commas > 0 {
             (self.column, self.word) = (self.column.saturating_add(commas), 0);
         } else {
