@@ -118,6 +118,8 @@ Encoding scattered edits went from 17 to 20, for the searches that find nothing 
 
 ## The miss
 
+[delta-vocabularies.md](delta-vocabularies.md) tells of a later attempt on it.
+
 The aim for text records like parcels was 0.87 of 0.1's bytes. The three such shapes that I wrote and tuned on came to 0.81 to 0.87.
 Two others, written apart from this work, were run once, after the model was fixed. Only their formats' names were known.
 
