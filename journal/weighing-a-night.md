@@ -34,4 +34,19 @@ Seeds 0 to 39 at 90c4766 all converged. Of 735 vans' nights, 98 cost over 1.5 ti
 
 None of these is a thousandfold, and all are at a scale where a step is a few kilobytes. They say where to look, and not what a real night would lose.
 
-Once commits were patched against the nearest version that both ends hold, the count fell only to 85. `docs/night-costs.md` has that run.
+Once commits were patched against the nearest version that both ends hold, the count fell only to 85.
+
+## Reading every costly night
+
+Our list of causes came from each seed's worst night, and was misleading. Once the guard printed all of them, with the upload apart, about half turned out to be one thing that was not on
+the list: edits to records that a wipe had just taken. One that was on it, small steps that came twice, was a route through a forked chain or from an old mainline, and no fault of the sharing of pieces.
+
+| Seeds 0 to 39 | Over 1.5 | Worst |
+|---|--:|--:|
+| Before (the count moves by about ten with any change of timing) | 85 to 97 | 4.4 |
+| Steps that draw on a second version, and waiting out short forks: 6267a84 | 47 | 2.5 |
+| No joined step across a loss | 46 | 2.0 |
+| Better bases for uploads, and the rest: 5d1c2bc | 41 | 2.0 |
+
+[One way to choose](one-route-to-mainline.md) has the reasons for each. Fresh seeds miss about as often, and have worse nights that the first forty lack, so the guard does not fail by default.
+Most of what is left lies under 2, on top of the 1.2 that a van's own day costs in a fleet of five. We left the fleet as small as it was, though a larger one would pass more easily.

@@ -1,7 +1,7 @@
 //! How a van gets mainline: stored steps if a peer has them, and otherwise by comparing trees.
 //!
 //! A van never moves to a mainline that lacks a commit of its own mainline. When depots have gone
-//! different ways, it applies the other chain on the side until that has caught up.
+//! different ways, it waits for them to meet, or applies a much longer chain on the side until that has caught up.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
