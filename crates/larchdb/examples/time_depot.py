@@ -62,6 +62,8 @@ def prepare(given: argparse.Namespace) -> None:
         load = larch, "-C", depot, "import", "-", "--format", "jsonl"
         subprocess.run(load, stdin=base.stdout, check=True, stdout=subprocess.DEVNULL)
     run(larch, depot, "integrate")
+    # Otherwise the import counts as new data, and sets off a collection in the night.
+    run(larch, depot, "gc")
     crews = [given.scratch / f"crew-{number}" for number in range(given.crews)]
     with subprocess.Popen([*rows, str(given.edits)], stdout=subprocess.PIPE) as days:
         assert days.stdout
@@ -120,7 +122,8 @@ def night(larch: str, given: argparse.Namespace) -> None:
         edits, spent = given.crews * given.edits, processor_seconds(depot)
         print(
             f"{larch}: {steps} steps in {seconds:.2f} s, {spent / edits * 1e6:.0f} µs an edit, "
-            f"{spent / seconds:.1f} cores busy; {seconds * REAL_EDITS / edits:.0f} s projected for the day"
+            f"{spent / seconds:.1f} cores busy; {seconds * REAL_EDITS / edits:.0f} s projected for the day",
+            flush=True,
         )
 
 

@@ -23,12 +23,13 @@ use crate::history::{Edits, HeldCommit, Mainline, Run, integrate_with};
 
 /// A smaller step is not worth a thread, and its leaves are likely to be cached still.
 const FEWEST_EDITS: u64 = 8192;
-/// A round's edits fall in about this many leaves, which are held in memory. Edits that share leaves make longer rounds.
-const LEAVES_PER_ROUND: usize = 3800;
+/// A round's edits fall in about this many leaves for each core, which are held in memory. Edits that share leaves
+/// make longer rounds. Shorter ones leave cores waiting for the top of the tree, and for the disk to seal a segment.
+const LEAVES_PER_CORE: usize = 1000;
 const MOST_EDITS_PER_ROUND: usize = 32 << 10;
-const MOST_BYTES_PER_ROUND: usize = 4 << 20;
-/// The encoder takes many rounds at once and then works on them, while the merge goes on.
-const ROUNDS_AHEAD: usize = 64;
+const MOST_BYTES_PER_ROUND: usize = 7 << 20;
+/// The encoder takes about this many edits at once and then works on them, while the merge goes on.
+const EDITS_AHEAD: usize = 256 << 10;
 /// If more steps than this are unpublished, the oldest are encoded again.
 const MOST_WAITING: usize = 16;
 
@@ -71,7 +72,7 @@ impl Exchange {
     }
 
     fn apply_and_encode(&self, session: &Session, base: Tree, edits: Edits) -> larch_tree::Result<Tree> {
-        let (sender, rounds) = sync_channel(ROUNDS_AHEAD);
+        let (sender, rounds) = sync_channel(EDITS_AHEAD / leaves_per_round());
         let (shelf, reader) = (self.shelf.clone(), session.clone());
         let encoder = std::thread::Builder::new().spawn(move || encode(&shelf, &reader, base, rounds));
         // An encoder that has failed takes no more, and the merge does without it.
@@ -113,13 +114,13 @@ fn apply_locating(
     mut edits: Edits,
     mut tell: impl FnMut(Vec<Located>),
 ) -> larch_tree::Result<Tree> {
-    let mut limit = LEAVES_PER_ROUND;
+    let (most_leaves, mut limit) = (leaves_per_round(), leaves_per_round());
     let mut locate_next = || -> larch_tree::Result<_> {
         let (round, leaves) = (next_round(&mut edits, limit)?, HeldLeaves { nodes, held: Mutex::default() });
         let keys = round.iter().map(|edit| edit.key.clone()).collect_vec();
         tell(izip!(round.clone(), base.ranks_and_values(&leaves, &keys)?).collect());
-        limit = (round.len() * LEAVES_PER_ROUND / leaves.held.lock().len().max(1))
-            .clamp(LEAVES_PER_ROUND, MOST_EDITS_PER_ROUND);
+        limit = (round.len() * most_leaves / leaves.held.lock().len().max(1))
+            .clamp(most_leaves, MOST_EDITS_PER_ROUND);
         Ok((round, leaves))
     };
     let (mut tree, (mut round, mut leaves)) = (base, locate_next()?);
@@ -127,12 +128,21 @@ fn apply_locating(
         let mut written = Ok(tree);
         let next = rayon::in_place_scope(|scope| {
             let written = &mut written;
-            scope.spawn(move |_| *written = tree.apply(&leaves, round.into_iter().map(Ok)));
+            scope.spawn(move |_| {
+                *written = tree.apply_in_long_rounds(&leaves, round);
+                // Freeing a round's leaves takes as long as all cores need to rewrite them.
+                let held = leaves.held.into_inner();
+                rayon::spawn(move || drop(held));
+            });
             locate_next()
         });
         (tree, (round, leaves)) = (written?, next?);
     }
     Ok(tree)
+}
+
+fn leaves_per_round() -> usize {
+    (LEAVES_PER_CORE * rayon::current_num_threads().max(4)).min(MOST_EDITS_PER_ROUND)
 }
 
 fn next_round(edits: &mut Edits, limit: usize) -> larch_tree::Result<Vec<Edit>> {

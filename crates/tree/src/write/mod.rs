@@ -42,6 +42,18 @@ impl Tree {
         self.apply_with(nodes, edits.into_iter(), |_, _| Threads::Many)
     }
 
+    /// [`apply`](Self::apply), for a caller that bounds the memory itself: it holds every parent of the leaves that
+    /// `edits` fall in. Threads wait for one another at each level of a round, so many cores need long rounds.
+    pub fn apply_in_long_rounds(mut self, nodes: &dyn Nodes, edits: Vec<Edit>) -> Result<Tree> {
+        self.top()?;
+        let mut input = Input::new(edits.into_iter().map(Ok));
+        while !input.has_ended {
+            let batch = input.read(usize::MAX)?;
+            self = apply_on(Threads::for_job(batch.len(), batch.bytes), usize::MAX, self, nodes, batch)?.0;
+        }
+        Ok(self)
+    }
+
     fn apply_with(
         self,
         nodes: &dyn Nodes,
@@ -52,7 +64,8 @@ impl Tree {
         let mut input = Input::new(edits);
         let first = input.read(MAX_ROUND_LEAVES)?;
         if input.has_ended {
-            return Ok(apply_on(threads_for(first.len(), first.bytes), self, nodes, first)?.0);
+            let threads = threads_for(first.len(), first.bytes);
+            return Ok(apply_on(threads, MAX_ROUND_LEAVES, self, nodes, first)?.0);
         }
         pipeline::run(self, nodes, first, input)
     }
@@ -60,17 +73,23 @@ impl Tree {
 
 /// Returns the new tree, and how many edits as dense as these would fill a round.
 fn apply_batch(tree: Tree, nodes: &dyn Nodes, batch: Batch) -> Result<(Tree, usize)> {
-    apply_on(Threads::for_job(batch.len(), batch.bytes), tree, nodes, batch)
+    apply_on(Threads::for_job(batch.len(), batch.bytes), MAX_ROUND_LEAVES, tree, nodes, batch)
 }
 
-fn apply_on(threads: Threads, mut tree: Tree, nodes: &dyn Nodes, batch: Batch) -> Result<(Tree, usize)> {
+fn apply_on(
+    threads: Threads,
+    most_leaves: usize,
+    mut tree: Tree,
+    nodes: &dyn Nodes,
+    batch: Batch,
+) -> Result<(Tree, usize)> {
     let large_values = large_value::write_all(tree, nodes, &batch.large, threads)?;
     let changes = batch.changes(&large_values);
 
     let (mut rest, mut leaves) = (&changes[..], 0);
     while !rest.is_empty() {
         let mut old = OldTree::new(tree, nodes, threads);
-        let touched = old.touched(0, rest, MAX_ROUND_LEAVES)?;
+        let touched = old.touched(0, rest, most_leaves)?;
         let now;
         (now, rest) = rest.split_at(if tree.is_empty() {
             rest.len()
