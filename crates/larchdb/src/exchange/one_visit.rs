@@ -5,8 +5,8 @@
 //! restart, is encoded from a diff, to the same bytes.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
-use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
 use itertools::{Itertools, izip};
@@ -15,7 +15,6 @@ use larch_store::Session;
 use larch_transfer::{Parcel, Shelf};
 use larch_tree::{Difference, Edit, Hash, Kind, Link, Node, Nodes, Place, Tree, Value};
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Exchange;
 use super::sections::{step_blocks_around, unnumbered_blocks};
@@ -45,17 +44,12 @@ struct Encoding {
 
 /// The steps whose contents were encoded as they merged, and that are not published yet.
 #[derive(Default)]
-pub struct Encodings {
-    waiting: Mutex<VecDeque<Encoding>>,
-    /// The threads that merge large steps. In the shared pool a step would queue behind the cold reads of every
-    /// commit that is being decoded, while links wait for it. `None` if no more threads can be had.
-    mergers: OnceLock<Option<ThreadPool>>,
-}
+pub struct Encodings(Mutex<VecDeque<Encoding>>);
 
 #[cfg(test)]
 impl Encodings {
     pub fn waiting(&self) -> usize {
-        self.waiting.lock().len()
+        self.0.lock().len()
     }
 }
 
@@ -69,17 +63,12 @@ impl Exchange {
     ) -> Result<(Mainline, Run)> {
         // A lone commit on this very mainline came with its blocks, and a first copy seldom needs any.
         let is_encoded = matches!(commits, [only] if only.ledger == mainline.ledger);
-        let is_large = HeldCommit::edits_in(commits) >= FEWEST_EDITS;
-        let is_worthwhile = is_large && !is_encoded && mainline.ledger.len() > 0;
-        let merge = || {
-            integrate_with(session, mainline, commits, |base, edits| match is_worthwhile {
-                true => self.apply_and_encode(session, base, edits),
-                false => base.apply(session, edits),
-            })
-        };
-        let start = || ThreadPoolBuilder::new().num_threads(rayon::current_num_threads()).build().ok();
-        let mergers = is_large.then(|| self.encodings.mergers.get_or_init(start).as_ref()).flatten();
-        mergers.map_or_else(merge, |mergers| mergers.install(merge))
+        let is_worthwhile =
+            HeldCommit::edits_in(commits) >= FEWEST_EDITS && !is_encoded && mainline.ledger.len() > 0;
+        integrate_with(session, mainline, commits, |base, edits| match is_worthwhile {
+            true => self.apply_and_encode(session, base, edits),
+            false => base.apply(session, edits),
+        })
     }
 
     fn apply_and_encode(&self, session: &Session, base: Tree, edits: Edits) -> larch_tree::Result<Tree> {
@@ -88,7 +77,7 @@ impl Exchange {
         let encoder = std::thread::Builder::new().spawn(move || encode(&shelf, &reader, base, rounds));
         // An encoder that has failed takes no more, and the merge does without it.
         let new = apply_locating(session, base, edits, |round| drop(sender.send(round)))?;
-        let mut waiting = self.encodings.waiting.lock();
+        let mut waiting = self.encodings.0.lock();
         waiting.extend(encoder.map(|encoder| Encoding { trees: [base.hash(), new.hash()], encoder }));
         let excess = waiting.len().saturating_sub(MOST_WAITING);
         waiting.drain(..excess);
@@ -97,7 +86,7 @@ impl Exchange {
 
     /// The parcel of a step whose merge began its blocks. Any failure is met again, and reported, by encoding it from a diff.
     pub(super) fn finish_encoding(&self, session: &Session, old: Mainline, new: Mainline) -> Option<Parcel> {
-        let mut waiting = self.encodings.waiting.lock();
+        let mut waiting = self.encodings.0.lock();
         let position =
             waiting.iter().position(|it| it.trees == [old, new].map(|it| it.version.contents.hash()))?;
         let encoding = waiting.remove(position)?;
