@@ -114,12 +114,12 @@ it, so the model's crew drops such a file if the import changed nothing. A bundl
 
 ## The next 100,000
 
-Seeds 1,000,000 to 1,099,999, at cbee594, gave five failures. `tests/rare_meetings_end_right.rs` has their kinds.
+Seeds 1,000,000 to 1,099,999, at cbee594, gave nine failures. `tests/rare_meetings_end_right.rs` has their kinds.
 
 - **An undo did nothing.** Two saves that cancelled were counted to the next commit. Undoing one of them became a put-back of a write that was already withdrawn. It is now an ordinary write.
-- **A row that was added to the newest export was read as an edit of an older one,** and so merged by field where it should have made a conflict. The fix for the opposite
-  mistake had charged every export for an added row. Now only an export that is older than one with the row pays.
-- The other three were the oracle's, and are the last two rows of the table below.
+- **An edited file was taken for an older export,** three times, and so a row was merged or restored where it should have made a conflict. The fix for an earlier
+  mistake had charged every export alike for an added row. Now an export that lacks the row pays what the newer one that has it pays.
+- The other five were the oracle's, and are the last three rows of the table below.
 
 ## Wrong guesses
 
@@ -144,3 +144,4 @@ Each of these was reported as a fault, and was then judged to be right by the de
 | A write conflicts with its own crew's earlier one, while a commit between them on another key is written off | Only the lost commit named the earlier one as its parent. The side is reported, and goes when that commit turns up. |
 | A record keeps fields from a commit that was written off, two write-offs deep | The oracle followed only one step of what a write rests on. |
 | A save puts back a merged branch's write, while an earlier put-back hides another crew's equal write | The branch never showed that crew's write, so it stands. |
+| A write that was shown a written-off commit's field may or may not replace what that field had replaced | The crew saw only the later value. If the write does not replace the earlier one, that is reported as a side. |

@@ -214,11 +214,21 @@ impl Entry {
         shown: &Sides,
     ) -> Bounds<Claim> {
         let mut replaces = Bounds::default();
+        // A written-off write can still show, through the fields that a later one carried. It then hides what it replaced.
+        let mut is_hidden = false;
+        for at in written_off_under(earlier, &self.knew) {
+            let write = &earlier[at].fields[field];
+            if self.grain != Grain::Whole && field != WHOLE && !write.values.0.is_disjoint(&shown.0) {
+                replaces.may.extend(write.replaces.may.iter().cloned());
+                is_hidden = true;
+            }
+        }
         for &at in &self.knew {
             let (entry, write) = (&earlier[at], &earlier[at].fields[field]);
             let surely_stands = !gone.may.contains(&at);
             // With no work of its own on this key, the crew was shown mainline's verdict on every write.
-            let was_followed = self.pending.is_empty() && surely_stands && entry.takes_back.may.is_empty();
+            let was_followed =
+                self.pending.is_empty() && !is_hidden && surely_stands && entry.takes_back.may.is_empty();
             // Between two writes of whole values, a shared field does not show the one to the other.
             let is_comparable = self.grain == Grain::Fields
                 || entry.edits_fields()
@@ -246,6 +256,17 @@ impl Entry {
 /// The entries of the commits that pass the test, and the absence that came before them.
 pub fn among(entries: &[Entry], test: impl Fn(&CommitId) -> bool) -> Positions {
     (0..entries.len()).filter(|&at| entries[at].commit.as_ref().is_none_or(&test)).collect()
+}
+
+/// The entries that `held` lacks, though they rest on them, directly or through one another.
+pub fn written_off_under(entries: &[Entry], held: &Positions) -> Positions {
+    let mut reached = held.clone();
+    for (at, entry) in entries.iter().enumerate().rev() {
+        if reached.contains(&at) {
+            reached.extend(&entry.knew);
+        }
+    }
+    &reached - held
 }
 
 /// The entries that these have taken back.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use larchdb::CommitId;
 
-use super::entry::{Bounds, Claim, Entry, Positions, WHOLE, among, taken_back};
+use super::entry::{Bounds, Claim, Entry, Positions, WHOLE, among, taken_back, written_off_under};
 use super::{Commits, Intent, Sight};
 use crate::violation::Checked;
 use crate::{Fault, Sides, Value};
@@ -74,13 +74,7 @@ fn require_all<'a>(found: &Sides, field: usize, needed: impl Iterator<Item = &'a
 impl<'a> Case<'a> {
     fn new(entries: &'a [Entry], holds: impl Fn(&CommitId) -> bool) -> Case<'a> {
         let present = among(entries, &holds);
-        let mut reached = present.clone();
-        for (at, entry) in entries.iter().enumerate().rev() {
-            if reached.contains(&at) {
-                reached.extend(&entry.knew);
-            }
-        }
-        let missing = &reached - &present;
+        let missing = written_off_under(entries, &present);
         let may = taken_back(entries, &(&present | &missing)).may;
         let has_holes = !missing.is_empty() || !present.iter().flat_map(|&at| &entries[at].chain).all(holds);
         Case { entries, gone: Bounds { may, ..taken_back(entries, &present) }, present, missing, has_holes }
