@@ -33,6 +33,9 @@ Three choices make it more than a benchmark's trick.
   all but a 128th of the cache to nodes.
 - **Each ring has a lock that nobody waits for.** A reader that finds it taken reads the tree. That needs no `unsafe`.
 
+The comparison of all shapes was meant for an idle machine, but I sized it too large for the time that I had there, and it gave nothing. One peer reads a thousand 4 KB values a second,
+and the clock was looked at only every 5,000 reads. The manual's figures for the shapes are therefore from a busy machine.
+
 **Wrong guess.** I first asked for one hit in three reads before a ring grew. The smallest ring hardly reaches that over a million keys, and a test
 caught it not growing. It is now one in nine.
 

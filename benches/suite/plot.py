@@ -9,51 +9,38 @@ import matplotlib.pyplot as plt
 
 Rows = dict[str, dict[str, list[float]]]
 
-OPERATIONS = {
-    "import_per_s": "Import",
-    "disk_mb": "Size on disk",
-    "scattered_save_and_commit_ms": "Save and commit a day, scattered",
-    "clustered_save_and_commit_ms": "Save and commit a day, clustered",
-    "single_saves_per_s": "Single saves, 1 thread",
-    "concurrent_saves_per_s": "Single saves, 16 threads",
-    "uniform_reads_per_s": "Point reads, uniform",
-    "skewed_reads_per_s": "Point reads, skewed",
-    "cached_uniform_reads_per_s": "Point reads, all cached",
-    "scan_per_s": "Scan",
-    "cached_scan_per_s": "Scan, all cached",
-    "scattered_diff_ms": "Diff, scattered",
-    "clustered_diff_ms": "Diff, clustered",
-    "scattered_merge_ms": "Merge, scattered",
-    "clustered_merge_ms": "Merge, clustered",
-    "collect_s": "Collect",
-}
 VERSIONED = ["doltlite", "prolly-map", "prolly-map-4k"]
-LARCH, PEER, FAINT = "#1b7837", "#762a83", "#999999"
+# Each panel's title, its row, the peers, and the aim.
+PANELS = [
+    ("Uniform reads, over\nthe best versioned", "uniform_reads_per_s", VERSIONED, 2),
+    ("Scans, over\nthe best versioned", "scan_per_s", VERSIONED, 2),
+    ("Skewed reads,\nover LMDB", "skewed_reads_per_s", ["lmdb"], 0.7),
+]
+SHAPES = {
+    "scattered": "Parcels",
+    "random-keys": "Random keys",
+    "text": "Text",
+    "wkb": "WKB",
+    "tiny": "20 bytes",
+    "large": "4 KB",
+    "cambridge": "Cambridge",
+    "features": "GeoJSON features (held out)",
+    "titles": "XML titles (held out)",
+}
+LARCH, FAINT = "#1b7837", "#999999"
 
 
-def advantage(rows: Rows, name: str, peers: list[str]) -> float | None:
-    """How many times better Larch is than the best of `peers`."""
-    # A store without commits has only the save.
-    row = rows[name.replace("_and_commit", "")] | rows[name]
-    ratios = [median(row["larch"]) / median(row[peer]) for peer in peers if peer in row]
-    return min((ratio if name.endswith("per_s") else 1 / ratio for ratio in ratios), default=None)
-
-
-def one_replica(rows: Rows, path: Path) -> None:
-    figure, axes = plt.subplots(figsize=(8, 5.5), layout="constrained")
-    series = [("the best versioned peer", VERSIONED, LARCH, "o"), ("redb", ["redb"], PEER, "x")]
-    for label, peers, colour, marker in series:
-        points = [(x, y) for y, name in enumerate(OPERATIONS) if (x := advantage(rows, name, peers))]
-        axes.scatter([x for x, _ in points], [y for _, y in points], c=colour, marker=marker, label=label)
-    axes.axvline(1, color="black", linewidth=1)
-    axes.axvline(2, color=FAINT, linestyle="--", linewidth=1)
-    axes.set_xscale("log")
-    axes.set_xticks([1, 2, 5, 10, 20, 50], ["1", "2", "5", "10", "20", "50"])
-    axes.set_yticks(range(len(OPERATIONS)), list(OPERATIONS.values()))
-    axes.invert_yaxis()
-    axes.grid(axis="y", alpha=0.3)
-    axes.set(xlabel="Times better (left of 1, Larch loses)", title="One replica, 5 million keys")
-    axes.legend(title="Larch against")
+def one_replica(results: dict[str, Rows], path: Path) -> None:
+    figure, panels = plt.subplots(1, len(PANELS), figsize=(10, 3.6), sharey=True, layout="constrained")
+    for axes, (title, name, peers, aim) in zip(panels, PANELS, strict=True):
+        rows = [results[shape][name] for shape in SHAPES]
+        ratios = [median(row["larch"]) / max(median(row[peer]) for peer in peers) for row in rows]
+        colours = [LARCH if ratio >= aim else FAINT for ratio in ratios]
+        axes.bar_label(axes.barh(list(SHAPES.values()), ratios, color=colours), fmt="%.2f", padding=2)
+        axes.axvline(aim, color="black", linestyle="--", linewidth=1)
+        axes.set(title=title, xlim=(0, 1.2 * max(ratios)))
+    panels[0].invert_yaxis()
+    figure.supxlabel("Larch's rate over the peer's. The dashed line is the aim", size=10)
     figure.savefig(path, dpi=110)
 
 
@@ -73,5 +60,5 @@ def wire(rows: Rows, path: Path) -> None:
 
 if __name__ == "__main__":
     results, folder = json.loads(Path(sys.argv[1]).read_text()), Path(sys.argv[2])
-    one_replica(results["replica"], folder / "one-replica.png")
+    one_replica(results, folder / "one-replica.png")
     wire(results["wire"], folder / "wire.png")
