@@ -22,6 +22,10 @@ nights 101 to 150, one run each, and sizes are over the size after import. The s
 A quarter is the most that keeps the peak under 1.5, with a little room for a van's own history. The rule for single segments had to move
 too: the emptiest are now about 40% dead, so "a third" alone would have taken them all.
 
+A van's own history has since grown: it keeps the evening's version, which is about 0.12 of the store. In the scale model the peak is now 1.62, and 5.7 KB are written for an edit.
+The aims are 1.5 and 4.8, and the table shows that whole nodes cannot meet both: the first would need about 1/8, and the second about 1/2. We kept a quarter. Vans have room
+to spare, and one that has not collects harder by itself. Other old mainlines were 0.09 of the peak and never reached back to the night's start, so their share fell from an eighth to a thirty-second.
+
 Room matters more than wear when the disk is nearly full. So a collection never leaves more dead than the disk has free, down to a sixteenth.
 A separate, thorough mode for `larch gc` was considered and not built: a van that runs it from a script each night would pay the old price.
 

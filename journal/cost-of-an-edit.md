@@ -78,3 +78,13 @@ share of a parent need. A cold edit costs 5 to 6 µs more than a warm one, in th
 | Hand the decoder's leaves to the writer | 11% | A block's leaves are over 80 MB, and eight blocks can be in flight |
 | Splice an edit into the old packed leaf | up to 14% | The tree would have to tell the store where each run came from, and templates would decay |
 | Unpack only the entry that the decoder wants | about 5% | It needs another method on `Nodes` |
+
+## A fleet night of random values
+
+The night of 745 vans cost a van 56 s of processor, against 46 for 0.1. A profile of one van in a small fleet found three things. The decoder sought outlines in every old
+random value, which was a fifth of its samples. A van that was only transferring spent 38 ms a second, waking for each packet. And the large night
+[collected about five times](collection.md#when-not-to-run). All three have been changed.
+
+In a small fleet a van still spends 5 to 14% more than with 0.1: 4.1, 4.3 and 3.4 s at df93bff against 3.8, 4.1 and 3.0, in three pairs that ran side by side on a busy machine
+(`larch-fleet --vans 8 --van-links 2 --workload opaque --keys 1000000 --edits 16000 --congestion steady --van-cores 2`). That night is too short to show what the collections cost, and
+a van's own commit is an eighth of it. We have not profiled what is left of the difference.

@@ -29,7 +29,7 @@ first use would make a crew's day, with one edit in each segment, read 130 KB an
 | Reads an edit | 1.23 | 1.15 | 1.09 | 1.04 | 0.97 | 0.92 |
 | KB read | 9.5 | 9.4 | 9.5 | 10.0 | 11.5 | 14.6 |
 
-We expected a wide gap to save a third on a slow disk. In an aged store the leaves of a batch lie in too many segments, so a gap that adapts to the disk was not built.
+We expected a wide gap to save a third on a slow disk. In an aged store the leaves of a batch lie in too many segments for that. [Wide gaps came later](#wide-gaps), with direct reads.
 
 **A template under LZ4** (84db9d4). Bytes for a leaf of 4,000, then µs to pack and to unpack, best of three passes on a busy machine (`packings.rs` in ca54aef):
 
@@ -53,7 +53,38 @@ That step kept 3.3 to 3.8 of four cores busy without it.
 
 **Unpacking one entry for the decoder** (3bc66f5). It saved about 2% in a profile, and nothing that timings could show, for a new method on every store.
 
+## Direct reads
+
+An edit read 10 KB, of which 5.7 were the pages around a leaf of 1.7. The kernel took 43% of the processor.
+
+| Option | Verdict |
+|---|---|
+| Pad leaves so that none straddles a page | Not built. By arithmetic it saves 1.6 KB, and compaction would undo it |
+| Direct reads with `pread` | Not built. A thread has one in flight, and a disk needs dozens |
+| Direct reads with Linux AIO | 4.2 to 4.9 µs of processor a read in a small C program, against 10.5 to 11.1 for a hint and two cached reads. But `io_destroy` took 60 to 115 ms, which every command would pay |
+| **Direct reads with io_uring** (b737cdd) | The same reads, with no such wait |
+
+They are used only for a step's leaves, and only where `cachestat` says that the cache lacks them. Using them for all batches would keep a store that fits in memory from ever
+growing warm. We cannot ask by a read with `RWF_NOWAIT`, because a miss starts the very read that we want to avoid.
+
+With no page cache between them, the decoder has to hand its leaves to the writer after all. They wait packed, at two fifths of the memory that lost above. Only leaves under zstd
+wait unpacked, since unpacking those costs 9 µs and not 2. On the same aged store, in alternating nights, bytes read fell from 10.1 KB an edit to 6.0.
+
+We expected about 8 µs of processor back, and measured none: 95 to 106 µs against 93 to 99, on a machine too busy to show less than a tenth. Nor did keeping leaves unpacked show, on text or on features.
+Reads rose from 1.15 to 1.20. We think that is a neighbour which the writer needs, and which used to come with the page. A long step takes about 150 MiB more.
+
+### Wide gaps
+
+Direct reads leave bytes to spare on a disk with few reads a second. The best gap is a read's time at the disk's rate of bytes, and neither is known.
+Widening the gap whenever reads are slow would run away on a disk that is short of bytes. So two widths are timed in turn (2823960), and only on a disk that has proved slow.
+
+At 20,000 reads a second the best nights took 0.5 to 0.6 reads an edit, against 0.9. But a turn is short, and other work on the disk or the cores upsets its timing:
+two nights of six stayed narrow. It has not been tried on a real slow SSD, or on an idle machine.
+
 ## Wrong guess, and what is left
 
 We expected parents to stay cached once they lay apart. They are about a 35th of the store, so they do not fit in a fiftieth, and a pass in key order evicts each before its next use.
-Bytes read hardly moved. About 6 KB an edit are the pages around a leaf of 1.7 KB, which only direct reads could avoid. Most of the rest are parents, which only fewer steps or patches can reduce.
+Most bytes that are not leaves are parents, which only fewer steps or [patches](nodes-as-patches.md) can reduce.
+
+The processor is now the bound, and its profile is flat. The kernel has two fifths, the delta's model about a tenth, BLAKE3 6% and packing under 5%.
+Page faults are 8%, partly because a van gives memory back quickly. No one change that we could find was worth more than that.
