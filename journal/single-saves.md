@@ -51,3 +51,29 @@ are from one sitting, and the other two took turns in a second. Those two also h
 with the thread made 2,711 (2,285 to 2,716) saves a second. We expected to gain 10%. The median save became 4 to 50 µs slower
 over the same commits, and the profile is flat: no function of Larch's takes over 6%. About half of a save is its sync. The rest
 is hashing and encoding four nodes, 16 `flock` calls and six writes. We did not find the cause of the rare waits of 15 ms and more.
+
+## Against SQLite
+
+A single save makes 0.62 of SQLite's rate ([the figures](../docs/write-performance.md#single-saves)). To see what a different way of writing could gain, a C program made only the
+system calls of each design, in turn, 1,500 times. The machine was busy, so these are the 5th percentile and the median.
+
+| Calls | µs |
+|---|---|
+| As SQLite: one page, and a sync | 106; 199 |
+| As Larch: five appends under locks, three checks by name, a sync, the note and the mark | 128; 221 |
+| The nodes and the commit in one append | 117; 211 |
+| That, with no mark | 116; 212 |
+| One direct, synchronous write, with no lock or check | 101; 198 |
+
+So the calls are about 22 µs of a gap of 150, and one append would gain 11. The rest is some 160,000 instructions with no peak, of which hashing is a fifth,
+and making the log grow.
+
+| Design | Verdict |
+|---|---|
+| Sync a record of the edit while the nodes are being hashed | The only one that could reach SQLite. The save would be acknowledged before its root and nodes were durable, against promise 1, and recovery would have to run the tree's writer. Not built |
+| One append | 3% of a save, for nodes that must be named before they have places. Not built |
+| Drop a replaced node from the cache at once (e13f160) | Kept. About 10,000 saves to 40,000 keys peaked at 67 MB in place of 323, with a fifth of the page faults. We expected a tenth more speed, and could not show it at a million keys |
+
+**A save is still a tenth slower than 0.1's,** by 29 µs of processor. Since 0.1 each commit looks up three files by name, each append reads the
+last frame's header back, and each sync notes its position in `acknowledged`. Those keep a save from being acknowledged into files that are no longer the store's, so they stay.
+They are the likely cause, but were not timed one by one.
