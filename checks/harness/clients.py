@@ -24,8 +24,10 @@ def _last(lines: list[Json]) -> Json:
 class Client(ABC):
     face: str
 
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, resolves: bool = True) -> None:
+        """Only saves that do not resolve conflicts share a rewrite of the tree with others."""
         self.replica = replica
+        self.resolves = resolves
 
     @abstractmethod
     def _get(self, key: str, branch: str | None) -> Answer: ...
@@ -137,14 +139,13 @@ class CommandLine(Client):
 
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
         condition = ["--expect", root] if root else []
+        condition += ["--resolve"] if self.resolves else []
         if lines.count(b"\n") == 1 and len(lines) < 4096:
             row = json.loads(lines)
             words = ["delete", row["key"]] if row.get("delete") else ["put", row["key"], row["value"]]
-            outcome, answer = self._run(branch, *words, "--resolve", *condition)
+            outcome, answer = self._run(branch, *words, *condition)
         else:
-            outcome, answer = self._run(
-                branch, "import", "-", "--resolve", "--overwrite", *condition, data=lines
-            )
+            outcome, answer = self._run(branch, "import", "-", "--overwrite", *condition, data=lines)
         return outcome, _last(answer)
 
     def _wait(self, until: str, timeout: float) -> Answer:
@@ -197,9 +198,12 @@ class Http(Client):
     def _scan(self, prefix: str, branch: str | None) -> Answer:
         return self.request("GET", "scan", {"prefix": prefix, "branch": branch})
 
+    def _resolving(self) -> Json:
+        return {"resolve": "true"} if self.resolves else {}
+
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
         condition = {"If_Match": f'"{root}"'} if root else {}
-        return self.request("POST", "save", {"branch": branch, "resolve": "true"}, lines, **condition)
+        return self.request("POST", "save", {"branch": branch} | self._resolving(), lines, **condition)
 
     def _wait(self, until: str, timeout: float) -> Answer:
         return self.request("POST", "wait", {"until": until, "timeout": f"{timeout:g}"})
@@ -216,9 +220,15 @@ class Http(Client):
         saving = self._saving({after.sent["key"]: stamp}, after.sent["branch"], after, "key")
         with self.replica.record.timing(saving) as event:
             event.outcome, event.got = self.request(
-                "PUT", "value", after.sent | {"resolve": "true"}, expand(stamp, 40).encode(), **condition
+                "PUT", "value", after.sent | self._resolving(), expand(stamp, 40).encode(), **condition
             )
         return event
+
+
+def start_python(replica: Replica) -> Process:
+    script = str(Path(__file__).with_name("python_client.py"))
+    with replica.log.open("ab") as log:
+        return replica.spawn([sys.executable, script, str(replica.directory)], log)
 
 
 class Python(Client):
@@ -229,9 +239,7 @@ class Python(Client):
 
     def call(self, **request: object) -> Answer:
         if self._process is None or self._process.poll() is not None:
-            script = str(Path(__file__).with_name("python_client.py"))
-            with self.replica.log.open("ab") as log:
-                self._process = self.replica.spawn([sys.executable, script, str(self.replica.directory)], log)
+            self._process = start_python(self.replica)
         process = self._process
         assert process.stdin and process.stdout
         try:
@@ -252,7 +260,9 @@ class Python(Client):
         return self.call(request="scan", prefix=prefix, branch=branch)
 
     def _save(self, lines: bytes, branch: str | None, root: str | None) -> Answer:
-        return self.call(request="save", rows=parse_lines(lines), branch=branch, root=root)
+        return self.call(
+            request="save", rows=parse_lines(lines), branch=branch, root=root, resolve=self.resolves
+        )
 
     def _wait(self, until: str, timeout: float) -> Answer:
         return self.call(request="wait", until=until, timeout=timeout)

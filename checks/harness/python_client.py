@@ -1,7 +1,13 @@
-"""Answers JSON requests on standard input through the Python package, as a process that can be killed."""
+"""Answers JSON requests on standard input through the Python package, as a process that can be killed.
+
+A request with a `ticket` gets a thread of its own, and its answer ends with that ticket.
+"""
 
 import json
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from typing import Any
 
 import larchdb
@@ -40,10 +46,15 @@ def _answer(replica: larchdb.Replica, request: dict[str, Any]) -> tuple[str, dic
         if moved is None:
             return "hung", {}
         return "ok", {"lines": [_change(change) for change in moved.changes()], "cursor": moved.cursor}
+    if request["request"] == "read_through":
+        version = replica.branch().snapshot()
+        keys = (request["pattern"].format(number) for number in range(request["keys"]))
+        return "ok", {"bytes": sum(len(version.get(key) or b"") for key in keys)}
     if request["request"] == "save":
         branch = replica.branch(request["branch"]) if request["branch"] else replica.branch()
         guarded = branch.expecting(request["root"]) if request["root"] else branch
-        version = guarded.save({row["key"]: row.get("value") for row in request["rows"]}, resolve=True)
+        edits = {row["key"]: row.get("value") for row in request["rows"]}
+        version = guarded.save(edits, resolve=request["resolve"])
     else:
         version = replica.snapshot(request["branch"]) if request["branch"] else replica.branch().snapshot()
     answer: dict[str, Any] = {"root": version.root, "origin": version.origin}
@@ -57,14 +68,24 @@ def _answer(replica: larchdb.Replica, request: dict[str, Any]) -> tuple[str, dic
 
 
 def main() -> None:
-    replica = None
-    for line in sys.stdin:
+    opened, opening, printing = cache(larchdb.open), threading.Lock(), threading.Lock()
+
+    def reply(request: dict[str, Any], *ticket: int) -> None:
         try:
-            replica = replica or larchdb.open(sys.argv[1])
-            answer = _answer(replica, json.loads(line))
+            with opening:
+                replica = opened(sys.argv[1])
+            answer = _answer(replica, request)
         except larchdb.LarchError as error:
             answer = ERRORS.get(type(error), type(error).__name__), {"message": str(error)}
-        print(json.dumps(answer), flush=True)
+        with printing:
+            print(json.dumps([*answer, *ticket]), flush=True)
+
+    with ThreadPoolExecutor(32) as threads:
+        for request in map(json.loads, sys.stdin):
+            if "ticket" in request:
+                threads.submit(reply, request, request["ticket"])
+            else:
+                reply(request)
 
 
 if __name__ == "__main__":

@@ -5,19 +5,23 @@ from collections.abc import Callable
 from checks.harness.stage import Stage
 from checks.scenarios import (
     crews,
+    crowd,
     cuts,
     delivery,
     failover,
     fleet,
     full_disk,
+    hot_keys,
     manual,
     merges,
     power,
+    receipts,
     restores,
     rot,
     steps,
     transfers,
     watches,
+    wipes,
 )
 
 SCENARIOS: dict[str, Callable[[Stage], None]] = {
@@ -28,11 +32,15 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "cuts": cuts.run,
     "full-disk": full_disk.run,
     "power": power.run,
+    "crowd": crowd.run,
+    "hot-keys": hot_keys.run,
+    "wipes": wipes.run,
     "rot": rot.run,
     "merges": merges.run,
     "crews": crews.run,
     "restores": restores.run,
     "delivery": delivery.run,
+    "receipts": receipts.run,
     "watches": watches.run,
     "manual": manual.run,
 }

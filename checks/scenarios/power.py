@@ -10,7 +10,7 @@ from checks.harness.workload import start_load
 LEAST_CUTS = 5
 
 
-def _cut_again_and_again(stage: Stage, replica: Replica) -> int:
+def cut_again_and_again(stage: Stage, replica: Replica) -> int:
     """Gives the number of cuts that took an unsynced file with them."""
     chance = stage.random(replica.name)
     disk = replica.directory.parent
@@ -42,7 +42,7 @@ def run(stage: Stage) -> None:
         van.serve()
         for replica in (depot, van):
             start_load(stage, replica.name)
-        losses = for_each(lambda replica: _cut_again_and_again(stage, replica), (depot, van))
+        losses = for_each(lambda replica: cut_again_and_again(stage, replica), (depot, van))
         stage.rest()
         stage.record.claim("the cuts do lose unsynced writes", min(losses), at_least=1)
         van.stop()
