@@ -206,8 +206,8 @@ fn a_van_does_not_download_its_own_upload_when_another_crew_merges_first() {
         fleet.sync(&other);
         collect(&fleet.depot);
         // On the second night the van's branch has already met the other crew's day, and shows conflicts.
+        let (mut request, mut reply) = (Vec::new(), Vec::new());
         if night == 1 {
-            let (mut request, mut reply) = (Vec::new(), Vec::new());
             van.write_bundle(&Scope::Commits, &mut request).unwrap();
             fleet
                 .depot
@@ -215,7 +215,7 @@ fn a_van_does_not_download_its_own_upload_when_another_crew_merges_first() {
                 .unwrap();
             van.apply_bundle(&reply[..]).unwrap();
         }
-        let received = catch_up(&van, &fleet.served).bytes;
+        let received = reply.len() as u64 + catch_up(&van, &fleet.served).bytes;
         // The other crew's day is 30 KB, and must not come twice.
         assert!(received < 60_000, "{received} bytes");
         collect(&van);
