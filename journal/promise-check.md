@@ -242,3 +242,12 @@ power, as soon as `wait --delivered` returned. Every fault came from asking what
 The harness had a fault too. Vans now learn the depots' addresses, so after its first cut the van in `steps` went round the relay that
 counts and holds its bytes, and the scenario stalled. A van in `fleet` could leave a partition the same way, and that would have
 passed unnoticed. Each depot now gives out an address that leads nowhere.
+
+## Scenarios that pass without reaching the code
+
+Saves began to share a rewrite of the tree, and every scenario still passed. None had reached that code: the harness sent each save with `resolve`,
+and such a save shares only the sync. Likewise no run filled a cache of 256 MiB, so hot keys were never kept.
+
+So `crowd`, `hot-keys` and `wipes` each claim a sign, visible from outside, that they got there: two saves that gave back one root, more bytes read than
+a cache holds, and a download far smaller than the values' noise. They and `receipts` found no breach. Hot keys, direct reads and pushed pieces leave no such sign
+of their own, so for those the scenarios only set up the documented conditions.
