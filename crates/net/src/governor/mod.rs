@@ -81,7 +81,8 @@ impl Governor {
     }
 
     pub fn observe(&mut self, now: Sample) -> Orders {
-        if now.shortest_round_trip < LONG_PATH {
+        // An old kernel does not count deliveries.
+        if now.shortest_round_trip < LONG_PATH || now.delivered == 0 {
             return Orders::default();
         }
         let round = now.shortest_round_trip.max(SHORTEST_ROUND);
