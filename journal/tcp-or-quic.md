@@ -52,7 +52,7 @@ At 2 Mbit/s, 600 ms and 1%:
 **QUIC with our controller fills the link that matters best,** by 0.90 to 0.79, and leaves more to a CUBIC download than TCP does. Four connections get half of
 that gain, but take nearly all of a shared link and double the wait of a small call. quinn's own BBR gains nothing there.
 
-**TCP stays in the product for now.** That is a judgement of risk, and not of speed.
+**TCP stayed in the product.** At the time that was a judgement of risk, and not of speed.
 
 - Our controller gives way too far. Beside a BBR download it keeps a fifth of the link, and much of the web uses BBR. It is also behind at 0.25 Mbit/s with loss.
 - The sender spends about eight times the CPU. That is 1.3 cores for a depot with 100 vans.
@@ -74,3 +74,32 @@ in this way, and we did not test it.
 - We thought that TCP was held back by its receive window while it repaired a loss. A fixed buffer of 4 MB gave 0.80 against 0.78, and nothing at 20 or 100 Mbit/s.
   Its rate dips about every 11 s, which fits BBR emptying the path to measure the round trip; at 600 ms that is nearly a tenth of the time. We did not confirm it.
 - A controller that never adds more than a short queue kept 0.08 of a link beside CUBIC with a deep buffer. Joining a queue that someone else has made raised that to 0.33.
+
+## TCP again, with a governor
+
+The dip every 11 s was indeed BBR timing the path, and a program can spare it that (`far-links.md`). These are the same script and cases, with the
+crate as it was just after e79643d. The other columns are from above, so they were run on another occasion.
+
+| Link | TCP before | **TCP, governed** | QUIC, ours |
+|---|--:|--:|--:|
+| 0.25 Mbit/s, 50 ms | 0.96 | 0.96 | 0.95 |
+| 0.25 Mbit/s, 600 ms, 1% | 0.86 | 0.90 | 0.83 |
+| 2 Mbit/s, 50 ms | 0.95 | 0.95 | 0.95 |
+| 2 Mbit/s, 200 ms, 0.5% | 0.91 | 0.94 | 0.95 |
+| 2 Mbit/s, 600 ms, 1% | 0.79 | 0.88 | 0.90 |
+| 2 Mbit/s, 600 ms, 5% | 0.73 | 0.80 (worst 0.70) | 0.76 |
+| 2 Mbit/s, 600 ms, 1%, both ways | 0.77 | 0.83 (worst 0.77) | 0.83 |
+| 2 Mbit/s, 200 ms, 0.5%, 1 s of queue | 0.92 | 0.94 | 0.95 |
+| 20 Mbit/s, 600 ms, 1% | 0.46 | 0.65 | 0.84 |
+| 100 Mbit/s, 50 ms | 0.94 | 0.93 | 0.95 |
+| 100 Mbit/s, 200 ms, 0.5% | 0.51 | 0.53 | 0.76 |
+| 2 Mbit/s, 50 ms, beside CUBIC | 0.75 / 0.21 | 0.79 / 0.16 | 0.63 / 0.33 |
+| 2 Mbit/s, 600 ms, beside CUBIC | 0.84 / 0.05 | 0.95 / 0.02 | 0.82 / 0.13 |
+| 2 Mbit/s, 50 ms, beside CUBIC, 1 s of queue | 0.43 / 0.53 | 0.47 / 0.50 | 0.33 / 0.63 |
+| 2 Mbit/s, 200 ms, 0.5%, beside BBR | 0.57 / 0.36 | 0.57 / 0.38 | 0.20 / 0.73 |
+| 2 Mbit/s, 600 ms, 1%, slows to a quarter | 0.93 | 0.97 | 0.92 |
+| 2 Mbit/s, 600 ms, 1%, UDP blocked | 0.79 | 0.88 | 0.79 |
+| 2 Mbit/s, 600 ms, 1%, the van's address changes | 0.73 | 0.84 (worst 0.78) | 0.84 |
+
+**TCP is now the better overall.** On a van's links it is within 0.02 of QUIC or ahead, shares with BBR as before, and takes an eighth of the processor. QUIC is still well ahead on
+fast links that are long and lossy. On a long path with a short queue, a CUBIC download beside ours got little before and gets less now. `--link-rate` leaves it room.

@@ -120,7 +120,7 @@ Random values give a day's bytes with a tenth of its edits, so five vans fit on 
 | 0.1 | 0.09 | 0.32 | 0.46 | 0.54 | 0.64 | 0.75 | 0.84 |
 | e835d0d | 0.13 | 0.39 | 0.37 | 0.51 | 0.64 | 0.78 | 0.84 |
 
-They take minutes to get up to speed, which slow start alone does not explain. We did not find why.
+They take minutes to get up to speed, which slow start alone does not explain. The cause was the kernel's BBR: see `far-links.md`.
 
 **The same day took 4% more bytes.** The leader made 14 steps against 9, but a night in which it made 24 took no more. It follows the conflicts. With 8 vans of 5,000 random values on one machine, c7e0c41 downloads 271 KB
 more than 0.1 for 2,040 conflicts, and 36 KB more for 216: about one value each. It is each conflict's base: see `conflicts-on-the-wire.md`. A sparse day hides it.

@@ -76,7 +76,7 @@ busy machine, with a third of the keys edited), the worst van took 19.7 s, again
 
 Short nights on the kernel's links at 600 ms with 1% loss (`--kernel-links --vans 6 --van-links 2 --paths 600:1 --workload opaque --keys 600000 --edits 10000`) show no gain.
 The worst van took 57.9 and 60.4 s, and 54.4 and 50.5 s with 0.1. With the new horizon and windows switched off in the same build, they took 57.7 and 64.3 s, so they are
-not the cause. That build was not a release build, 0.1's was, and the machine's load was over 100 on 32 cores. All of these are over three times what their 10 MB need, far worse than the simulation, and we have not found why.
+not the cause. That build was not a release build, 0.1's was, and the machine's load was over 100 on 32 cores. All of these are over three times what their 10 MB need, far worse than the simulation, for reasons that `far-links.md` gives.
 
 ## Cuts
 

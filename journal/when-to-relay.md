@@ -61,3 +61,5 @@ also trying a second depot over the same link. We did not establish which of the
 | Repeat one trial in which all links together carried under three quarters of the depot's own rate, since a shared radio stays full | Kept. A depot that stalls for 3 s cost 22 s in simulation, and now costs under 9 |
 
 The next such night had no straggler: the worst van took 222 s, against 253.
+
+On the kernel's own TCP these trials were often wrong. `far-links.md` describes the simpler test that replaced them.
