@@ -8,17 +8,20 @@ use tokio::time::Instant;
 const HEADER: usize = 5;
 /// A link whose records take longer is read packet by packet, so that it is not taken for silent.
 const SLOW_RECORD: Duration = Duration::from_secs(1);
+/// Fewer reads slow TCP's start, so a link's first records are read packet by packet too.
+const FIRST_RECORDS: usize = 128;
 
 pub struct Records {
     header: Vec<u8>,
     left: usize,
     last_ended: Instant,
     is_quick: bool,
+    ended: usize,
 }
 
 impl Records {
     pub fn new() -> Records {
-        Records { header: Vec::new(), left: 0, last_ended: Instant::now(), is_quick: false }
+        Records { header: Vec::new(), left: 0, last_ended: Instant::now(), is_quick: false, ended: 0 }
     }
 
     /// Follows the stream, and returns whether a record ended in these bytes.
@@ -40,6 +43,7 @@ impl Records {
             }
         }
         if has_ended {
+            self.ended = self.ended.saturating_add(1);
             self.is_quick = std::mem::replace(&mut self.last_ended, Instant::now()).elapsed() < SLOW_RECORD;
         }
         has_ended
@@ -47,7 +51,7 @@ impl Records {
 
     /// The fewest bytes that are worth waking for.
     pub fn awaited(&self) -> usize {
-        if self.is_quick { self.left.max(1) } else { 1 }
+        if self.is_quick && self.ended > FIRST_RECORDS { self.left.max(1) } else { 1 }
     }
 }
 
@@ -60,7 +64,7 @@ mod tests {
         let record = |length: u16| [&[23, 3, 3], &length.to_be_bytes()[..], &vec![9; length.into()]].concat();
         let (stream, ends) = ([record(1), record(300), record(20)].concat(), [6, 311, 336]);
         for size in 1..40 {
-            let (mut records, mut at) = (Records::new(), 0);
+            let (mut records, mut at) = (Records { ended: FIRST_RECORDS, ..Records::new() }, 0);
             for part in stream.chunks(size) {
                 assert_eq!(
                     records.read(part),

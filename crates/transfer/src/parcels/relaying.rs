@@ -14,10 +14,8 @@ use super::PIECE;
 const LEAST_SPAN: (Duration, u64) = (Duration::from_millis(400), 3 * PIECE as u64 - 1000);
 /// A link is still speeding up while each span is this much quicker than the one before.
 const STILL_GROWING: f64 = 1.25;
-/// A lost packet stops TCP's growth for one round trip, so one level span proves nothing.
-const LEVEL_SPANS: u32 = 2;
 /// A span of this many round trips is mostly past slow start, and is the whole measure.
-const SLOW_START: u32 = 6;
+const SLOW_START: f64 = 6.0;
 /// The depot's rate alone is that of about so many spans.
 const MEMORY: f64 = 6.0;
 /// What a relayed byte earns. Each byte of the depot's that it displaces costs one.
@@ -89,7 +87,6 @@ enum Phase {
     /// The depot sends alone, until its link stops speeding up.
     Measuring {
         peak: f64,
-        level_spans: u32,
     },
     On {
         credit: f64,
@@ -103,7 +100,7 @@ enum Phase {
 
 impl Default for Phase {
     fn default() -> Phase {
-        Phase::Measuring { peak: 0.0, level_spans: 0 }
+        Phase::Measuring { peak: 0.0 }
     }
 }
 
@@ -116,11 +113,6 @@ impl Relaying {
     /// Whether to prepare for trading with vans.
     pub fn is_likely(&self) -> bool {
         !matches!(self.phase, Phase::Off { .. })
-    }
-
-    /// Whether a link this long should start on TCP's slow start while the depot is measured.
-    pub fn is_worth_warming(&self, round_trip: Duration) -> bool {
-        matches!(self.phase, Phase::Measuring { .. }) && round_trip * SLOW_START > LEAST_SPAN.0
     }
 
     /// What the depot's link carries alone, as far as that is known.
@@ -152,27 +144,21 @@ impl Relaying {
         let span = Span { seconds: took.as_secs_f64(), from_depot: bytes as f64, from_vans };
         match self.phase {
             Phase::Measuring { .. } if 2.0 * from_vans > span.from_depot => {}
-            Phase::Measuring { .. } if took >= round_trip * SLOW_START => {
-                self.alone = span;
-                self.try_vans();
-            }
-            Phase::Measuring { peak, level_spans } => self.measure(span, peak, level_spans),
+            Phase::Measuring { peak } => self.measure(span, peak, round_trip),
             Phase::On { until, .. } if now.at >= until => *self = Relaying::default(),
             Phase::On { credit, until } => self.judge(span, credit, until),
             Phase::Off { sent } => self.wait(span, sent),
         }
     }
 
-    fn measure(&mut self, span: Span, peak: f64, level_spans: u32) {
-        if span.depots_rate() >= STILL_GROWING * peak {
-            self.phase = Phase::Measuring { peak: span.depots_rate(), level_spans: 0 };
-            return;
-        }
-        // The span that last rose may be the burst after a stall, so it is left out.
-        self.alone = if level_spans == 0 { span } else { self.alone.and(span) };
-        self.phase = Phase::Measuring { peak, level_spans: level_spans + 1 };
-        if level_spans + 1 == LEVEL_SPANS {
+    fn measure(&mut self, span: Span, peak: f64, round_trip: Duration) {
+        let is_past_slow_start = span.seconds >= SLOW_START * round_trip.as_secs_f64();
+        // A span that rose may also be the burst after a stall, so it is no measure.
+        if is_past_slow_start || span.depots_rate() < STILL_GROWING * peak {
+            self.alone = span;
             self.try_vans();
+        } else {
+            self.phase = Phase::Measuring { peak: span.depots_rate() };
         }
     }
 

@@ -61,23 +61,15 @@ impl Plan {
         }
         let (rate, share) = (self.relaying.depots_rate(), self.share_of_the_rest());
         let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(rate, share));
-        let is_warming = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| plan.is_warming(peer));
         let mut asked = true;
         while std::mem::take(&mut asked) && has_room(self) {
-            let was_warming = is_warming(self);
             for (_, turn, piece) in self.candidates(id) {
                 asked |= self.ask(id, turn, piece);
-                if !has_room(self) || was_warming && !is_warming(self) {
+                if !has_room(self) {
                     break;
                 }
             }
         }
-    }
-
-    /// While the depot is measured, a van is asked for two pieces, which start its link through TCP's slow start.
-    fn is_warming(&self, van: &Peer) -> bool {
-        let taken = van.caller.traffic().received as usize + van.asked_bytes();
-        van.is_van() && self.relaying.is_worth_warming(van.caller.round_trip()) && taken < 3 * PIECE / 2
     }
 
     fn missing(&self) -> usize {
@@ -145,8 +137,7 @@ impl Plan {
         for (other, offer) in
             want.offers.iter().filter_map(|(other, offer)| Some((self.peers.get(other)?, offer)))
         {
-            let adds_nothing =
-                other.is_depot && !peer.is_depot && !self.relaying.is_on() && !self.is_warming(peer);
+            let adds_nothing = other.is_depot && !peer.is_depot && !self.relaying.is_on();
             if !other.is_benched() && (peer.is_benched() || adds_nothing) {
                 pieces -= offer;
             }
