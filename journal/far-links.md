@@ -48,10 +48,18 @@ and 1%, in parcels that appear from 3 s on. The bytes need 65.5 s. Each row is o
 - **The front, not the back.** A van used to help with its neighbours' shares from the far end, so as not to collide with them. But a piece that is still
   missing at the front is one whose owner is several vans away, and fetching it serves both neighbours. In a yard every van would take the same one, so there the order of claims still counts.
 - **The horizon** of 320 pieces was too short for such windows. It is now up to 640, and shrinks towards the end, when it would leave that much to apply.
-- **A van that returns** takes what any neighbour lacks, once nothing is left that all of them lack. After a cut of 30 s its neighbours lost 11 to 14 s at 50 and 200 ms,
-  and 13 to 16 at 600 ms, where they had lost 17 to 20. It lost 27 to 33 s itself. The simulated links show no such gain.
+- **A van that returns** takes what any neighbour lacks, once nothing is left that all of them lack. After a cut of 30 s its neighbours lost 11 to 14 s at 50 and 200 ms, against the far side of the ring,
+  and 12 to 15 at 600 ms. Without that rule they lost 12 to 15, and 17 to 20. It lost 27 to 33 s itself. The simulated links show no such gain.
 
-FULLNIGHT
+A whole day of 130 MB, for 12 vans in the same rig, one run each. The bytes need 189 s, and 3 s pass before the first parcel exists.
+
+| | Worst van, s | Three links: 1st 10 s | 2nd | 3rd | 4th | 10th |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 242 | 0.22 | 0.58 | 0.70 | 0.79 | 0.83 |
+| **Now** | 207 | 0.17 | 0.84 | 0.96 | 0.96 | 0.98 |
+
+With 24 vans, c64a569 also took 207 s. A later build took 243 s beside the old one's 284, while many rigs ran at once on an overloaded machine and the links of both dipped together.
+With real processes, 15 vans of which ten were far took 52 s against 58, for 22 MB each that existed only from 7 to 17 s on.
 
 ## One estimator
 
@@ -67,17 +75,18 @@ the glances, the windows for trials and the repeat after a minute. At 50 ms it m
 What went wrong on the way:
 
 - Where packets cannot be counted, as behind a proxy, a burst was booked as the depot's rate, and one simulated night in 24 lost half its speed. The span that last rose is now left out,
-  a debt must last two spans, and vans are never blamed for more than they carried. In 40 nights the worst is 0.55 of one link's time, against a median of 0.48. The old test gave 0.53 and 0.46.
+  a debt must last two spans, and vans are never blamed for more than they carried. In 32 nights the worst is 0.52 of one link's time, against a median of 0.47. The old test gave 0.53 and 0.46.
 - With 15 rigs on an overloaded machine, one van ran on one link for the rest of its night, probably because every link slowed at once. So neighbours that have once added speed get another trial within seconds.
 - We expected a radio to be shared equally. The link that came first keeps about 0.7 of it for most of a minute, and takes as long to grow back. So a later measure of the depot is no better than the first.
 
 **It is no cheaper on one radio than it was.** With real processes at 50 ms (`larch-fleet --kernel-links --one-radio --van-links 2 --paths 50 --vans 10 --keys 400000 --edits 10000 --workload opaque`, one run each) the
-median van uploaded 3.6 MB against 3.3, of which 1.7 is its own commit and about 0.6 acknowledgements. In the rig at 600 ms with loss, vans uploaded 0.2 to 0.3 of 20 MB. A wrong "yes" costs only bytes, so we leaned that way.
+median van uploaded 3.6 MB against 3.3, of which 1.7 is its own commit and about 0.6 acknowledgements. In the rig at 600 ms with loss, vans uploaded 0.32 of 20 MB, and on the simulated links the worst van got worse, from 0.33 to 0.55. A wrong "yes" costs only bytes, so we leaned that way.
 
 ## The start
 
 A far van still loses about 10 s after the first step exists: one slow start from the depot, the measure, and a second slow start between vans. TCP's
-first window cannot be set by a program. Two pieces from each neighbour during the measure gained nothing that we could see in time, but shortened a radio's trial.
+first window cannot be set by a program. Taking two pieces from each neighbour during the measure, and waiting for a second level span (both in 1cfe0b0), made a radio's
+trial surer, and cost three links about a second. Both went.
 
 Pushing a parcel's first piece saves one round trip, 0.6 s in simulation. One piece is enough, since an idle link sends no more in that time. Only a parcel that is newer than the link
 is pushed. A download that is cut every 200 KB would otherwise pay a sixth more.
@@ -87,4 +96,5 @@ A real night showed one more gap, which no rig did. A van set aside a step that 
 ## Wake-ups
 
 A van on three links woke for each of 500 packets a second, though nothing can be read until a TLS record of eleven is whole. The socket's low-water mark now follows the
-record. In the rig, where carrying the packets is most of the work, that saved 6% of all processor time. A link slower than a record a second is left as it was, so that it does not seem silent.
+record. In the rig, where carrying the packets is most of the work, that saved 6% of all processor time. It also slowed TCP's start by about a second, so it begins only after a link's first records.
+A link slower than a record a second is left as it was, so that it does not seem silent.
