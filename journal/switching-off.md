@@ -42,6 +42,9 @@ The price is that `wait --delivered` no longer succeeds on a van with no link, e
 The simulator starts waits at random, and checks each that succeeds. To test that check we made the depot vouch for any mainline, which is the old bug. Random waits found
 nothing in 1,500 seeds, since few began just after a restore. With half of the vans starting one then, 10 of the 1,500 failed, and none without the bug.
 
+A ticket outlives a waiter that gives up, and at first the server asked about it every few seconds for ever, if the crew had merged a revoked van's commit.
+The simulator saw a fleet that never went quiet. The pause now grows fourfold while nothing changes on the van or its links.
+
 A wait also makes the server seal saves at once, where it might otherwise rest for a minute. The waiting process reads only its ticket.
 
 An upload's size is shown only once the commit has been encoded. Edits times a usual size would be out a thousandfold for large values.

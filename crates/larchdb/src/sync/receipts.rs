@@ -16,10 +16,28 @@ use crate::{Goal, Result};
 /// How long a depot holds a question while its commits may still arrive, so that a long upload costs few questions.
 const HELD_FOR: Duration = Duration::from_secs(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 impl Node {
-    /// Makes one attempt to answer the newest wait for `goal`.
+    /// A ticket stays open after its waiter has given up. So while nothing changes, questions grow ever rarer.
     pub(super) async fn confirm_for_waiters(&self, goal: Goal) -> Result<()> {
+        let standing = |view: &View| {
+            (view.sequence, Vec::from_iter(self.upstream().iter().map(|peer| peer.caller.clone())))
+        };
+        let (mut pause, mut before) = (ASK_AGAIN_AFTER, standing(&self.view()));
+        while !self.try_to_confirm(goal).await? {
+            sleep(ASK_AGAIN_AFTER).await;
+            let news = self.until(None, |view| Some(standing(view)).filter(|now| *now != before));
+            match timeout(pause, news).await {
+                Ok(now) => (pause, before) = (ASK_AGAIN_AFTER, now),
+                Err(_) => pause = LONGEST_PAUSE.min(pause * 4),
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes one attempt to close the newest ticket for `goal`.
+    async fn try_to_confirm(&self, goal: Goal) -> Result<bool> {
         let turn = self.until(None, |view| view.tickets.open(goal)).await;
         let lot = (self.replica.environment().random)()[0];
         let (ticket, peer) = self
@@ -33,15 +51,11 @@ impl Node {
             .await;
         // A neighbour may never answer, so it gives way to a depot, or to another neighbour.
         let depot_in_reach = self.until(None, |_| self.way_to_depot(lot).filter(|it| it.is_depot()));
-        let is_answered = tokio::select! { biased;
+        Ok(tokio::select! { biased;
             () = peer.caller.closed() => false,
             answered = self.confirm(&peer, goal, ticket) => answered?,
             _ = timeout(3 * VAN_PATIENCE, depot_in_reach), if !peer.is_depot() => false,
-        };
-        if !is_answered {
-            sleep(ASK_AGAIN_AFTER).await;
-        }
-        Ok(())
+        })
     }
 
     async fn confirm(&self, peer: &Peer, goal: Goal, ticket: u64) -> Result<bool> {
