@@ -18,6 +18,7 @@ fn assert_within(times: f64, weight: Weight) {
 #[test]
 fn a_van_that_reverts_its_own_wipe_sends_no_values() {
     assert_within(0.01, commits::revert(Workload::new(Kind::Opaque, 10_000, 1)));
+    assert_within(0.01, commits::revert(Workload::new(Kind::Large, 2400, 1)));
 }
 
 /// In the larger store the commit is a bulk one. A second depot gets it from the first.

@@ -86,7 +86,7 @@ pub fn restored_from(session: &Session, held: &HeldCommit) -> Result<Option<Main
 fn is_same(left: &Option<Value>, right: &Value) -> bool {
     match (left, right) {
         (Some(Value::Small(left)), Value::Small(right)) => left == right,
-        (Some(Value::Large(left)), Value::Large(right)) => left == right,
+        (Some(Value::Large(left)), Value::Large(right)) => left.hash == right.hash,
         _ => false,
     }
 }
