@@ -47,6 +47,8 @@ That took parcels from 1.0 times the lost data to 0.002, but random keys only to
 now go by rank in every form of commit, which gives 0.0005. The van's peak rose from 137 to about 570 MiB for 125,000 keys. We blamed looking the keys up one by one, but batches changed nothing.
 The likelier cause is that the codec now reads each key's old value, as it does for a rewrite of every record.
 
+Values of 4 KB still came whole, which only the run on every shape showed. The sample compared links, and a link holds its place on disk as well as its hash.
+
 ## Knowing what the receiver holds
 
 A list of mainlines in each request would be as large as a small commit. Guessing wastes up to 32 KB, since small changes come with
