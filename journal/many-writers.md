@@ -22,7 +22,9 @@ swapped it, which would have brought back a save that was undone meanwhile. It n
 ## Keeping the cores and the disk busy
 
 - A round of eight edits or more is rewritten on up to four threads. They are a pool of their own, since in the global one a small save would wait behind a merge.
-  A caller that is itself in a pool does not use them: while it waited it would run its own pool's next job, which may be a save to this branch.
+  A caller that is itself in a pool reaches them through a plain thread: while it waited it would run its own pool's next job, which may be a save to this branch.
+  At first such a caller rewrote the round itself, which we took to be safe. But small saves can add up to a job that the tree shares among the current pool,
+  and saves of 100 keys from a pool of 32 threads then hung.
 - The leader frees the branch before its sync, and the next group builds on what it appended (c3a8dca). The log keeps a prefix, so
   a later commit is never durable without the earlier. Guards may be the caller's code, so a group with one waits for the sync as before.
 

@@ -10,13 +10,14 @@ use larch_tree::{Edit, Tree};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::Result;
-use crate::history::{Edits, State};
+use crate::history::{Edits, State, Version};
 use crate::replica::{Branch, HeadEdit, Snapshot, undo};
 
 /// Undo keeps the keys of a round in one record.
 const MOST_KEY_BYTES: usize = 64 << 10;
-/// Fewer edits are quicker on the thread that leads.
+/// Fewer edits, of fewer bytes, are quicker on the thread that leads, and too few for the tree to use a pool.
 const FEWEST_TO_SHARE: usize = 8;
+const FEWEST_BYTES_TO_SHARE: usize = 256 << 10;
 const MOST_THREADS: usize = 4;
 
 /// What one caller asks for.
@@ -65,17 +66,30 @@ impl Rewriters {
         let has_conflicts = !before.conflicts.is_empty();
         let states =
             edits.iter().map(|it| Ok((it.key.clone(), State::Settled(it.value.clone()), has_conflicts)));
-        // A thread of another pool would run that pool's jobs while it waited, and they may be saves to this branch.
-        let after = if edits.len() < FEWEST_TO_SHARE || rayon::current_thread_index().is_some() {
+        let bytes: usize = edits.iter().flat_map(|it| &it.value).map(|value| value.len()).sum();
+        let after = if edits.len() < FEWEST_TO_SHARE && bytes < FEWEST_BYTES_TO_SHARE {
             before.apply_marked(nodes, states, |contents: Tree, edits: Edits| contents.apply(nodes, edits))?
         } else {
             let write = |contents: Tree, edits: Edits| contents.apply_on_all_threads(nodes, edits);
-            self.pool()?.install(|| before.apply_marked(nodes, states, write))?
+            self.in_pool(|| before.apply_marked(nodes, states, write))?
         };
         edit.check_sides(before, after, false)?;
         let keys = |(_, save): &(usize, &Save)| save.sorted.iter().map(|edit| edit.key.clone()).collect();
         undo::save_shared(edit, after, round.iter().map(keys).collect());
         Ok(Snapshot::new(edit.session.clone(), edit.head.clone()))
+    }
+
+    fn in_pool(&self, rewrite: impl FnOnce() -> Result<Version> + Send) -> Result<Version> {
+        let pool = self.pool()?;
+        if rayon::current_thread_index().is_none() {
+            return pool.install(rewrite);
+        }
+        // A thread of another pool runs that pool's jobs while it waits for rayon, and they may be saves to this
+        // branch. So it waits for a plain thread.
+        std::thread::scope(|scope| {
+            let between = std::thread::Builder::new().spawn_scoped(scope, || pool.install(rewrite))?;
+            between.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     fn pool(&self) -> Result<&ThreadPool> {

@@ -122,9 +122,13 @@ fn many_threads_reach_the_root_of_one_save_and_each_can_be_undone() {
 #[test]
 fn saves_from_a_pool_of_the_callers_never_wait_for_themselves() {
     use rayon::prelude::*;
-    let (_dir, branch) = branch();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build().unwrap();
-    let put = |number: u32| branch.put(number.to_string(), "new").map(drop);
-    pool.install(|| (0..1000).into_par_iter().with_max_len(1).try_for_each(put)).unwrap();
-    assert_eq!(branch.snapshot().unwrap().len(), 1002);
+    // Saves of 100 keys are small, but a group of them is a job for several threads.
+    for keys in [1, 100] {
+        let (_dir, branch) = branch();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build().unwrap();
+        let edits = |save: u64| (0..keys).map(move |key| Edit::put(format!("{key:04}/{save:04}"), "new"));
+        let save = |number: u32| branch.save(edits(number.into())).map(drop);
+        pool.install(|| (0..1000).into_par_iter().with_max_len(1).try_for_each(save)).unwrap();
+        assert_eq!(branch.snapshot().unwrap().len(), 2 + 1000 * keys);
+    }
 }
