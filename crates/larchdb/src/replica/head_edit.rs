@@ -41,11 +41,12 @@ impl<'a> HeadEdit<'a> {
     /// Builds on saves that may not be durable yet. Nothing may be told of the edit before it is
     /// [appended](HeadEdit::append) and awaited, and the thread must not be in a transaction.
     pub fn begin_ahead(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
-        // A copy's saves are dealt with in the ordinary way.
+        // A copy's saves are dealt with in the ordinary way. So is a failure, whose cause may not be durable yet.
         if replica.0.has_looked_for_copy.load(Acquire) {
             let (turn, session) = Lock::Branch(name).take_ahead(replica.store())?;
-            let edit = HeadEdit::read_in(session, (turn, None), replica, name)?;
-            if !edit.is_doubted()? {
+            if let Ok(edit) = HeadEdit::read_in(session, (turn, None), replica, name)
+                && !edit.is_doubted()?
+            {
                 return Ok(edit);
             }
         }

@@ -132,3 +132,17 @@ fn saves_from_a_pool_of_the_callers_never_wait_for_themselves() {
         assert_eq!(branch.snapshot().unwrap().len(), 2 + 1000 * keys);
     }
 }
+
+#[test]
+fn a_save_that_finds_its_branch_deleted_leaves_that_durable() {
+    let (_dir, branch) = branch();
+    branch.put("c", "1").unwrap();
+    let mut edit = HeadEdit::begin(&branch.replica, "survey").unwrap();
+    crate::tables::BRANCHES.remove(&mut edit.batch, &"survey".into());
+    // As a process leaves it that is killed before its sync.
+    drop(edit.session.append(std::mem::take(&mut edit.batch)).unwrap());
+    drop(edit);
+    assert!(branch.snapshot().is_ok());
+    assert_eq!(branch.put("c", "2").unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(branch.snapshot().unwrap_err().kind(), ErrorKind::NotFound);
+}
