@@ -81,3 +81,19 @@ fn a_short_path_is_left_alone() {
     let mut path = Path::new(Duration::from_millis(50));
     assert_eq!((path.run(60, 170.0, 500.0), path.restarts), (f64::INFINITY, 0));
 }
+
+/// Otherwise a link too slow for a whole record in the time that counts as silence could never get past its greeting.
+#[tokio::test]
+async fn after_only_small_records_each_part_of_a_long_one_is_read_as_it_comes() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut sender = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (mut receiver, _) = crate::tcp::tuned(listener.accept().await.unwrap().0).unwrap();
+    for part in [&[23, 3, 3, 0, 1, 9][..], &[23, 3, 3, 64, 0, 9], &[9; 500], &[9; 500]] {
+        let mut buffer = [0; 2000];
+        let reading = tokio::time::timeout(Duration::from_secs(15), receiver.read(&mut buffer));
+        let (read, written) = tokio::join!(biased; reading, sender.write_all(part));
+        written.unwrap();
+        assert_eq!(read.expect("the link seemed silent").unwrap(), part.len());
+    }
+}
