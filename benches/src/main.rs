@@ -12,6 +12,7 @@ mod reads;
 mod replica;
 mod save_singly;
 mod scale;
+mod subject;
 mod writes;
 
 use clap::Parser;

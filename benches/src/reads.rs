@@ -1,9 +1,7 @@
 //! Reads alone, on data that is imported once and then kept for later runs.
 
-use std::path::PathBuf;
-
 use anyhow::Result;
-use larch_workload::{Kind, Workload};
+use larch_workload::Workload;
 
 use crate::data::{self, Model};
 use crate::engines::{Engine, Larch, Name};
@@ -11,15 +9,12 @@ use crate::files::cold;
 use crate::lookups::{READS, Reads, read, scan};
 use crate::measure::{report, seconds};
 use crate::scale::{COLD_READS, import};
+use crate::subject::Subject;
 
 #[derive(clap::Args)]
 pub struct Options {
-    engine: Name,
-    /// A directory that is empty, or that an earlier run filled with the same records.
-    dir: PathBuf,
-    /// The kind of records, such as `text`, `random-keys`, `tiny` or `large`.
-    #[arg(long, default_value = "scattered")]
-    shape: Kind,
+    #[command(flatten)]
+    subject: Subject,
     #[arg(long, default_value_t = 5_000_000)]
     keys: u64,
     #[arg(long, default_value_t = 256)]
@@ -30,26 +25,23 @@ pub struct Options {
     /// Only opens and reads single keys, with the files kept out of the page cache.
     #[arg(long)]
     cold: bool,
-    /// The path of libdoltlite.so.
-    #[arg(long)]
-    doltlite: Option<PathBuf>,
 }
 
 impl Options {
     fn open(&self) -> Result<Box<dyn Engine>> {
-        self.engine.open(&self.dir, self.cache_mib << 20, self.doltlite.as_deref())
+        self.subject.open(self.cache_mib << 20)
     }
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let is_empty = options.dir.read_dir()?.next().is_none();
-    let workload = data::workload(options.shape, options.keys);
-    match options.engine {
+    let is_empty = options.subject.dir.read_dir()?.next().is_none();
+    let workload = data::workload(options.subject.shape, options.keys);
+    match options.subject.engine {
         _ if !is_empty => {}
-        Name::Larch => import(&Larch::open(&options.dir, options.cache_mib << 20)?, workload)?,
+        Name::Larch => import(&Larch::open(&options.subject.dir, options.cache_mib << 20)?, workload)?,
         _ => options.open()?.import(&data::base(workload))?,
     }
-    let dir = &options.dir;
+    let dir = &options.subject.dir;
     if options.cold {
         report("cold_open_ms", cold(dir, || seconds(|| options.open().map(drop)))? * 1e3);
         let (engine, reads) = (options.open()?, Reads::uniform(workload, COLD_READS, 3));

@@ -1,16 +1,16 @@
 //! The operations of one replica, the same for every engine.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use larch_workload::{Change, Kind, Random};
 
 use crate::data::{self, Model};
-use crate::engines::{DEFAULT_CACHE, Engine, Name, Versions};
+use crate::engines::{DEFAULT_CACHE, Engine, Versions};
 use crate::files::megabytes;
 use crate::lookups::{READS, read, scan};
 use crate::measure::{TIME_PER_ROW, quantile, report, report_tail, seconds};
+use crate::subject::Subject;
 
 /// A cache that holds all the data, several times over.
 const AMPLE_CACHE: usize = 8 << 30;
@@ -21,29 +21,22 @@ const FEWEST_EDITS: usize = 360;
 
 #[derive(clap::Args)]
 pub struct Options {
-    engine: Name,
-    /// An empty directory.
-    dir: PathBuf,
-    /// The kind of records, such as `text`, `random-keys`, `tiny` or `large`.
-    #[arg(long, default_value = "scattered")]
-    shape: Kind,
+    #[command(flatten)]
+    subject: Subject,
     #[arg(long, default_value_t = 5_000_000)]
     keys: u64,
     /// In one crew's day.
     #[arg(long, default_value_t = 10_000)]
     edits: usize,
-    /// The path of libdoltlite.so.
-    #[arg(long)]
-    doltlite: Option<PathBuf>,
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let workload = data::workload(options.shape, options.keys);
-    let open = |cache| options.engine.open(&options.dir, cache, options.doltlite.as_deref());
+    let workload = data::workload(options.subject.shape, options.keys);
+    let open = |cache| options.subject.open(cache);
     let (base, engine) = (data::base(workload), open(DEFAULT_CACHE)?);
     report("import_per_s", options.keys as f64 / seconds(|| engine.import(&base))?);
     drop(engine);
-    report("disk_mb", megabytes(&options.dir));
+    report("disk_mb", megabytes(&options.subject.dir));
 
     for (cache, label) in [(AMPLE_CACHE, "cached_"), (DEFAULT_CACHE, "")] {
         let engine = &*open(cache)?;
@@ -55,12 +48,12 @@ pub fn run(options: &Options) -> Result<()> {
     let mut model = Model::new(workload);
     days(engine, &mut model, Kind::Scattered, options.edits, "scattered")?;
     // Only the reference parcels have days that cluster.
-    if options.shape == Kind::Scattered {
+    if options.subject.shape == Kind::Scattered {
         days(engine, &mut model, Kind::Clustered, options.edits, "clustered")?;
     }
     if let Some(versions) = engine.versions() {
         report("collect_s", seconds(|| versions.collect())?);
-        report("disk_after_collect_mb", megabytes(&options.dir));
+        report("disk_after_collect_mb", megabytes(&options.subject.dir));
     }
     single_saves(engine, &mut model, options.keys as usize / 4)?;
     model.check_everything(engine)

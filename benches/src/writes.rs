@@ -1,6 +1,5 @@
 //! The rows that write, on one engine: an import, days, and single saves from one thread and from many.
 
-use std::path::PathBuf;
 use std::slice::Chunks;
 use std::sync::Barrier;
 use std::time::Instant;
@@ -9,21 +8,18 @@ use anyhow::{Context, Result};
 use larch_workload::{Change, Kind};
 
 use crate::data::{self, Model};
-use crate::engines::{DEFAULT_CACHE, Engine, Name};
+use crate::engines::{DEFAULT_CACHE, Engine};
 use crate::measure::{processor_seconds, quantile, report, report_tail, seconds};
 use crate::replica::{days, shuffled_day};
+use crate::subject::Subject;
 
 /// Saves are made in turns that grow, so that a slow engine does not hold up the run.
 const FIRST_SAVES_PER_WRITER: usize = 25;
 
 #[derive(clap::Args)]
 pub struct Options {
-    engine: Name,
-    /// An empty directory.
-    dir: PathBuf,
-    /// The kind of records, such as `text`, `random-keys`, `tiny` or `large`.
-    #[arg(long, default_value = "scattered")]
-    shape: Kind,
+    #[command(flatten)]
+    subject: Subject,
     #[arg(long, default_value_t = 1_000_000)]
     keys: u64,
     /// In one crew's day. With none, the days are left out.
@@ -35,19 +31,16 @@ pub struct Options {
     /// How long each of those rows takes.
     #[arg(long, default_value_t = 1.5)]
     seconds: f64,
-    /// The path of libdoltlite.so.
-    #[arg(long)]
-    doltlite: Option<PathBuf>,
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let workload = data::workload(options.shape, options.keys);
-    let engine = &*options.engine.open(&options.dir, DEFAULT_CACHE, options.doltlite.as_deref())?;
+    let workload = data::workload(options.subject.shape, options.keys);
+    let engine = &*options.subject.open(DEFAULT_CACHE)?;
     let (base, mut model) = (data::base(workload), Model::new(workload));
     report("import_per_s", options.keys as f64 / seconds(|| engine.import(&base))?);
     if options.edits > 0 {
         days(engine, &mut model, Kind::Scattered, options.edits, "scattered")?;
-        if options.shape == Kind::Scattered {
+        if options.subject.shape == Kind::Scattered {
             days(engine, &mut model, Kind::Clustered, options.edits, "clustered")?;
         }
     }
