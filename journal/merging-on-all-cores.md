@@ -105,3 +105,30 @@ After each step a van moved its crew's branch onto the new mainline, which rewri
 above, for each step that went by before a depot took the commit. Keeping the branch's leaves where the step left them alone would
 need a writer that joins subtrees. But once mainline has the commit, the move is free. So the branch rests a millisecond for each
 unmerged edit between moves, and follows at once when its commits or saves change.
+
+## Holding the decoder's leaves
+
+The last repeated visit is from decoding to merging. We built the cure: each commit kept the leaves that it was decoded against, until its step took them (186c795).
+These are µs for each edit, from three rounds of 20 commits on 15 million keys, cold, with four threads on a busy machine.
+
+| Leaves held | None | 512 MB | All |
+|---|---|---|---|
+| Processor | 113, 101, 98 | 112, 100, 98 | 111, 100, 106 |
+
+A profile showed why. Reading a leaf again from the page cache and unpacking it is about 1% of the work, and holding it costs nearly that in page faults. We had expected ten times as much.
+So the leaf is read from the disk once and unpacked twice (d4e8ab7). A depot's page cache must hold the leaves of the commits that wait: about 7 KB an edit.
+
+## Longer rounds
+
+On 32 idle cores a step merged at about 100,000 edits a second. Each round of 3,800 leaves ends at the top of the tree on one thread, and a profile showed one thread
+freeing the leaves for 1.4 µs an edit. So a round now has 1,000 leaves for each core, and they are freed beside the next (78d4d96). Eighty commits on 40 million keys, cold, in turn:
+
+| | Before (7e8d331), two runs | After, three runs |
+|---|---|---|
+| The largest step, thousand edits a second | 50, 113 | 172, 129, 138 |
+| The whole, s | 23.7, 18.5 | 15.1, 18.6, 18.2 |
+
+Large steps gained, and the whole gained no more than runs differ. Every append to a segment still goes under one lock, which is the next suspect.
+
+The second step, of 20,000 edits, took about 2 s in every run. We guessed that it queued in the thread pool behind the decoders' cold reads, and gave merging a pool of its own (31248e6).
+On a busy machine the first three steps then took 2.5, 1.7 and 1.5 s in all, against 2.5, 1.9 and 1.3, so it was taken out. It was not tried on an idle one, and the cause is not known.

@@ -107,3 +107,24 @@ Hundreds of commits arrive in the first seconds, and decoding them competes with
 
 A forecast also needs correcting. A million small edits after 3,000 large ones put it 38 hours ahead, and the next night began with one huge step.
 Review found that, and no night had.
+
+## Fewer steps, sooner
+
+In the night of 745 vans the leader made 14 to 24 steps, where 0.1 made 9 by assuming the vans' speed. We played that night in a throwaway model: 800,000 edits of 170 bytes, a depot
+that merges 40,000 a second, and half a second of latency each way. It showed two causes. Vans on long links take seconds to show their speed, and the depot made a dozen small steps meanwhile.
+And the limit of a minute cut up the bulk of the day, which is where a van's work is. *Leaves* is how many a van rewrites for each edit, worked out for 270,000 of them.
+
+| Rule | Steps | Leaves | The same model on the real day: steps, and parents for each edit |
+|---|--:|--:|---|
+| Before | 18 | 0.77 | 11, 0.56 |
+| Until the speed is known, take the vans to be just about to reach their next step | 11 | 0.74 | 10, 0.56 |
+| A limit of 90 s | 17 | 0.72 | 10, 0.48 |
+| **Both** | 10 | 0.66 | 9, 0.48 |
+| Both, and growth by four in place of three | 10 | 0.68 | 9, 0.50 |
+
+The first change assumes no speed. Vans that have not reached a step after a second cannot be quicker than that step's bytes in a second. The night's length was the same in every row.
+Doubling the steps of a depot that is not ahead was tried too, and left quick links dry for half as long again.
+
+**A wrong guess:** we blamed the vans' extra processor time on the number of steps. Small steps cost little, and a profile put most of it on the decoder, which was learning from random values.
+
+Commits that come late, while the vans have plenty, now wait up to four seconds for each other. That can put off the last edit's arrival in mainline by as long, and the median van's night not at all.
