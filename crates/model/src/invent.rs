@@ -85,13 +85,13 @@ struct Cast {
     values: Vec<&'static str>,
 }
 
-/// The history of this seed, made of the basic steps and of some of `themes`.
-pub fn invent(seed: u64, themes: &[Theme]) -> History {
+/// The history of this seed, made of the basic steps, of some of `themes`, and of all that are `required`.
+pub fn invent(seed: u64, themes: &[Theme], required: &[Theme]) -> History {
     let random = &mut Random::new(seed);
     let in_twenty = random.pick(&[4, 7, 7, 12]);
     let themes =
         Theme::all().iter().filter(|it| random.below(20) < in_twenty && themes.contains(it)).collect_vec();
-    let has = |theme| themes.contains(&&theme);
+    let has = |theme| themes.contains(&&theme) || required.contains(&theme);
     let start = match (has(Theme::Fields), has(Theme::Switches)) {
         (true, _) => Start::Fields,
         (false, true) => Start::Records,

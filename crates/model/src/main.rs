@@ -30,6 +30,9 @@ struct Arguments {
     /// The themes that histories may have, beside the basic steps. The default is all.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     only: Option<Vec<Theme>>,
+    /// Themes that every history has, so that rare meetings between them come sooner.
+    #[arg(long, value_delimiter = ',')]
+    with: Vec<Theme>,
     /// Themes to leave out.
     #[arg(long, value_delimiter = ',')]
     without: Vec<Theme>,
@@ -48,7 +51,11 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let mut themes = arguments.only.clone().unwrap_or_else(|| Theme::all().into());
     themes.retain(|theme| !arguments.without.contains(theme));
-    let is_right = match arguments.history.clone().or(arguments.replay.map(|seed| invent(seed, &themes))) {
+    let is_right = match arguments
+        .history
+        .clone()
+        .or(arguments.replay.map(|seed| invent(seed, &themes, &arguments.with)))
+    {
         Some(history) => replay(&history),
         None => search(&arguments, &themes),
     };
@@ -68,7 +75,7 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in numbers.take_while(|&it| it < arguments.seeds).map(|it| arguments.from.wrapping_add(it)) {
-            let history = invent(seed, themes);
+            let history = invent(seed, themes, &arguments.with);
             let played = play(&history, false);
             for (verb, has_acted) in played.steps {
                 counts.lock().entry(verb).or_default()[usize::from(!has_acted)] += 1;

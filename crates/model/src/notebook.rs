@@ -125,12 +125,12 @@ impl Notebook {
         }
     }
 
-    /// Once an import is undone, its edits are unsaved again.
+    /// Once an import is undone, all its edits are unsaved again, even those that the branch had already.
     pub fn forget_last_move(&mut self) {
-        if let (Some(Move::Save { key, file_had: Some(rows), .. }), Some(file)) =
+        if let (Some(Move::Save { file_had: Some(rows), .. }), Some(file)) =
             (self.moves.pop(), &mut self.file)
         {
-            file.saved.insert(key, rows[key].clone());
+            file.saved = rows;
         }
     }
 

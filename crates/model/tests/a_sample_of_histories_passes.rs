@@ -8,7 +8,7 @@ use larch_model::{History, Theme, invent, play, shrink};
 fn sample(seeds: Range<u64>) {
     let (mut tried, mut done) = (BTreeSet::new(), BTreeSet::new());
     for seed in seeds {
-        let history = invent(seed, Theme::all());
+        let history = invent(seed, Theme::all(), &[]);
         let played = play(&history, false);
         if let Some(violation) = played.violation {
             let (short, violation) = shrink(history, violation);
@@ -33,7 +33,7 @@ fn the_second_half_passes() {
 #[test]
 fn a_history_replays_from_its_text() {
     for seed in 0..20 {
-        let history = invent(seed, Theme::all());
+        let history = invent(seed, Theme::all(), &[]);
         let read: History = history.to_string().parse().unwrap();
         assert_eq!(format!("{:?}", play(&read, false)), format!("{:?}", play(&history, false)));
     }

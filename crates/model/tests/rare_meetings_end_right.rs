@@ -46,3 +46,42 @@ fn a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work() {
     let disputed = "fields; v1 set k .y.; d2 set k Byp; v1 sync d2; d2 set k .._; v1 set k ..q; v1 load d2";
     ends("k=Ayp|By_|Byq|Cyq", &format!("{disputed}; v1 send d1; d1 write-off; v1 revert 3; d1 put k C.."));
 }
+
+#[test]
+fn a_record_made_where_the_branch_hid_a_text_leaves_what_that_text_replaced() {
+    let replaced = "fields; v4 set j T; d2 send v4; d2 set j .y.; v4 sync d2; v4 revert 1; d2 set j T";
+    ends("j=Ax_|Ayp", &format!("{replaced}; v4 load d2; v4 set j .._; d2 revert 0"));
+}
+
+#[test]
+fn an_edit_of_another_field_does_not_build_on_an_earlier_put_back() {
+    let undone = "fields; d2 set j Byp; v1 sync d2; v2 meet v1; v2 set j C..; v2 sync d1; v2 set j A..; v2 commit; v2 undo";
+    ends("j=Byq", &format!("{undone}; v2 backup; v2 set j Byp; v2 sync d1; v2 restore; v2 set j ..q"));
+}
+
+#[test]
+fn a_file_that_was_edited_into_another_export_brings_its_edit_once() {
+    let edited = "v2/t export; d2 set j B; v2 sync d2; v2/t set j B; v2 export; v2/t reimport j B";
+    ends("j=B", &format!("{edited}; v2/t set j -; v2/t reimport j B"));
+}
+
+#[test]
+fn undoing_an_import_forgets_the_edits_that_the_branch_had_already() {
+    let undone = "v1 tabulate; v1 reimport k C; v1 undo; v1 set j B; v1 reimport j B; v1 undo";
+    ends("j=B|C", &format!("{undone}; v1 reimport j C"));
+}
+
+#[test]
+fn a_written_off_put_back_is_no_side_against_a_write_that_rests_on_it() {
+    let put_back = "fields; v1 set j C..; v1 image; v1 restore; v1 sync d2; v1 meet v2; v2 set j ..p; d2 set j ..q; v2 load d2; v2 undo";
+    let replaced = "v2 set j T; v2 sync d2; v1 load d2; v1 set j Byp";
+    ends("j=Axp", &format!("{put_back}; {replaced}; v1 send d1; d1 write-off; v1 load d1; v1 put j Axp"));
+}
+
+/// The idle steps give the commits the ids that put the join after the other branch's write.
+#[test]
+fn a_put_back_takes_the_crews_join_on_another_branch_with_it() {
+    let idle = "v3 pick 3; v2/t commit; v1 keep k 2; v2 commit; v3 load d1; v3 sync d1; v2 sync d1";
+    let joined = "v3 merge t; v3/t set k B..; v3 pick 1; v3 merge t";
+    ends("k=Cxq", &format!("fields; v3/t set k C..; {idle}; {joined}; v3 set k C..; d1 import k ..q"));
+}

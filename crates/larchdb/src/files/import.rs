@@ -136,6 +136,10 @@ impl Branch {
         // An edit that the branch had already is saved too, and must not count again once other work replaces it.
         // Rows that only join sides which a conflict has already are counted, and yet leave nothing to undo.
         let is_idle = edit.head.working == version;
+        // A file that was edited into another export has no edits against that, but has against the one of its name.
+        if name.is_some() && ranked.iter().position(|it| it.baseline.name.as_deref() == name) > Some(0) {
+            tally.own_edits.entry(0).or_insert_with(|| Sorter::new(self.replica.dir()));
+        }
         for (at, own_edits) in std::mem::take(&mut tally.own_edits) {
             let baseline = returned[at].clone().with(session, own_edits.finish()?)?;
             if is_idle { baseline.after_last_move() } else { baseline }.store(session, &mut edit.batch)?;

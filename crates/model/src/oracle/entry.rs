@@ -174,7 +174,8 @@ impl Entry {
             let rewinds = |at: &usize| !earlier[*at].takes_back.may.is_subset(&self.pending);
             let is_rewound = self.pending.difference(&run).any(rewinds);
             if rests_on_pending || is_rewound || on_mainline.is_none_or(|held| *held == self.deed.written) {
-                may.extend(run);
+                // The crew's writes on another branch are in no order with these, and so may be among its last.
+                may.extend(self.own(earlier).filter(|at| !first.knew.contains(at)).chain(run));
             }
         }
         Bounds { may, must: Positions::new() }

@@ -153,23 +153,30 @@ impl<'a> Case<'a> {
         for &at in self.present.union(&self.missing) {
             let (entry, write) = (&self.entries[at], &self.entries[at].fields[field]);
             // A put-back is a side only if somebody replaced what it took back without having seen it.
-            let is_contested = |by: &Positions,
-                                pick: fn(&Bounds<Claim>) -> &BTreeSet<Claim>,
-                                taken: &Positions| {
-                let unaware = by.iter().filter(|&&it| !self.entries[it].knew.contains(&at));
-                // Following a mainline that hid a write is not building on it.
-                let mut built_on = unaware.flat_map(|it| pick(replaces(it)).intersection(&replaces(it).may));
-                built_on.any(|(target, _)| taken.contains(target))
-            };
             let Bounds { may: may_take, must: takes } = &entry.takes_back;
+            let is_aware = |other: &usize| self.entries[*other].knew.contains(&at);
+            let may_build_on_it = |other: &usize| {
+                !is_aware(other) && replaces(other).may.iter().any(|(target, _)| may_take.contains(target))
+            };
+            let builds_on_it = |other: &usize| {
+                // If the put-back was written off, the target may be known only through a write that had seen both.
+                let is_inherited = |claim| {
+                    self.entries[*other]
+                        .knew
+                        .iter()
+                        .any(|it| is_aware(it) && replaces(it).may.contains(claim))
+                };
+                // Following a mainline that hid a write is not building on it.
+                let mut built_on = replaces(other).must.intersection(&replaces(other).may);
+                !is_aware(other) && built_on.any(|claim| takes.contains(&claim.0) && !is_inherited(claim))
+            };
             let must_count = write.is_certain
                 && self.present.contains(&at)
                 && !self.gone.may.contains(&at)
-                && (may_take.is_empty()
-                    || (!self.has_holes && is_contested(&standing.must, |it| &it.must, takes)));
+                && (may_take.is_empty() || (!self.has_holes && standing.must.iter().any(builds_on_it)));
             let may_count = kept.may.contains(&at)
                 || (!self.gone.must.contains(&at)
-                    && (takes.is_empty() || is_contested(&standing.may, |it| &it.may, may_take)));
+                    && (takes.is_empty() || standing.may.iter().any(may_build_on_it)));
             for claim in write.values.0.iter().map(|value| (at, value.clone())) {
                 if must_count && !may_be_replaced.contains(&claim) {
                     claims.must.insert(claim.clone());

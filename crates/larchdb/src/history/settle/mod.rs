@@ -74,7 +74,13 @@ impl<'a> Case<'a> {
             let covers = match act.filter(|&act| acts[act].is_by_field) {
                 Some(act) => {
                     let shown = displays[display_of[act]].iter().zip(&parts);
-                    shown.map(|(old, new)| old.iter().any(|old| old != new)).collect()
+                    let mut covers = shown.map(|(old, new)| old.iter().any(|old| old != new)).collect_vec();
+                    // A new text speaks for the fields that it lacks, as the text before it did.
+                    for field in (0..count).filter(|&field| !parts[field].is_object()) {
+                        let is_changed = covers[field];
+                        covers[fields.within(field)].iter_mut().for_each(|inner| *inner |= is_changed);
+                    }
+                    covers
                 }
                 None => vec![true; count],
             };

@@ -55,8 +55,11 @@ impl<'a> Judge<'a> {
             return Ok(true);
         }
         let is_unaware = |other| Ok(self.stands(other) && !self.case.saw(other, act)?);
+        // An earlier put-back among its targets has all the fields of a record, but wrote none to build on.
         let is_target = |claim: usize| {
-            self.case.claims[claim].act.is_some_and(|target| self.withdrawers[target].contains(&act))
+            self.case.claims[claim].act.is_some_and(|target| {
+                self.withdrawers[target].contains(&act) && self.case.acts[target].kind != Kind::PutBack
+            })
         };
         // Taking an object away is at odds with an edit to any field inside it.
         let own = &self.case.claims[self.case.claims_of(Some(act))];
@@ -86,12 +89,14 @@ impl<'a> Judge<'a> {
                 let rivals = displays.map(|&display| &active[display]).chain([&of_format_1]);
                 for &later in rivals.flat_map(|all: &Vec<usize>| all.iter().rev()) {
                     if case.saw(later, act)? {
-                        // Nothing is replaced by way of a write that was known to be withdrawn.
-                        if !self.is_void(act, field, Some(later))? {
-                            (is_replaced[claim], is_inherited) = (true, true);
+                        let (was_shown, stood) =
+                            (self.was_shown(later, claim, field), !self.is_void(act, field, Some(later))?);
+                        is_replaced[claim] |= was_shown || stood;
+                        // Nothing is replaced by way of a write that was hidden, or known to be withdrawn.
+                        if was_shown && stood {
+                            is_inherited = true;
                             break;
                         }
-                        is_replaced[claim] |= self.was_shown(later, claim, field);
                     }
                 }
             }
