@@ -53,6 +53,7 @@ async fn converge(world: &Shared, healed: Instant, owed: &mut BTreeSet<CommitId>
 }
 
 async fn go_quiet(world: &Shared) {
+    let mut detail = String::new();
     for _ in 0..QUIET_ATTEMPTS {
         let (before, carried) = world.borrow().activity();
         sleep(QUIET_FOR).await;
@@ -61,8 +62,12 @@ async fn go_quiet(world: &Shared) {
         if before == after && carried_since <= carried + IDLE_BYTES * world.connections.len() as u64 {
             return;
         }
+        let (events, operations) = (after.0 - before.0, after.1 - before.1);
+        let bytes = carried_since.saturating_sub(carried);
+        detail =
+            format!("the fleet keeps working: {events} events, {operations} disk operations, {bytes} bytes");
     }
-    trace::violate(Violation { check: Check::GoesQuiet, detail: "the fleet keeps working".into() });
+    trace::violate(Violation { check: Check::GoesQuiet, detail });
 }
 
 impl World {

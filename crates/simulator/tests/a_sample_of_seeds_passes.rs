@@ -40,6 +40,14 @@ fn sample(seeds: Range<u64>) {
     }
 }
 
+/// In each, a crew has merged a revoked crew's commit, so its wait can never end.
+#[test]
+fn a_wait_for_a_barred_commit_lets_the_fleet_go_quiet() {
+    for seed in [21967, 22580] {
+        assert_eq!(run(seed, Verbosity::Silent).violation, None, "see `larch-sim --replay {seed}`");
+    }
+}
+
 #[test]
 fn the_first_half_passes() {
     sample(0..120);
