@@ -29,6 +29,8 @@ pub struct Notebook {
     pub errand: Vec<Deed>,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
+    /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
+    pub made: Commits,
     /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
     pub file: Option<File>,
     /// Every state in which a file of the crew's was exported or imported.
@@ -84,6 +86,7 @@ impl Notebook {
             saves: BTreeMap::new(),
             errand: Vec::new(),
             moves: Vec::new(),
+            made: Commits::new(),
             file: None,
             earlier_files: Vec::new(),
         }

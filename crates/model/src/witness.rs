@@ -64,6 +64,7 @@ impl Witness {
         let (sight, own) = sight_of(&snapshot, replica.name(), name)?;
         let made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
         self.commits.extend(&made);
+        notebook.made.extend(&made);
         let mut under = notebook.sight.pending.clone();
         for &id in &made {
             self.origins.insert(id, (replica.key(), under.clone()));

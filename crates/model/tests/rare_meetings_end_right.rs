@@ -57,6 +57,8 @@ fn a_record_made_where_the_branch_hid_a_text_leaves_what_that_text_replaced() {
 fn an_edit_of_another_field_does_not_build_on_an_earlier_put_back() {
     let undone = "fields; d2 set j Byp; v1 sync d2; v2 meet v1; v2 set j C..; v2 sync d1; v2 set j A..; v2 commit; v2 undo";
     ends("j=Byq", &format!("{undone}; v2 backup; v2 set j Byp; v2 sync d1; v2 restore; v2 set j ..q"));
+    let undone = "fields; v2 set k B..; v2 commit; v2 set k ..q; v2 commit; v2 undo";
+    ends("k=Axq", &format!("{undone}; v2 twin; v2+ set k ..q; v2 undo"));
 }
 
 #[test]
@@ -84,4 +86,18 @@ fn a_put_back_takes_the_crews_join_on_another_branch_with_it() {
     let idle = "v3 pick 3; v2/t commit; v1 keep k 2; v2 commit; v3 load d1; v3 sync d1; v2 sync d1";
     let joined = "v3 merge t; v3/t set k B..; v3 pick 1; v3 merge t";
     ends("k=Cxq", &format!("fields; v3/t set k C..; {idle}; {joined}; v3 set k C..; d1 import k ..q"));
+}
+
+#[test]
+fn a_whole_write_keeps_the_written_off_field_that_it_was_shown() {
+    let edited = "fields; v1 set k B..; v1 sync d2; v2 load d2; v2 set k .y.";
+    let replaced = "d1 fields off; d1 set k .x.; d2 revert 0";
+    ends("k=Bxp", &format!("{edited}; v2 send d1; d1 write-off; {replaced}"));
+    ends("k=Bxp", &format!("{edited}; v1 sync d1; v2 sync d1; {replaced}"));
+}
+
+#[test]
+fn a_put_back_is_no_side_against_a_write_that_was_shown_the_same_state() {
+    let twice = "fields; v1 set k .y.; v1/t import k Axp; v1 set k Byp; v1/t merge home; v1 set k A..";
+    ends("k=T", &format!("{twice}; v1/t merge home; v1 set k Axp; v1/t set k T; v1 merge t"));
 }

@@ -20,7 +20,12 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
     match last {
         Move::Save { key, before, seal: Seal::NotYet, .. } => scene.notebook().save(key, before),
         Move::Save { key, before, after, seal: Seal::Done(commit), .. } => {
+            let notebook = scene.notebook();
+            let made_elsewhere = &notebook.sight.pending - &notebook.made;
             let oracle = &scene.fleet.witness.oracle;
+            let goes_too_far =
+                commit.is_some_and(|id| oracle.is_continued(id, key.as_bytes(), &made_elsewhere));
+            Fault::Lost.unless(!goes_too_far, || format!("undo went past what a copy wrote to {key}"))?;
             let is_first_in = |id: &_| oracle.writes_of(*id).any(|it| it.key == key && it.shown == before);
             let change = Deed { key: key.into(), intent: Intent::Put, shown: after, written: before.clone() };
             let commit = commit.filter(is_first_in).map(|id| (id, oracle.is_put_back(id, key.as_bytes())));

@@ -41,7 +41,7 @@ pub struct FieldWrite {
 pub struct Entry {
     /// `None` for the key's absence at the start, which everybody knows.
     pub commit: Option<CommitId>,
-    author: String,
+    pub author: String,
     pub deed: Deed,
     grain: Grain,
     /// The entries that the branch held, and those of them that its mainline lacked.
@@ -217,9 +217,10 @@ impl Entry {
         let mut replaces = Bounds::default();
         // A written-off write can still show, through the fields that a later one carried. It then hides what it replaced.
         let mut is_hidden = false;
+        let may_be_carried = self.may_be_by_field() || self.knew.iter().any(|&at| earlier[at].edits_fields());
         for at in written_off_under(earlier, &self.knew) {
             let write = &earlier[at].fields[field];
-            if self.grain != Grain::Whole && field != WHOLE && !write.values.0.is_disjoint(&shown.0) {
+            if may_be_carried && field != WHOLE && !write.values.0.is_disjoint(&shown.0) {
                 replaces.may.extend(write.replaces.may.iter().cloned());
                 is_hidden = true;
             }

@@ -138,6 +138,17 @@ impl Oracle {
         (taken.may == taken.must).then_some(!taken.must.is_empty())
     }
 
+    /// Whether the author of `commit` has built on its write to the key, in one of `later`.
+    pub fn is_continued(&self, commit: CommitId, key: &[u8], later: &Commits) -> bool {
+        let entries = self.entries.get(key).map_or(&[][..], Vec::as_slice);
+        let Some(first) = entries.iter().position(|entry| entry.commit == Some(commit)) else { return false };
+        entries.iter().any(|entry| {
+            entry.commit.is_some_and(|id| later.contains(&id))
+                && entry.author == entries[first].author
+                && entry.knew.contains(&first)
+        })
+    }
+
     /// Whether the commit has only ordinary writes, of which one at least still stands on this branch.
     pub fn can_be_reverted(&self, commit: CommitId, sight: &Sight) -> bool {
         let mut stands = false;

@@ -168,7 +168,9 @@ impl<'a> Case<'a> {
                 };
                 // Following a mainline that hid a write is not building on it.
                 let mut built_on = replaces(other).must.intersection(&replaces(other).may);
-                !is_aware(other) && built_on.any(|claim| takes.contains(&claim.0) && !is_inherited(claim))
+                // An earlier put-back among the targets only restored a value, so it is nothing to build on.
+                let is_target = |at: usize| takes.contains(&at) && self.entries[at].takes_back.may.is_empty();
+                !is_aware(other) && built_on.any(|claim| is_target(claim.0) && !is_inherited(claim))
             };
             let must_count = write.is_certain
                 && self.present.contains(&at)
