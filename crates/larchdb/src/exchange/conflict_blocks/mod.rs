@@ -4,8 +4,9 @@
 //! earlier conflict. So an entry travels as an outline that names those, and its other sides as patches.
 
 mod copies;
+mod keys;
 mod outline;
-mod patches;
+pub mod patches;
 #[cfg(test)]
 mod tests;
 mod writers;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use copies::{Contents, Copies, Original};
 use itertools::{Itertools, izip};
+use keys::Keys;
 use larch_delta::Effort;
 use larch_tree::{Difference, Edit, Hash, KeyRange, MAX_VALUE, Nodes, Tree, Value};
 use outline::{Item, Known, Sent, Source};
@@ -34,14 +36,31 @@ const BLOCK_BYTES: usize = 12 << 20;
 /// No honest block makes the receiver hold more.
 const MOST_WEIGHT: usize = 10 * MAX_VALUE;
 
-/// Its parts are deltas of their own, so that a block needs no other. The sides that are patched against their
-/// conflicts' bases follow as a third part, if there are any. So the blocks that 0.1 stored are still good.
-#[derive(Serialize, Deserialize)]
+/// Starts a [`Block`]. One that 0.1 stored starts with its count of outlines, which is never this.
+const RANKED: u8 = 0;
+/// What an outline is patched against: that of a conflict which has ended, or of a new one between two crews.
+const ENDED: &str = "[]";
+const OPENED: &str = r#"[{"c":["p",[1]]},{"c":["a",[2]]},{"s":["b",["@base"]]}]"#;
+
+/// Its parts are deltas of their own, so that a block needs no other.
+#[derive(Default, Serialize, Deserialize)]
 struct Block {
+    keys: Keys,
     /// Each key's items, as JSON, whose shape the codec learns. A conflict that has ended has none.
     outlines: Vec<Bytes>,
-    /// The other values that are sent.
+    /// The values that are patched against their keys' values.
     patches: Vec<Bytes>,
+    /// The sides that are patched against their conflicts' bases.
+    on_bases: Vec<Bytes>,
+}
+
+/// A block whose keys and outlines have been decoded.
+struct Outlined {
+    keys: Vec<Bytes>,
+    known: Vec<Known>,
+    outlines: Vec<Bytes>,
+    patches: Vec<Bytes>,
+    on_bases: Vec<Bytes>,
 }
 
 /// The blocks that take the conflicts of `old` to those of `new`, and the changes to the long sides that must follow.
@@ -92,55 +111,81 @@ fn write(
     effort: Effort,
 ) -> Result<Bytes> {
     let keys = changes.iter().map(|change| change.key.clone()).collect_vec();
+    let known = known_of(nodes, old, new.version.contents, &keys)?;
+    let contents = Contents { nodes, before: old.contents, after: new.version.contents };
+    let keys = keys::write(old.conflicts, contents, &changes, &known, effort)?;
     let (mut outlines, mut sent, mut writers) =
         (Vec::new(), Sent::default(), Writers::new(nodes, new.ledger));
-    for (known, Difference { key, new, .. }) in
-        known_of(nodes, old, new.version.contents, &keys)?.iter().zip(changes)
-    {
+    for (known, Difference { new, .. }) in known.iter().zip(changes) {
         let items = new.map(|entry| known.outline(entry, copies, &mut sent)).unwrap_or_default();
         let items: Vec<_> = items.into_iter().map(|item| writers.shorten(item)).try_collect()?;
         let text = serde_json::to_vec(&items).map_err(|error| Error::Malformed(error.to_string()))?;
-        outlines.push(Ok(Difference { key, old: None, new: Some(text.into()) }));
+        outlines.push((usual_outline(known), text.into()));
     }
-    let block = Block {
-        outlines: larch_delta::encode(nodes, Tree::EMPTY, outlines.into_iter(), effort).try_collect()?,
-        patches: patches::write(sent.patches, effort)?,
+    let [outlines, patches, on_bases] =
+        [outlines, sent.patches, sent.on_bases].map(|values| patches::write(values, effort));
+    Ok(encode(&(RANKED, Block { keys, outlines: outlines?, patches: patches?, on_bases: on_bases? })))
+}
+
+fn usual_outline(known: &Known) -> Bytes {
+    if known.sides.is_empty() { OPENED } else { ENDED }.into()
+}
+
+fn read_outlines(contents: Contents, old: Version, block: &[u8], room: &mut Room) -> Result<Outlined> {
+    let Some(block) = block.strip_prefix(&[RANKED]) else {
+        return read_spelled_outlines(contents, old, block, room);
     };
-    Ok(if sent.on_bases.is_empty() {
-        encode(&block)
-    } else {
-        encode(&(block, patches::write(sent.on_bases, effort)?))
-    })
+    let Block { keys, outlines, patches, on_bases } = decode(block)?;
+    let keys = keys::read(old.conflicts, contents, keys, room)?;
+    let known = known_of(contents.nodes, old, contents.after, &keys)?;
+    let outlines = patches::read(known.iter().map(usual_outline).collect(), outlines, room)?.collect();
+    Ok(Outlined { keys, known, outlines, patches, on_bases })
+}
+
+/// In a block that 0.1 stored, the outlines are a delta from nothing, under their own keys.
+fn read_spelled_outlines(
+    contents: Contents,
+    old: Version,
+    block: &[u8],
+    room: &mut Room,
+) -> Result<Outlined> {
+    let ((spelled, patches), rest): ((Vec<Bytes>, _), _) = decode_start(block)?;
+    let on_bases = if rest.is_empty() { Vec::new() } else { decode(rest)? };
+    let (mut keys, mut outlines) = (Vec::new(), Vec::new());
+    for outline in larch_delta::decode(contents.nodes, Tree::EMPTY, spelled.into_iter().map(Ok)) {
+        let Difference { key, new, .. } = outline?;
+        room.take(new.as_ref().map_or(0, Bytes::len) + 2 * LONGEST_INLINE)?;
+        keys.push(key);
+        outlines.push(new.unwrap_or_default());
+    }
+    let known = known_of(contents.nodes, old, contents.after, &keys)?;
+    Ok(Outlined { keys, known, outlines, patches, on_bases })
 }
 
 fn read(nodes: &dyn Nodes, old: Version, so_far: Mainline, block: &[u8]) -> Result<(Vec<Edit>, Copies)> {
-    let (block, rest): (Block, _) = decode_start(block)?;
     let contents = Contents { nodes, before: old.contents, after: so_far.version.contents };
-    let (mut room, mut keys, mut outlines) = (Room(MOST_WEIGHT), Vec::new(), Vec::<Vec<Item>>::new());
+    let (mut room, mut outlines) = (Room(MOST_WEIGHT), Vec::<Vec<Item>>::new());
+    let Outlined { keys, known, outlines: texts, patches, on_bases } =
+        read_outlines(contents, old, block, &mut room)?;
     let (mut writers, mut copies) = (Writers::new(nodes, so_far.ledger), Copies::default());
-    for outline in larch_delta::decode(nodes, Tree::EMPTY, block.outlines.into_iter().map(Ok)) {
-        let Difference { key, new, .. } = outline?;
-        room.take(new.as_ref().map_or(0, Bytes::len) + 2 * LONGEST_INLINE)?;
-        let items: Vec<_> = serde_json::from_slice(&new.unwrap_or_default()).map_err(|_| malformed())?;
+    for (key, text) in keys.iter().zip(texts) {
+        let items: Vec<_> = serde_json::from_slice(&text).map_err(|_| malformed())?;
         let spell_out = |item| match writers.lengthen(item, &mut room)? {
             Item::Side(Source::Copy(original), labels) => {
-                Ok(Item::Side(Source::Long(copies.add(contents, original, &key)?), labels))
+                Ok(Item::Side(Source::Long(copies.add(contents, original, key)?), labels))
             }
             item => Ok(item),
         };
         outlines.push(items.into_iter().map(spell_out).collect::<Result<_>>()?);
-        keys.push(key);
     }
-    let known = known_of(nodes, old, contents.after, &keys)?;
     let references = known.iter().zip(&outlines).flat_map(|(known, items)| {
         items
             .iter()
             .filter_map(|item| if let Item::Side(from, _) = item { known.reference(from) } else { None })
     });
-    let mut patched = patches::read(references.collect(), block.patches, &mut room)?;
+    let mut patched = patches::read(references.collect(), patches, &mut room)?;
     let drafts = izip!(known, outlines).map(|(known, items)| known.draft(items, &mut patched));
     let drafts = drafts.collect::<Option<Vec<_>>>().ok_or_else(malformed)?;
-    let on_bases = if rest.is_empty() { Vec::new() } else { decode(rest)? };
     let mut patched =
         patches::read(drafts.iter().flat_map(|draft| draft.references()).collect(), on_bases, &mut room)?;
     let edit = |(key, draft): (Bytes, outline::Draft)| {

@@ -33,6 +33,9 @@ pub enum Source {
     Before,
     #[serde(rename = "a")]
     After,
+    /// The value of the side at this place in the old entry, which had other labels.
+    #[serde(rename = "e")]
+    Earlier(usize),
     /// Sent as a patch against the key's value.
     #[serde(rename = "p")]
     Patch,
@@ -115,6 +118,7 @@ impl Known {
     pub fn outline(&self, entry: Bytes, copies: &HashMap<Hash, Original>, sent: &mut Sent) -> Vec<Item> {
         let Some(sides) = sides_in(&entry) else { return vec![Item::Whole(entry)] };
         let old_places: HashMap<_, _> = self.sides.iter().zip(0..).collect();
+        let old_values: HashMap<_, _> = self.sides.iter().map(|(_, value)| value).zip(0..).collect();
         let (mut items, mut passed) = (Vec::new(), 0);
         // A side is one edit away from the base, and two from another side.
         let base = base_in(&sides).filter(|base| self.reference(&Source::Patch).as_ref() != Some(base));
@@ -132,6 +136,9 @@ impl Known {
                 SideValue::Long(name) => copies.get(&name).map_or(Source::Long(name), |it| Source::Copy(*it)),
                 SideValue::Inline(value) if self.after.as_ref() == Some(&value) => Source::After,
                 SideValue::Inline(value) if self.before.as_ref() == Some(&value) => Source::Before,
+                SideValue::Inline(_) if old_values.contains_key(&side.1) => {
+                    Source::Earlier(old_values[&side.1])
+                }
                 SideValue::Inline(value) => {
                     // References must not far outweigh the entries, which is what bounds a block.
                     let is_alike = |reference: &Bytes| reference.len() <= 4 * value.len();
@@ -167,6 +174,9 @@ impl Known {
                 }
                 Item::Kept(skipped, count) => {
                     sides.extend_from_slice(old.split_off(..skipped.checked_add(count)?)?.get(skipped..)?);
+                }
+                Item::Side(Source::Earlier(place), labels) => {
+                    sides.push((labels, self.sides.get(place)?.1.clone()))
                 }
                 Item::Side(Source::Absent, authors) => sides.push((authors, SideValue::Absent)),
                 Item::Side(Source::Long(name), authors) => sides.push((authors, SideValue::Long(name))),

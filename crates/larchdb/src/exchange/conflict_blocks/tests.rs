@@ -79,6 +79,22 @@ fn a_long_base_and_the_long_side_that_reads_return_are_not_sent_again() {
 }
 
 #[test]
+fn a_conflicts_key_is_not_spelled_when_it_opens_or_ends() {
+    let (nodes, mut random) = (MemoryNodes::new(), ChaCha8Rng::seed_from_u64(1));
+    let keys = (0..1000).map(|_| Bytes::from(random.random::<[u8; 32]>().to_vec())).sorted().collect_vec();
+    let all = |state: State| {
+        Version::default().apply(&nodes, keys.iter().map(|key| Ok((key.clone(), state.clone())))).unwrap()
+    };
+    let [base, one, other] = ["base", "one", "other"].map(|value| Some(Bytes::from(value)));
+    let sides = [Side::by(one, "van-1", commit(1)), Side::by(other, "van-0", commit(2))];
+    let (settled, open) =
+        (all(State::Settled(base.clone())), all(State::from_sides(sides).with_base(Some(base))));
+    for bytes in [travel(&nodes, settled, open), travel(&nodes, open, settled)] {
+        assert!(bytes < keys.len(), "{bytes}");
+    }
+}
+
+#[test]
 fn a_sides_commits_go_by_their_places_in_the_ledger() {
     let nodes = MemoryNodes::new();
     let labels = [
@@ -107,12 +123,22 @@ fn an_outline_that_names_what_is_not_there_is_refused() {
     let so_far = Mainline { ledger: ledger(&nodes), ..Mainline::default() };
     let huge = format!(r#"[{{"k":[{},2]}}]"#, usize::MAX);
     let values = [r#"[{"k":[0,1]}]"#, &huge, r#"[{"s":["b",[]]}]"#, r#"[{"s":[{"o":"a"},[]]}]"#, "[[", ""];
+    let values = values.into_iter().chain([r#"[{"s":[{"e":0},[]]}]"#]);
     let commits = [0, 5, 6].map(|place| format!(r#"[{{"c":["d",[{place}]]}}]"#));
-    for outline in values.into_iter().chain(commits.iter().map(String::as_str)) {
+    for outline in values.chain(commits.iter().map(String::as_str)) {
         let change = Difference { key: "key".into(), old: None, new: Some(outline.to_owned().into()) };
         let outlines = larch_delta::encode(&nodes, Tree::EMPTY, [Ok(change)].into_iter(), Effort::Fast);
-        let block = encode(&Block { outlines: outlines.try_collect().unwrap(), patches: Vec::new() });
-        let refusal = apply(&nodes, Version::default(), so_far, [Ok(block)].into_iter()).unwrap_err();
-        assert!(refusal.to_string().contains("make no sense"), "{outline}: {refusal}");
+        let as_0_1_stored_it = encode(&(outlines.map(Result::unwrap).collect_vec(), Vec::<Bytes>::new()));
+        let key = Difference { key: "key".into(), old: None, new: Some(Bytes::new()) };
+        let key = larch_delta::encode(&nodes, Tree::EMPTY, [Ok(key)].into_iter(), Effort::Fast);
+        let block = Block {
+            keys: [vec![], vec![], vec![], key.try_collect().unwrap()],
+            outlines: patches::write(vec![(OPENED.into(), outline.to_owned().into())], Effort::Fast).unwrap(),
+            ..Block::default()
+        };
+        for block in [as_0_1_stored_it, encode(&(RANKED, block))] {
+            let refusal = apply(&nodes, Version::default(), so_far, [Ok(block)].into_iter()).unwrap_err();
+            assert!(refusal.to_string().contains("make no sense"), "{outline}: {refusal}");
+        }
     }
 }
