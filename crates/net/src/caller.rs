@@ -36,9 +36,26 @@ pub struct Incoming {
     pub reply: Option<Reply>,
 }
 
+/// What came of a call.
+#[derive(Debug)]
+pub enum Answer {
+    /// All of the answer.
+    Whole(Bytes),
+    /// Its first bytes, after which the link failed.
+    Begun(Bytes),
+}
+
 impl Caller {
     /// Asks, and waits for the answer for as long as the link lives. Dropping the future tells the peer.
     pub async fn call(&self, channel: u8, body: Bytes) -> Result<Bytes> {
+        match self.call_for_any_part(channel, body).await? {
+            Answer::Whole(answer) => Ok(answer),
+            Answer::Begun(_) => Err(self.0.closed_error()),
+        }
+    }
+
+    /// The same, for a caller that has a use for the start of an answer.
+    pub async fn call_for_any_part(&self, channel: u8, body: Bytes) -> Result<Answer> {
         let link = &*self.0;
         check_sendable(channel, &body)?;
         let budget = link.call_budgets[channel as usize].clone().acquire_many_owned(weight(&body) as u32);
@@ -203,7 +220,7 @@ fn check_sendable(channel: u8, body: &[u8]) -> Result<()> {
 struct OpenCall<'a> {
     link: &'a Shared,
     id: CallId,
-    awaited: oneshot::Receiver<Result<Bytes>>,
+    awaited: oneshot::Receiver<Result<Answer>>,
 }
 
 impl Drop for OpenCall<'_> {

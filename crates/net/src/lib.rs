@@ -20,7 +20,7 @@ mod throttle;
 mod tls;
 mod work;
 
-pub use caller::{Caller, Incoming, Reply};
+pub use caller::{Answer, Caller, Incoming, Reply};
 pub use dial::dial;
 pub use error::{Error, Result};
 pub use link::Link;

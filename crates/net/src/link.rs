@@ -81,7 +81,7 @@ async fn run(stream: impl AsyncRead + AsyncWrite, link: Arc<Shared>, deliver: mp
             () = deliver.closed() => None,
             ended = reader.deliver(&deliver) => ended.err(),
         };
-        link.close(failure.as_deref().unwrap_or("closed at this end"));
+        reader.close(failure.as_deref().unwrap_or("closed at this end"));
         drop(deliver);
         if failure.is_none() {
             reader.linger().await;

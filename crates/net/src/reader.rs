@@ -15,7 +15,7 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use crate::frame::{self, Header, Kind, Lane, RECORD};
 use crate::state::{Owed, Shared, weight};
 use crate::throttle::Throttle;
-use crate::{Error, Incoming, MAX_MESSAGE, Reply};
+use crate::{Answer, Error, Incoming, MAX_MESSAGE, Reply};
 
 const SILENT_SECONDS: u32 = 15;
 /// The most held in unfinished messages, over all lanes.
@@ -30,7 +30,7 @@ type Ended = String;
 pub struct Reader<R> {
     frames: FramedRead<R, LengthDelimitedCodec>,
     link: Arc<Shared>,
-    unfinished: BTreeMap<Lane, Vec<u8>>,
+    unfinished: BTreeMap<Lane, (Kind, Vec<u8>)>,
     /// The sizes of the messages in the `incoming` queue, and their sum.
     untaken: (VecDeque<usize>, usize),
 }
@@ -57,10 +57,23 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         }
     }
 
+    /// Closes the link, and gives the answers that had begun to their callers.
+    pub fn close(&mut self, reason: &str) {
+        let mut state = self.link.state.lock();
+        let begun =
+            std::mem::take(&mut self.unfinished).into_iter().filter_map(|((channel, _), (kind, body))| {
+                let Kind::Answer(number) = kind else { return None };
+                Some((state.asked.remove(&(channel, number))?, body))
+            });
+        let begun = Vec::from_iter(begun);
+        drop(state);
+        self.link.close(reason);
+        begun.into_iter().for_each(|(asked, body)| _ = asked.answer.send(Ok(Answer::Begun(body.into()))));
+    }
+
     /// Discards frames until the peer closes, or stops taking what we send. Closing a socket that has unread
     /// bytes would reset it, and the peer could lose our last words.
     pub async fn linger(mut self) {
-        self.unfinished.clear();
         let link = self.link.clone();
         let discard = async { while let Some(Ok(_)) = self.frames.next().await {} };
         watch_over(discard, || link.meter.sent.total()).await;
@@ -80,8 +93,8 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 
     fn assemble(&mut self, mut frame: Bytes) -> Result<Option<(Header, Bytes)>, Ended> {
         let header = Header::take(&mut frame).ok_or("the peer sent a malformed frame")?;
-        let mut body = self.unfinished.remove(&header.lane()).unwrap_or_default();
-        let elsewhere: usize = self.unfinished.values().map(Vec::len).sum();
+        let mut body = self.unfinished.remove(&header.lane()).map(|(_, body)| body).unwrap_or_default();
+        let elsewhere: usize = self.unfinished.values().map(|(_, body)| body.len()).sum();
         if body.len() + frame.len() > MAX_MESSAGE.min(MAX_UNFINISHED.saturating_sub(elsewhere)) {
             return Err("the peer sent too large a message".into());
         }
@@ -90,7 +103,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         if header.ends_message {
             return Ok(Some((header, body.into())));
         }
-        self.unfinished.insert(header.lane(), body);
+        self.unfinished.insert(header.lane(), (header.kind, body));
         Ok(None)
     }
 
@@ -117,8 +130,11 @@ impl<R: AsyncRead + Unpin> Reader<R> {
                     state.asked.remove(&(channel, number)).ok_or("the peer answered no call of ours")?;
                 state.time_round_trip(asked.at);
                 let refused = kind == Kind::Refusal(number);
-                let _ =
-                    asked.answer.send(if refused { Err(Error::Refused(printable(&body))) } else { Ok(body) });
+                let _ = asked.answer.send(if refused {
+                    Err(Error::Refused(printable(&body)))
+                } else {
+                    Ok(Answer::Whole(body))
+                });
             }
             Kind::Heartbeat => {}
             // A flood of pings must not queue a flood of pongs.

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::frame::Kind;
 use crate::meter::Meter;
 use crate::outbox::Outbox;
-use crate::{CHANNELS, Error, MAX_CALLS, MAX_MESSAGE, Result};
+use crate::{Answer, CHANNELS, Error, MAX_CALLS, MAX_MESSAGE, Result};
 
 /// A channel and a call's number on it.
 pub type CallId = (u8, u8);
@@ -55,7 +55,7 @@ pub struct State {
 }
 
 pub struct Asked {
-    pub answer: oneshot::Sender<Result<Bytes>>,
+    pub answer: oneshot::Sender<Result<Answer>>,
     pub at: Instant,
     pub _budget: OwnedSemaphorePermit,
 }

@@ -11,11 +11,22 @@ use super::{PIECE, Parcel};
 pub const MAX_RUNS: usize = 1024;
 const MAX_BYTES: usize = PIECE + 1024;
 
-/// The one call. Its answer is the piece's bytes.
+/// The one call. Its answer is the piece's bytes, less any that the asker says it has.
 #[derive(Serialize, Deserialize)]
 pub struct Request {
     pub parcel: Parcel,
     pub piece: u32,
+}
+
+impl Request {
+    /// The count of bytes to skip follows the request, unless it is 0.
+    pub fn skipping(&self, skip: usize) -> Bytes {
+        if skip == 0 { encode(self) } else { encode(&(self, skip)) }
+    }
+
+    pub fn with_skip(body: &[u8]) -> Option<(Request, usize)> {
+        decode(body).or_else(|| Some((decode(body)?, 0)))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +60,7 @@ mod tests {
         let parcel = Parcel { id: larch_tree::Hash([7; 32]), bytes: 300 };
         let named = [&[7; 32][..], &[0xac, 2]].concat();
         assert_eq!(encode(&Request { parcel, piece: 5 }), [&named[..], &[5]].concat());
+        assert_eq!(Request { parcel, piece: 5 }.skipping(7), [&named[..], &[5, 7]].concat());
         assert_eq!(encode(&Notice::Watch { parcel, label: 6 }), [&[0], &named[..], &[6]].concat());
         assert_eq!(encode(&Notice::Have { label: 6, runs: vec![2..4, 8..9] }), [1, 6, 2, 2, 4, 8, 9][..]);
         assert_eq!(encode(&Notice::Share(Some(9))), [2, 1, 9][..]);

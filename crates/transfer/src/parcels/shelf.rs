@@ -1,5 +1,6 @@
 //! Parcels on disk. `whole/ID` is complete and durable, `partial/ID-BYTES` is being fetched, and `drafts/N` is
-//! being written here. Nothing is cached in memory, so several processes may share a shelf.
+//! being written here. `partial/ID-begun` has the number and the first bytes of a piece whose link was cut.
+//! Nothing is cached in memory, so several processes may share a shelf.
 
 use std::io;
 use std::ops::Range;
@@ -11,10 +12,10 @@ use larch_store::{Access, Disk, DiskFile, Lock};
 use larch_tree::Hash;
 use roaring::RoaringBitmap;
 
-use super::Parcel;
 use super::blocks::{Blocks, write_block};
 use super::file::{ParcelFile, Writer};
 use super::layout::Layout;
+use super::{PIECE, Parcel};
 use crate::{Error, Result};
 
 const WHOLE: &str = "whole";
@@ -33,7 +34,8 @@ pub struct Shelf {
 /// How much of a parcel is on the shelf.
 pub(super) enum Holding {
     Whole,
-    Partial(RoaringBitmap),
+    /// These pieces, and perhaps the start of another.
+    Partial(RoaringBitmap, Option<(u32, Bytes)>),
 }
 
 /// What became of a piece from a peer.
@@ -97,7 +99,9 @@ impl Shelf {
     pub fn list(&self) -> Result<Vec<(Hash, u64)>> {
         let mut found = std::collections::BTreeMap::new();
         for (id, path) in [self.files(PARTIAL)?, self.files(WHOLE)?].concat() {
-            found.extend(if_found(self.disk.file_len(&path)).map_err(Error::Shelf)?.map(|len| (id, len)));
+            if let Some(len) = if_found(self.disk.file_len(&path)).map_err(Error::Shelf)? {
+                found.entry(id).and_modify(|other: &mut u64| *other = len.max(*other)).or_insert(len);
+            }
         }
         Ok(found.into_iter().collect())
     }
@@ -152,6 +156,8 @@ impl Shelf {
     pub(super) fn store(&self, parcel: Parcel, piece: u32, bytes: &[u8]) -> io::Result<Stored> {
         let file = self.open_partial(parcel, Access::Create)?;
         if !file.matches(piece, bytes)? {
+            // The fault may be in the start that was kept, which would then spoil every try.
+            self.discard(&self.begun_path(parcel))?;
             return Ok(if file.vouches_for(piece)? { Stored::Altered } else { Stored::FileChanged });
         }
         // With the room taken at the start, a disk that fills meanwhile wastes none of the download.
@@ -162,6 +168,23 @@ impl Shelf {
         let mut kept = RoaringBitmap::from([piece]);
         file.layout.children(piece).try_for_each(|child| file.scan(child, &mut kept))?;
         Ok(Stored::Kept(kept))
+    }
+
+    /// Keeps the start of a piece, in place of any other. It needs no sync, since the piece is checked once it is whole.
+    pub(super) fn keep_begun(&self, parcel: Parcel, piece: u32, bytes: &[u8]) -> io::Result<()> {
+        let path = self.begun_path(parcel);
+        self.discard(&path)?;
+        self.disk.open(&path, Access::Create)?.write_at(&[&piece.to_le_bytes(), bytes].concat(), 0)
+    }
+
+    fn begun(&self, parcel: Parcel) -> Option<(u32, Bytes)> {
+        let file = self.disk.open(&self.begun_path(parcel), Access::Read).ok()?;
+        let mut stored = vec![0; PIECE];
+        let len = file.read_at(&mut stored, 0).ok()?;
+        let (piece, bytes) = stored[..len].split_first_chunk()?;
+        let (piece, layout) = (u32::from_le_bytes(*piece), Layout::of(parcel.bytes).ok()?);
+        let fits = layout.pieces().contains(&piece) && bytes.len() < layout.place(piece).1;
+        fits.then(|| (piece, Bytes::copy_from_slice(bytes)))
     }
 
     /// Makes the pieces stored so far durable, and the first time also the file's name.
@@ -186,7 +209,7 @@ impl Shelf {
             }
         }
         if !self.has(parcel) {
-            return Ok(Holding::Partial(held));
+            return Ok(Holding::Partial(held, self.begun(parcel)));
         }
         self.finish(parcel).map(|()| Holding::Whole)
     }
@@ -205,6 +228,7 @@ impl Shelf {
 
     fn finish(&self, parcel: Parcel) -> io::Result<()> {
         self.disk.sync_dir(&self.dir.join(WHOLE))?;
+        self.discard(&self.begun_path(parcel))?;
         self.discard(&self.partial_path(parcel))
     }
 
@@ -277,6 +301,10 @@ impl Shelf {
 
     fn whole_path(&self, id: Hash) -> PathBuf {
         self.dir.join(WHOLE).join(id.to_string())
+    }
+
+    fn begun_path(&self, parcel: Parcel) -> PathBuf {
+        self.dir.join(PARTIAL).join(format!("{}-begun", parcel.id))
     }
 
     /// The size is in the name, so that a false size for a true id cannot spoil an honest fetch.

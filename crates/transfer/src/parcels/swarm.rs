@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, maybe_done, select};
-use larch_net::{Caller, Incoming, Reply, work};
+use larch_net::{Answer, Caller, Incoming, Reply, work};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -51,8 +51,8 @@ impl Swarm {
     /// Takes a message that arrived on [`PIECES`]. It returns without waiting for a piece to be sent.
     pub async fn answer(&self, from: &Caller, request: Incoming) {
         let understood = match request.reply {
-            Some(reply) => decode(&request.body).map(|request: Request| {
-                self.step(|plan| _ = self.peer_on(plan, from).1.send((request, reply)));
+            Some(reply) => Request::with_skip(&request.body).map(|(request, skip)| {
+                self.step(|plan| _ = self.peer_on(plan, from).1.send((request, skip, reply)));
             }),
             None => match decode(&request.body) {
                 Some(notice) => self.hear(from, notice).await,
@@ -140,15 +140,16 @@ impl Swarm {
 
     /// Reads each piece only when the link is ready for it. So a peer holds a few pieces of our memory and one
     /// place in the disk's queue, however much it asks and however slowly it reads.
-    async fn serve(&self, caller: &Caller, mut requests: mpsc::UnboundedReceiver<(Request, Reply)>) {
-        while let Some((Request { parcel, piece }, reply)) = requests.recv().await {
+    async fn serve(&self, caller: &Caller, mut requests: mpsc::UnboundedReceiver<(Request, usize, Reply)>) {
+        while let Some((Request { parcel, piece }, skip, reply)) = requests.recv().await {
             caller.room_for_answers(PIECES).await;
             if reply.is_cancelled() {
                 continue;
             }
             let read = self.on_shelf(&self.0.reads, move |shelf| shelf.piece(parcel, piece)).await;
             let found = read.inspect_err(|error| tracing::warn!("cannot read parcel {}: {error}", parcel.id));
-            reply.send(found.ok().flatten().ok_or_else(|| "not here".into()));
+            let rest = found.ok().flatten().map(|bytes| bytes.slice(skip.min(bytes.len())..));
+            reply.send(rest.ok_or_else(|| "not here".into()));
         }
     }
 
@@ -164,14 +165,14 @@ impl Swarm {
 
     fn start(self, job: Job) {
         match job {
-            Job::Ask { caller, peer, turn, parcel, piece, pushed, cancelled } => {
+            Job::Ask { caller, peer, turn, parcel, piece, skip, pushed, cancelled } => {
                 let call = async move {
                     if let Some(pushed) = pushed
                         && let Either::Left((Ok(bytes), _)) = select(pushed, pin!(caller.closed())).await
                     {
-                        return Ok(bytes);
+                        return Ok(Answer::Whole(bytes));
                     }
-                    caller.call(PIECES, encode(&Request { parcel, piece })).await
+                    caller.call_for_any_part(PIECES, Request { parcel, piece }.skipping(skip)).await
                 };
                 let mut call = Box::pin(maybe_done(call));
                 // Tasks start in any order. The first poll sends the request, so it is made here.
@@ -188,6 +189,11 @@ impl Swarm {
                 let outcome =
                     self.on_shelf(&self.0.writes, move |shelf| shelf.store(parcel, piece, &bytes)).await;
                 self.step(|plan| plan.stored(arrival, outcome));
+            }),
+            Job::KeepBegun { turn, parcel, piece, bytes } => tokio::spawn(async move {
+                // A failure costs only those bytes again.
+                _ = self.on_shelf(&self.0.writes, move |shelf| shelf.keep_begun(parcel, piece, &bytes)).await;
+                self.step(|plan| plan.kept_begun(turn));
             }),
             Job::Settle(turn, parcel) => tokio::spawn(async move {
                 let outcome = self.on_shelf(&self.0.writes, move |shelf| shelf.settle(parcel)).await;

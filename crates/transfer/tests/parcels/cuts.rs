@@ -1,6 +1,6 @@
-//! A cut costs about one piece.
+//! A cut costs less than one piece.
 
-use larch_store::MemoryDisk;
+use larch_store::{Access, Disk, MemoryDisk};
 
 use crate::rig::wire::Way;
 use crate::rig::{MB, Replica};
@@ -66,4 +66,32 @@ async fn what_has_arrived_is_kept_across_cuts_and_restarts_at_any_speed() {
         println!("{mbit} Mbit/s: {cost:.3}");
         assert!(cost < 1.15, "{cost} at {mbit} Mbit/s");
     }
+}
+
+/// The second time, the start of a piece is spoilt on the disk once, which costs that start and is nobody's fault.
+#[tokio::test(start_paused = true)]
+async fn a_download_ends_though_no_link_lasts_for_a_whole_piece() {
+    let tries_for = async |spoils: bool| {
+        let (depot, disk) = (Replica::new("depot"), MemoryDisk::new());
+        let parcel = depot.put(30_000, 1);
+        for tries in 1..10 {
+            let van = Replica::on("van", disk.process());
+            let down = Way { cut_after: 20_000, ..Way::new(2.0, 50) };
+            let link = van.dial(&depot, Way::new(2.0, 50), down).await;
+            tokio::select! { biased; () = link.closed() => {}, done = van.swarm.fetch(parcel, "depot") => done.unwrap() }
+            van.swarm.put_away().await;
+            assert!(!link.close_reason().unwrap_or_default().contains("altered"));
+            if van.shelf.has(parcel) {
+                van.assert_holds(parcel);
+                return tries;
+            }
+            if spoils && tries == 1 {
+                let path = format!("/parcels/partial/{}-begun", parcel.id);
+                van.disk.open(path.as_ref(), Access::Write).unwrap().write_at(b"spoilt", 100).unwrap();
+            }
+            van.disk.kill();
+        }
+        panic!("it never ends");
+    };
+    assert_eq!([tries_for(false).await, tries_for(true).await], [2, 4]);
 }

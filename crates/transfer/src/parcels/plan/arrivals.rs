@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use larch_net::Answer;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
@@ -17,18 +18,30 @@ const SHUN: Duration = Duration::from_secs(3600);
 const MAX_ROUNDS: u32 = 8;
 
 impl Plan {
-    pub fn answered(&mut self, id: PeerId, turn: Turn, piece: u32, answer: larch_net::Result<Bytes>) {
+    pub fn answered(&mut self, id: PeerId, turn: Turn, piece: u32, answer: larch_net::Result<Answer>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (Some(ask), Some(want)) = (peer.asks.remove(&(turn, piece)), self.wants.get_mut(&turn)) else {
             return;
         };
-        let Ok(bytes) = answer else {
+        if let Ok(Answer::Begun(more)) = &answer
+            && ask.begun.len() + more.len() < ask.bytes
+        {
+            let bytes = Bytes::from([&ask.begun[..], more].concat());
+            want.begun.insert(piece, bytes.clone());
+            want.keeping += 1;
+            self.jobs.push(Job::KeepBegun { turn, parcel: want.parcel, piece, bytes });
+        }
+        let Ok(Answer::Whole(rest)) = answer else {
             // It has less than we thought. The next review asks it what it does have.
             want.offers.remove(&id);
             want.watched.remove(&id);
             self.reopen(turn, piece);
             return self.tidy();
         };
+        // A piece that was pushed comes whole.
+        let is_joined = rest.len() != ask.bytes && !ask.begun.is_empty();
+        let bytes = if is_joined { [&ask.begun[..], &rest].concat().into() } else { rest };
+        want.begun.remove(&piece);
         if bytes.len() != ask.bytes {
             self.expel(id, turn, piece);
             return self.reopen(turn, piece);
@@ -45,6 +58,7 @@ impl Plan {
             turn,
             round: want.round,
             from: id,
+            is_joined,
             _backlog: peer.backlog.clone(),
         });
         self.peers.values_mut().for_each(|peer| _ = peer.asks.remove(&(turn, piece)));
@@ -53,8 +67,14 @@ impl Plan {
         self.ask_more(id);
     }
 
+    pub fn kept_begun(&mut self, turn: Turn) {
+        if let Some(want) = self.wants.get_mut(&turn) {
+            want.keeping -= 1;
+        }
+    }
+
     pub fn stored(&mut self, arrival: Arrival, outcome: io::Result<Stored>) {
-        let Arrival { turn, piece, from, round, _backlog: backlog, .. } = arrival;
+        let Arrival { turn, piece, from, round, is_joined, _backlog: backlog, .. } = arrival;
         drop(backlog);
         let Some(want) = self.wants.get_mut(&turn).filter(|want| want.round == round) else { return };
         want.checking.remove(piece);
@@ -63,6 +83,7 @@ impl Plan {
                 want.unflushed_since.get_or_insert_with(Instant::now);
                 self.hold(turn, pieces);
             }
+            Ok(Stored::Altered) if is_joined => self.reopen(turn, piece),
             Ok(Stored::Altered) => {
                 self.expel(from, turn, piece);
                 self.reopen(turn, piece);
@@ -82,10 +103,11 @@ impl Plan {
                 self.end(turn, || Ok(()));
                 self.spread_whole(parcel, pieces);
             }
-            Ok(Holding::Partial(_)) if want.round >= MAX_ROUNDS => {
+            Ok(Holding::Partial(..)) if want.round >= MAX_ROUNDS => {
                 self.fail(turn, &io::Error::other("pieces keep vanishing after they are written"));
             }
-            Ok(Holding::Partial(held)) => {
+            Ok(Holding::Partial(held, begun)) => {
+                want.begun = begun.into_iter().collect();
                 want.settling = false;
                 want.last_offered = Instant::now();
                 // A process that was killed may have left them unsynced.

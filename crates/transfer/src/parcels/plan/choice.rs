@@ -187,7 +187,9 @@ impl Plan {
         let (cancel, cancelled) = oneshot::channel();
         let (at, bytes) = (Instant::now(), want.layout.place(piece).1);
         want.open.remove(piece);
-        peer.asks.insert((turn, piece), Ask { at, bytes, overdue: false, _cancel: cancel });
+        let begun = want.begun.get(&piece).cloned().unwrap_or_default();
+        let skip = begun.len();
+        peer.asks.insert((turn, piece), Ask { at, bytes, begun, overdue: false, _cancel: cancel });
         peer.fruitless_since.get_or_insert(at);
         self.jobs.push(Job::Ask {
             caller: peer.caller.clone(),
@@ -195,6 +197,7 @@ impl Plan {
             turn,
             parcel: want.parcel,
             piece,
+            skip,
             pushed: peer.pushed.claim(want.parcel, piece),
             cancelled,
         });

@@ -42,12 +42,21 @@ pub enum Job {
         turn: Turn,
         parcel: Parcel,
         piece: u32,
+        /// How many of its first bytes are here.
+        skip: usize,
         /// The peer is sending it unasked.
         pushed: Option<oneshot::Receiver<Bytes>>,
         cancelled: oneshot::Receiver<()>,
     },
     /// Check and write a piece, and report to [`Plan::stored`].
     Store(Parcel, Arrival),
+    /// Write the start of a piece whose link was cut, and report to [`Plan::kept_begun`].
+    KeepBegun {
+        turn: Turn,
+        parcel: Parcel,
+        piece: u32,
+        bytes: Bytes,
+    },
     /// See what is on the shelf, and report to [`Plan::settled`].
     Settle(Turn, Parcel),
     Flush {

@@ -21,7 +21,7 @@ const FIRST_REST: Duration = Duration::from_secs(5);
 const LONGEST_REST: Duration = Duration::from_secs(300);
 
 /// The peer's requests, in order. The link's bound on open calls bounds it.
-pub type ServeQueue = mpsc::UnboundedSender<(Request, Reply)>;
+pub type ServeQueue = mpsc::UnboundedSender<(Request, usize, Reply)>;
 
 pub struct Peer {
     pub caller: Caller,
@@ -54,6 +54,8 @@ pub struct Peer {
 pub struct Ask {
     pub at: Instant,
     pub bytes: usize,
+    /// The first of those bytes, which came before a cut and were not asked for.
+    pub begun: bytes::Bytes,
     /// Whether others may be asked for the piece too.
     pub overdue: bool,
     pub _cancel: oneshot::Sender<()>,

@@ -30,6 +30,10 @@ pub struct Want {
     pub checking: RoaringBitmap,
     /// Those of them whose parent is not stored yet.
     pub early: Vec<Arrival>,
+    /// The first bytes of pieces whose links were cut. They cannot be checked until the rest has come.
+    pub begun: BTreeMap<u32, Bytes>,
+    /// How many of those are on their way to the shelf.
+    pub keeping: u32,
     /// Whether the shelf is being looked at. Nothing is asked meanwhile.
     pub settling: bool,
     /// Counts those looks. What arrived before the latest is disregarded.
@@ -47,6 +51,8 @@ pub struct Arrival {
     pub(super) turn: Turn,
     pub(super) round: u32,
     pub(super) from: PeerId,
+    /// Its first bytes came over another link, so the peer cannot be blamed for it.
+    pub(super) is_joined: bool,
     pub(super) _backlog: Arc<()>,
 }
 
@@ -63,6 +69,8 @@ impl Want {
             open: RoaringBitmap::new(),
             checking: RoaringBitmap::new(),
             early: Vec::new(),
+            begun: BTreeMap::new(),
+            keeping: 0,
             settling: true,
             round: 0,
             last_offered: Instant::now(),
@@ -94,7 +102,7 @@ impl Want {
     }
 
     pub fn is_storing(&self) -> bool {
-        self.checking.len() > self.early.len() as u64
+        self.checking.len() > self.early.len() as u64 || self.keeping > 0
     }
 
     pub fn missing(&self) -> u64 {
