@@ -136,6 +136,7 @@ impl Nodes for Pass<'_> {
     }
 
     fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
-        self.session.write(nodes)
+        // Hundreds of small steps would otherwise fill the cache with leaves that the next has replaced.
+        self.session.write_nodes(nodes, 1)
     }
 }

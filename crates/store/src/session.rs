@@ -116,7 +116,20 @@ impl Session {
         last.map_or(Ok(()), |last| bulk.seal_through(last))
     }
 
-    fn write_batch(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
+    /// Writes nodes, and caches those from `lowest_cached` level up.
+    pub(crate) fn write_nodes(
+        &self,
+        nodes: &[Arc<Node>],
+        lowest_cached: u8,
+    ) -> larch_tree::Result<Vec<Place>> {
+        let mut places = Vec::with_capacity(nodes.len());
+        for batch in nodes.chunks(WRITE_BATCH) {
+            places.extend(self.write_batch(batch, lowest_cached)?);
+        }
+        Ok(places)
+    }
+
+    fn write_batch(&self, nodes: &[Arc<Node>], lowest_cached: u8) -> Result<Vec<Place>> {
         let State { core, snapshot, written, uncommitted, is_folding, .. } = &*self.0;
         let groups: Vec<_> = nodes.chunks(ENCODE_GROUP).collect();
         let encoded = map_batch(&groups, |group| Entry::encode_all(group));
@@ -145,7 +158,8 @@ impl Session {
             places
         };
         // A large job's lowest two levels would flush the cache, and are seldom read again soon.
-        for (node, place) in nodes.iter().zip(&places).filter(|(node, _)| !is_large || node.level() > 1) {
+        let lowest_cached = if is_large { 2 } else { lowest_cached };
+        for (node, place) in nodes.iter().zip(&places).filter(|(node, _)| node.level() >= lowest_cached) {
             core.cache.insert(*place, node.clone());
         }
         Ok(places)
@@ -177,11 +191,7 @@ impl Nodes for Session {
     }
 
     fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
-        let mut places = Vec::with_capacity(nodes.len());
-        for batch in nodes.chunks(WRITE_BATCH) {
-            places.extend(self.write_batch(batch)?);
-        }
-        Ok(places)
+        self.write_nodes(nodes, 0)
     }
 }
 
