@@ -21,6 +21,47 @@ fn a_van_that_reverts_its_own_wipe_sends_no_values() {
     assert_within(0.01, commits::revert(Workload::new(Kind::Large, 2400, 1)));
 }
 
+/// In the larger store the commits are bulk ones.
+#[test]
+fn a_van_that_wipes_and_reverts_before_it_calls_sends_no_values() {
+    for keys in [10_000, 220_000] {
+        let workload = Workload::new(Kind::Tiny, keys, 1);
+        let fleet = fleet_of(workload);
+        let (van, whole) = (fleet.van("van-1"), main_of(&fleet.depot).root());
+        home(&van).save(workload.records(0..keys / 2).map(|(key, _)| Edit::delete(key))).unwrap();
+        let wipe = home(&van).commit("").unwrap().unwrap();
+        home(&van).revert(&wipe.to_string()).unwrap();
+        let sent = fleet.sync(&van).traffic.sent;
+        assert!(sent < 5000, "{sent} bytes for {keys} keys");
+        assert_eq!((main_of(&fleet.depot).root(), van.status().unwrap().inbox.len()), (whole, 0));
+    }
+}
+
+/// Half of the values are again what they were before the first sweep, and the rest have been replaced since.
+#[test]
+fn a_small_edit_that_happens_to_restore_some_values_travels_as_patches() {
+    let workload = Workload::new(Kind::Opaque, 4000, 1);
+    let fleet = fleet_of(workload);
+    let van = fleet.van("van-1");
+    let sweep = || {
+        let entries = home(&van)
+            .snapshot()
+            .unwrap()
+            .range(larchdb::KeyRange::ALL)
+            .map(Result::unwrap)
+            .collect::<Vec<_>>();
+        let flip =
+            |(key, value): (_, larchdb::Bytes)| Edit::put(key, [&[value[0] ^ 1], &value[1..]].concat());
+        home(&van).save(entries.into_iter().map(flip)).unwrap();
+        fleet.sync(&van).traffic.sent
+    };
+    let first = sweep();
+    work_a_day(&van, workload, 0, 2000);
+    fleet.sync(&van);
+    let second = sweep();
+    assert!(second < 2 * first, "{second} bytes after {first}");
+}
+
 /// In the larger store the commit is a bulk one. A second depot gets it from the first.
 #[test]
 fn overwritten_values_that_a_van_restores_travel_by_reference_beside_its_other_work() {

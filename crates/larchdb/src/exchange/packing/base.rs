@@ -1,5 +1,7 @@
 //! What a commit's change is patched against: the nearest version that both ends hold.
 
+use bytes::Bytes;
+use larch_delta::Effort;
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, Value};
 use serde::{Deserialize, Serialize};
@@ -8,6 +10,7 @@ use super::replaced::replaced;
 use crate::Result;
 use crate::encoding::{digest, encode};
 use crate::exchange::Exchange;
+use crate::exchange::conflict_blocks::patches;
 use crate::history::{
     Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Update, Version, tables,
 };
@@ -60,12 +63,16 @@ pub fn is_tiny(session: &Session, held: &HeldCommit) -> bool {
     !held.commit.bulk && held.change.updates(session).all(&mut fits)
 }
 
-/// The mainline from before a large loss whose values the commit brings back, as a revert or a restore does.
+/// The mainline whose values the commit brings back, as a revert or a restore does. It is one from before a large loss,
+/// or the commit's own if the loss may be in its parents.
 pub fn restored_from(session: &Session, held: &HeldCommit) -> Result<Option<MainlineId>> {
     const SAMPLES: u64 = 64;
     /// Picking old and new values apart names each key twice, which pays once this share of them comes back.
     const LEAST_SHARE: usize = 8;
-    let (sources, Change { before, after }) = (before_losses(session)?, held.change);
+    let (mut sources, Change { before, after }) = (before_losses(session)?, held.change);
+    if !held.commit.parents.is_empty() {
+        sources.extend(retained(session, held.commit.mainline)?);
+    }
     if sources.is_empty() {
         return Ok(None);
     }
@@ -78,9 +85,27 @@ pub fn restored_from(session: &Session, held: &HeldCommit) -> Result<Option<Main
     for source in sources {
         let kept = source.version.contents.get_many_unloaded(session, &keys)?;
         let restored = changed.iter().filter(|&&at| is_same(&kept[at], &new[at])).count();
-        best = if restored > best.0 { (restored, Some(source.id())) } else { best };
+        // The values that do not come back may be much further from the source's than from those that they replace.
+        if restored > best.0 && patch_bytes(&kept, &new)? < patch_bytes(&old, &new)? {
+            best = (restored, Some(source.id()));
+        }
     }
     Ok(best.1)
+}
+
+/// What `values` take as patches against `references`. A large value is not read, and counts whole unless it is the same.
+fn patch_bytes(references: &[Option<Value>], values: &[Value]) -> Result<usize> {
+    let (mut small, mut large) = (Vec::new(), 0);
+    for (reference, value) in references.iter().zip(values).filter(|(old, new)| !is_same(old, new)) {
+        match (reference, value) {
+            (Some(Value::Small(reference)), Value::Small(value)) => {
+                small.push((reference.clone(), value.clone()))
+            }
+            (_, Value::Small(value)) => small.push((Bytes::new(), value.clone())),
+            (_, Value::Large(_)) => large += value.len(),
+        }
+    }
+    Ok(large + patches::write(small, Effort::Strong)?.iter().map(Bytes::len).sum::<usize>())
 }
 
 fn is_same(left: &Option<Value>, right: &Value) -> bool {
