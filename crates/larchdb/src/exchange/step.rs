@@ -9,7 +9,7 @@ use larch_trust::{Certificate, Identity, PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
 use self::blend::HALF;
-use crate::encoding::encode;
+use crate::encoding::{digest, encode};
 use crate::history::{MainlineId, plain_record};
 use crate::tables::STEPS;
 
@@ -55,6 +55,11 @@ pub fn steps_from(session: &Session, start: MainlineId) -> crate::Result<Vec<Ste
 impl Step {
     pub fn sign(claim: Claim, depot: &Identity) -> Step {
         Step { claim, signer: depot.certificate.key(), signature: depot.sign(SIGNED_AS, &encode(&claim)) }
+    }
+
+    /// Stands for the step between two ends that both have it.
+    pub fn name(&self) -> larch_tree::Hash {
+        digest(SIGNED_AS, self)
     }
 
     /// Whether a step that was checked earlier still counts. Its depot may have been retired since.

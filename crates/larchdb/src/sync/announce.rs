@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Node;
 use super::carriers::Neighbour;
-use super::message::{News, Notice, tell};
+use super::message::{HEADS_BY_NAME, News, Notice, tell};
 use super::peer::{Peer, Told, UNREACHED};
 use super::view::View;
 use crate::Result;
@@ -72,8 +72,12 @@ impl Node {
         };
         // An unfinished clone may not have the changes behind its mainline, so it does not offer it.
         let may_name_head = view.branch.is_some() || told.is_parting;
-        news.head = view.head.filter(|&head| may_name_head && told.head.replace(head) != Some(head));
+        news.head = view.head.filter(|&head| may_name_head && told.note_head(head));
         news.has_parcel = news.head.and_then(|head| head.claim.parcel).is_some_and(|it| self.shelf.has(it));
+        // A van says so each time that it takes a step, and need not send the depot's word back.
+        let may_name = !self.replica.is_depot() && peer.is_depot() && peer.can(HEADS_BY_NAME);
+        news.your_head =
+            news.head.take_if(|head| may_name && peer.state().has_lately_told(head)).map(|it| it.name());
 
         news.policy = Some(view.policy).filter(|&policy| {
             self.replica.is_depot() && std::mem::replace(&mut told.policy, policy) != policy

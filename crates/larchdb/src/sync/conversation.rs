@@ -117,8 +117,11 @@ impl Node {
             is_behind,
             intents,
             coming,
+            your_head,
             addresses,
         } = news;
+        // If that is forgotten, the van is many steps behind, and will soon tell of another.
+        let head = head.or_else(|| peer.told.lock().head_named(your_head?));
         if !facts.is_empty() {
             peer.told.lock().facts.hear(&facts);
             self.write(|node| node.replica.learn(facts)).await?;

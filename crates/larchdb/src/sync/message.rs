@@ -56,7 +56,9 @@ pub enum Notice {
 pub type Ability = &'static str;
 /// Answers [`Request::Safekeep`].
 pub const SAFEKEEPING: Ability = "safekeeping";
-pub const ABILITIES: &[Ability] = &[SAFEKEEPING];
+/// Understands [`News::your_head`].
+pub const HEADS_BY_NAME: Ability = "heads";
+pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME];
 
 tagged! {
     pub struct Hello {
@@ -102,6 +104,8 @@ tagged! {
         12 => intents: Vec<Intent>,
         /// To a van that is further from a depot: all the steps that the sender is downloading.
         13 => coming: Option<Vec<Step>>,
+        /// In place of `head`: the [name](Step::name) of one that the receiver has lately sent on this link.
+        14 => your_head: Option<Hash>,
         /// From a depot: where depots take connections, by their names.
         20 => addresses: Addresses,
     }

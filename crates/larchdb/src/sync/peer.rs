@@ -92,7 +92,8 @@ pub struct Told {
     /// Whether an exchange has done its work, and is about to hang up.
     pub is_parting: bool,
     pub facts: ToldFacts,
-    pub head: Option<Step>,
+    /// The latest heads, newest first.
+    pub heads: VecDeque<Step>,
     pub offers: BTreeSet<CommitId>,
     pub intended: u64,
     pub coming: Vec<Step>,
@@ -105,6 +106,23 @@ pub struct Told {
     pub found: BTreeSet<CommitId>,
     pub addresses: super::addresses::Addresses,
     pub is_behind: bool,
+}
+
+impl Told {
+    /// False if it is the head that the peer was last told.
+    pub fn note_head(&mut self, head: Step) -> bool {
+        let is_new = self.heads.front() != Some(&head);
+        if is_new {
+            // The peer names only a head that it has lately heard, and others may be on their way to it.
+            self.heads.truncate(4 * MOST_EARLIER_HEADS);
+            self.heads.push_front(head);
+        }
+        is_new
+    }
+
+    pub fn head_named(&self, name: larch_tree::Hash) -> Option<Step> {
+        self.heads.iter().find(|head| head.name() == name).copied()
+    }
 }
 
 /// An error that several waiters can each be given.
@@ -223,6 +241,10 @@ impl PeerState {
         }
         self.earlier_heads.drain(..self.earlier_heads.len().saturating_sub(MOST_EARLIER_HEADS));
         (self.has_parcel, self.out_of_reach) = (has_parcel, None);
+    }
+
+    pub fn has_lately_told(&self, head: &Step) -> bool {
+        self.head.iter().chain(&self.earlier_heads).any(|told| told == head)
     }
 
     /// The steps from `start` to the head, if the peer has announced them all.

@@ -45,7 +45,7 @@ pub fn hello(replica: &Replica) -> Hello {
         clock: 4,
         copy_check: Some(crate::replica::CopyCheck { life: 3, height: 4 }),
         is_brief: true,
-        abilities: ABILITIES.iter().map(|&name| name.into()).collect(),
+        abilities: [SAFEKEEPING.into()].into(),
     }
 }
 
@@ -71,6 +71,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         is_behind: Some(true),
         intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
         coming: Some(vec![head]),
+        your_head: None,
     };
     let package =
         |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo, ledger_length: 3 }));
@@ -94,6 +95,13 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         (
             "notice of members",
             encode(&Notice::News(Box::new(News { facts: rarer_facts, ..News::default() }))),
+        ),
+        (
+            "notice of a head by name",
+            encode(&Notice::News(Box::new(News {
+                your_head: Some(larch_tree::Hash([7; 32])),
+                ..News::default()
+            }))),
         ),
         ("notice paused", encode(&Notice::Paused)),
         (
