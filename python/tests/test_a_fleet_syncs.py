@@ -37,3 +37,19 @@ def test_each_failure_has_its_own_class(depot: Replica, tmp_path: Path) -> None:
             van.sync(server.address)
     assert [(it.name, it.revoked) for it in depot.members()] == [("depot-1", False), ("van-1", True)]
     depot.serve("127.0.0.1:0").stop()
+
+
+def test_a_van_can_say_what_changed_overnight(depot: Replica, tmp_path: Path) -> None:
+    depot.branch()["old"] = "1"
+    with depot.serve("127.0.0.1:0") as server:
+        depot.integrate()
+        van = larchdb.clone(server.address, tmp_path / "van", depot.invite("van-1"))
+        assert van.status().overnight is None
+        van.branch()["new"] = "2"
+        del van.branch()["old"]
+        van.sync(server.address)
+    night = van.status().overnight
+    assert night is not None and (night.commits, night.edits, night.deleted) == (1, 2, 1)
+    evening = van.snapshot("main@evening")
+    assert dict(evening) == {b"old": b"1"} and van.snapshot(night.evening).root == evening.root
+    assert list(evening.diff(van.snapshot("main"))) == [(b"new", None, b"2"), (b"old", b"1", None)]

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cli_support;
+mod http_support;
 mod support;
 
 use std::sync::Arc;
@@ -61,4 +62,24 @@ fn on_the_command_line() {
     assert!(larch.ok("-C van-1 status").contains("1 commit, 1 edit, 1 deletion"));
     assert_eq!(larch.json("-C van-1 status")[0]["mainline"]["overnight"]["deleted"], 1);
     assert!(larch.ok("-C van-1 diff main@evening main").starts_with("- old"));
+}
+
+#[test]
+fn over_http() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van-1");
+    let served = http_support::Served::of(van.clone(), tempfile::tempdir().unwrap());
+    let mainline = || served.client.ok("GET /v1/status").json()["mainline"].clone();
+    let changed = || served.client.ok("GET /v1/diff?old=main@evening&new=main").column("key");
+    let evening = mainline();
+    assert!(evening["overnight"].is_null() && changed().is_empty());
+
+    home(&van).save([Edit::put("added", "new"), Edit::delete(key(0))]).unwrap();
+    fleet.sync(&van);
+    let night = &mainline()["overnight"];
+    assert_eq!(["commits", "edits", "deleted"].map(|name| night[name].as_u64()), [1, 2, 1].map(Some));
+    assert_eq!(night["evening"], evening["id"]);
+    assert_eq!(changed().len(), 2);
+    served.client.call("GET /v1/value?key=added&at=main@evening").is(404);
+    assert_eq!(served.client.ok("GET /v1/value?key=added&at=main").text(), "new");
 }
