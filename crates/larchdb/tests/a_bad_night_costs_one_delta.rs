@@ -37,6 +37,31 @@ fn a_van_is_away_for_60_nights() {
     assert_within(1.2, steps::away(parcels(250_000), [60])[0]);
 }
 
+/// Each night's step would cost it twice what they hold together, and the depot has dropped its mainline.
+#[test]
+fn a_van_is_away_for_40_nights_of_very_short_edits() {
+    assert_within(1.2, steps::away(Workload::new(Kind::Short, 100_000, 1), [40])[0]);
+}
+
+#[test]
+fn a_van_is_not_told_its_whole_route_again_after_each_cut() {
+    let fleet = Fleet::with_keys(10);
+    let (van, crew) = (fleet.van("van-1"), fleet.van("van-2"));
+    for step in 0..60 {
+        home(&crew)
+            .save([Edit::put(key(step), noise(step as u64, if step == 0 { 300_000 } else { 10 }))])
+            .unwrap();
+        fleet.sync(&crew);
+        collect(&fleet.depot);
+    }
+    // That has room for one record of a piece, but not beside a list of sixty steps.
+    let mut weight = Weight::default();
+    while !weighing::sync_for(&van, &fleet.served, 24_000, &mut weight) {
+        assert!(weight.bytes < 600_000, "{weight:?}");
+    }
+    assert_eq!(main_of(&van).root(), main_of(&fleet.depot).root());
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn a_van_is_away_for_300_nights() {

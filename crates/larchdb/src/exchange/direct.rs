@@ -7,14 +7,14 @@ use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
 
 use super::Exchange;
-use super::net_change::lasting_edits;
+use super::net_change::guess_bytes;
 use super::no_delta::NoDelta;
 use super::publish::SMALL_COPY;
 use super::route::{Holdings, Route, STEP_OVERHEAD, Steps};
 use super::step::blend::{Bases, Second};
 use super::step::{Claim, Step, keep_step};
 use crate::Result;
-use crate::history::{CommitId, Ledger, Mainline, MainlineId, rewind, tables};
+use crate::history::{CommitId, Ledger, Mainline, MainlineId, Version, rewind, tables};
 use crate::replica::{BYTES_PER_EDIT, current, retained};
 use crate::tables::HEAD;
 
@@ -27,6 +27,11 @@ const MOST_UNDONE_COMMITS: usize = 16_384;
 /// save a sixth. `None` if that is less than asking for it costs.
 pub fn budget_against(bytes: u64) -> Option<u64> {
     (bytes / 6 >= STEP_OVERHEAD).then(|| bytes - bytes / 6)
+}
+
+/// The same for a van that has a `route`, and would wait for the step.
+pub fn budget_worth_a_wait(route: &Route) -> Option<u64> {
+    budget_against(route.bytes).filter(|budget| route.bytes - budget >= LEAST_SAVING)
 }
 
 /// Where a direct step starts.
@@ -60,6 +65,13 @@ impl Exchange {
         let head = HEAD.get(&session, &())?.map(|head| retained(&session, head.claim.to)).transpose()?;
         let Some(target) = head.flatten() else { return Ok(Err(NoDelta::NothingShared)) };
         let is_rebuilt = matches!(base, Base::Rebuilt(..));
+        // Rebuilding is dear, so where steps lead from that very mainline the guess comes first.
+        if let (Base::Rebuilt(id, ledger), Some(route), None) = (base, stored, own)
+            && route.start() == Some(id)
+            && promising_budget(&session, (id, ledger, None), target, route)?.is_none()
+        {
+            return Ok(Ok(()));
+        }
         let base = match self.find_base(&session, base, target)? {
             Ok(base) => base,
             Err(reason) => return Ok(Err(reason)),
@@ -77,7 +89,9 @@ impl Exchange {
             None => Some(u64::MAX),
             // Rebuilding has cost more than encoding will, and a guess cannot see what picks save.
             Some(route) if is_rebuilt || bases.second.is_some() => budget_against(route.bytes),
-            Some(route) => promising_budget(&session, base, target, route)?,
+            Some(route) => {
+                promising_budget(&session, (base.id(), base.ledger, Some(base.version)), target, route)?
+            }
         };
         let Some(budget) = budget else { return Ok(Ok(())) };
         if self.step_within(&session, &mut batch, bases, target, budget)?.is_some() {
@@ -162,17 +176,15 @@ impl Exchange {
 /// The budget for a direct step in place of `route`, if a guess at its size is within that.
 fn promising_budget(
     session: &Session,
-    base: Mainline,
+    (base, ledger, version): (MainlineId, Ledger, Option<Version>),
     target: Mainline,
     route: &Route,
 ) -> Result<Option<u64>> {
-    let budget = budget_against(route.bytes).filter(|budget| route.bytes - budget >= LEAST_SAVING);
-    let Some(budget) = budget else { return Ok(None) };
+    let Some(budget) = budget_worth_a_wait(route) else { return Ok(None) };
     // A route from another start says nothing of the bytes for each edit from this one.
-    if route.start() != Some(base.id()) && base.ledger.edits_until(session, target.ledger)? <= route.edits() {
+    if route.start() != Some(base) && ledger.edits_until(session, target.ledger)? <= route.edits() {
         return Ok(Some(budget));
     }
-    let deltas: u64 = route.steps.iter().filter_map(|step| step.claim.parcel).map(|it| it.bytes).sum();
-    let guess = deltas as f64 * lasting_edits(session, base, target)? as f64 / route.edits().max(1) as f64;
-    Ok(Some(budget).filter(|budget| guess < *budget as f64))
+    let guess = guess_bytes(session, (ledger, version), target, route)?;
+    Ok(Some(budget).filter(|budget| guess < *budget))
 }

@@ -7,15 +7,35 @@ use std::ops::Bound;
 use larch_store::Session;
 use larch_tree::KeyRange;
 
+use super::route::Route;
+use super::step::Step;
 use crate::Result;
-use crate::history::{Change, Mainline, Summary, Update, tables};
+use crate::history::{Change, Ledger, Mainline, Summary, Update, Version, tables};
 
 /// Enough to tell a share to within a twentieth.
 const SAMPLES: u64 = 256;
 
-/// About how many edits one delta from `from` to `to` would hold. An edit counts for less if its value is short.
-pub fn lasting_edits(session: &Session, from: Mainline, to: Mainline) -> Result<u64> {
-    let gained: Vec<_> = to.ledger.gained_since(session, from.ledger).collect::<Result<_>>()?;
+/// About how many bytes one delta to `to` would take in place of `route`. It starts from the mainline with that
+/// `ledger`, whose `version` makes the guess better if it is at hand.
+pub fn guess_bytes(
+    session: &Session,
+    (ledger, version): (Ledger, Option<Version>),
+    to: Mainline,
+    route: &Route,
+) -> Result<u64> {
+    let (edits, lasting) = (route.edits().max(1) as f64, lasting_edits(session, ledger, version, to)? as f64);
+    let bytes_left = |step: &Step| {
+        let (bytes, own) = (step.claim.parcel.map_or(0, |it| it.bytes) as f64, step.claim.edits as f64);
+        // A key's rank costs a bit less each time that the edits lie twice as close. Runs of keys cost none to begin with.
+        let closer = own * (lasting / own.max(1.0)).max(1.0).log2() / 8.0;
+        if closer < bytes { bytes - closer } else { bytes }
+    };
+    Ok((route.steps.iter().map(bytes_left).sum::<f64>() * lasting / edits) as u64)
+}
+
+/// About how many edits that delta would hold. An edit counts for less if its value is short.
+fn lasting_edits(session: &Session, from: Ledger, old: Option<Version>, to: Mainline) -> Result<u64> {
+    let gained: Vec<_> = to.ledger.gained_since(session, from).collect::<Result<_>>()?;
     // Deletions cost next to nothing, so what they leave says nothing of the bytes.
     let values = |it: &Summary| it.edits.saturating_sub(it.tally.map_or(0, |tally| tally.deleted));
     let sum =
@@ -29,7 +49,7 @@ pub fn lasting_edits(session: &Session, from: Mainline, to: Mainline) -> Result<
                 sampled.add(&update);
                 let now = to.version.state(session, &update.key)?;
                 let is_shown = now == update.new || now.is_conflict();
-                if is_shown && now != from.version.state(session, &update.key)? {
+                if is_shown && old.map(|old| old.state(session, &update.key)).transpose()? != Some(now) {
                     lasting.add(&update);
                 }
             }

@@ -21,6 +21,9 @@ pub const MOST_HOLDINGS: usize = 256;
 /// What a step costs on the wire beside its delta: its signed claim, and asking for it.
 pub const STEP_OVERHEAD: u64 = 300;
 
+/// A van is told this many steps at a time. A link that is often cut would otherwise carry little but their list.
+pub const STEPS_IN_A_PAGE: usize = 16;
+
 /// What a van has towards a later mainline.
 #[derive(Clone, Default)]
 pub struct Holdings {
@@ -45,6 +48,17 @@ pub struct Route {
 impl Route {
     pub fn start(&self) -> Option<MainlineId> {
         self.steps.first().map(|_| self.start)
+    }
+
+    /// The steps to tell a van now. It asks for the rest from where they end, and does not list the mainlines on the
+    /// way, so no step that draws on one is left out. A van that must go back from its `newest` weighs the whole route.
+    pub fn first_page(mut self, newest: Option<&MainlineId>) -> Vec<Step> {
+        let draws = |(earlier, later): (&Step, &Step)| earlier.claim.to != later.claim.from;
+        let last_drawing = self.steps.iter().tuple_windows().positions(draws).last().map_or(0, |at| at + 2);
+        if newest == Some(&self.start) {
+            self.steps.truncate(STEPS_IN_A_PAGE.max(last_drawing));
+        }
+        self.steps
     }
 
     pub fn edits(&self) -> u64 {

@@ -7,7 +7,7 @@ use super::directions::Directions;
 use super::message::{Request, ask};
 use super::peer::Peer;
 use crate::exchange::no_delta::NoDelta;
-use crate::exchange::route::{edits_beyond, likeliest_starts, newest_first};
+use crate::exchange::route::{STEPS_IN_A_PAGE, edits_beyond, likeliest_starts, newest_first};
 use crate::exchange::step::Step;
 use crate::history::MainlineId;
 use crate::{Error, Result};
@@ -49,6 +49,7 @@ impl Node {
         if let Some(steps) = announced.filter(|steps| own_work.is_none() && are_open(steps)) {
             return Ok(Way::Steps(steps));
         }
+        self.until(None, |_| (self.unapplied.lock().len() < STEPS_IN_A_PAGE).then_some(())).await;
         let listing = self.work(move |node| -> Result<_> {
             let session = node.replica.session()?;
             let arrived = if last.is_none() { node.unapplied_downloads(&session)? } else { Vec::new() };

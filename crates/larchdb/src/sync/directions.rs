@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use super::Node;
 use super::message::tagged::tagged;
 use super::peer::Peer;
-use crate::exchange::direct::{Base, budget_against};
+use crate::exchange::direct::{Base, budget_against, budget_worth_a_wait};
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, Route};
 use crate::exchange::step::Step;
@@ -27,7 +27,7 @@ const MOST_REMEMBERED: usize = 4096;
 
 tagged! {
     pub struct Directions {
-        /// From one of the asker's mainlines to the answerer's head.
+        /// From one of the asker's mainlines towards the answerer's head.
         1 => steps: Vec<Step>,
         /// A [`NoDelta`], if there are no steps or they lead to a fork. It is left encoded, since a later release may know more reasons.
         2 => why_none: Vec<u8>,
@@ -98,7 +98,7 @@ impl Node {
             why_none = NoDelta::NothingShared;
             let own = self.own_commit_on(stored.clone(), &holdings).await?;
             for start in self.direct_starts(van, &holdings, stored.as_ref(), own.is_some()).await? {
-                match self.try_direct(van, &holdings, start, own).await {
+                match self.try_direct(van, &holdings, start, own, stored.as_ref()).await {
                     Ok(outcome) => why_none = why_none.max(outcome.err().unwrap_or(why_none)),
                     Err(error) if matches!(start, Start::Retained(_)) && stored.is_none() => {
                         return Err(error);
@@ -116,7 +116,10 @@ impl Node {
         }
         let has_reason = stored.is_none() || why_none == NoDelta::LacksCommits;
         let why_none = if has_reason { encoding::encode(&why_none).into() } else { Vec::new() };
-        Ok(Directions { steps: stored.map(|route| route.steps).unwrap_or_default(), why_none })
+        Ok(Directions {
+            steps: stored.map(|route| route.first_page(holdings.starts.first())).unwrap_or_default(),
+            why_none,
+        })
     }
 
     async fn stored_route_for(&self, holdings: &Arc<Holdings>) -> Result<Option<Route>> {
@@ -145,11 +148,13 @@ impl Node {
         let near_start = stored
             .and_then(Route::start)
             .filter(|it| [own, holdings.starts.first().copied()].contains(&Some(*it)));
-        // Steps lead from where the van is. No mainline is rebuilt merely to improve on them.
+        // Steps lead from where the van is. Only its own mainline can be rebuilt to improve on them, as it has that ledger.
         let (own, others) = match near_start {
             Some(start) if has_own_work => (Some(start), Vec::new()),
             Some(_) if stored.is_some_and(|route| route.steps.len() == 1) => return Ok(Vec::new()),
-            Some(start) => (None, vec![start]),
+            Some(start) => {
+                (own.filter(|id| *id == start && stored.and_then(budget_worth_a_wait).is_some()), vec![start])
+            }
             None => (own, holdings.starts.clone()),
         };
         self.work(move |node| {
@@ -169,13 +174,17 @@ impl Node {
         holdings: &Arc<Holdings>,
         start: Start,
         own: Option<CommitId>,
+        found: Option<&Route>,
     ) -> Result<Result<u64, NoDelta>> {
         let (Start::Retained(id) | Start::Unknown(id)) = start;
+        let is_only_way = matches!(start, Start::Unknown(_)) && found.and_then(Route::start) != Some(id);
         let name = own.map_or(id, |tip| Second::Commits(tip).id());
         let (attempt, head) = (self.attempts.from(name), self.view().head.map(|head| head.claim.to));
-        if let Some(Attempt { outcome: Err(reason), .. }) = attempt.lock().await.filter(|it| it.head == head)
+        let earlier = *attempt.lock().await;
+        if let Some(earlier) = earlier
+            && earlier.stands_for(head, found)
         {
-            return Ok(Err(reason));
+            return Ok(earlier.outcome);
         }
         // The ledger is fetched with no lock held, since this van may be slow and others may start where it does.
         let mut sessions = Vec::new();
@@ -190,7 +199,7 @@ impl Node {
         let stored = self.stored_route_for(holdings).await?;
         let is_built = stored.as_ref().is_some_and(|it| match own {
             Some(_) => it.steps.iter().any(|step| step.claim.draws_on(name)),
-            None => it.start() == Some(id) && (matches!(base, Base::Rebuilt(..)) || it.steps.len() == 1),
+            None => it.start() == Some(id) && (is_only_way || it.steps.len() == 1),
         });
         let bytes = stored.as_ref().map_or(0, |route| route.bytes);
         if let Some(earlier) = attempt.filter(|it| it.stands_for(head, stored.as_ref())) {
