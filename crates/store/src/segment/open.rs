@@ -69,7 +69,8 @@ pub(crate) struct Segments {
 
 impl Segments {
     pub fn new(directory: Directory, shared: Arc<Shared>, room_for_rows: usize) -> Segments {
-        let files_to_spare = directory.disk.files_to_spare().min(MOST_OPEN);
+        // Each segment may come to need a second handle, for direct reads.
+        let files_to_spare = (directory.disk.files_to_spare() / 2).min(MOST_OPEN);
         let (open, rewrites_seen, gap) = Default::default();
         Segments { directory, shared, open, files_to_spare, room_for_rows, rewrites_seen, gap }
     }

@@ -104,9 +104,9 @@ impl Disk for OsDisk {
     }
 
     fn files_to_spare(&self) -> usize {
-        // Each may come to need a second handle, for direct reads. The rest are for sockets, and for the program that Larch is part of.
+        // The other half is for sockets, and for the program that Larch is part of.
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        limit.map_or(usize::MAX, |limit| (limit / 3) as usize)
+        limit.map_or(usize::MAX, |limit| (limit / 2) as usize)
     }
 }
 
