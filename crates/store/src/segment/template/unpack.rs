@@ -75,7 +75,13 @@ struct Layout<'a> {
     lengths: Vec<u16>,
     /// The numeric gaps, two characters in a byte.
     pairs: &'a [u8],
+    /// Where the other gaps begin.
+    head_size: usize,
 }
+
+/// Appends a part of the gaps that are not numeric.
+pub trait Gaps: FnMut(Range<usize>, &mut Vec<u8>) -> Option<()> {}
+impl<F: FnMut(Range<usize>, &mut Vec<u8>) -> Option<()>> Gaps for F {}
 
 impl Layout<'_> {
     /// The source that positions refer to is `packed`, followed by the numeric gaps at a byte a character.
@@ -95,11 +101,18 @@ impl Layout<'_> {
             column.next_gap = *end;
             *end += total(lengths);
         }
-        Some(Layout { count, size, widths, columns, lengths, pairs })
+        Some(Layout { count, size, widths, columns, lengths, pairs, head_size: reader.at })
     }
 
     /// Puts together one entry's key or value, as `columns` says.
-    fn spell(&self, packed: &[u8], columns: Range<usize>, entry: usize, out: &mut Vec<u8>) -> Option<()> {
+    fn spell(
+        &self,
+        packed: &[u8],
+        gaps: &mut impl Gaps,
+        columns: Range<usize>,
+        entry: usize,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
         out.clear();
         for (column, lengths) in
             self.columns.iter().zip(self.lengths.chunks(self.count)).take(columns.end).skip(columns.start)
@@ -107,7 +120,7 @@ impl Layout<'_> {
             out.extend_from_slice(&packed[column.text..][..column.text_length]);
             let (start, length) = (column.next_gap + total(&lengths[..entry]), usize::from(lengths[entry]));
             if column.form & IS_NUMERIC == 0 {
-                out.extend_from_slice(packed.get(start..start + length)?);
+                gaps(start - self.head_size..start - self.head_size + length, out)?;
             } else {
                 let first = start - packed.len();
                 let pairs = self.pairs.get(first / 2..(first + length).div_ceil(2))?;
@@ -124,19 +137,34 @@ fn total(lengths: &[u16]) -> usize {
     lengths.iter().map(|&length| u32::from(length)).sum::<u32>() as usize
 }
 
+/// A template as its head, and the gaps that are not numeric.
+pub fn split(packed: &[u8]) -> Option<(&[u8], &[u8])> {
+    Some(packed.split_at(Layout::of(packed)?.head_size))
+}
+
 /// The value of `key`, if the leaf has it. Only that value and a few keys are put together.
 pub fn find(packed: &[u8], key: &[u8]) -> Option<Option<Vec<u8>>> {
     let layout = Layout::of(packed)?;
+    let gaps = &packed[layout.head_size..];
+    search(&layout, packed, |part, out| gaps.get(part).map(|part| out.extend_from_slice(part)), key)
+}
+
+/// As [`find`], in a template that has been [`split`].
+pub fn find_apart(head: &[u8], gaps: impl Gaps, key: &[u8]) -> Option<Option<Vec<u8>>> {
+    search(&Layout::of(head)?, head, gaps, key)
+}
+
+fn search(layout: &Layout, packed: &[u8], mut gaps: impl Gaps, key: &[u8]) -> Option<Option<Vec<u8>>> {
     let [key_width, value_width] = layout.widths;
     let (mut left, mut spelt) = (0..layout.count, Vec::with_capacity(2 * layout.size / layout.count));
     while !left.is_empty() {
         let middle = left.start.midpoint(left.end);
-        layout.spell(packed, 0..key_width, middle, &mut spelt)?;
+        layout.spell(packed, &mut gaps, 0..key_width, middle, &mut spelt)?;
         match spelt[..].cmp(key) {
             Ordering::Less => left.start = middle + 1,
             Ordering::Greater => left.end = middle,
             Ordering::Equal => {
-                layout.spell(packed, key_width..key_width + value_width, middle, &mut spelt)?;
+                layout.spell(packed, &mut gaps, key_width..key_width + value_width, middle, &mut spelt)?;
                 return Some(Some(spelt));
             }
         }
@@ -146,7 +174,7 @@ pub fn find(packed: &[u8], key: &[u8]) -> Option<Option<Vec<u8>>> {
 
 /// The leaf's canonical bytes.
 pub fn unpack(packed: &[u8]) -> Option<Vec<u8>> {
-    let Layout { count, size, widths, mut columns, lengths, pairs } = Layout::of(packed)?;
+    let Layout { count, size, widths, mut columns, lengths, pairs, .. } = Layout::of(packed)?;
     let mut source = vec![0; packed.len() + 2 * pairs.len() + BLOCK];
     let (copy_of_packed, numeric) = source.split_at_mut(packed.len());
     copy_of_packed.copy_from_slice(packed);
