@@ -7,6 +7,7 @@ static A: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod segment {
     pub mod huffman;
     pub mod numbers;
+    pub mod repeats;
     pub mod template;
     use larch_tree::*;
     use larch_workload::Workload;
@@ -57,11 +58,34 @@ mod segment {
         c
     }
     fn decode(head: &[u8], coded: &[u8]) -> Vec<u8> {
-        let mut out = head.to_vec();
-        if !coded.is_empty() {
-            huffman::Reader::new(coded).unwrap().read_all(&mut out).unwrap();
+        huffman::unpack_after(head, coded).unwrap_or_else(|| head.to_vec())
+    }
+    /// For pieces of a file: bytes under zstd, then for each threshold the share that is coded and the size over zstd's.
+    pub fn thresholds(path: &str) {
+        let (bytes, mut c) = (std::fs::read(path).unwrap(), z(1, 7));
+        let pieces: Vec<_> = bytes
+            .chunks(4096)
+            .take(3000)
+            .map(|p| {
+                (
+                    repeats::seen_before(p),
+                    c.compress(p).unwrap().len().min(p.len()),
+                    huffman::pack(p).map_or(p.len(), |it| it.len().min(p.len())),
+                )
+            })
+            .collect();
+        let zstd: usize = pieces.iter().map(|it| it.1).sum();
+        print!("{path:24} {:5}", zstd / pieces.len());
+        for one_in in [1, 32, 64, 128, 256] {
+            let is_coded = |it: &&(usize, usize, usize)| it.0 * one_in <= 4096 / 3;
+            let size: usize = pieces.iter().map(|it| if is_coded(&it) { it.2 } else { it.1 }).sum();
+            print!(
+                " | {one_in}: {:3}% {:.3}",
+                pieces.iter().filter(is_coded).count() * 100 / pieces.len(),
+                size as f64 / zstd as f64
+            );
         }
-        out
+        println!();
     }
     pub fn compare(k: &str) {
         let m = MemoryNodes::new();
@@ -90,6 +114,17 @@ mod segment {
             "{k}: {} nodes of {} B",
             l.len(),
             l.iter().map(|n| n.canonical().len()).sum::<usize>() / l.len()
+        );
+        let gaps = |n: &Arc<Node>| {
+            template::pack(n).map_or(n.canonical().to_vec(), |t| template::split(&t).unwrap().1.to_vec())
+        };
+        let (gaps, t): (Vec<_>, _) = (l.iter().map(gaps).collect(), cpu());
+        let mut seen: Vec<_> = gaps.iter().map(|g| repeats::seen_before(g) * 3000 / g.len().max(1)).collect();
+        let t = (cpu() - t) / l.len() as f64;
+        seen.sort();
+        println!(
+            "  repeats in a thousand: {:?}, {t:.1} us",
+            [10, 50, 90].map(|p| seen[seen.len() * p / 100])
         );
         let mut d = Decompressor::new().unwrap();
         for (level, shortest) in [(1, 7), (-1, 5)] {
@@ -131,6 +166,14 @@ mod segment {
         });
         let code = |bytes: &[u8]| huffman::pack(bytes).unwrap_or_default();
         run("lz4", &l, |n| vec![lz(n.canonical())], |p| unlz(&p[0]), None);
+        let is_coded = l.iter().all(|n| {
+            huffman::pack(n.canonical()).is_some()
+                && huffman::pack(&lz(n.canonical())).is_some()
+                && template::pack(n).is_none_or(|t| huffman::pack(template::split(&t).unwrap().1).is_some())
+        });
+        if !is_coded {
+            return println!("  some nodes get no code");
+        }
         run("huffman", &l, |n| vec![code(n.canonical())], |p| decode(&[], &p[0]), None);
         run("lz4+huffman", &l, |n| vec![code(&lz(n.canonical()))], |p| unlz(&decode(&[], &p[0])), None);
         if k != "large" {
@@ -195,5 +238,8 @@ mod segment {
     }
 }
 fn main() {
-    std::env::args().skip(1).for_each(|k| segment::compare(&k));
+    std::env::args().skip(1).for_each(|k| match k.strip_prefix("pieces:") {
+        Some(path) => segment::thresholds(path),
+        None => segment::compare(&k),
+    });
 }

@@ -10,7 +10,7 @@ use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::CParameter;
 
 use super::numbers::{self, Parts};
-use super::{branches, template};
+use super::{branches, huffman, repeats, template};
 
 /// A batch smaller than this is a small save, which is better quick than small.
 const WORTH_A_TRIAL: usize = 12;
@@ -57,6 +57,13 @@ pub(super) enum Packed<'a> {
         len: u16,
         block: Field<'a>,
     },
+    /// A template's head, and the gaps that are not numeric under a Huffman code.
+    CodedTemplate {
+        head: Field<'a>,
+        gaps: Field<'a>,
+    },
+    /// The canonical bytes under a Huffman code.
+    Coded(Field<'a>),
 }
 
 fn compress(bytes: &[u8]) -> io::Result<Field<'static>> {
@@ -99,13 +106,36 @@ impl Packed<'_> {
         Some(Packed::SqueezedTemplate { len, block: Field(lz4_flex::block::compress(template).into()) })
     }
 
+    /// `None` if zstd would do much better with the gaps, or if a code would do nothing.
+    fn coded(template: &[u8]) -> Option<Self> {
+        let (head, gaps) = template::split(template).filter(|(_, gaps)| !repeats::are_common(gaps))?;
+        let gaps = huffman::pack(gaps).filter(|coded| coded.len() < gaps.len())?;
+        Some(Packed::CodedTemplate { head: Field(head.to_vec().into()), gaps: Field(gaps.into()) })
+    }
+
+    /// Whether [`Packed::find`] can read it.
+    pub fn is_template(&self) -> bool {
+        matches!(self, Packed::Template(_) | Packed::SqueezedTemplate { .. } | Packed::CodedTemplate { .. })
+    }
+
+    /// The value of `key`, if the leaf has it. `None` if it is not a sound template.
+    pub fn find(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
+        match self {
+            Packed::CodedTemplate { head, gaps } => {
+                template::find_apart(&head.0, huffman::Reader::new(&gaps.0)?.parts(), key)
+            }
+            _ => template::find(&self.template()?, key),
+        }
+    }
+
     /// The leaf as a template, if it is packed as a sound one.
-    pub fn template(&self) -> Option<Cow<'_, [u8]>> {
+    fn template(&self) -> Option<Cow<'_, [u8]>> {
         match self {
             Packed::Template(field) => Some(field.0[..].into()),
             Packed::SqueezedTemplate { len, block } => {
                 lz4_flex::block::decompress(&block.0, (*len).into()).ok().map(Cow::Owned)
             }
+            Packed::CodedTemplate { head, gaps } => huffman::unpack_after(&head.0, &gaps.0).map(Cow::Owned),
             _ => None,
         }
     }
@@ -116,7 +146,9 @@ impl Packed<'_> {
             | Packed::Zstd(field)
             | Packed::Template(field)
             | Packed::SqueezedTemplate { block: field, .. }
+            | Packed::Coded(field)
             | Packed::Branches(field) => field.0.len(),
+            Packed::CodedTemplate { head, gaps } => head.0.len() + gaps.0.len(),
             Packed::Numbers { skeleton, shapes, digits, .. } => {
                 skeleton.0.len() + shapes.0.len() + digits.0.len()
             }
@@ -128,7 +160,10 @@ impl Packed<'_> {
         match self {
             Packed::Plain(field) => Some(field.0.to_vec()),
             Packed::Zstd(frame) => decompress(frame),
-            Packed::Template(_) | Packed::SqueezedTemplate { .. } => template::unpack(&self.template()?),
+            Packed::Template(_) | Packed::SqueezedTemplate { .. } | Packed::CodedTemplate { .. } => {
+                template::unpack(&self.template()?)
+            }
+            Packed::Coded(field) => huffman::unpack_after(&[], &field.0),
             Packed::Branches(field) => branches::unpack(&field.0),
             Packed::Numbers { len, skeleton, shapes, digits } => {
                 let (skeleton, shapes) = (decompress(skeleton)?, decompress(shapes)?);
@@ -143,12 +178,14 @@ impl Packed<'_> {
 
 #[derive(Clone, Copy)]
 enum Method {
-    /// With no trial to go by: a template if that halves the leaf, and otherwise zstd.
+    /// With no trial to go by: a template if that halves the leaf, and otherwise as `Coded`.
     Untried,
     /// It is squeezed if it takes more than this many 256ths of a leaf's size.
     Template {
         limit: usize,
     },
+    /// A coded template where there is one, and otherwise zstd.
+    Coded,
     Numbers,
     Zstd,
 }
@@ -169,13 +206,14 @@ impl Chooser {
         let packed = match self.method {
             _ if node.level() > 0 => Packed::Branches(Field(branches::pack(node).into())),
             // No template fits a piece, and taking its numbers apart slows a save by far more than it shrinks it.
-            _ if node.kind() == Kind::Value => Packed::zstd(bytes)?,
+            _ if node.kind() == Kind::Value => pack_piece(bytes)?,
             Some(Method::Untried) => match template::pack(node) {
                 Some(template) if template.len() <= bytes.len() / 2 => {
                     Packed::Template(Field(template.into()))
                 }
-                _ => Packed::zstd(bytes)?,
+                template => coded_or_zstd(template, bytes)?,
             },
+            Some(Method::Coded) => coded_or_zstd(template::pack(node), bytes)?,
             Some(Method::Template { limit }) => {
                 template_within(node, bytes.len() * limit / 256).map_or_else(|| Packed::zstd(bytes), Ok)?
             }
@@ -196,17 +234,32 @@ impl Chooser {
             }
             _ => {
                 let rival = std::cmp::min_by_key(zstd, Packed::numbers(bytes)?, Packed::size);
-                let squeezed = template.and_then(|template| Packed::squeezed(&template));
-                (allowed(&rival), squeezed.filter(|it| it.size() <= allowed(&rival)).unwrap_or(rival))
+                let quickest_first = [Packed::squeezed, Packed::coded].into_iter();
+                let mut quicker = quickest_first.filter_map(|pack| pack(template.as_deref()?));
+                let most = allowed(&rival);
+                (most, quicker.find(|it| it.size() <= most).unwrap_or(rival))
             }
         };
         self.method = Some(match best {
             Packed::Numbers { .. } => Method::Numbers,
             Packed::Zstd(_) => Method::Zstd,
+            Packed::CodedTemplate { .. } => Method::Coded,
             _ => Method::Template { limit: most * 256 / bytes.len() },
         });
         Ok(best)
     }
+}
+
+/// Neighbouring values need not be alike, so each piece is judged alone.
+fn pack_piece(bytes: &[u8]) -> io::Result<Packed<'_>> {
+    if repeats::are_common(bytes) {
+        return Packed::zstd(bytes);
+    }
+    Ok(huffman::pack(bytes).map_or(Packed::Plain(bytes.into()), |coded| Packed::Coded(Field(coded.into()))))
+}
+
+fn coded_or_zstd(template: Option<Vec<u8>>, bytes: &[u8]) -> io::Result<Packed<'static>> {
+    template.and_then(|template| Packed::coded(&template)).map_or_else(|| Packed::zstd(bytes), Ok)
 }
 
 /// The leaf as a template, which is squeezed if it has more than `most` bytes. `None` if that is not nearly enough.

@@ -12,7 +12,6 @@ use larch_tree::{Found, Hash, Link, Node, Place};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::codec::{Chooser, Packed};
-use super::template;
 use crate::Result;
 
 const CHECKSUM: usize = 8;
@@ -75,7 +74,7 @@ impl Entry {
     /// Whether its packing takes several times as long to undo as a template does.
     pub fn is_slow_to_unpack(stored: &[u8]) -> bool {
         let body = stored.get(CHECKSUM..).and_then(|body| postcard::from_bytes::<(Vec<Place>, _)>(body).ok());
-        matches!(body, Some((_, Packed::Zstd(_) | Packed::Numbers { .. })))
+        matches!(body, Some((_, Packed::Zstd(_) | Packed::Numbers { .. } | Packed::CodedTemplate { .. })))
     }
 
     /// The places of a node's children, with no unpacking. `None` if the entry is damaged.
@@ -88,11 +87,11 @@ impl Entry {
     /// `None` if the entry is damaged.
     pub fn find(stored: &[u8], link: &Link, key: &[u8], value: &mut Vec<u8>) -> Option<Found> {
         let (_, packed): (Vec<Place>, Packed) = postcard::from_bytes(stored.get(CHECKSUM..)?).ok()?;
-        let Some(template) = packed.template() else {
+        if !packed.is_template() {
             return Entry::decode(stored, link).ok()?.step(key, value).break_value();
-        };
+        }
         let is_intact = Entry::is_intact(stored, fingerprint(link.hash), link.place);
-        let Some(spelt) = is_intact.then(|| template::find(&template, key))?? else {
+        let Some(spelt) = is_intact.then(|| packed.find(key))?? else {
             return Some(Found::Absent);
         };
         *value = spelt;

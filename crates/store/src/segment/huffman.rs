@@ -63,9 +63,12 @@ fn depths(weights: impl Iterator<Item = u32>) -> Vec<u32> {
     tree
 }
 
-fn code_lengths(bytes: &[u8]) -> Lengths {
+/// `None` if no byte is much commoner than in random data.
+fn code_lengths(bytes: &[u8]) -> Option<Lengths> {
+    let counts = count(bytes);
+    counts.iter().any(|&count| count as usize > bytes.len() / 128 + 4).then_some(())?;
     let mut used = Vec::with_capacity(256);
-    used.extend((0..).zip(count(bytes)).filter(|it| it.1 > 0).map(|(byte, count)| count << 8 | byte));
+    used.extend((0..).zip(counts).filter(|it| it.1 > 0).map(|(byte, count)| count << 8 | byte));
     used.sort_unstable();
     // Rare bytes are counted as commoner, until no code is too long.
     let mut floor = (bytes.len() as u32 >> LONGEST_CODE) + 1;
@@ -74,7 +77,7 @@ fn code_lengths(bytes: &[u8]) -> Lengths {
         if depths.iter().all(|&depth| depth as usize <= LONGEST_CODE) {
             let mut lengths = [0; 256];
             used.iter().zip(depths).for_each(|(it, depth)| lengths[*it as usize % 256] = depth.max(1) as u8);
-            return lengths;
+            return Some(lengths);
         }
         floor *= 2;
     }
@@ -99,10 +102,10 @@ fn assign(least: u8, lengths: &[u8], mut each: impl FnMut(u8, u8, Range<usize>))
     Some(())
 }
 
-/// `None` if there are no bytes, or more than a node has.
+/// `None` if there are very few bytes, more than a node has, or if they look random.
 pub(super) fn pack(bytes: &[u8]) -> Option<Vec<u8>> {
     (1..=MAX_NODE).contains(&bytes.len()).then_some(())?;
-    let lengths = code_lengths(bytes);
+    let lengths = code_lengths(bytes)?;
     let (least, greatest) = (lengths.iter().position(|it| *it > 0)?, lengths.iter().rposition(|it| *it > 0)?);
     let (in_use, mut codes) = (&lengths[least..=greatest], [0; 256]);
     assign(least as u8, in_use, |byte, length, longest| {
@@ -146,6 +149,18 @@ fn write_stream(part: &[u8], codes: &[u16; 256], lengths: &Lengths, stream: &mut
     bits.div_ceil(8) as u8
 }
 
+/// `head`, followed by all the bytes. `None` if they are malformed.
+pub(super) fn unpack_after(head: &[u8], packed: &[u8]) -> Option<Vec<u8>> {
+    let (reader, mut chunk) = (Reader::new(packed)?, [0; CHUNK]);
+    let mut out = Vec::with_capacity(head.len() + reader.len);
+    out.extend_from_slice(head);
+    for index in 0..reader.len.div_ceil(CHUNK) {
+        let len = reader.decode(index, &mut chunk)?;
+        out.extend_from_slice(&chunk[..len]);
+    }
+    Some(out)
+}
+
 /// Reads packed bytes. Any input gives a bounded result or `None`.
 pub(super) struct Reader<'a> {
     len: usize,
@@ -167,17 +182,6 @@ impl<'a> Reader<'a> {
             table[longest].fill([length, byte]);
         })?;
         Some(Reader { len, table, chunks })
-    }
-
-    /// Appends all the bytes to `out`.
-    pub fn read_all(&self, out: &mut Vec<u8>) -> Option<()> {
-        out.reserve(self.len);
-        let mut chunk = [0; CHUNK];
-        for index in 0..self.len.div_ceil(CHUNK) {
-            let len = self.decode(index, &mut chunk)?;
-            out.extend_from_slice(&chunk[..len]);
-        }
-        Some(())
     }
 
     /// Gives a function that appends some of the bytes to a vector. It decodes only their chunks, and each only once.
