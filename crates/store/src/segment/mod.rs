@@ -9,7 +9,6 @@ mod huffman;
 mod id;
 mod numbers;
 mod open;
-mod repeats;
 mod sealed;
 mod spans;
 mod template;

@@ -40,6 +40,7 @@ impl Peer {
 fn filled() -> (MemoryDisk, Contents, Peer, Vec<std::path::PathBuf>) {
     let (disk, store) = new_store();
     let mut contents = entries(0..4000, 0);
+    contents.extend(notes(3000, 0));
     contents.insert("large".into(), entries(0..200, 1).into_values().flatten().collect());
     save(&store, "head", &contents).unwrap();
     store.collect().unwrap();

@@ -20,6 +20,7 @@ fn filled() -> (MemoryDisk, Contents) {
     let parcels = Workload::new(Kind::Scattered, 4000, 1).records(0..4000);
     let mut contents = entries(0..1000, 0);
     contents.extend(parcels.map(|(key, value)| (key.into(), value.into())));
+    contents.extend(notes(3000, 0));
     contents.insert("large".into(), entries(0..200, 1).into_values().flatten().collect());
     save(&store, "head", &contents).unwrap();
     store.collect().unwrap();

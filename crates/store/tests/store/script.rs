@@ -10,6 +10,7 @@ fn edits(step: u64) -> Contents {
     match step {
         2 | 9 => entries(0..700, step),
         5 | 12 => entries(100..200, step),
+        10 => notes(400, step),
         _ => entries([step as u32 * 37], step),
     }
 }

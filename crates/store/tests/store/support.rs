@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larch_store::{Batch, MemoryDisk, Options, Record, Result, Session, Store};
 use larch_tree::{Edit, KeyRange, Tree};
+use larch_workload::{Kind, Workload};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -42,6 +43,12 @@ pub fn entries(keys: impl IntoIterator<Item = u32>, version: u64) -> Contents {
         (format!("key/{key:08}").into(), value.into())
     };
     keys.into_iter().map(entry).collect()
+}
+
+/// Prose, whose leaves are packed as coded templates. Its keys are not those of [`entries`].
+pub fn notes(count: u64, version: u64) -> Contents {
+    let records = Workload::new(Kind::Text, count, version).records(0..count).enumerate();
+    records.map(|(key, (_, note))| (format!("note/{key:08}").into(), note.into())).collect()
 }
 
 pub fn write(session: &Session, base: Tree, contents: &Contents) -> Result<Tree> {

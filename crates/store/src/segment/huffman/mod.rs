@@ -232,3 +232,6 @@ impl<'a> Reader<'a> {
         Some(len)
     }
 }
+
+#[cfg(test)]
+mod tests;
