@@ -45,10 +45,10 @@ pub fn entries(keys: impl IntoIterator<Item = u32>, version: u64) -> Contents {
     keys.into_iter().map(entry).collect()
 }
 
-/// Prose, whose leaves are packed as coded templates. Its keys are not those of [`entries`].
+/// Prose, whose leaves are packed as coded templates. Its keys come before those of [`entries`], so that it decides its batch's packing.
 pub fn notes(count: u64, version: u64) -> Contents {
     let records = Workload::new(Kind::Text, count, version).records(0..count).enumerate();
-    records.map(|(key, (_, note))| (format!("note/{key:08}").into(), note.into())).collect()
+    records.map(|(key, (_, note))| (format!("inspection/{key:08}").into(), note.into())).collect()
 }
 
 pub fn write(session: &Session, base: Tree, contents: &Contents) -> Result<Tree> {
