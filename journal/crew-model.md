@@ -121,6 +121,28 @@ Seeds 1,000,000 to 1,099,999, at cbee594, gave nine failures. `tests/rare_meetin
   mistake had charged every export alike for an added row. Now an export that lacks the row pays what the newer one that has it pays.
 - The other five were the oracle's, and are the last three rows of the table below.
 
+## Directed searches
+
+Seeds from 2,000,000, at b7cbe0a, gave two failures before the machine ran out of memory, some 70,000 seeds in. `--only` merely allows a theme, and most
+histories still lack it, so `--with` was added to put a theme in every history. Searches of 8,000 to 15,000 seeds, with two to four themes each, gave seven more.
+That is about one in 20,000, so they were not much richer than the plain search. The failures that are left need eight steps or more in one order.
+
+| Seed | Whose | What it was |
+|---|---|---|
+| 2066065 | Larch: **a loss** | A van's provisional view hid a plain text, and its crew made a record there. A text and an absence lack the same fields, so the record replaced the text's fields, and through them an older record. Reverting the text then failed to bring that back. A write now inherits only through a value that it was shown. |
+| 5202090 | Larch: a false conflict | A put-back names every field. When a second one withdrew it, a copy's edit of any field seemed to build on it, and made the second a side. Put-backs no longer count as something to build on. |
+| 5106751 | Larch: a value came back | A file was edited until it equalled an export of another name. It had no edits against that one, so its import was not noted, and its edit counted again later. |
+| 5703872, 5705087 | The oracle | It shared the mistake of 5202090, and so required the needless side once Larch had stopped making it. |
+| 2015810, 5213888, 5401506 | The oracle | The last three rows of the table below. |
+| 5301519 | The model | It forgot only one edit of an import that was undone. Larch forgets them all, as it should. |
+
+The first fix has a second half that the model cannot reach. Where one text replaces another inside a record, the second must speak for the fields that
+both lack, or a later object would no longer replace an earlier one through them. A test of `larchdb` covers it.
+
+**Does the oracle still bite?** After its bounds were widened, five fixes were taken out again: 656fdd0, 05ce27a and the three above. It caught four.
+It passed an undo that withdrew what a copy of the van had written, because it took all of one author's commits for the crew's own. Each notebook now
+knows which commits its disk made, and all five are caught.
+
 ## Wrong guesses
 
 - **Judging mainline is enough.** It missed a van that shows a conflict between two fields: the crew resolves it, and then
@@ -145,3 +167,6 @@ Each of these was reported as a fault, and was then judged to be right by the de
 | A record keeps fields from a commit that was written off, two write-offs deep | The oracle followed only one step of what a write rests on. |
 | A save puts back a merged branch's write, while an earlier put-back hides another crew's equal write | The branch never showed that crew's write, so it stands. |
 | A write that was shown a written-off commit's field may or may not replace what that field had replaced | The crew saw only the later value. If the write does not replace the earlier one, that is reported as a side. |
+| A put-back that was written off is no side, though a later write replaced its target | That write knew the target only through one that had seen the put-back, so nobody built on the edit unawares. |
+| A whole write keeps a field of a written-off commit, which is then reverted | It writes every field that it was shown. The result is the same with no write-off. |
+| A put-back also withdraws the crew's join from another branch | Both were the crew's last pending writes, and without them the branch shows the saved value. The oracle had ordered them by when they were sealed. |

@@ -118,3 +118,18 @@ fn a_pending_revert_hides_no_edit_inside_a_nested_object() {
     Story::tell(true, &x, &format!("{edits}; d put {sold}; v1 get; v1 shows {sold}|{x}"))
         .ends_as(&format!("{sold}|{x}"));
 }
+
+#[test]
+fn a_nested_object_replaces_an_older_one_only_by_way_of_the_texts_that_it_was_shown() {
+    let lot = |land: &str| format!(r#"{{"owner":"A","land":{land}}}"#);
+    let [x, y, none, sold] = [r#"{"use":"x"}"#, r#"{"use":"y"}"#, "null", "false"].map(lot);
+
+    let edits = format!("d put {x}; d put {none} as wrong; d put {sold}; d put {y}");
+    Story::tell(true, &sold, &format!("{edits}; d revert wrong")).ends_as(&y);
+
+    // The van takes the depot's `null` for its own, which it has reverted, and so shows `false`.
+    let hidden =
+        format!("v1 put {none} as own; d put {x}; v1 sync; v1 revert own; d resolve {none} as wrong");
+    let edits = format!("{hidden}; v1 get; v1 shows {sold}; v1 put {y}");
+    Story::tell(true, &sold, &format!("{edits}; d revert wrong")).ends_as(&format!("{x}|{y}"));
+}
