@@ -44,7 +44,7 @@ caught it not growing. It is now one in nine.
 The tags in leaves were made for 10,000 keys, so I took them out too. With a cache for a quarter of the data nothing changed. With everything cached, uniform reads
 of parcels went from between 1,110 and 1,620 ns to between 1,700 and 1,930, in three runs. A tag says which value to fetch before any key is compared. They stay.
 
-## Text stays slow
+## Text stayed slow
 
 A miss on a leaf of prose takes two to three times as long as one on a template, and nearly half of the unpacking is building zstd's tables. We measured the ways out
 with the `zstd` and `lz4` programs, on the same records in blocks of 4 KiB:
@@ -55,7 +55,7 @@ with the `zstd` and `lz4` programs, on the same records in blocks of 4 KiB:
 | zstd 1, with plain literals | 0.77 | 1,000 |
 | LZ4 | 0.77 | 1,630 |
 
-Either would make a van's store half as large again, and its night is bound by its disk. So leaves of text keep zstd, and miss the aim for uniform reads.
+Either would make a van's store half as large again, and its night is bound by its disk. So leaves of text kept zstd, until [a code that can be read in parts](packing-prose.md) replaced it.
 
 ## Scans of large values
 

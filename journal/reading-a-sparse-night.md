@@ -43,7 +43,7 @@ We expected a wide gap to save a third on a slow disk. In an aged store the leav
 | FSST, less its table | 1,920; 20, 2.2 | 1,343; 9.2, 1.2 | 3,260; 23, 4.4 | 2,043; 23, 2.4 | 2,053; 19, 2.3 |
 
 An edit packs a leaf once and unpacks it twice. For real parcels that falls from 28 µs to 13, for 6% more bytes. The disk bounds the night, so a quick packing that is much larger loses.
-FSST wins only on prose, and its table would be one object that many nodes depend on. Prose therefore still costs about 40 µs.
+FSST wins only on prose, and its table would be one object that many nodes depend on. Prose therefore still cost about 40 µs, and [got a packing of its own](packing-prose.md) later.
 
 ## What lost
 
