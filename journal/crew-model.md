@@ -143,6 +143,8 @@ both lack, or a later object would no longer replace an earlier one through them
 It passed an undo that withdrew what a copy of the van had written, because it took all of one author's commits for the crew's own. Each notebook now
 knows which commits its disk made, and all five are caught.
 
+Seeds 3,000,000 to 3,099,999 were then played once, at 145dc35, and none went wrong. It is the first search of fresh seeds to pass.
+
 ## Wrong guesses
 
 - **Judging mainline is enough.** It missed a van that shows a conflict between two fields: the crew resolves it, and then
