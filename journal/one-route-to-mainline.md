@@ -18,6 +18,22 @@ ones in bold were built.
 | Never change a stored route | The same waste, and no direct steps |
 | **Price each step by what is left of it** | Resuming and giving up are one comparison, and the van keeps no new state |
 
+That left two costs in each restart. The route was listed again, at 200 bytes a step, and it grew while the van downloaded: after a thousand restarts the list alone would have filled a link
+of 200 KB. It now comes 16 steps at a time, and the van asks for more only when fewer than that are queued. The piece under way was lost too. Halving the pieces would have changed the id of every stored parcel, so
+the van keeps the start and asks for the rest. Our first version kept a spoilt start on disk and tried it again for ever, which its test caught. Together they took the worst shape from 1.24 to 1.06.
+
+## A long absence
+
+We had ruled that no mainline is rebuilt merely to improve on stored steps, and put the misses down to signatures and the codec's learning. Another part is in the ranks: among 250,000 keys, one of 1,000 edits
+needs about 9 bits to say where it is, and one of 60,000 under 4. For edits of two bytes no trimming of a step recovers that. So the guess at a direct step's size now allows for it, and is made from the ledger alone, before anything is rebuilt.
+
+| `short`, over direct | 60 nights | 300 nights |
+|---|--:|--:|
+| Each night's step | 2.07 | 3.93 |
+| **One step from the rebuilt mainline** | 1.04 | 1.06 |
+
+The price is the depot's work, while the van waits. We have not timed that at full size, where the bound on undone commits is about 20 nights of 800 vans. Beyond it a van still takes each night's step.
+
 ## When a direct step is worth encoding
 
 Encoding is given a budget of five sixths of the route, and stops when it passes that. So a wrong guess costs time and never bytes. But the

@@ -49,4 +49,27 @@ the list: edits to records that a wipe had just taken. One that was on it, small
 | Better bases for uploads, and the rest: 5d1c2bc | 41 | 2.0 |
 
 [One way to choose](one-route-to-mainline.md) has the reasons for each. Fresh seeds miss about as often, and have worse nights that the first forty lack, so the guard does not fail by default.
-Most of what is left lies under 2, on top of the 1.2 that a van's own day costs in a fleet of five. We left the fleet as small as it was, though a larger one would pass more easily.
+Most of what was left lay under 2, on top of the 1.2 that a van's own day costs in a fleet of five. We left the fleet as small as it was, though a larger one would pass more easily.
+
+## Counting the bytes of each section
+
+We had written that "opening and ending conflicts costs bytes that direct does not count", as if that were the yardstick's fault. Printing each block's size showed otherwise. In seed 28, a step with 442 changed conflicts took 5,950 bytes for its
+contents and 9,956 for the conflicts, of which 7,209 were their keys and outlines: every key was spelled, though the van had them all. They now travel as ranks.
+
+| Also found in traces | Bytes | What changed |
+|---|--:|---|
+| A sweep flipped a bit in every record, and a later one flipped it back. That looked like a restore, so records edited in between were patched against a stale version | 49,664 in a night whose whole upload should take 5,683 | A sample is encoded both ways. Encoding the whole commit both ways would cost a real revert seconds of work for each peer that asks |
+| A van wiped and reverted before it called, so no mainline had seen a loss | 6.1 times direct | The commit's own mainline is a source too. That night is now 1.75 |
+| A van told the depot of each step that it took, with the depot's own signature | 207 a step | It names the step |
+
+| Over 1.5 times direct, and the worst | Seeds 0 to 39 | 2,000 to 2,039 | 4,000 to 4,039 |
+|---|--:|--:|--:|
+| 5d1c2bc | 41, 1.99 | 49, 6.12 | not run |
+| Keys as ranks, begun pieces kept, rebuilt mainlines | 22, 1.96 | not run | not run |
+| And the three above: 9857f2c | 19, 1.95 | 28, 2.36 | 26, 2.80 |
+
+Any change of timing moves the count by several. Five of the 19 are one night of seed 23, which passed in the run before: its wipe is now merged after the crews' days and not before.
+
+The yardstick is unchanged. It is strict in one place that we saw: a van is allowed its two neighbours' work, and in seed 7 it carried four commits. The manual lists what is left. The worst of it, a van that steps across a wipe and then
+takes plain steps of 33,519 and 21,553 bytes where others take 14,170 and 9,778, needs a step that draws on the van's own older mainline. That is not built. Nor is a step without a van's own small day:
+it would make the van wait for the depot to encode it, in order to save a few kilobytes.
