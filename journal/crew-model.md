@@ -145,6 +145,9 @@ knows which commits its disk made, and all five are caught.
 
 Seeds 3,000,000 to 3,099,999 were then played once, at 145dc35, and none went wrong. It is the first search of fresh seeds to pass.
 
+The simulator found two more kinds meanwhile, in seeds 20,000 to 22,999. Neither lost anything. A wait for a barred commit kept asking for ever, which 30dfc87
+ends. And `recover` was refused at a depot whose new key an earlier ruling had not heard of. A ruling now keeps its own depot's grant, as it does a reinstated member's.
+
 ## Wrong guesses
 
 - **Judging mainline is enough.** It missed a van that shows a conflict between two fields: the crew resolves it, and then

@@ -279,3 +279,16 @@ fn a_new_key_adopts_only_its_own_members_listed_commits() {
         assert!(roster.check_author(&old.certificate, &[1; 32]).is_err());
     }
 }
+
+#[test]
+fn a_depot_can_rule_after_an_earlier_ruling_that_had_not_heard_of_it() {
+    let fleet = Fleet::new();
+    let unheard = join(fleet.get("d2"), "d4", Role::Depot).certificate;
+    let revocation = fleet.revocation("d1", "d2");
+    let mut roster = fleet.hear([&revocation, &fleet.ruling("d1", &fleet.hear([&revocation]), &[])]);
+    assert!(roster.standing(&unheard).is_err());
+
+    roster.learn(roster.rule(&fleet.recovery, &unheard, &BTreeSet::new(), NOW).unwrap()).unwrap();
+    assert_eq!(roster.standing(&unheard), Ok(()));
+    assert_eq!(fleet.out(&roster), ["d2"].into());
+}

@@ -122,8 +122,9 @@ impl Roster {
         let known = self.facts().filter_map(Fact::subject).chain([depot]);
         let sound = known.filter(|it| after.check_chain(it).is_ok() && decision.broken_link(it).is_none());
         let grants: Vec<_> = sound.flat_map(Certificate::chain).map(|(_, grant)| grant.mark()).collect();
-        // An earlier ruling may have left a named member out only because its depot had not heard of it.
-        let named = favoured.iter().filter(|it| after.check_chain(it).is_ok()).map(|it| it.mark());
+        // An earlier ruling may have left this depot or a named member out only because it had not heard of them.
+        let named =
+            favoured.iter().chain([&depot]).filter(|it| after.check_chain(it).is_ok()).map(|it| it.mark());
         decision.kept.extend(grants.into_iter().chain(named).chain(upheld.iter().map(|it| it.0)));
         decision.quashed.extend(quashed.iter().map(|it| it.0));
         decision.kept = &decision.kept - &decision.quashed;
