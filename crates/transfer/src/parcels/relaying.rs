@@ -4,10 +4,17 @@
 //! upload. Nothing tells a replica how its links are built. So it lets the depot's link reach its rate alone, then
 //! lets the vans join in, and keeps them for as long as their bytes come on top of that rate.
 
+mod memory;
+mod span;
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub use self::memory::{Memory, Neighbours};
+use self::span::{FULL, MEMORY, Span};
 use super::PIECE;
 
 /// A rate is taken over a round trip, and at least this time and these bytes.
@@ -16,16 +23,12 @@ const LEAST_SPAN: (Duration, u64) = (Duration::from_millis(400), 3 * PIECE as u6
 const STILL_GROWING: f64 = 1.25;
 /// A span of this many round trips is mostly past slow start, and is the whole measure.
 const SLOW_START: f64 = 6.0;
-/// The depot's rate alone is that of about so many spans.
-const MEMORY: f64 = 6.0;
-/// What a relayed byte earns. Each byte of the depot's that it displaces costs one.
-const WORTH: f64 = 0.35;
 const MAX_DEBT: f64 = (3 * PIECE) as f64;
 const MAX_CREDIT: f64 = (64 * PIECE) as f64;
-/// A shared radio stays full. If all links together carry less than this share of it, the depot itself has slowed.
-const FULL: f64 = 0.75;
-/// The first measure is hasty. If vans have sent this much and are still slower than the depot, it is doubted.
+/// The first measure is hasty. If vans have sent this much and their gain is still unclear, it is doubted.
 const HEARING: f64 = (96 * PIECE) as f64;
+/// No measure is so low that one radio carries this many times as much.
+const BEYOND_DOUBT: f64 = 2.25;
 /// The depot's link may take this many bytes to grow into the room that vans have left.
 const REGROWTH: f64 = (16 * PIECE) as f64;
 /// After a failed trial the depot sends so many times its bytes before the next, and more after each further one.
@@ -41,31 +44,12 @@ pub struct Reading {
     pub from_vans: u64,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Span {
-    seconds: f64,
-    from_depot: f64,
-    from_vans: f64,
-}
-
-impl Span {
-    fn depots_rate(self) -> f64 {
-        self.from_depot / self.seconds
-    }
-
-    fn worth(self) -> f64 {
-        (self.from_depot + WORTH * self.from_vans) / self.seconds
-    }
-
-    /// Adds `next`, and forgets what is more than [`MEMORY`] such spans old.
-    fn and(self, next: Span) -> Span {
-        let kept = (MEMORY * next.seconds / self.seconds).min(1.0);
-        Span {
-            seconds: self.seconds * kept + next.seconds,
-            from_depot: self.from_depot * kept + next.from_depot,
-            from_vans: self.from_vans * kept + next.from_vans,
-        }
-    }
+/// That vans added no speed, and for how long that stands.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// In units of [`HEARING`], so that it seldom changes.
+    respite: u16,
+    failures: u8,
 }
 
 #[derive(Default)]
@@ -73,7 +57,13 @@ pub struct Relaying {
     phase: Phase,
     /// Where the span under way began.
     since: Option<Reading>,
+    /// The latest unbroken run of spans, newest first.
+    recent: VecDeque<Span>,
     alone: Span,
+    /// Whether that was measured in a moment, and not while vans were left out.
+    is_hasty: bool,
+    /// A measure that may have been low. The next is no lower, though a link that shared a radio is slow to grow back.
+    doubted: Option<Span>,
     /// The end of the latest trial, and all that vans sent in it.
     together: Span,
     relayed: f64,
@@ -92,9 +82,18 @@ enum Phase {
         credit: f64,
         until: Instant,
     },
+    /// Vans have run up a debt, which what had been asked of them may yet repay.
+    Draining {
+        credit: f64,
+    },
     Off {
         /// The bytes that the depot has sent since.
         sent: f64,
+    },
+    /// The depot alone has since kept up what all links carried, so a dip in its rate reopens nothing.
+    Settled {
+        /// The bytes that it is to send before the next trial.
+        respite: f64,
     },
 }
 
@@ -105,6 +104,17 @@ impl Default for Phase {
 }
 
 impl Relaying {
+    /// Carries on from a [`Verdict`] of an earlier run.
+    pub fn after(Verdict { respite, failures }: Verdict) -> Relaying {
+        let phase = Phase::Settled { respite: f64::from(respite) * HEARING };
+        Relaying { phase, failures: failures.into(), ..Relaying::default() }
+    }
+
+    pub fn verdict(&self) -> Option<Verdict> {
+        let Phase::Settled { respite } = self.phase else { return None };
+        Some(Verdict { respite: (respite / HEARING) as u16, failures: self.failures.min(4) as u8 })
+    }
+
     /// Whether to ask vans for pieces that a depot has.
     pub fn is_on(&self) -> bool {
         matches!(self.phase, Phase::On { .. })
@@ -112,7 +122,7 @@ impl Relaying {
 
     /// Whether to prepare for trading with vans.
     pub fn is_likely(&self) -> bool {
-        !matches!(self.phase, Phase::Off { .. })
+        !matches!(self.phase, Phase::Off { .. } | Phase::Settled { .. })
     }
 
     /// What the depot's link carries alone, as far as that is known.
@@ -122,14 +132,17 @@ impl Relaying {
 
     /// A van that was not there before may have a link of its own, as in a yard.
     pub fn stranger_came(&mut self) {
-        if !self.is_likely() {
-            self.relayed = 0.0;
+        match self.phase {
+            Phase::Off { .. } => self.relayed = 0.0,
+            Phase::Settled { .. } => self.phase = Phase::default(),
+            _ => {}
         }
     }
 
     /// The depot has had too little to send, or is another one, so the span under way says nothing.
     pub fn interrupt(&mut self) {
         self.since = None;
+        self.recent.clear();
     }
 
     /// A piece has come from a depot that had more to send.
@@ -142,12 +155,20 @@ impl Relaying {
         self.since = Some(now);
         let from_vans = now.from_vans.saturating_sub(since.from_vans) as f64;
         let span = Span { seconds: took.as_secs_f64(), from_depot: bytes as f64, from_vans };
+        self.recent.push_front(span);
+        self.recent.truncate(MEMORY as usize);
         match self.phase {
             Phase::Measuring { .. } if 2.0 * from_vans > span.from_depot => {}
             Phase::Measuring { peak } => self.measure(span, peak, round_trip),
             Phase::On { until, .. } if now.at >= until => *self = Relaying::default(),
-            Phase::On { credit, until } => self.judge(span, credit, until),
+            Phase::On { credit, until } => {
+                self.raise_measure(round_trip);
+                self.judge(span, credit, until);
+            }
+            Phase::Draining { credit } => self.drain(span, credit),
             Phase::Off { sent } => self.wait(span, sent),
+            Phase::Settled { respite } if respite < span.from_depot => self.phase = Phase::default(),
+            Phase::Settled { respite } => self.phase = Phase::Settled { respite: respite - span.from_depot },
         }
     }
 
@@ -155,35 +176,72 @@ impl Relaying {
         let is_past_slow_start = span.seconds >= SLOW_START * round_trip.as_secs_f64();
         // A span that rose may also be the burst after a stall, so it is no measure.
         if is_past_slow_start || span.depots_rate() < STILL_GROWING * peak {
-            self.alone = span;
+            (self.alone, self.is_hasty) = (span, true);
             self.try_vans();
         } else {
             self.phase = Phase::Measuring { peak: span.depots_rate() };
         }
     }
 
-    fn judge(&mut self, span: Span, mut credit: f64, until: Instant) {
-        let alone = self.alone.depots_rate() * span.seconds;
+    /// A lost packet can end the measure early, and low. What the depot goes on to send beside the vans, it could
+    /// also send alone. A run of spans may begin with a round trip's bytes that a loss had held up.
+    fn raise_measure(&mut self, round_trip: Duration) {
+        if self.relayed >= HEARING {
+            return;
+        }
+        let mut run = Span { seconds: round_trip.as_secs_f64(), ..Span::default() };
+        for span in &self.recent {
+            (run.seconds, run.from_depot) = (run.seconds + span.seconds, run.from_depot + span.from_depot);
+            if run.depots_rate() > self.alone.depots_rate() {
+                self.alone = run;
+            }
+        }
+    }
+
+    fn judge(&mut self, span: Span, credit: f64, until: Instant) {
         if span.from_vans == 0.0 {
             return;
         }
         // One span's debt may be a stall, which the next repays.
         let was_in_debt = credit < 0.0;
-        if span.from_depot + span.from_vans >= FULL * alone {
-            let displaced = (alone - span.from_depot).min(span.from_vans);
-            credit = (credit + WORTH * span.from_vans - displaced).min(MAX_CREDIT);
-        }
+        let credit = (credit + span.gain_over(self.alone.depots_rate())).min(MAX_CREDIT);
         (self.together, self.phase) = (self.together.and(span), Phase::On { credit, until });
         self.relayed += span.from_vans;
         self.had_gained |= credit > 2.0 * MAX_DEBT;
-        let is_doubtful = self.failures == 0
-            && (self.relayed - span.from_vans..self.relayed).contains(&HEARING)
-            && self.together.from_vans < FULL * self.together.from_depot;
-        if was_in_debt && credit < -MAX_DEBT || is_doubtful {
-            tracing::debug!(is_doubtful, "other vans may add no speed; fetching from the depot alone");
-            self.failures += 1;
-            (self.alone, self.phase) = (Span::default(), Phase::Off { sent: 0.0 });
+        let has_been_heard = (self.relayed - span.from_vans..self.relayed).contains(&HEARING);
+        if self.is_hasty && has_been_heard && self.could_be_one_radio() {
+            self.doubted = Some(self.alone);
+            self.stop();
+        } else if was_in_debt && credit < -MAX_DEBT {
+            self.phase = Phase::Draining { credit };
         }
+    }
+
+    /// Whether a low measure would explain the gain: the vans are slower than the depot, or it has slowed beside them.
+    fn could_be_one_radio(&self) -> bool {
+        let (together, alone) = (self.together, self.alone.depots_rate());
+        together.from_vans < FULL * together.from_depot
+            || together.depots_rate() < FULL * alone && together.whole_rate() < BEYOND_DOUBT * alone
+    }
+
+    fn drain(&mut self, span: Span, credit: f64) {
+        let credit = credit + span.gain_over(self.alone.depots_rate());
+        if span.worth() > self.together.worth() && span.from_vans > 0.0 {
+            self.together = self.together.and(span);
+        }
+        if credit > 0.0 {
+            self.phase = Phase::On { credit, until: Instant::now() + TERM };
+        } else if span.from_vans == 0.0 || credit < -HEARING {
+            self.stop();
+        } else {
+            self.phase = Phase::Draining { credit };
+        }
+    }
+
+    fn stop(&mut self) {
+        tracing::debug!("other vans may add no speed; fetching from the depot alone");
+        self.failures += 1;
+        (self.alone, self.is_hasty, self.phase) = (Span::default(), false, Phase::Off { sent: 0.0 });
     }
 
     fn wait(&mut self, span: Span, sent: f64) {
@@ -194,8 +252,12 @@ impl Relaying {
             let were_misjudged = self.alone.depots_rate() * (1.0 + REGROWTH / sent) < self.together.worth();
             // Either the first measure was low, or something slowed every link for a while.
             let respite = if self.had_gained { HEARING / 2.0 } else { self.relayed.min(HEARING) * RESPITE };
-            if were_misjudged || sent >= respite * 2f64.powi(self.failures.min(4) - 1) {
+            let respite = respite * 2f64.powi(self.failures.min(4) - 1) - sent;
+            let keeps_up = self.alone.depots_rate() >= FULL * self.together.whole_rate();
+            if were_misjudged || respite <= 0.0 {
                 self.try_vans();
+            } else if sent >= HEARING && keeps_up && !self.had_gained {
+                (self.doubted, self.phase) = (None, Phase::Settled { respite });
             }
         } else if span.worth() > self.together.worth() {
             // What had been asked of the vans is still arriving, and may yet clear them.
@@ -204,6 +266,9 @@ impl Relaying {
     }
 
     fn try_vans(&mut self) {
+        if let Some(doubted) = self.doubted.take().filter(|it| it.depots_rate() > self.alone.depots_rate()) {
+            self.alone = doubted;
+        }
         let rate = self.alone.depots_rate();
         tracing::debug!("the depot alone gives {rate:.0} bytes a second; trying other vans");
         (self.relayed, self.had_gained) = (0.0, false);

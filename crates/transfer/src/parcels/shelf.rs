@@ -27,8 +27,8 @@ const LARGEST_RESERVED: u64 = 128 << 20;
 /// The parcels of one replica.
 #[derive(Clone)]
 pub struct Shelf {
-    disk: Arc<dyn Disk>,
-    dir: Arc<Path>,
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) dir: Arc<Path>,
 }
 
 /// How much of a parcel is on the shelf.

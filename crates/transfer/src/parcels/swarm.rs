@@ -15,6 +15,7 @@ use super::layout::Layout;
 use super::message::{Notice, Request, decode, encode};
 use super::plan::{Job, PeerId, Plan, ServeQueue, Ticket};
 use super::push::{PUSHED, Pushed};
+use super::relaying::Memory;
 use super::{PIECES, Parcel, Shelf};
 use crate::{Error, Result};
 
@@ -37,7 +38,8 @@ impl Swarm {
     /// `seed` decides which pieces this replica takes from a depot first. Neighbours need different seeds.
     pub fn new(shelf: Shelf, seed: u64) -> Swarm {
         let (reads, writes) = (Semaphore::new(DISK_DEPTH), Semaphore::new(DISK_DEPTH));
-        Swarm(Arc::new(Inner { shelf, plan: Mutex::new(Plan::new(seed)), reads, writes }))
+        let plan = Mutex::new(Plan::new(seed, Memory::read(&*shelf.disk, &shelf.dir)));
+        Swarm(Arc::new(Inner { shelf, plan, reads, writes }))
     }
 
     /// Makes a peer a source of pieces until its link closes.
@@ -205,6 +207,12 @@ impl Swarm {
                     self.on_shelf(&self.0.writes, move |shelf| shelf.flush(parcel, is_first)).await
                 {
                     tracing::warn!("cannot save part of parcel {}: {error}", parcel.id);
+                }
+            }),
+            Job::Remember(memory) => tokio::spawn(async move {
+                let write = move |shelf: &Shelf| Memory::write(memory.as_ref(), &*shelf.disk, &shelf.dir);
+                if let Err(error) = self.on_shelf(&self.0.writes, write).await {
+                    tracing::warn!("cannot note whether other vans add speed: {error}");
                 }
             }),
             Job::StartReviews => tokio::spawn(async move {

@@ -6,6 +6,7 @@ mod cuts;
 mod damage;
 mod full_links;
 mod many_vans;
+mod one_radio;
 mod relays;
 mod rig;
 mod storage;

@@ -8,7 +8,7 @@ mod peer;
 mod review;
 mod want;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use self::want::Want;
 use super::Parcel;
 use super::layout::Layout;
 use super::push::Pushed;
-use super::relaying::Relaying;
+use super::relaying::{Memory, Neighbours, Relaying, Verdict};
 use crate::{Error, Result};
 
 /// Numbers a link.
@@ -63,6 +63,8 @@ pub enum Job {
         parcel: Parcel,
         is_first: bool,
     },
+    /// Replace what the shelf remembers about relaying.
+    Remember(Option<Memory>),
     /// Call [`Plan::review`] at intervals until it returns false.
     StartReviews,
 }
@@ -78,7 +80,9 @@ pub struct Plan {
     relaying: Relaying,
     /// The bytes of all pieces from vans.
     relayed: u64,
-    vans_met: BTreeSet<String>,
+    vans_met: Neighbours,
+    /// What the shelf has been told.
+    remembered: Option<Verdict>,
     salt: u64,
     last_number: u64,
     reviewing: bool,
@@ -87,8 +91,10 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(salt: u64) -> Plan {
-        Plan { salt, ..Plan::default() }
+    pub fn new(salt: u64, memory: Option<Memory>) -> Plan {
+        let (remembered, vans_met) = memory.map(|Memory(verdict, vans)| (verdict, vans)).unzip();
+        let relaying = remembered.map(Relaying::after).unwrap_or_default();
+        Plan { salt, relaying, remembered, vans_met: vans_met.unwrap_or_default(), ..Plan::default() }
     }
 
     /// The peer on this link. `serve` is called for one not seen before.
@@ -109,7 +115,7 @@ impl Plan {
         }
         if is_depot {
             self.relaying.interrupt();
-        } else if self.vans_met.insert(name.into()) {
+        } else if self.vans_met.insert((name.into(), peer.caller.peer_ip())) {
             self.relaying.stranger_came();
         }
         self.announce_share();

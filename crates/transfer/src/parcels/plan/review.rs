@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use super::peer::Peer;
 use super::{Job, PeerId, Plan, Turn};
 use crate::Error;
+use crate::parcels::relaying::Memory;
 
 /// A power loss costs the pieces of about this long, which on a van's link is less than a block.
 const FLUSH_AFTER: Duration = Duration::from_millis(700);
@@ -31,6 +32,7 @@ impl Plan {
             self.ask_more(id);
         }
         self.flush();
+        self.remember();
         self.end_unavailable();
         self.reviewing = !self.wants.is_empty();
         self.reviewing
@@ -80,6 +82,13 @@ impl Plan {
                 let is_first = !std::mem::replace(&mut want.has_flushed, true);
                 self.jobs.push(Job::Flush { parcel: want.parcel, is_first });
             }
+        }
+    }
+
+    fn remember(&mut self) {
+        let verdict = self.relaying.verdict();
+        if std::mem::replace(&mut self.remembered, verdict) != verdict {
+            self.jobs.push(Job::Remember(verdict.map(|verdict| Memory(verdict, self.vans_met.clone()))));
         }
     }
 
