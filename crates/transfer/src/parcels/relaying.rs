@@ -31,6 +31,8 @@ const HEARING: f64 = (96 * PIECE) as f64;
 const BEYOND_DOUBT: f64 = 2.25;
 /// The depot's link may take this many bytes to grow into the room that vans have left.
 const REGROWTH: f64 = (16 * PIECE) as f64;
+/// It is still growing into that room while each respite finds it this much quicker.
+const REGROWING: f64 = 1.05;
 /// After a failed trial the depot sends so many times its bytes before the next, and more after each further one.
 const RESPITE: f64 = 100.0;
 /// Links that add speed are tested again this seldom, since they stand idle meanwhile.
@@ -64,6 +66,8 @@ pub struct Relaying {
     is_hasty: bool,
     /// A measure that may have been low. The next is no lower, though a link that shared a radio is slow to grow back.
     doubted: Option<Span>,
+    /// The depot's rate when that doubt was last looked at.
+    regrown_to: f64,
     /// The end of the latest trial, and all that vans sent in it.
     together: Span,
     relayed: f64,
@@ -210,7 +214,7 @@ impl Relaying {
         self.had_gained |= credit > 2.0 * MAX_DEBT;
         let has_been_heard = (self.relayed - span.from_vans..self.relayed).contains(&HEARING);
         if self.is_hasty && has_been_heard && self.could_be_one_radio() {
-            self.doubted = Some(self.alone);
+            (self.doubted, self.regrown_to) = (Some(self.alone), self.together.depots_rate());
             self.stop();
         } else if was_in_debt && credit < -MAX_DEBT {
             self.phase = Phase::Draining { credit };
@@ -254,7 +258,11 @@ impl Relaying {
             let respite = if self.had_gained { HEARING / 2.0 } else { self.relayed.min(HEARING) * RESPITE };
             let respite = respite * 2f64.powi(self.failures.min(4) - 1) - sent;
             let keeps_up = self.alone.depots_rate() >= FULL * self.together.whole_rate();
-            if were_misjudged || respite <= 0.0 {
+            let is_regrowing =
+                self.doubted.is_some() && self.alone.depots_rate() > REGROWING * self.regrown_to;
+            if respite <= 0.0 && is_regrowing && !were_misjudged {
+                (self.regrown_to, self.phase) = (self.alone.depots_rate(), Phase::Off { sent: 0.0 });
+            } else if were_misjudged || respite <= 0.0 {
                 self.try_vans();
             } else if sent >= HEARING && keeps_up && !self.had_gained {
                 (self.doubted, self.phase) = (None, Phase::Settled { respite });
