@@ -10,11 +10,15 @@ use crate::frame::{Header, Kind, Lane, MAX_OVERHEAD, RECORD};
 const SMALL: usize = 1024;
 /// What a queued message costs in memory beyond its body.
 const BOOKKEEPING: usize = 64;
+/// A cut loses the record that was arriving. So records start at this size, and are at most an eighth of what the
+/// link has carried, and a link that is always cut early still gets somewhere.
+const FIRST_RECORD: usize = 2048;
 
 #[derive(Default)]
 pub struct Outbox {
     lanes: BTreeMap<Lane, Queue>,
     frames_sent: u64,
+    bytes_sent: usize,
 }
 
 #[derive(Default)]
@@ -40,13 +44,15 @@ impl Outbox {
 
     /// Fills `record` with up to one TLS record of frames, and reports each message that it finishes.
     pub fn fill(&mut self, record: &mut Vec<u8>, mut finished: impl FnMut(Header)) {
-        while let Some(room @ 1..) = RECORD.checked_sub(record.len() + MAX_OVERHEAD) {
+        let size = (self.bytes_sent / 8).clamp(FIRST_RECORD, RECORD);
+        while let Some(room @ 1..) = size.checked_sub(record.len() + MAX_OVERHEAD) {
             self.frames_sent += 1;
             let turn = self.frames_sent;
-            let Some(queue) = self.most_urgent() else { return };
+            let Some(queue) = Outbox::most_urgent(&mut self.lanes) else { return };
             let Some((header, mut body)) = queue.messages.pop_front() else { return };
             let part = body.split_to(room.min(body.len()));
             Header { ends_message: body.is_empty(), ..header }.write(&part, record);
+            self.bytes_sent = self.bytes_sent.saturating_add(part.len());
             queue.last_turn = turn;
             queue.bytes -= part.len();
             if body.is_empty() {
@@ -64,8 +70,8 @@ impl Outbox {
     }
 
     /// Channel 0 first, then small messages, then the lane that has waited longest.
-    fn most_urgent(&mut self) -> Option<&mut Queue> {
-        let waiting = self.lanes.iter_mut().filter_map(|(&(channel, _), queue)| {
+    fn most_urgent(lanes: &mut BTreeMap<Lane, Queue>) -> Option<&mut Queue> {
+        let waiting = lanes.iter_mut().filter_map(|(&(channel, _), queue)| {
             let bulky = queue.messages.front()?.1.len() > SMALL;
             Some(((channel != 0, bulky, queue.last_turn), queue))
         });
