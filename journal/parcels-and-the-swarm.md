@@ -90,3 +90,8 @@ three links took 62.9 s.
 
 Over loopback, with TLS and a real disk, one 1 GB parcel moves at 250 to 280 MB/s. A server that sent 8 MB to each of
 300 unshaped clients at once peaked at 46 to 48 MB, because it reads each piece only when the link has room for it.
+
+## Records that start small
+
+Once the start of a piece was kept through a cut, a cut still lost the TLS record that was arriving. With links cut at two fifths of a day's commit, a hop cost up to 2.24 times one delta, and 1.83 from the van.
+A link's records now start at 2 KB, and are at most an eighth of what it has carried. That costs about 500 bytes once for each link, by arithmetic, and brought the van's hop to at most 1.12.

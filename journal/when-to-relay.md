@@ -45,8 +45,8 @@ at 50 ms, 1.2 MB more at 600 ms, and 2.6 MB more at 600 ms with 1% loss. That is
 simulation 0.6% to 3% of a full one. On a lossy long link we chose to spend those bytes, since a wrong "no" costs a minute
 at a third of the speed.
 
-A trial held each van to four pieces in flight, which cut the waste at 600 ms by a sixth, and which `three-long-links.md` undid. Remembering the verdict
-across restarts would save the first trial, and is not done.
+A trial held each van to four pieces in flight, which cut the waste at 600 ms by a sixth, and which `three-long-links.md` undid. The last section
+says how the verdict came to be remembered.
 
 ## A depot that stalls is not a shared radio
 
@@ -63,3 +63,36 @@ also trying a second depot over the same link. We did not establish which of the
 The next such night had no straggler: the worst van took 222 s, against 253.
 
 On the kernel's own TCP these trials were often wrong. `far-links.md` describes the simpler test that replaced them.
+
+## Asking the kernel in place of a trial
+
+Links that leave by one interface look as if they share a radio. We did not build that rule, because it is wrong both ways. A van with a router in front of three
+modems has one interface, and would never relay, which triples its night. A VPN for the depot beside the bare modem is two interfaces on one radio. The source address says no more:
+the runner's kernel links give all three devices the same one. Its relays put every link on loopback, with or without `--one-radio`.
+
+## A truer measure
+
+Traces of the wrong verdicts all began alike. The measure ends with the first span that has stopped rising, which on a lossy link is the span with the loss in it. So it read
+about 140 KB/s of 250, and under 0.57 of the truth, three even shares of one radio look like a gain. These are simulated nights of 20 MB at 600 ms with 1% loss, seeds 1 to 12. Each row adds to the one above.
+
+| Rule | One radio: worst van's upload, over its download | Three links: worst van's time, over one link's |
+|---|---|---|
+| Before | 0.36 to 0.67 | 0.44 to 0.47 |
+| The measure rises with what the depot sends during the trial | 0.06 to 0.41 | 0.44 to **0.89** |
+| **Pieces still on their way can clear the vans, and a depot that slows beside them casts doubt** | 0.06 to 0.19 | 0.44 to 0.49 |
+
+The low measure had been hiding a fault. With a true one, two stalls of the depot in a row condemned good neighbours, in 2 vans of 144. The bytes that cleared them arrived a second
+later, so those now count. On 28 further seeds three links took 0.43 to 0.47, both before and after.
+
+A run of spans is charged one round trip, for the burst after a loss. We meant to drop that where the kernel counts packets, and did not: behind a proxy it counts the proxy's bursts.
+
+**On the kernel's TCP it helped much less.** Of four vans on one radio, two measured 180 KB/s of 239 and kept their neighbours for 3 MB, until the doubt. Their links then took so long to grow back that
+the second trial had the same low measure, so that trial now waits while the depot is still speeding up. The median van uploaded 9.1 MB before that wait and 8.8 with it, against 4.9 with no neighbours and 10.8 in 6e6a1b9.
+An earlier build gave 6.2, so these single runs of 18 MB rank nothing. Such a night ends before a doubted trial can be repeated, and we ran no longer one. With three kernel links, no van of four ever stopped relaying.
+Behind the runner's relays, one far van of two lost its neighbours for about ten seconds when its depot's link slowed to a third.
+
+## Remembering
+
+A van restarts every day, and paid for a first trial every night. A verdict is now settled once the depot alone has kept up most of what all links carried. From then on a dip in its rate reopens nothing,
+since each night's slow start would be one. What is left of the respite goes to disk, with the neighbours' names and addresses, because the same van in a yard is on another link. Only "no" is kept.
+A stale "yes" would save a second, and a stale "no" ends with its respite. In simulation a second night takes under 5 KB from the neighbour, where the first took over 100 KB.

@@ -10,6 +10,8 @@ use crate::support::{eventually, home, main_of, serve};
 
 /// A real day is 10,000 edits, which is one key in so many of a store of the usual size here.
 const KEYS_PER_EDIT: u64 = 25;
+/// Only a `short` day needs this. Two fifths of it are little more than a handshake and a greeting, and it never arrives.
+const LEAST_BETWEEN_CUTS: u64 = 20_000;
 
 /// A crew's branch, with a copy of its contents to measure each commit against.
 struct Crew<'a>(&'a Replica, Yardstick);
@@ -93,7 +95,9 @@ pub fn through_neighbours(workload: Workload, drops: bool) -> [Weight; 2] {
     let [van, left, right] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
     let handshake = 2 * sync(&van, &fleet.served.address, Way::Up, 0).handshake;
     let direct = Crew::of(&van).commit_a_day(workload, 0, workload.keys / KEYS_PER_EDIT);
-    let meter = |peer: &str| Meter::cutting(peer, if drops { direct * 2 / 5 } else { u64::MAX });
+    let meter = |peer: &str| {
+        Meter::cutting(peer, if drops { LEAST_BETWEEN_CUTS.max(direct * 2 / 5) } else { u64::MAX })
+    };
     let to_depot = [(); 2].map(|()| meter(&fleet.served.address));
     let neighbours = [Serving::start(&left, &to_depot[..1]), Serving::start(&right, &to_depot[1..])];
     let to_neighbours = neighbours.each_ref().map(|it| meter(&it.address));

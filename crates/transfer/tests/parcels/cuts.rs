@@ -95,3 +95,18 @@ async fn a_download_ends_though_no_link_lasts_for_a_whole_piece() {
     };
     assert_eq!([tries_for(false).await, tries_for(true).await], [2, 4]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_download_ends_though_no_link_lasts_for_a_full_tls_record() {
+    let (depot, van) = (Replica::new("depot"), Replica::new("van"));
+    let parcel = depot.put(70_000, 1);
+    let fetch = van.swarm.fetch(parcel, "depot");
+    for _ in 0..20 {
+        let down = Way { cut_after: 6000, ..Way::new(2.0, 50) };
+        van.dial(&depot, Way::new(2.0, 50), down).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    assert!(van.shelf.has(parcel));
+    fetch.await.unwrap();
+    van.assert_holds(parcel);
+}
