@@ -1,4 +1,5 @@
 //! A van on one radio finds that out on any link, and does not pay to find it out every night.
+#![allow(clippy::unwrap_used)]
 
 use std::path::Path;
 
