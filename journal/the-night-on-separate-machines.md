@@ -137,3 +137,19 @@ Since c7e0c41, neighbours that have served a term get a second trial. The same n
 - **Three links with 800 vans, on parcels,** would need 800 machines of four cores.
 
 For slow depots and the end of a split, see `slow-depots-and-splits.md`.
+
+## Standing in with one machine
+
+After the work in `far-links.md` we could get no machines, so the same day's bytes went to 45 vans on one. The figures are in `docs/night.md`. They say that the links are now full. They say
+nothing about 800 uploads at once, or about disks. It took three tries.
+
+- **The first ran out of memory.** The replicas were on a disk in memory that claimed all 126 GB. Each step of so dense a day rewrites the whole store, and a van with steps to apply collects only when its
+  disk is filling. So each grew to about five times its data.
+- **That run also starved.** Beside a load of 150, `nice` was not enough: links were a third to half full, and the leader made 17 steps. In a cgroup with the top weight it made 6 to 8, and they were full.
+- **The second filled a disk of 66 GB** at 225 s. Each van judges the room for its next step alone, and 45 shared that disk. Running `gc` every 15 s cured it, for both builds.
+
+A split showed a cost that the guard on bytes cannot see. The six vans at the seams took 90 s longer with the same bytes. We read that from their timelines: each followed its own depot's steps to the end,
+and one neighbour followed another's. We did not try moving them to one chain once the depots have met.
+
+The processor figures leave those collections out. During 0.1's night the machine's load passed 500, and its near vans filled only 0.8 of their links where separate machines gave 0.95. So some of the gain at 50 ms may be noise.
+At 600 ms, 0.1 filled 0.70 to 0.86, as it had there.
