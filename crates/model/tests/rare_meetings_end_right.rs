@@ -101,3 +101,18 @@ fn a_put_back_is_no_side_against_a_write_that_was_shown_the_same_state() {
     let twice = "fields; v1 set k .y.; v1/t import k Axp; v1 set k Byp; v1/t merge home; v1 set k A..";
     ends("k=T", &format!("{twice}; v1/t merge home; v1 set k Axp; v1/t set k T; v1 merge t"));
 }
+
+#[test]
+fn a_written_off_put_back_is_a_side_once_the_write_that_rested_on_it_is_reverted() {
+    let put_back = "v1 set k B; v1 commit; v1 send d1; v1 set k A; v1 sync d2; v2 load d2; v2 set k C";
+    ends("k=A|D", &format!("{put_back}; v2 send d1; d1 write-off; d1 revert 0; d1 set k D"));
+}
+
+/// The oracle cannot tell whether the last save is a put-back, and so would pass `G` alone.
+#[test]
+fn a_save_that_may_be_a_put_back_is_a_side_against_a_write_that_missed_it() {
+    let resolved =
+        "v1 set k B; v1 commit; v1 set k C; v1 commit; d1 set k D; v1 load d1; v1 set k E; v1 commit";
+    let returned = "v1 set k F; v1 commit; v1 set k B; v1 commit";
+    ends("k=E|G", &format!("{resolved}; {returned}; v2 meet v1; v2 adopt v1; v2 set k G; v1 set k E"));
+}

@@ -61,3 +61,30 @@ fn fields_are_judged_apart() {
     judge(Grain::Fields, &deeds, "Byp", &wrong);
     judge(Grain::Whole, &deeds, "Ayp|Bxp", &[("Byp", Fault::Lost)]);
 }
+
+/// Commit 3 puts 2 back, and is written off when 6 replaces 2. Only 4 had seen it, and 5 reverts that.
+#[test]
+fn a_reverted_write_does_not_excuse_losing_a_put_back() {
+    let deeds = [
+        (&[][..], &[][..], Intent::Put, "-", "A"),
+        (&[1], &[], Intent::Put, "A", "B"),
+        (&[1], &[2], Intent::Put, "B", "A"),
+        (&[1, 2, 3], &[], Intent::Put, "A", "C"),
+        (&[1, 2, 3, 4], &[], Intent::Revert(commit(4)), "C", ""),
+        (&[1, 2, 4, 5], &[], Intent::Put, "B", "D"),
+    ];
+    let mut oracle = Oracle::default();
+    for (number, (merged, pending, intent, shown, written)) in (1..).zip(deeds) {
+        let [merged, pending] = [merged, pending].map(|all| all.iter().copied().map(commit).collect());
+        let sight = &Sight { merged, pending };
+        let deed = Deed { key: "k".into(), intent, shown: sides(shown), written: sides(written) };
+        oracle.record(
+            Occasion { commit: commit(number), author: "v1", sight, grain: Grain::Whole },
+            deed,
+            None,
+        );
+    }
+    let all = (1..=6).map(commit).collect();
+    let verdict = |found| oracle.judge_mainline(&all, b"k", &sides(found)).map_err(|it| it.fault);
+    assert_eq!([verdict("A|D"), verdict("D")], [Ok(()), Err(Fault::Lost)]);
+}

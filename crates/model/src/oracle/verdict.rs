@@ -161,10 +161,10 @@ impl<'a> Case<'a> {
             let builds_on_it = |other: &usize| {
                 // If the put-back was written off, the target may be known only through a write that had seen both.
                 let is_inherited = |claim| {
-                    self.entries[*other]
-                        .knew
-                        .iter()
-                        .any(|it| is_aware(it) && replaces(it).may.contains(claim))
+                    let knew = &self.entries[*other].knew;
+                    // Nothing is known by way of a write that was seen to be withdrawn.
+                    let withdrawn = taken_back(self.entries, knew).must;
+                    knew.difference(&withdrawn).any(|it| is_aware(it) && replaces(it).may.contains(claim))
                 };
                 // Following a mainline that hid a write is not building on it.
                 let mut built_on = replaces(other).must.intersection(&replaces(other).may);
