@@ -43,6 +43,11 @@ impl Appender<'_> {
         self.log.tail.lock().end()
     }
 
+    /// The current log. Without the right to append, the tail's file may be an older one.
+    pub(super) fn file(&self) -> Arc<dyn DiskFile> {
+        self.log.tail.lock().file.clone()
+    }
+
     /// The catalog with every commit so far, durable or not.
     pub fn newest(&self) -> Arc<Catalog> {
         self.log.tail.lock().newest.clone()
@@ -136,7 +141,7 @@ impl Appender<'_> {
     }
 
     fn grow_into_reserve(&self, needed: u32) -> Result<()> {
-        let (file, step) = (self.log.file(), self.log.options.log_step());
+        let (file, step) = (self.file(), self.log.options.log_step());
         let old = file.size()?.min(needed.into()) as u32;
         self.log.reserve.lend((needed - old).next_multiple_of(step))?;
         write_zeros(&*file, old, needed, step)

@@ -106,10 +106,6 @@ impl Log {
         tail.read_to(&self.directory, end, durable)
     }
 
-    fn file(&self) -> Arc<dyn DiskFile> {
-        self.tail.lock().file.clone()
-    }
-
     /// Where a node lies, if `id` is the log that this process is reading.
     pub fn locate(&self, id: SegmentId, ordinal: usize) -> Option<(Arc<dyn DiskFile>, Row)> {
         let tail = self.tail.lock();

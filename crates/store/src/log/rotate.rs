@@ -78,14 +78,14 @@ impl Appender<'_> {
 
     /// Makes the log durable with a footer, in one sync, and returns the sync lock.
     fn close(&self) -> Result<Guard> {
-        let (file, end, rows) = (self.log.file(), self.end(), self.log.rows().1);
+        let (end, rows) = (self.end(), self.log.rows().1);
         let size = self.log.tail.lock().size_from(&self.log.directory, end.offset)?;
         // Cutting the zeros off makes the sync slower, so where they are few the footer takes the last of them.
         let spare_bytes = (size - end.offset).saturating_sub(footer_bytes(rows.len(), rows.len()) as u32);
         let offset = end.offset + if spare_bytes < end.offset / 8 { spare_bytes } else { 0 };
         self.log.tail.lock().known_size = 0;
         self.log.shared.set(Word::Appending, 1);
-        self.sync_by(|| write_footer(&*file, end.log, offset, &rows, end.offset))
+        self.sync_by(|file| write_footer(file, end.log, offset, &rows, end.offset))
     }
 
     /// Turns every process to the log that the durable head names.

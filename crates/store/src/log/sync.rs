@@ -1,5 +1,7 @@
 //! Making the log durable, once for all who wait.
 
+use std::sync::Arc;
+
 use parking_lot::MutexGuard;
 
 use super::append::Appender;
@@ -7,7 +9,7 @@ use super::frame::Cursor;
 use super::{Log, Position};
 use crate::directory::read_range;
 use crate::processes::Word;
-use crate::{Guard, Result};
+use crate::{DiskFile, Guard, Result};
 
 impl Log {
     fn is_durable(&self, position: Position) -> bool {
@@ -54,17 +56,31 @@ impl Log {
         if self.shared.get(Word::Syncing) != 0 {
             drop(guard);
             let appender = self.appender()?;
-            return appender.sync_by(|| Ok(self.file().sync()?)).map(drop);
+            return appender.sync_by(|file| Ok(file.sync()?)).map(drop);
         }
-        // Rotation makes all durable, and needs the lock held here, so the tail's file is the current log.
-        self.run_sync(|| Ok(self.file().sync()?))
+        self.run_sync(|file| Ok(file.sync()?))
     }
 
-    /// The caller holds the sync lock.
-    fn run_sync(&self, sync: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// The file that `position` lies in. A process that was idle while the log rotated turns to the new log first.
+    fn file_holding(&self, position: Position) -> Result<Arc<dyn DiskFile>> {
+        let mut tail = self.tail.lock();
+        if tail.end().log < position.log {
+            let durable = self.shared.position(Word::Durable);
+            self.follow(&mut tail, durable, durable)?;
+        }
+        if tail.end().log != position.log {
+            return Err(tail.corrupt(&self.directory));
+        }
+        Ok(tail.file.clone())
+    }
+
+    /// Hands `sync` the file of the position that it then calls durable, so that the two cannot differ.
+    /// The caller holds the sync lock, which keeps the log from rotating.
+    fn run_sync(&self, sync: impl FnOnce(&dyn DiskFile) -> Result<()>) -> Result<()> {
         let end = self.shared.position(Word::End);
+        let file = self.file_holding(end)?;
         self.shared.set(Word::Syncing, 1);
-        sync()?;
+        sync(&*file)?;
         self.shared.advance(Word::Durable, end);
         self.shared.set(Word::Syncing, 0);
         self.acknowledged.note(end);
@@ -74,10 +90,10 @@ impl Log {
 
 impl Appender<'_> {
     /// Makes the whole log durable with `sync`, even after a sync that failed, and returns the sync lock.
-    pub(super) fn sync_by(&self, sync: impl FnOnce() -> Result<()>) -> Result<Guard> {
+    pub(super) fn sync_by(&self, sync: impl FnOnce(&dyn DiskFile) -> Result<()>) -> Result<Guard> {
         let log = self.log;
         let guard = log.sync_lock.lock()?;
-        let (file, end) = (log.file(), self.end());
+        let (file, end) = (self.file(), self.end());
         let durable = log.shared.position(Word::Durable);
         if durable < end && log.shared.get(Word::Syncing) != 0 {
             // A failed sync marks pages clean without writing them, so a second sync alone would lie.

@@ -14,6 +14,7 @@ mod collection_runs_beside_writers;
 mod damage_is_found_and_mended;
 mod hooked_disk;
 mod hostile_files_give_errors;
+mod idle_processes_sync_the_current_log;
 mod killed_processes_leave_a_sound_store;
 mod old_stores_still_open;
 mod point_reads_are_right_or_fail;
