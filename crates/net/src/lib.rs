@@ -26,7 +26,7 @@ pub use error::{Error, Result};
 pub use link::Link;
 pub use meter::{Flow, Traffic};
 pub use tcp::Listener;
-pub use work::{simulate_work, work};
+pub use work::{simulate_work, work, works_in_place};
 
 /// The largest message.
 pub const MAX_MESSAGE: usize = 80 << 20;

@@ -17,10 +17,15 @@ pub fn simulate_work(delays: Delays) {
     SIMULATED.set(Some(delays));
 }
 
+/// Whether [`work`] runs on the runtime's only thread, where a job that waits would stop every task.
+pub fn works_in_place() -> bool {
+    Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
+}
+
 /// Runs blocking work off the runtime's threads. On a current-thread runtime it runs in place, which keeps
 /// simulations deterministic.
 pub async fn work<T: Send + 'static>(f: impl FnOnce() -> T + Send + 'static) -> T {
-    let job = if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+    let job = if works_in_place() {
         let Some([before, after]) = SIMULATED.get().and_then(|delays| delays()) else { return f() };
         // Like a thread, the task carries on if its caller is dropped.
         tokio::spawn(async move {

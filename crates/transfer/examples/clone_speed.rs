@@ -30,7 +30,7 @@ async fn main() -> anyhow::Result<()> {
         while let Ok(mut link) = listener.accept().await {
             while let Some(request) = link.incoming.recv().await {
                 let server = server.clone();
-                tokio::spawn(async move { server.answer(request, 0).await });
+                tokio::spawn(async move { server.answer("van", request, 0).await });
             }
         }
     });

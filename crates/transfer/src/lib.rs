@@ -6,4 +6,4 @@ pub mod trees;
 
 pub use error::{Error, Result};
 pub use parcels::{Fetch, PIECES, Parcel, Shelf, Swarm};
-pub use trees::{FindTree, TREES, TreeServer, expire_pins, fetch_tree, repair};
+pub use trees::{FindTree, TREES, TreeServer, expire_pins, fetch_tree, forget_fetches, repair};

@@ -12,7 +12,7 @@ use super::stream::Reader;
 use crate::encoding::decode;
 use crate::exchange::{Exchange, packing::unpack, sections};
 use crate::history::{Change, Commit, HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
-use crate::replica::{HeadEdit, commit_if_any, current, retained};
+use crate::replica::{HeadEdit, Lock, commit_if_any, current, retained};
 use crate::{Error, Replica, Result};
 
 /// What [`Replica::apply_bundle`] did.
@@ -92,7 +92,8 @@ impl Replica {
         if self.is_depot() {
             self.integrate()?;
         } else {
-            exchange.update_default_branch(true, None)?;
+            let turn = self.lock(Lock::Branch(self.default_branch()))?;
+            exchange.update_default_branch(&turn, true, None)?;
         }
         let after = current(&self.session()?)?.mainline;
         Ok(Applied {

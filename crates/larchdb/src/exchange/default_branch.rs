@@ -4,17 +4,22 @@ use larch_store::{Batch, Session};
 
 use super::Exchange;
 use crate::history::{CommitId, KeptLedger, MainlineId, tables};
-use crate::replica::{HeadEdit, base_for, current, held, retained};
+use crate::replica::{HeadEdit, Locked, base_for, current, held, retained};
 use crate::tables::MIRRORED;
 use crate::{Error, Result};
 
 impl Exchange {
-    /// Brings the branch up to date. If it has saves, that takes `may_seal`.
+    /// Brings the branch up to date, under its lock. If it has saves, that takes `may_seal`.
     /// `mirrored` is a mainline that a depot says is safe on two depots.
-    pub fn update_default_branch(&self, may_seal: bool, mirrored: Option<MainlineId>) -> Result<()> {
+    pub fn update_default_branch(
+        &self,
+        turn: &Locked,
+        may_seal: bool,
+        mirrored: Option<MainlineId>,
+    ) -> Result<()> {
         let replica = &self.replica;
         replica.notice_copy()?;
-        let mut edit = HeadEdit::begin_adopting(replica, replica.default_branch())?;
+        let mut edit = HeadEdit::adopting_under(turn, replica, replica.default_branch())?;
         if edit.head.has_saves() && !may_seal {
             return Ok(());
         }
@@ -34,8 +39,8 @@ impl Exchange {
 
     /// Sees to it that a commit in the inbox was made on the current mainline. False if that must wait
     /// for the branch, whose saves are sealed only when it is safe.
-    pub fn commit_on_mainline(&self) -> Result<bool> {
-        let mut edit = HeadEdit::begin_adopting(&self.replica, self.replica.default_branch())?;
+    pub fn commit_on_mainline(&self, turn: &Locked) -> Result<bool> {
+        let mut edit = HeadEdit::adopting_under(turn, &self.replica, self.replica.default_branch())?;
         let mainline = current(&edit.session)?.mainline;
         for id in tables::INBOX.keys(&edit.session)? {
             let commit = held(&edit.session, id)?.commit;

@@ -58,6 +58,11 @@ impl<'a> HeadEdit<'a> {
         HeadEdit::under((replica.lock_branch(name)?, Some(replica.lock(Lock::Commits)?)), replica, name)
     }
 
+    /// The same, for a caller that has the branch's lock.
+    pub fn adopting_under(_branch: &'a Locked, replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+        HeadEdit::under((replica.lock(Lock::Commits)?, None), replica, name)
+    }
+
     /// For mending a damaged branch. On a copy, its saves can be sealed only after that.
     pub(super) fn begin_mending(replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
         HeadEdit::read((replica.lock_branch(name)?, Some(replica.lock(Lock::Commits)?)), replica, name)

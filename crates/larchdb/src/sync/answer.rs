@@ -33,7 +33,15 @@ impl Node {
                 encode(&self.work(move |node| node.plan_from(from)).await?)
             }
             Request::Roots { is_for_ledger } => {
-                encode(&self.work(move |node| node.lend_head(is_for_ledger)).await?)
+                let name = peer.name().to_owned();
+                let lending = self.work(move |node| -> Result<_> {
+                    let (head, roots) = node.lend_head(is_for_ledger)?;
+                    if !is_for_ledger {
+                        node.trees.keep_for(&name, &roots, node.replica.now())?;
+                    }
+                    Ok((head, roots))
+                });
+                encode(&lending.await?)
             }
             Request::History { key, after } => {
                 let _turn = self.coders.turn(0, || false).await;
@@ -45,7 +53,7 @@ impl Node {
             }
             Request::Settle => encode(&match self.settle(peer).await {
                 Err(Error::Refused(refusal)) => Err(refusal),
-                settled => Ok(settled?),
+                settled => Ok(settled?.0),
             }),
             Request::Join { .. } => return Err(Error::Malformed("request: a member asked to join".into())),
         })

@@ -75,7 +75,7 @@ impl Node {
 
     async fn dispatch(&self, peer: &Arc<Peer>, incoming: Incoming) {
         if incoming.channel == TREES {
-            self.trees.answer(incoming, self.replica.now()).await;
+            self.trees.answer(peer.name(), incoming, self.replica.now()).await;
         } else if let Some(reply) = incoming.reply {
             let refuse =
                 |what| Err(format!("{what} is not supported by Larch {}", env!("CARGO_PKG_VERSION")));

@@ -50,6 +50,9 @@ pub struct Health {
     pub has_dispute: bool,
     /// Whether this is a depot whose clock seems to be years out.
     pub doubts_clock: bool,
+    /// Whether a transaction or an import has long kept the node from the default branch, which therefore neither
+    /// shares its saves nor follows mainline.
+    pub is_blocked: bool,
 }
 
 impl TaskFailures {
@@ -60,7 +63,7 @@ impl TaskFailures {
 }
 
 impl Health {
-    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed` and `clock` that apply.
+    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `clock` and `blocked` that apply.
     /// None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
@@ -72,6 +75,7 @@ impl Health {
             ("shut_out", self.is_shut_out),
             ("disputed", self.has_dispute),
             ("clock", self.doubts_clock),
+            ("blocked", self.is_blocked),
         ];
         all.into_iter().filter_map(|(name, applies)| applies.then_some(name)).collect()
     }
@@ -117,6 +121,7 @@ impl Node {
             is_shut_out: shut_out.is_some(),
             has_dispute,
             doubts_clock,
+            is_blocked: self.branch_turns.is_blocked(),
         })
     }
 }

@@ -135,7 +135,7 @@ impl Node {
                 _ = timeout(STRANDED_AFTER, is_disowned) => {}
             }
             tried_at = Some(self.view().sequence);
-            if self.write(|node| node.commit_on_mainline()).await? {
+            if self.write_branch(|node, turn| node.commit_on_mainline(turn)).await? {
                 freed().await;
                 return Ok(());
             }
@@ -147,10 +147,10 @@ impl Node {
         if !self.is_stranded(&self.view()) {
             return Ok(false);
         }
-        self.write(|node| {
+        self.write_branch(|node, turn| {
             let age = current(&node.replica.session()?)?.arrived.abs_diff(node.replica.now());
             Ok((age >= STRANDED_AFTER.as_secs() || !node.view().is_published())
-                && node.commit_on_mainline()?)
+                && node.commit_on_mainline(turn)?)
         })
         .await
     }

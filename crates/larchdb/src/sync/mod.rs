@@ -13,6 +13,7 @@ mod answer;
 mod apply;
 mod ask_the_way;
 mod bases;
+mod branch_turn;
 mod budget;
 mod carriers;
 mod claims;

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::addresses::Addresses;
+use super::branch_turn::BranchTurns;
 use super::carriers::Carriers;
 use super::claims::Source;
 use super::coders::Coders;
@@ -56,6 +57,7 @@ pub struct Shared {
     pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
     pub(super) carriers: Mutex<Carriers>,
     pub(super) coders: Coders,
+    pub(super) branch_turns: BranchTurns,
     /// The steps that this depot has begun, less some that it has published.
     pub(super) intents: Mutex<Vec<Intent>>,
     pub(super) pacing: Mutex<Pacing>,
@@ -121,6 +123,7 @@ impl Node {
             claims: Mutex::default(),
             carriers: Mutex::default(),
             coders: Coders::new(),
+            branch_turns: BranchTurns::default(),
             intents: Mutex::default(),
             pacing: Mutex::new(Pacing::new()),
             unapplied: Mutex::default(),

@@ -28,7 +28,7 @@ impl Node {
                 |view: &View| Some(view.tickets.taken()).filter(|&taken| taken != done && self.may_seal());
             done = self.until(None, asked).await;
             if self.view().has_saves() {
-                self.write(|node| node.replica.despite_full_disk(|| node.update_branch(true))).await?;
+                self.update_branch(true).await?;
             }
         }
     }

@@ -72,8 +72,14 @@ impl Node {
                         .holders
                         .extend(question.commits.iter().map(|id| (*id, depot.clone())));
                     self.store_underway().await;
-                    if goal == Goal::Current && !self.passes_through(mainline, commits).await {
-                        break;
+                    if goal == Goal::Current {
+                        if !self.passes_through(mainline, commits).await {
+                            break;
+                        }
+                        self.write_branch(|node, turn| {
+                            node.replica.despite_full_disk(|| node.update_branch_under(turn, false))
+                        })
+                        .await?;
                     }
                     return self.write(move |node| node.close_wait(goal, ticket, &question)).await;
                 }
@@ -93,12 +99,7 @@ impl Node {
     }
 
     fn close_wait(&self, goal: Goal, ticket: u64, question: &Question) -> Result<bool> {
-        self.replica.despite_full_disk(|| {
-            if goal == Goal::Current {
-                self.update_branch(false)?;
-            }
-            self.replica.close_wait(goal, ticket, &question.commits)
-        })
+        self.replica.despite_full_disk(|| self.replica.close_wait(goal, ticket, &question.commits))
     }
 
     /// A depot answers, and a van passes the question on. `None` if it has no way to a depot.
@@ -133,8 +134,9 @@ impl Node {
                 return Ok(Finding::Lacks);
             }
         }
-        if question.wants_newest {
-            self.settle(peer).await?;
+        if question.wants_newest && !self.settle(peer).await?.1 {
+            // The van asks again. Mainline is not the newest while saves here are left out of it.
+            return Ok(Finding::Lacks);
         }
         let view = self.view();
         let (mainline, commits) =

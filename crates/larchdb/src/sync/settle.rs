@@ -63,7 +63,7 @@ impl Node {
         self.until_done(peer, |_| peer.state().has_nothing_to_pull()).await?;
         if has_branch {
             self.wait_for_twin(peer).await?;
-            self.write(|node| node.update_branch(true)).await?;
+            self.update_branch(true).await?;
         }
         let mut offered = self.view();
         self.round(peer, follows).await?;
@@ -73,11 +73,11 @@ impl Node {
             self.round(peer, follows).await?;
         }
         if has_branch {
-            self.write(|node| node.update_branch(true)).await?;
+            self.update_branch(true).await?;
             if follows && self.speak_up_now().await? {
                 offered = self.view();
                 self.round(peer, follows).await?;
-                self.write(|node| node.update_branch(true)).await?;
+                self.update_branch(true).await?;
             }
         }
         // A seeded clone may be done before it has stored the depot's word for its mainline.
@@ -178,13 +178,15 @@ impl Node {
         .await
     }
 
-    /// The serving end: takes all that the peer offered, and on a depot merges and publishes it.
-    pub(super) async fn settle(&self, peer: &Peer) -> Result<Settled> {
+    /// The serving end: takes all that the peer offered, and on a depot merges and publishes it. Also says whether
+    /// this replica's own saves went with that, which they do not while a user holds their branch.
+    pub(super) async fn settle(&self, peer: &Peer) -> Result<(Settled, bool)> {
         let _hurry = self.hurry.clone();
         self.refresh().await?;
+        let mut is_sealed = true;
         if self.view().has_saves() {
             self.wait_for_twin(peer).await?;
-            self.write(|node| node.update_branch(true)).await?;
+            is_sealed = self.update_branch_unless_held(true).await?;
         }
         self.caught_up_with(peer, !self.replica.is_depot()).await?;
         if self.replica.is_depot() && !self.is_brief {
@@ -203,12 +205,12 @@ impl Node {
                 view.is_published() || view.head.is_some_and(|head| head.claim.commits > commits)
             })
             .await?;
-            self.write(|node| node.update_branch(true)).await?;
+            self.update_branch_unless_held(true).await?;
             if self.view().inbox_of(peer.name()).next().is_some() && self.claims.lock().is_empty() {
                 self.seek(self.missing().await?);
             }
         }
-        Ok(Settled { news_sent: self.announce(peer, &self.view()) })
+        Ok((Settled { news_sent: self.announce(peer, &self.view()) }, is_sealed))
     }
 
     /// Waits for `is_done`, or fails with whatever has gone wrong with the peer's work or the node's.

@@ -13,6 +13,7 @@ use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
 use crate::Result;
 use crate::history::MainlineId;
+use crate::replica::Locked;
 
 /// Commits cost bytes for the whole fleet, so a crew that keeps saving makes one a minute.
 const SEAL_EVERY: Duration = Duration::from_secs(60);
@@ -44,11 +45,7 @@ impl Node {
             .await;
             let may_seal = self.wait_to_seal(&mut seals, tended.is_none()).await;
             let before = (self.view(), self.mirrored_word());
-            self.write(move |node| match may_seal {
-                true => node.replica.despite_full_disk(|| node.update_branch(true)),
-                false => node.update_branch(false),
-            })
-            .await?;
+            self.update_branch(may_seal).await?;
             self.rest(&before.0).await;
             // Anything that came meanwhile is left for the next round.
             tended = Some(before);
@@ -121,7 +118,9 @@ impl Node {
         self.depots().iter().filter_map(|depot| depot.state().mirrored).find(|id| view.reached.contains(id))
     }
 
-    pub(crate) fn update_branch(&self, may_seal: bool) -> Result<()> {
-        self.update_default_branch(may_seal, self.mirrored_word())
+    /// Saves are sealed on a full disk too, so that they can be sent.
+    pub(super) fn update_branch_under(&self, turn: &Locked, may_seal: bool) -> Result<()> {
+        let update = || self.update_default_branch(turn, may_seal, self.mirrored_word());
+        if may_seal && self.view().has_saves() { self.replica.despite_full_disk(update) } else { update() }
     }
 }

@@ -140,3 +140,9 @@ pub fn in_memory(disk: &larch_store::MemoryDisk) -> Replica {
         .or_else(|_| Replica::init_in(environment, dir, "depot-1"))
         .unwrap()
 }
+
+/// Bytes that do not compress.
+pub fn noise(seed: usize, length: usize) -> Vec<u8> {
+    let mut random = larch_workload::Random::new(seed as u64);
+    std::iter::repeat_with(|| random.bits().to_le_bytes()).flatten().take(length).collect()
+}

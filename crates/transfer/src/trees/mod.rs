@@ -25,7 +25,7 @@ mod walk;
 mod wire;
 
 pub use fetch::fetch_tree;
-pub use pins::expire_pins;
+pub use pins::{expire_pins, forget_fetches};
 pub use repair::repair;
 pub use server::{FindTree, TreeServer};
 

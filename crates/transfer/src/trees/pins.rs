@@ -20,7 +20,7 @@ const SERVED_LIFE: Duration = Duration::from_hours(6);
 const UNFINISHED_LIFE: Duration = Duration::from_hours(4 * 24);
 /// Time for the caller to record the tree, even across a restart.
 const FINISHED_LIFE: Duration = Duration::from_mins(10);
-/// The most trees that peers can pin here.
+/// The most trees that one peer can pin here. Only its own later transfers push a pin out.
 const MAX_SERVED: usize = 32;
 
 /// The start of every pin's data.
@@ -57,20 +57,33 @@ pub fn expire_pins(store: &Store, now: u64) -> Result<()> {
     commit_unless_raced(&session, batch)
 }
 
-/// The tree with this hash, if it is pinned for peers.
-pub fn served(session: &Session, root: Hash) -> Result<Option<Tree>> {
-    Ok(session.get(&name(SERVED, root))?.and_then(|record| record.trees.first().copied()))
+/// Gives up what fetches have kept here, to make room. One that is under way loses nothing, and saves its place again.
+pub fn forget_fetches(store: &Store) -> Result<()> {
+    let (session, mut batch) = (store.session()?, Batch::default());
+    for pin in session.scan(FETCHED) {
+        batch.remove(pin?.0);
+    }
+    commit_unless_raced(&session, batch)
 }
 
-/// Pins `tree` for peers, unless its pin is still young.
-pub fn keep_serving(session: &Session, tree: Tree, now: u64) -> Result<()> {
-    let name = name(SERVED, tree.hash());
+/// The tree with this hash, if it is pinned for peers.
+pub fn served(session: &Session, root: Hash) -> Result<Option<Tree>> {
+    let pin = session.scan(&name(SERVED, root)).next().transpose()?;
+    Ok(pin.and_then(|(_, record)| record.trees.first().copied()))
+}
+
+/// Pins `tree` for `peer`, unless that pin is still young.
+pub fn keep_serving(session: &Session, peer: &str, tree: Tree, now: u64) -> Result<()> {
+    let root = name(SERVED, tree.hash());
+    let name = [&root, peer.as_bytes()].concat();
     let old = session.get(&name)?;
     if old.as_ref().is_some_and(|old| Lease::left(old, now) > SERVED_LIFE.as_secs() / 2) {
         return Ok(());
     }
     let mut batch = Batch::default();
-    let mut others: Vec<_> = session.scan(SERVED).filter_ok(|(other, _)| *other != name).try_collect()?;
+    let is_also_theirs = |other: &[u8]| other != name && other.get(root.len()..) == Some(peer.as_bytes());
+    let mut others: Vec<_> =
+        session.scan(SERVED).filter_ok(|(other, _)| is_also_theirs(other)).try_collect()?;
     others.sort_by_key(|(_, record)| std::cmp::Reverse(Lease::left(record, now)));
     for (other, _) in others.into_iter().skip(MAX_SERVED - 1) {
         batch.remove(other);

@@ -39,20 +39,30 @@ impl TreeServer {
         TreeServer(Arc::new(Shared { store, find, cores: cores(), turns: Mutex::default() }))
     }
 
-    /// Answers one request from the [`TREES`] channel; `now` is in Unix seconds. Spawn a task for each: it waits
+    /// Answers one request of `peer` on the [`TREES`] channel; `now` is in Unix seconds. Spawn a task for each: it waits
     /// for its link's turn and for the peer to take earlier answers, so a slow or greedy peer holds up no other.
-    pub async fn answer(&self, request: Incoming, now: u64) {
+    pub async fn answer(&self, peer: &str, request: Incoming, now: u64) {
         let Some(reply) = request.reply else { return };
         let turns = self.turns_of(reply.caller());
         let _turn = turns.acquire().await;
         reply.caller().room_for_answers(TREES).await;
         let _core = self.0.cores.acquire().await;
         if !reply.is_cancelled() {
-            let shared = self.0.clone();
+            let (shared, peer) = (self.0.clone(), peer.to_owned());
             reply.send(
-                work(move || shared.respond(&request.body, now)).await.map_err(|error| error.to_string()),
+                work(move || shared.respond(&peer, &request.body, now))
+                    .await
+                    .map_err(|error| error.to_string()),
             );
         }
+    }
+
+    /// Pins the large ones among trees that `peer` will fetch one after another, however long the first take.
+    pub fn keep_for(&self, peer: &str, roots: &[Hash], now: u64) -> Result<()> {
+        let session = self.0.store.session()?;
+        let trees = roots.iter().filter_map(|&root| (self.0.find)(&session, root));
+        trees.filter(|tree| tree.len() > TINY).for_each(|tree| pin(&session, peer, tree, now));
+        Ok(())
     }
 
     fn turns_of(&self, link: &Caller) -> Arc<Semaphore> {
@@ -69,17 +79,14 @@ impl TreeServer {
 }
 
 impl Shared {
-    fn respond(&self, request: &[u8], now: u64) -> Result<Bytes> {
+    fn respond(&self, peer: &str, request: &[u8], now: u64) -> Result<Bytes> {
         let Request { root, keep, ask } = wire::decode(request)?;
         let session = self.store.session()?;
         let tree = pins::served(&session, root)?.or_else(|| (self.find)(&session, root));
         let pinned = || {
             let tree = tree.ok_or(Error::NoSuchTree(root))?;
-            // A full disk must not stop a replica from handing its data on.
-            if (keep || tree.len() > TINY)
-                && let Err(error) = pins::keep_serving(&session, tree, now)
-            {
-                tracing::warn!(%root, %error, "serving a tree without a pin");
+            if keep || tree.len() > TINY {
+                pin(&session, peer, tree, now);
             }
             Ok::<_, Error>(tree)
         };
@@ -89,5 +96,12 @@ impl Shared {
             Ask::Nodes(paths) => wire::encode(&repair::look_up(&session, tree, &paths)?),
             Ask::Search { paths, from } => wire::encode(&repair::search(&session, &from, &paths)?),
         }
+    }
+}
+
+/// A full disk must not stop a replica from handing its data on.
+fn pin(session: &Session, peer: &str, tree: Tree, now: u64) {
+    if let Err(error) = pins::keep_serving(session, peer, tree, now) {
+        tracing::debug!(root = %tree.hash(), %error, "serving a tree without a pin");
     }
 }

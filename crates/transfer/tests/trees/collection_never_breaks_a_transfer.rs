@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use larch_workload::{Kind, Random};
 
-use crate::rig::{Replica, Shape, noise, put, workload};
+use crate::rig::{Replica, Shape, noise, put, serve_to, workload};
 
 #[tokio::test(start_paused = true)]
 async fn both_ends_collect_and_the_server_moves_on_during_a_fetch() {
@@ -47,4 +47,28 @@ async fn pins_outlive_power_loss_and_collection_at_both_ends() {
     van.fetch(&peer, expected.head().hash()).await.unwrap();
     van.assert_holds_the_same_as(&expected);
     assert!(peer.traffic().received < uncut * 6 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_hundred_transfers_of_as_many_versions_outlive_a_collection() {
+    let (_, depot) = workload(Kind::Opaque, 4_200);
+    let mut transfers = Vec::new();
+    for number in 0..300 {
+        let wanted = depot.edit([put("version", format!("{number}"))]).hash();
+        let peer = serve_to(format!("van-{number}"), depot.server(), Shape::THIN);
+        let mut transfer = Box::pin(async move { Replica::new().fetch(&peer, wanted).await });
+        // The van stops reading, with its link open, once the depot has heard from it.
+        let pins = depot.pins();
+        for _ in 0..20 {
+            if depot.pins() == pins {
+                assert!(tokio::time::timeout(Duration::from_millis(20), &mut transfer).await.is_err());
+            }
+        }
+        transfers.push(transfer);
+    }
+    depot.edit([put("version", "last")]);
+    depot.store.collect().unwrap();
+    for transfer in transfers {
+        transfer.await.unwrap();
+    }
 }

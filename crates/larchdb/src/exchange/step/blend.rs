@@ -94,7 +94,11 @@ impl Bases {
         if let Some(start) = retained(session, from)? {
             return Ok(start.into());
         }
-        let find = |half| -> Result<Mainline> {
+        let find = |half: &[u8]| -> Result<Mainline> {
+            // Every replica has the empty mainline, and none stores it.
+            if Mainline::default().id().0.0.starts_with(half) {
+                return Ok(Mainline::default());
+            }
             let found = tables::RETAINED.starting_with(session, half).next().transpose()?;
             Ok(found.ok_or_else(|| Error::NotRetained(format!("mainline {from}")))?.1.mainline)
         };

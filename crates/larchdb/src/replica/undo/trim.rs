@@ -8,7 +8,7 @@ use crate::replica::current;
 use crate::tables::{HELD_BY, MOVES};
 use crate::{Replica, Result};
 
-/// How many moves a collection swaps while saves wait for it.
+/// How many moves a collection swaps in one commit.
 const MOVES_PER_TURN: usize = 128;
 
 /// The default branch's newest move that mainline has. Undo cannot reach it, nor any below it.
@@ -43,7 +43,8 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
             trimmed.push((key, found, kept));
         }
     }
-    // Saves go on meanwhile, so each branch is locked only to swap in the moves that still stand.
+    // Saves go on meanwhile, so only the moves that still stand are swapped. That takes no branch's lock, which an
+    // open transaction may hold for hours.
     session.prepare(
         trimmed
             .iter()
@@ -51,19 +52,21 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
             .flat_map(|kept| [kept.change.before, kept.change.after])
             .flat_map(|version| version.trees()),
     )?;
-    for moves in
-        trimmed.chunk_by(|left, right| left.0.0 == right.0.0).flat_map(|all| all.chunks(MOVES_PER_TURN))
-    {
-        let _turn = replica.lock_branch(&moves[0].0.0)?;
+    for moves in trimmed.chunks(MOVES_PER_TURN) {
         let (latest, mut batch) = (replica.session()?, Batch::default());
         for (key, read, replacement) in moves {
+            MOVES.expect_unchanged(&mut batch, &latest, key)?;
             match replacement {
                 _ if MOVES.get(&latest, key)?.as_ref() != Some(read) => {}
                 Some(replacement) => MOVES.set(&mut batch, key, replacement),
                 None => MOVES.remove(&mut batch, key),
             }
         }
-        latest.commit(batch)?;
+        match latest.commit(batch) {
+            // An undo came first. The next collection trims the rest.
+            Err(larch_store::Error::Changed { .. }) => {}
+            committed => committed?,
+        }
     }
     Ok(())
 }

@@ -88,7 +88,7 @@ impl Node {
             self.until(Some(peer), |_| has_heard().then_some(())).await;
             // Earlier commits can go even if the saves do not fit.
             let sealed = match self.view().has_saves() {
-                true => self.write(|node| node.update_branch(true)).await,
+                true => self.update_branch(true).await,
                 false => Ok(()),
             };
             self.announce(peer, &self.view());

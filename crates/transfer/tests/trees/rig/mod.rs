@@ -140,11 +140,16 @@ fn shared(disk: &MemoryDisk) -> Arc<dyn Disk> {
 
 /// A link to `server`.
 pub fn serve(server: TreeServer, shape: Shape) -> Caller {
+    serve_to("van".into(), server, shape)
+}
+
+/// A link to `server`, which knows the near end by `name`.
+pub fn serve_to(name: String, server: TreeServer, shape: Shape) -> Caller {
     let (caller, mut far) = link(shape);
     tokio::spawn(async move {
         while let Some(request) = far.incoming.recv().await {
-            let server = server.clone();
-            tokio::spawn(async move { server.answer(request, NOW).await });
+            let (server, name) = (server.clone(), name.clone());
+            tokio::spawn(async move { server.answer(&name, request, NOW).await });
         }
     });
     caller

@@ -1,0 +1,107 @@
+//! Waiting for the default branch, whose lock a user's transaction or import may hold for any length of time.
+//!
+//! At most one thread of a node waits for it, and that is not one of those which do the node's work. An answer to a
+//! peer waits only for a moment.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use super::Node;
+use crate::Result;
+use crate::replica::{Lock, Locked};
+
+/// Once the branch has been out of reach for this long, peers are answered without it.
+const PEERS_WAIT: Duration = Duration::from_secs(3);
+/// And after this long, the node is not healthy.
+const BLOCKED_AFTER: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct BranchTurns {
+    queue: Arc<tokio::sync::Mutex<()>>,
+    /// Since when the first in the queue has waited for someone outside this node.
+    waiting_since: Arc<Mutex<Option<Instant>>>,
+}
+
+/// The branch's lock, and the place at the head of the node's queue.
+type Turn = (Locked, tokio::sync::OwnedMutexGuard<()>);
+
+/// Marks the node as waiting for as long as it lives.
+struct Waiting(Arc<Mutex<Option<Instant>>>);
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        *self.0.lock() = None;
+    }
+}
+
+impl BranchTurns {
+    fn waited(&self) -> Duration {
+        self.waiting_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.waited() >= BLOCKED_AFTER
+    }
+
+    async fn until_out_of_reach(&self) {
+        while self.waited() < PEERS_WAIT {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+impl Node {
+    /// Like [`write`](Node::write), for a job that edits the default branch.
+    pub(super) async fn write_branch<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Node, &Locked) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let turn = self.branch_turn().await?;
+        self.write(move |node| job(node, &{ turn }.0)).await
+    }
+
+    /// Merges mainline into the default branch. If it has saves, that takes `may_seal`.
+    pub(super) async fn update_branch(&self, may_seal: bool) -> Result<()> {
+        self.write_branch(move |node, turn| node.update_branch_under(turn, may_seal)).await
+    }
+
+    /// The same where a peer waits. False if a user holds the branch, which is then left to `tend_branch`.
+    pub(super) async fn update_branch_unless_held(&self, may_seal: bool) -> Result<bool> {
+        let turn = tokio::select! { biased;
+            turn = self.branch_turn() => turn?,
+            () = self.branch_turns.until_out_of_reach() => return Ok(false),
+        };
+        self.write(move |node| node.update_branch_under(&{ turn }.0, may_seal)).await.map(|()| true)
+    }
+
+    async fn branch_turn(&self) -> Result<Turn> {
+        let first = self.branch_turns.queue.clone().lock_owned().await;
+        let try_lock =
+            || self.work(|node| Lock::Branch(node.replica.default_branch()).try_take(node.replica.store()));
+        if let Some(locked) = try_lock().await? {
+            return Ok((locked, first));
+        }
+        let waiting = Waiting(self.branch_turns.waiting_since.clone());
+        *waiting.0.lock() = Some(Instant::now());
+        while larch_net::works_in_place() {
+            sleep(LOOK_EVERY).await;
+            if let Some(locked) = try_lock().await? {
+                return Ok((locked, first));
+            }
+        }
+        // Only a thread that waits is sure of a turn beside a busy writer. It keeps the head of the queue even if
+        // its caller goes away, so there is never a second.
+        let (replica, (send, taken)) = (self.replica.clone(), oneshot::channel());
+        std::thread::Builder::new().name("branch lock".into()).spawn(move || {
+            let locked = replica.lock(Lock::Branch(replica.default_branch()));
+            drop(waiting);
+            send.send(locked.map(|locked| (locked, first))).ok();
+        })?;
+        taken.await.map_err(std::io::Error::other)?
+    }
+}

@@ -1,0 +1,54 @@
+//! Nothing is broken in these fleets, and each once stalled for good.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::sync::mpsc;
+use std::thread::spawn;
+
+use larchdb::{Edit, Error, Goal, Replica};
+use support::*;
+
+#[test]
+fn a_van_with_a_large_upload_gets_the_first_mainline_of_an_empty_fleet() {
+    let fleet = Fleet::with_keys(0);
+    let (first, second) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&first).put("a", "x").unwrap();
+    second.sync(&serve(&first, &[]).address).unwrap();
+    home(&second).save((0..1000).map(|n| Edit::put(key(n), noise(n, 300)))).unwrap();
+    assert!(fleet.sync(&second).traffic.received < 100_000, "its own work came back");
+    assert_eq!(main_of(&second).root(), main_of(&fleet.depot).root());
+}
+
+/// Runs `meanwhile` while a transaction is open on the default branch. If that hangs, the test fails.
+fn beside_a_transaction(replica: &Replica, meanwhile: impl FnOnce() + Send + 'static) {
+    let (start, started) = mpsc::channel();
+    let work = spawn(move || started.recv().map(|()| meanwhile()));
+    home(replica)
+        .transaction(|entries| {
+            entries.put("office", "note");
+            start.send(()).unwrap();
+            eventually("the work beside the transaction ended", || work.is_finished());
+            Ok::<_, Error>(())
+        })
+        .unwrap();
+    work.join().unwrap().unwrap();
+}
+
+#[test]
+fn an_open_transaction_on_a_depot_holds_up_no_sync_wait_or_collection() {
+    let fleet = Fleet::with_keys(10);
+    let (caller, served) = (fleet.van("van-1"), fleet.van("van-2"));
+    let _served = serve(&served, &[&fleet.served.address]);
+    let (address, depot, van) = (fleet.served.address.clone(), fleet.depot.clone(), served.clone());
+    beside_a_transaction(&fleet.depot, move || {
+        home(&caller).put("field", "work").unwrap();
+        assert_eq!(caller.sync(&address).unwrap().commits_waiting, 0);
+        assert!(van.start_wait(Goal::Current).unwrap().at_most(std::time::Duration::from_secs(90)).unwrap());
+        assert_eq!(text(&main_of(&van), "field").unwrap(), "work");
+        depot.set_settings(&larchdb::Settings { version_days: 0, change_days: 0 }).unwrap();
+        depot.gc().unwrap();
+    });
+    eventually("the transaction reached the van", || text(&main_of(&served), "office").is_some());
+    eventually("the depot's branch caught up", || text(&main_of(&fleet.depot), "field").is_some());
+}
