@@ -118,9 +118,9 @@ impl Node {
         self.depots().iter().filter_map(|depot| depot.state().mirrored).find(|id| view.reached.contains(id))
     }
 
-    /// Saves are sealed on a full disk too, so that they can be sent.
+    /// A server seals saves on a full disk too, so that they can be sent. A one-off sync has its own way to do that.
     pub(super) fn update_branch_under(&self, turn: &Locked, may_seal: bool) -> Result<()> {
         let update = || self.update_default_branch(turn, may_seal, self.mirrored_word());
-        if may_seal && self.view().has_saves() { self.replica.despite_full_disk(update) } else { update() }
+        if may_seal && !self.is_brief { self.replica.despite_full_disk(update) } else { update() }
     }
 }
