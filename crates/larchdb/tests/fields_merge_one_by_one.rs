@@ -133,3 +133,14 @@ fn a_nested_object_replaces_an_older_one_only_by_way_of_the_texts_that_it_was_sh
     let edits = format!("{hidden}; v1 get; v1 shows {sold}; v1 put {y}");
     Story::tell(true, &sold, &format!("{edits}; d revert wrong")).ends_as(&format!("{x}|{y}"));
 }
+
+/// Whether a withdrawn creation stays depends on every later edit. Asking each about those before it took a frame of
+/// the stack for each.
+#[test]
+fn thousands_of_edits_after_a_withdrawn_creation_merge() {
+    let mut story = Story::tell(true, "-", "v1 put Ax; v1 undo");
+    for reading in 1..=3000 {
+        story.then(&format!(r#"v1 put {{"reading":{reading}}}"#));
+    }
+    story.ends_as(r#"{"reading":3000}"#);
+}

@@ -34,6 +34,8 @@ pub type Parts = Vec<Part>;
 
 struct Field {
     name: String,
+    /// The field that it lies directly inside.
+    outer: Option<usize>,
     /// The fields inside it come straight after it, up to here.
     end: usize,
     /// Whether some value has an object here.
@@ -74,11 +76,11 @@ impl Shape {
         }
     }
 
-    fn list(self, name: String, list: &mut Vec<Field>) {
+    fn list(self, name: String, outer: Option<usize>, list: &mut Vec<Field>) {
         let own = list.len();
-        list.push(Field { name, end: 0, is_split: self.0.is_some() });
+        list.push(Field { name, outer, end: 0, is_split: self.0.is_some() });
         for (name, (_, inner)) in self.0.into_iter().flatten().sorted_by_key(|(_, (place, _))| *place) {
-            inner.list(name, list);
+            inner.list(name, Some(own), list);
         }
         list[own].end = list.len();
     }
@@ -93,7 +95,7 @@ impl Fields {
     pub fn of<'a>(values: impl Iterator<Item = &'a Option<Bytes>>) -> Fields {
         let (mut shape, mut list) = (Shape::default(), Vec::new());
         values.flatten().unique().for_each(|text| shape.add(text, 0));
-        shape.list(String::new(), &mut list);
+        shape.list(String::new(), None, &mut list);
         Fields { list, texts: HashMap::new(), cut: HashMap::new() }
     }
 
@@ -108,7 +110,7 @@ impl Fields {
 
     /// The fields that hold `field`, from the outermost to itself.
     pub fn around(&self, field: usize) -> impl Iterator<Item = usize> {
-        (0..=field).filter(move |&outer| self.list[outer].end > field)
+        std::iter::successors(Some(field), |&inner| self.list[inner].outer).collect_vec().into_iter().rev()
     }
 
     /// The fields directly inside `field`.

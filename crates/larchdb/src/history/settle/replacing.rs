@@ -1,7 +1,10 @@
 //! Which writes count, and which of them have been replaced, in one field at a time.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
+
+use itertools::Itertools;
 
 use super::fields::Part;
 use super::{Case, Kind};
@@ -10,34 +13,47 @@ use crate::Result;
 /// Whose knowledge a question is answered with: one act's, or with `None` all that the case has.
 type Viewer = Option<usize>;
 
+/// A withdrawn act, and the field at which it made an object.
+type Creation = (usize, usize);
+
 pub struct Judge<'a> {
     case: &'a Case<'a>,
     /// For each act, the acts that withdraw it.
     withdrawers: Vec<Vec<usize>>,
-    /// The answers of [`creation_stays`](Judge::creation_stays).
-    staying: RefCell<HashMap<(usize, usize, Viewer), bool>>,
+    /// The writes that nothing withdraws, ascending.
+    standing: Vec<usize>,
+    /// For each creation, the later writes to whose knowledge it held, ascending. See [`Judge::review_through`].
+    believers: RefCell<BTreeMap<Creation, Vec<usize>>>,
+    /// How many acts have been reviewed for those lists.
+    reviewed: Cell<usize>,
+    /// Whether each creation stays, with all that the case has.
+    staying: RefCell<HashMap<Creation, bool>>,
 }
 
 impl<'a> Judge<'a> {
     pub fn new(case: &'a Case<'a>) -> Judge<'a> {
         let mut withdrawers = vec![Vec::new(); case.acts.len()];
-        for (position, act) in case.acts.iter().enumerate() {
-            for target in act.targets.iter().filter(|target| target.height < act.id.height) {
-                if let Ok(target) = case.acts.binary_search_by_key(target, |act| act.id) {
-                    withdrawers[target].push(position);
-                }
-            }
+        for act in 0..case.acts.len() {
+            targets_of(case, act).for_each(|target| withdrawers[target].push(act));
         }
-        Judge { case, withdrawers, staying: RefCell::default() }
+        let writes = (0..case.acts.len()).filter(|&act| case.acts[act].kind == Kind::Put);
+        let (standing, withdrawn): (Vec<_>, Vec<_>) = writes.partition(|&act| withdrawers[act].is_empty());
+        let creations = withdrawn.into_iter().flat_map(|act| {
+            let is_outermost = move |&field: &usize| created_around(case, act, field) == Some(field);
+            (0..case.fields.len()).filter(is_outermost).map(move |object| ((act, object), Vec::new()))
+        });
+        let believers = RefCell::new(creations.collect());
+        Judge { case, withdrawers, standing, believers, reviewed: Cell::new(0), staying: RefCell::default() }
     }
 
     /// The claims that count at `field`, and that nothing which counts has replaced.
     pub fn latest(&self, field: usize) -> Result<Vec<usize>> {
-        let is_replaced = self.replaced_by(field, |act| Ok(!self.is_void(act, field, None)?))?;
+        let replaced =
+            self.replaced_by(field, 0..self.case.acts.len(), |act| Ok(!self.is_void(act, field, None)?))?;
         let mut latest = Vec::new();
         for (position, claim) in self.case.claims.iter().enumerate() {
             if claim.covers[field]
-                && !is_replaced[position]
+                && !replaced.contains(&position)
                 && claim.act.map_or(Ok(true), |act| self.counts(act, field))?
             {
                 latest.push(position);
@@ -54,44 +70,73 @@ impl<'a> Judge<'a> {
         if self.case.acts[act].kind != Kind::PutBack {
             return Ok(true);
         }
-        let is_unaware = |other| Ok(self.stands(other) && !self.case.saw(other, act)?);
         // An earlier put-back among its targets has all the fields of a record, but wrote none to build on.
-        let is_target = |claim: usize| {
-            self.case.claims[claim].act.is_some_and(|target| {
-                self.withdrawers[target].contains(&act) && self.case.acts[target].kind != Kind::PutBack
-            })
-        };
+        let targets = targets_of(self.case, act).filter(|&it| self.case.acts[it].kind != Kind::PutBack);
+        let targets = targets.sorted().collect_vec();
         // Taking an object away is at odds with an edit to any field inside it.
         let own = &self.case.claims[self.case.claims_of(Some(act))];
         let keeps_object = own.iter().any(|claim| claim.parts[field].is_object());
-        for field in if keeps_object { field..field + 1 } else { self.case.fields.within(field) } {
-            let is_built_on = self.replaced_by(field, is_unaware)?;
-            if (0..is_built_on.len()).any(|claim| is_built_on[claim] && is_target(claim)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let fields = if keeps_object { field..field + 1 } else { self.case.fields.within(field) };
+        let Some(&oldest) = targets.first() else { return Ok(false) };
+        let later = self.standing_after(oldest).iter().copied();
+        self.is_built_on(&targets, fields, later, |other| Ok(!self.case.saw(other, act)?))
     }
 
-    /// For each claim, whether one of the chosen writes replaces it at `field`. A write replaces the claims that
-    /// it had seen and that its branch showed, and whatever those had replaced.
-    fn replaced_by(&self, field: usize, is_chosen: impl Fn(usize) -> Result<bool>) -> Result<Vec<bool>> {
+    fn standing_after(&self, act: usize) -> &[usize] {
+        &self.standing[self.standing.partition_point(|&other| other <= act)..]
+    }
+
+    /// Whether a builder among `later` replaces one of `targets` at one of `fields`. Both lists ascend.
+    ///
+    /// More builders only replace more, and the first usually settles it. So they are taken in doubling numbers.
+    fn is_built_on(
+        &self,
+        targets: &[usize],
+        fields: Range<usize>,
+        later: impl Iterator<Item = usize>,
+        is_builder: impl Fn(usize) -> Result<bool>,
+    ) -> Result<bool> {
+        let mut found = later.filter_map(|act| is_builder(act).map(|is| is.then_some(act)).transpose());
+        let mut builders = Vec::new();
+        loop {
+            let more: Vec<usize> = found.by_ref().take(builders.len().max(1)).try_collect()?;
+            let Some(&newest) = more.last() else { return Ok(false) };
+            builders.extend(more);
+            for field in fields.clone() {
+                let is_chosen = |act| Ok(builders.binary_search(&act).is_ok());
+                let replaced = self.replaced_by(field, targets[0]..newest + 1, is_chosen)?;
+                let mut claims = targets.iter().flat_map(|&target| self.case.claims_of(Some(target)));
+                if claims.any(|claim| replaced.contains(&claim)) {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+
+    /// The claims of `acts`, and of the start, that the chosen ones among them replace at `field`. A write replaces
+    /// the claims that it had seen and that its branch showed, and whatever those had replaced.
+    fn replaced_by(
+        &self,
+        field: usize,
+        acts: Range<usize>,
+        is_chosen: impl Fn(usize) -> Result<bool>,
+    ) -> Result<HashSet<usize>> {
         let case = self.case;
-        let mut is_replaced = vec![false; case.claims.len()];
+        let mut replaced = HashSet::new();
         // The writes that replace things, by what they were shown, and which of those displays have each part.
-        let mut active = vec![Vec::new(); case.displays.len()];
+        let mut active: HashMap<usize, Vec<usize>> = HashMap::new();
         let mut showing: HashMap<Part, Vec<usize>> = HashMap::new();
         let mut of_format_1 = Vec::new();
-        for act in (0..case.acts.len()).rev().filter(|&act| case.covers(act, field)) {
+        for act in acts.rev().filter(|&act| case.covers(act, field)) {
             let mut is_inherited = false;
             for claim in case.claims_of(Some(act)) {
                 let displays = showing.get(&case.claims[claim].parts[field]).into_iter().flatten().rev();
-                let rivals = displays.map(|&display| &active[display]).chain([&of_format_1]);
+                let rivals = displays.map(|display| &active[display]).chain([&of_format_1]);
                 for &later in rivals.flat_map(|all: &Vec<usize>| all.iter().rev()) {
                     if case.saw(later, act)? {
                         let (was_shown, stood) =
                             (self.was_shown(later, claim, field), !self.is_void(act, field, Some(later))?);
-                        is_replaced[claim] |= was_shown || stood;
+                        replaced.extend((was_shown || stood).then_some(claim));
                         // Nothing is replaced by way of a write that was hidden, or known to be withdrawn.
                         if was_shown && stood {
                             is_inherited = true;
@@ -102,19 +147,19 @@ impl<'a> Judge<'a> {
             }
             if case.acts[act].kind == Kind::Put && (is_inherited || is_chosen(act)?) {
                 let display = case.display_of[act];
-                if active[display].is_empty() {
+                let alike = active.entry(display).or_default();
+                if alike.is_empty() {
                     for &part in &case.displays[display][field] {
                         showing.entry(part).or_default().push(display);
                     }
                 }
-                active[display].push(act);
+                alike.push(act);
                 of_format_1.extend(case.acts[act].is_format_1.then_some(act));
             }
         }
-        for claim in case.claims_of(None) {
-            is_replaced[claim] = showing.contains_key(&case.claims[claim].parts[field]);
-        }
-        Ok(is_replaced)
+        let is_showing = |claim: &usize| showing.contains_key(&case.claims[*claim].parts[field]);
+        replaced.extend(case.claims_of(None).filter(is_showing));
+        Ok(replaced)
     }
 
     /// Values that lack the field all look alike there, so what they have in its object's place must match too.
@@ -132,13 +177,9 @@ impl<'a> Judge<'a> {
         self.withdrawers[act].is_empty()
     }
 
-    fn knows(&self, viewer: Viewer, act: usize) -> Result<bool> {
-        viewer.map_or(Ok(true), |viewer| self.case.saw(viewer, act))
-    }
-
     fn is_withdrawn(&self, act: usize, viewer: Viewer) -> Result<bool> {
         for &withdrawer in &self.withdrawers[act] {
-            if self.knows(viewer, withdrawer)? {
+            if viewer.map_or(Ok(true), |viewer| self.case.saw(viewer, withdrawer))? {
                 return Ok(true);
             }
         }
@@ -150,29 +191,65 @@ impl<'a> Judge<'a> {
         if !self.is_withdrawn(act, viewer)? {
             return Ok(false);
         }
-        match self.case.fields.around(field).find(|&outer| self.case.creates(act, outer)) {
-            Some(object) => Ok(!self.creation_stays(act, object, viewer)?),
-            None => Ok(true),
+        let Some(object) = created_around(self.case, act, field) else { return Ok(true) };
+        let creation = (act, object);
+        if let Some(viewer) = viewer {
+            self.review_through(viewer)?;
+            return Ok(self.believers.borrow()[&creation].binary_search(&viewer).is_err());
         }
+        if !self.staying.borrow().contains_key(&creation) {
+            let later = self.standing_after(act).iter().copied();
+            let stays =
+                self.creation_stays(creation, later, |other| Ok(!self.is_void(act, object, Some(other))?))?;
+            self.staying.borrow_mut().insert(creation, stays);
+        }
+        Ok(!self.staying.borrow()[&creation])
     }
 
     /// An edit to one field needs the rest of its object, so a withdrawn creation stays while such an edit stands.
     /// The edit may rest on it by way of other writes, and not have seen it, if it was written off at the time.
-    fn creation_stays(&self, act: usize, object: usize, viewer: Viewer) -> Result<bool> {
-        if let Some(&known) = self.staying.borrow().get(&(act, object, viewer)) {
-            return Ok(known);
-        }
-        let is_builder = |other: usize| {
-            Ok(self.knows(viewer, other)?
-                && !self.is_withdrawn(other, viewer)?
-                && !self.is_void(act, object, Some(other))?)
-        };
-        let mut stays = false;
-        for field in self.case.fields.within(object) {
-            stays =
-                stays || self.replaced_by(field, is_builder)?[self.case.claims_of(Some(act))].contains(&true);
-        }
-        self.staying.borrow_mut().insert((act, object, viewer), stays);
-        Ok(stays)
+    fn creation_stays(
+        &self,
+        (act, object): Creation,
+        later: impl Iterator<Item = usize>,
+        is_builder: impl Fn(usize) -> Result<bool>,
+    ) -> Result<bool> {
+        self.is_built_on(&[act], self.case.fields.within(object), later, is_builder)
     }
+
+    /// Notes which creations held for each write up to `last`. A write's view rests only on those of earlier ones, so
+    /// from the oldest up every answer that it needs is noted already, and nothing recurses over the key's history.
+    fn review_through(&self, last: usize) -> Result<()> {
+        while let viewer = self.reviewed.get()
+            && viewer <= last
+        {
+            let mut holding = Vec::new();
+            if self.case.acts[viewer].kind == Kind::Put {
+                let is_builder =
+                    |other| Ok(self.case.saw(viewer, other)? && !self.is_withdrawn(other, Some(viewer))?);
+                for (&creation, believers) in self.believers.borrow().range(..(viewer, 0)) {
+                    let holds = !self.is_withdrawn(creation.0, Some(viewer))?
+                        || self.creation_stays(creation, believers.iter().copied(), is_builder)?;
+                    holding.extend(holds.then_some(creation));
+                }
+            }
+            for creation in holding {
+                self.believers.borrow_mut().entry(creation).or_default().push(viewer);
+            }
+            self.reviewed.set(viewer + 1);
+        }
+        Ok(())
+    }
+}
+
+/// The positions of the acts that `act` withdraws.
+fn targets_of<'a>(case: &'a Case, act: usize) -> impl Iterator<Item = usize> + 'a {
+    let act = &case.acts[act];
+    let lower = act.targets.iter().filter(|target| target.height < act.id.height);
+    lower.filter_map(|target| case.acts.binary_search_by_key(target, |act| act.id).ok())
+}
+
+/// The outermost object that holds `field` and that the act made.
+fn created_around(case: &Case, act: usize, field: usize) -> Option<usize> {
+    case.fields.around(field).find(|&outer| case.creates(act, outer))
 }
