@@ -3,12 +3,8 @@
 
 mod support;
 
-use std::path::Path;
-use std::sync::Arc;
-
 use larch_store::{Disk, MemoryDisk};
-use larchdb::sync::{CloneOptions, clone_over};
-use larchdb::{Branch, Edit, Environment, ErrorKind, Replica, Role, Settings};
+use larchdb::{Branch, Edit, ErrorKind, Role, Settings};
 use support::*;
 
 /// It holds all that these tests write, but so little more that every large step is collected for.
@@ -45,7 +41,7 @@ fn a_depot_that_cannot_collect_a_damaged_branch_still_merges() {
 fn a_van_keeps_the_mainline_where_another_depots_steps_start() {
     let fleet = Fleet::with_keys(1_000);
     let other = fleet.join("depot-2", Role::Depot);
-    let van = van_on(&fleet, tight_disk());
+    let van = fleet.van_on("van-1", &tight_disk());
     van.set_settings(&Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
     commit_many(&home(&van), 1);
     fleet.sync(&van);
@@ -55,12 +51,4 @@ fn a_van_keeps_the_mainline_where_another_depots_steps_start() {
     let served = serve(&other, &[]);
     van.sync(&served.address).unwrap();
     assert_eq!(main_of(&van).root(), main_of(&other).root());
-}
-
-fn van_on(fleet: &Fleet, disk: MemoryDisk) -> Replica {
-    let environment = Environment { disk: Arc::new(disk), ..Environment::default() };
-    let invitation = fleet.depot.invite("van-1", Role::Van).unwrap();
-    let connect = async |key| Ok(larch_net::dial(&fleet.served.address, &key).await?);
-    let cloning = clone_over(environment, Path::new("/van"), &invitation, CloneOptions::default(), connect);
-    tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap()
 }

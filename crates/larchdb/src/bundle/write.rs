@@ -20,7 +20,7 @@ use crate::exchange::{
     route::{Holdings, Steps, likeliest_starts, newest_first},
 };
 use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
-use crate::replica::{Policy, current, held, retained};
+use crate::replica::{Lock, Policy, current, held, retained};
 use crate::tables::HEAD;
 use crate::{Error, Replica, Result};
 
@@ -68,9 +68,16 @@ impl Replica {
             }
         } else {
             // What has gone to `out` cannot be taken back, so damage is looked for first.
-            self.despite_full_disk(|| self.rescue().and_then(|()| self.seal_default_branch()))?;
+            self.despite_full_disk(|| self.rescue())?;
+            match self.seal_default_branch() {
+                Err(error) if error.is_full_disk() => {
+                    self.seal_on_full_disk(&self.lock(Lock::Branch(self.default_branch()))?)?
+                }
+                sealed => drop(sealed?),
+            }
         }
-        let session = self.session_for_sending(|_| !matches!(scope, Scope::Whole))?;
+        let session =
+            self.despite_full_disk(|| self.session_for_sending(|_| !matches!(scope, Scope::Whole)))?;
         let Contents { commits, known, legs } = choose(&exchange, &session, scope)?;
 
         let mine = current(&session)?.mainline;

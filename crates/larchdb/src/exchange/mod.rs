@@ -24,6 +24,7 @@ pub mod references;
 pub mod route;
 pub mod safekeeping;
 mod scrub;
+mod sealing;
 pub mod sections;
 pub mod sightings;
 pub mod step;

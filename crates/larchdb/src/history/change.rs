@@ -34,14 +34,15 @@ impl Change {
             let counts = whole.counts(nodes)?;
             return Ok(Measured { change: whole, counts, bulk: counts.edits > FEWEST_BULK_EDITS });
         }
-        whole.measure(nodes, |_| Ok(()))
+        whole.measure(nodes, true, |_| Ok(()))
     }
 
     /// [`between`](Change::between) its two versions, for a caller that also wants the updates. They come in
-    /// ascending batches.
+    /// ascending batches. Unless it `may_copy` them, the change is bulk at any size, and nothing is written.
     pub fn measure(
         self,
         nodes: &dyn Nodes,
+        may_copy: bool,
         mut visit: impl FnMut(Vec<Update>) -> Result<()>,
     ) -> Result<Measured> {
         let Change { before, after } = self;
@@ -50,12 +51,12 @@ impl Change {
         for batch in batches(self.updates(nodes), Update::weight) {
             let batch = batch?;
             batch.iter().for_each(|update| counts.add(update));
-            if counts.edits <= most_sparse_edits {
+            if may_copy && counts.edits <= most_sparse_edits {
                 sparse = sparse.with(nodes, &batch)?;
             }
             visit(batch)?;
         }
-        let bulk = counts.edits > most_sparse_edits;
+        let bulk = !may_copy || counts.edits > most_sparse_edits;
         Ok(Measured { change: if bulk { self } else { sparse }, counts, bulk })
     }
 

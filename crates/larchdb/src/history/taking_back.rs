@@ -35,15 +35,17 @@ impl<'a> Draft<'a> {
 
     /// Measures the saves, and marks each that returns a key to its state from before the crew's last pending writes,
     /// if withdrawing those writes makes the branch show that state. Also brings `former` up to date.
-    pub fn put_backs(&self, former: FormerStates) -> Result<(Measured, Tree, FormerStates)> {
+    pub fn put_backs(&self, former: FormerStates, may_copy: bool) -> Result<(Measured, Tree, FormerStates)> {
         let (nodes, mut marks) = (self.sight.session, Tree::EMPTY);
         let (former, rest) = former.updated(&self.sight, self.head)?;
-        if self.head.tips.is_empty() {
+        if self.head.tips.is_empty() && may_copy {
             return Ok((self.head.saves(nodes)?, marks, former));
         }
         let rest = Writers::direct(&self.sight, rest)?;
-        let saves =
-            Change { before: self.head.sealed, after: self.head.working }.measure(nodes, |batch| {
+        let saves = Change { before: self.head.sealed, after: self.head.working }.measure(
+            nodes,
+            may_copy,
+            |batch| {
                 let mut returning = Vec::new();
                 let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
                 for (update, writers) in batch.into_iter().zip(rest.of(&self.sight, &keys)?) {
@@ -64,7 +66,8 @@ impl<'a> Draft<'a> {
                     marks = Mark::add(nodes, marks, found.flatten_ok().collect::<Result<Vec<_>>>()?)?;
                 }
                 Ok(())
-            })?;
+            },
+        )?;
         Ok((saves, marks, former))
     }
 

@@ -26,6 +26,8 @@ pub struct HeadEdit<'a> {
     pub resolves: bool,
     /// Whether the caller's guard was a root, which does not show that it has seen any conflict's sides.
     pub expects_root: bool,
+    /// False on a disk with no room for a commit's own copy of its edits.
+    pub may_copy_saves: bool,
     /// Commits sealed by this edit, which the session does not hold.
     fresh: Vec<HeldCommit>,
     original: BranchHead,
@@ -101,6 +103,7 @@ impl<'a> HeadEdit<'a> {
             batch,
             resolves: false,
             expects_root: false,
+            may_copy_saves: true,
             fresh,
             original,
             _turn: turn,
@@ -153,7 +156,7 @@ impl<'a> HeadEdit<'a> {
     /// Makes a commit even if it changes nothing.
     pub fn commit(&mut self, message: &str, writes_off: Vec<CommitId>) -> Result<CommitId> {
         let stored = FORMER_STATES.get(&self.session, &self.name)?.unwrap_or_default();
-        let (saves, put_backs, former) = self.draft().put_backs(stored.clone())?;
+        let (saves, put_backs, former) = self.draft().put_backs(stored.clone(), self.may_copy_saves)?;
         match former {
             _ if former == stored => {}
             _ if former.is_empty() => FORMER_STATES.remove(&mut self.batch, &self.name),

@@ -120,7 +120,11 @@ impl Node {
 
     /// A server seals saves on a full disk too, so that they can be sent. A one-off sync has its own way to do that.
     pub(super) fn update_branch_under(&self, turn: &Locked, may_seal: bool) -> Result<()> {
-        let update = || self.update_default_branch(turn, may_seal, self.mirrored_word());
-        if may_seal && !self.is_brief { self.replica.despite_full_disk(update) } else { update() }
+        match self.update_default_branch(turn, may_seal, self.mirrored_word()) {
+            Err(error) if error.is_full_disk() && may_seal && !self.is_brief && self.view().has_saves() => {
+                self.replica.seal_on_full_disk(turn)
+            }
+            updated => updated,
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use larchdb::sync::{CloneOptions, Event, Node, ServeOptions};
+use larchdb::sync::{CloneOptions, Event, Node, ServeOptions, clone_over};
 use larchdb::{Bytes, Edit, KeyRange, Replica, Role, Snapshot};
 
 /// A replica that is being served, until this is dropped.
@@ -70,6 +70,15 @@ impl Fleet {
 
     pub fn van(&self, name: &str) -> Replica {
         self.join(name, Role::Van)
+    }
+
+    /// A van on a disk in memory.
+    pub fn van_on(&self, name: &str, disk: &larch_store::MemoryDisk) -> Replica {
+        let environment = larchdb::Environment { disk: Arc::new(disk.clone()), ..Default::default() };
+        let invitation = self.depot.invite(name, Role::Van).unwrap();
+        let connect = async |key| Ok(larch_net::dial(&self.served.address, &key).await?);
+        let cloning = clone_over(environment, "/van".as_ref(), &invitation, CloneOptions::default(), connect);
+        tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap()
     }
 
     pub fn sync(&self, replica: &Replica) -> larchdb::sync::Synced {
@@ -145,4 +154,24 @@ pub fn in_memory(disk: &larch_store::MemoryDisk) -> Replica {
 pub fn noise(seed: usize, length: usize) -> Vec<u8> {
     let mut random = larch_workload::Random::new(seed as u64);
     std::iter::repeat_with(|| random.bits().to_le_bytes()).flatten().take(length).collect()
+}
+
+/// An address that leads to `target` once, and is cut when so many bytes have gone up or come down.
+pub fn cut_after(target: &str, [up, down]: [u64; 2]) -> String {
+    use std::net::{Shutdown, TcpListener, TcpStream};
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, far) = (listener.local_addr().unwrap(), TcpStream::connect(target).unwrap());
+    let carry = |from: TcpStream, to: TcpStream, bytes| {
+        std::io::copy(&mut std::io::Read::take(&from, bytes), &mut &to).ok();
+        // What has been passed on still arrives, as it would not after a reset.
+        to.shutdown(Shutdown::Write).ok();
+        std::io::copy(&mut &from, &mut std::io::sink()).ok();
+    };
+    std::thread::spawn(move || {
+        let (near, _) = listener.accept().unwrap();
+        let (from, to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+        std::thread::spawn(move || carry(from, to, up));
+        carry(far, near, down);
+    });
+    address.to_string()
 }

@@ -14,13 +14,15 @@ use crate::{Error, Replica, Result};
 
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
 
-fn is_full(error: &Error) -> bool {
-    match error {
-        Error::Shared(error) => is_full(error),
-        Error::Transfer(larch_transfer::Error::Shelf(error)) => {
-            matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+impl Error {
+    pub(crate) fn is_full_disk(&self) -> bool {
+        match self {
+            Error::Shared(error) => error.is_full_disk(),
+            Error::Transfer(larch_transfer::Error::Shelf(error)) | Error::Io(error) => {
+                matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+            }
+            error => matches!(error, Error::Store(larch_store::Error::Full)),
         }
-        error => matches!(error, Error::Store(larch_store::Error::Full)),
     }
 }
 
@@ -45,13 +47,16 @@ impl Replica {
             outcome = self.repair(address).and_then(|_| exchange());
         }
         match outcome {
-            Err(error) if is_full(&error) && !self.is_depot() => {
-                let _room = self.store().borrow_reserve()?;
+            Err(error) if error.is_full_disk() && !self.is_depot() => {
                 self.call_on(address, observer.clone(), async |node, link| {
                     node.blame_own_disk(node.deliver(link).await)
                 })?;
-                let advice = "the disk is full, so this replica's work was delivered but mainline was not fetched: \
-                    free some space or collect garbage, then sync again";
+                let cause =
+                    if matches!(error, Error::Io(_)) { error.to_string() } else { "the disk is full".into() };
+                let advice = format!(
+                    "{cause}, so this replica's work was delivered but mainline was not fetched: free some space or \
+                    collect garbage, then sync again"
+                );
                 Err(Error::Io(io::Error::new(ErrorKind::StorageFull, advice)))
             }
             outcome => outcome.and_then(|synced| self.report_lost_edits().map(|()| synced)),
@@ -61,7 +66,7 @@ impl Replica {
     /// Runs `job`, and if the disk is full runs it again with the room that is kept for collection.
     pub(crate) fn despite_full_disk<T>(&self, job: impl Fn() -> Result<T>) -> Result<T> {
         match job() {
-            Err(error) if is_full(&error) => {
+            Err(error) if error.is_full_disk() => {
                 let _room = self.store().borrow_reserve()?;
                 job()
             }
@@ -83,14 +88,16 @@ impl Node {
 
     /// Hands the van's work over, and takes no mainline.
     async fn deliver(&self, link: Link) -> Result<()> {
+        let borrow = || self.work(|node| node.replica.store().borrow_reserve());
+        let room = borrow().await?;
         self.visit(link, async |peer| {
             let has_heard = || peer.state().news_heard > 0 && peer.state().has_nothing_to_pull();
             self.until(Some(peer), |_| has_heard().then_some(())).await;
-            // Earlier commits can go even if the saves do not fit.
-            let sealed = match self.view().has_saves() {
-                true => self.update_branch(true).await,
-                false => Ok(()),
-            };
+            // Sealing may have to collect, which needs the reserve.
+            drop(room);
+            // Earlier commits can go even if the saves cannot be sealed.
+            let sealed = self.write_branch(|node, turn| node.replica.seal_on_full_disk(turn)).await;
+            let _room = borrow().await?;
             self.announce(peer, &self.view());
             ask::<Result<Settled, Refusal>>(&peer.caller, &Request::Settle).await??;
             sealed
@@ -108,7 +115,7 @@ impl Node {
         let attempt = async || self.answer(peer, decode()?).await;
         let mut answer = attempt().await;
         let is_for_commit = || matches!(decode(), Ok(Request::Commit { .. }));
-        if answer.as_ref().is_err_and(is_full)
+        if answer.as_ref().is_err_and(Error::is_full_disk)
             && is_for_commit()
             && let Ok(_room) = self.work(|node| node.replica.store().borrow_reserve()).await
         {
