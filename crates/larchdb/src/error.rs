@@ -100,11 +100,11 @@ pub enum ErrorKind {
 }
 
 impl Error {
-    /// Whether this replica's own nodes are damaged. What a peer sent may be malformed, but is never that.
+    /// Whether this replica's own nodes are damaged or unreadable. What a peer sent may be malformed, but is never that.
     pub(crate) fn is_on_this_disk(&self) -> bool {
         match self {
             Error::Shared(error) => error.is_on_this_disk(),
-            Error::Store(error) => error.is_damage(),
+            Error::Store(error) => error.is_unreadable(),
             error => matches!(error, Error::Tree(larch_tree::Error::Damaged { .. })),
         }
     }

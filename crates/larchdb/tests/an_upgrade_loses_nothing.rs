@@ -160,3 +160,18 @@ fn a_disk_with_no_room_for_it_is_upgraded_once_it_has_some() {
         assert_eq!(everything(&open(&disk).unwrap()), expected);
     }
 }
+
+#[test]
+fn a_replica_with_a_damaged_node_is_upgraded_all_the_same() {
+    let (old, mut damaged) = (stored("van-1"), 0);
+    for segment in old.files().iter().filter(|path| path.starts_with("/replica/segments")) {
+        for offset in (0..old.file_len(segment).unwrap()).step_by(151) {
+            let disk = old.copy();
+            disk.flip(segment, offset).unwrap();
+            let Ok(store) = larch_store::Store::open(Arc::new(disk.copy()), Path::new(DIR)) else { continue };
+            damaged += store.verify().unwrap().damaged.len();
+            open(&disk).unwrap();
+        }
+    }
+    assert!(damaged > 10);
+}

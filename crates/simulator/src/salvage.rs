@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use larch_store::Store;
+use larchdb::Replica;
 
 use crate::machine::DIR;
 use crate::violation::Checked;
@@ -24,10 +24,10 @@ impl World {
     }
 
     fn remove_head_and_salvage(&mut self, index: usize) -> Checked {
-        let (disk, dir) = (self.new_process(index).disk, Path::new(DIR));
-        disk.remove(&dir.join("head")).map_err(larchdb::Error::from)?;
+        let (environment, dir) = (self.new_process(index), Path::new(DIR));
+        environment.disk.remove(&dir.join("head")).map_err(larchdb::Error::from)?;
         Check::HeadsAreWhole.require(self.open(index).is_err(), || "it opened without its head".into())?;
-        let salvaged = Store::salvage(disk, dir).map_err(larchdb::Error::from)?;
+        let salvaged = Replica::salvage_in(environment, dir)?;
         Check::SavesSurvive.require(!salvaged.lost_commits, || format!("salvage says {salvaged:?}"))
     }
 }

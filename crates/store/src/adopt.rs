@@ -8,11 +8,12 @@ use larch_tree::Tree;
 
 use crate::catalog::Catalog;
 use crate::collect::{Haste, copy_live};
-use crate::directory::{Directory, FORMAT};
+use crate::directory::{Directory, FORMAT, read_range};
+use crate::error::unless_unreadable;
 use crate::log::read_head;
 use crate::processes::Word;
-use crate::segment::{Segment, SegmentId};
-use crate::walk::Walk;
+use crate::segment::{Entry, Segment, SegmentId};
+use crate::walk::{Ordinals, Walk};
 use crate::{Batch, Disk, Options, Record, Result, Store};
 
 impl Store {
@@ -27,7 +28,7 @@ impl Store {
     ///
     /// Segments of bulk data are hard-linked, or copied across file systems. No record of `from` comes
     /// along, not even as dead bytes. The trees must be committed there, and stay so or be held by a
-    /// session until this returns.
+    /// session until this returns. Every node is checked, and if one is missing or damaged no store is left.
     pub fn adopt(
         disk: Arc<dyn Disk>,
         from: &Path,
@@ -48,8 +49,10 @@ impl Store {
             walk.mark(trees)?;
             for (&id, live) in &walk.into_marks()?.0 {
                 // Logs hold records, and so secrets.
-                if id.is_log() || !link(&source.core.log.directory, directory, id)? {
-                    copy_live(&source.core, directory, id, live, Haste::Full)?;
+                let is_linked = !id.is_log() && link(&source.core.log.directory, directory, id, live)?;
+                if !is_linked && !copy_live(&source.core, directory, id, live, Haste::Full)? {
+                    let reason = "the seed lacks a node, or one fails its checksum";
+                    return Err(source.core.log.directory.corrupt(&id.name(), reason));
                 }
             }
             crate::usage::record_baseline(directory)?;
@@ -58,11 +61,11 @@ impl Store {
     }
 }
 
-/// Returns false if the two directories cannot share files.
-fn link(from: &Directory, to: &Directory, id: SegmentId) -> Result<bool> {
+/// Returns false if the two directories cannot share files, or the file does not have all the `live` nodes.
+fn link(from: &Directory, to: &Directory, id: SegmentId, live: &Ordinals) -> Result<bool> {
     to.remove(&id.name())?;
     match to.disk.hard_link(&from.path(&id.name()), &to.path(&id.name())) {
-        Ok(()) => Segment::open(to, id).map(|_| true),
+        Ok(()) => Ok(unless_unreadable(secure(to, id, live))? == Some(true)),
         Err(error) => match error.kind() {
             ErrorKind::CrossesDevices
             | ErrorKind::TooManyLinks
@@ -71,4 +74,17 @@ fn link(from: &Directory, to: &Directory, id: SegmentId) -> Result<bool> {
             _ => Err(error.into()),
         },
     }
+}
+
+/// Syncs a linked file, which another program may just have written, and says whether its `live` nodes are intact.
+fn secure(directory: &Directory, id: SegmentId, live: &Ordinals) -> Result<bool> {
+    let segment = Segment::open(directory, id)?;
+    segment.file.sync()?;
+    let (entries, rows) = (read_range(&*segment.file, 0, segment.trailer.rows_start)?, segment.rows()?);
+    let is_intact = |ordinal: usize| {
+        let row = rows.get(ordinal)?;
+        let stored = entries.get(row.offset as usize..row.span().end as usize)?;
+        Some(Entry::is_intact(stored, row.fingerprint, id.place(ordinal)))
+    };
+    Ok(live.iter().all(|ordinal| is_intact(ordinal) == Some(true)))
 }

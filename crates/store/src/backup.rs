@@ -5,8 +5,9 @@ use std::path::Path;
 use crate::collect::{Haste, copy_live};
 use crate::directory::Directory;
 use crate::processes::Word;
+use crate::record::is_set_aside;
 use crate::walk::Walk;
-use crate::{Options, Result, Store};
+use crate::{Batch, Options, Result, Store};
 
 impl Store {
     /// Copies every record, and the nodes that they reach, into a new store in `dir`.
@@ -16,10 +17,11 @@ impl Store {
     pub fn back_up(&self, dir: &Path) -> Result<Store> {
         let (session, log) = (self.session()?, &self.core.log);
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
-            let mut walk = Walk::marking(&self.core);
+            let (mut walk, mut left_out) = (Walk::marking(&self.core), Batch::default());
             walk.mark(&[session.catalog().fold.tree])?;
             for item in session.scan(&[]) {
-                walk.mark(&item?.1.trees)?;
+                let (name, record) = item?;
+                if is_set_aside(&name) { left_out.remove(name) } else { walk.mark(&record.trees)? }
             }
             for (&id, live) in &walk.into_marks()?.0 {
                 if !copy_live(&self.core, directory, id, live, Haste::Full)? {
@@ -30,7 +32,11 @@ impl Store {
                 }
             }
             crate::usage::record_baseline(directory)?;
-            Ok((log.shared.get(Word::NextSegment), session.catalog().clone()))
+            let mut catalog = session.catalog().clone();
+            if !left_out.is_empty() {
+                catalog.apply(catalog.admit(&session, left_out)?);
+            }
+            Ok((log.shared.get(Word::NextSegment), catalog))
         })
     }
 }

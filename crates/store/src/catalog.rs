@@ -30,9 +30,17 @@ pub(crate) struct Change {
 /// What the log holds: one step from a catalog to the next.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Update {
-    sequence: u64,
+    /// Zero if it changes no record.
+    pub sequence: u64,
     pub fold: Option<Fold>,
     pub changes: Vec<(Bytes, Change)>,
+}
+
+impl Update {
+    pub fn numbered(sequence: u64, batch: Batch) -> Update {
+        let changes = batch.changes.into_iter().map(|(name, record)| (name, Change { sequence, record }));
+        Update { sequence, fold: None, changes: changes.collect() }
+    }
 }
 
 impl From<Fold> for Update {
@@ -78,15 +86,13 @@ impl Catalog {
     }
 
     /// The update that commits `batch` next, or `Changed` if an expectation fails.
-    pub fn admit(&self, nodes: &dyn Nodes, batch: Batch) -> Result<Update> {
-        for (name, expected) in batch.expected {
+    pub fn admit(&self, nodes: &dyn Nodes, mut batch: Batch) -> Result<Update> {
+        for (name, expected) in std::mem::take(&mut batch.expected) {
             if self.get(nodes, &name)? != expected {
                 return Err(Error::Changed { name });
             }
         }
-        let sequence = self.sequence + 1;
-        let changes = batch.changes.into_iter().map(|(name, record)| (name, Change { sequence, record }));
-        Ok(Update { sequence, fold: None, changes: changes.collect() })
+        Ok(Update::numbered(self.sequence + 1, batch))
     }
 
     pub fn needs_folding(&self, options: &Options) -> bool {

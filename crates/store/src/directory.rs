@@ -8,8 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::error::unless_damaged;
-use crate::processes::LOCK_FILE;
+use crate::error::unless_unreadable;
 use crate::segment::SegmentId;
 use crate::{Access, Disk, DiskFile, Error, FileId, Result};
 
@@ -19,7 +18,7 @@ pub(crate) const FORMAT: u32 = 2;
 const COPY_BYTES: usize = 4096;
 
 pub(crate) const SEGMENTS: &str = "segments";
-/// Holds only what running processes tell each other. Nothing in it outlives them.
+/// Holds what running processes tell each other. A sound store needs nothing in it.
 pub(crate) const RUN: &str = "run";
 
 #[derive(Clone)]
@@ -32,7 +31,8 @@ pub(crate) struct Directory {
 
 /// What ties an open store to its directory. The path alone may come to name another.
 struct Anchor {
-    lock_file: FileId,
+    name: &'static str,
+    id: FileId,
     /// The first file that was found out of place.
     displaced: OnceLock<PathBuf>,
 }
@@ -42,10 +42,9 @@ impl Directory {
         self.root.join(name)
     }
 
-    /// From now on, no file is opened or changed unless this lock file is still the directory's.
-    pub fn anchor_at(&mut self, lock_file: FileId) {
-        self.anchor =
-            (!self.is_read_only).then(|| Arc::new(Anchor { lock_file, displaced: OnceLock::new() }));
+    /// From now on, no file is opened or changed unless the directory still has this one under that name.
+    pub fn anchor_at(&mut self, name: &'static str, id: FileId) {
+        self.anchor = Some(Arc::new(Anchor { name, id, displaced: OnceLock::new() }));
     }
 
     /// Whether `name` is still that of the open file `id`.
@@ -68,7 +67,7 @@ impl Directory {
 
     pub fn check_in_place(&self) -> Result<()> {
         match &self.anchor {
-            Some(anchor) if !self.holds(LOCK_FILE, anchor.lock_file)? => Err(self.displaced(LOCK_FILE)),
+            Some(anchor) if !self.holds(anchor.name, anchor.id)? => Err(self.displaced(anchor.name)),
             _ => self.require_not_displaced(),
         }
     }
@@ -111,7 +110,28 @@ impl Directory {
 
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {
         self.check_changeable()?;
-        Ok(self.disk.rename(&self.path(from), &self.path(to))?)
+        Ok(self.disk.put_in_place(&self.path(from), &self.path(to))?)
+    }
+
+    /// Gives a file a second name in the root, so that replacing it destroys nothing.
+    pub fn keep_as(&self, name: &str, second: &str) -> Result<()> {
+        self.check_changeable()?;
+        self.disk.hard_link(&self.path(name), &self.path(second))?;
+        self.sync_root()
+    }
+
+    /// Makes every file and name durable. Another program may have copied them here a moment ago.
+    pub fn sync_everything(&self) -> Result<()> {
+        let own = self.disk.list(&self.root)?.into_iter().filter(|name| ![SEGMENTS, RUN].contains(&&**name));
+        for name in own.chain(self.segments()?.into_iter().map(SegmentId::name)) {
+            match self.disk.open(&self.path(&name), Access::Read) {
+                // Such as `lost+found`.
+                Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {}
+                file => file?.sync()?,
+            }
+        }
+        self.sync_segments()?;
+        self.sync_root()
     }
 
     pub fn sync_root(&self) -> Result<()> {
@@ -199,11 +219,11 @@ pub(crate) fn read_range(file: &dyn DiskFile, offset: u32, len: u32) -> Result<V
     Ok(bytes)
 }
 
-/// As [`read_range`], with zeros for each sector that cannot be read.
-pub(crate) fn read_around_damage(file: &dyn DiskFile, offset: u32, len: u32) -> Result<Vec<u8>> {
-    let mut bytes = vec![0; len as usize];
+/// As [`read_range`], with zeros for each sector that cannot be read. Also says whether there was any.
+pub(crate) fn read_around_damage(file: &dyn DiskFile, offset: u32, len: u32) -> Result<(Vec<u8>, bool)> {
+    let (mut bytes, mut has_gaps) = (vec![0; len as usize], false);
     for (sector, at) in bytes.chunks_mut(COPY_BYTES).zip((u64::from(offset)..).step_by(COPY_BYTES)) {
-        unless_damaged(file.read_exact_at(sector, at).map_err(Error::from))?;
+        has_gaps |= unless_unreadable(file.read_exact_at(sector, at).map_err(Error::from))?.is_none();
     }
-    Ok(bytes)
+    Ok((bytes, has_gaps))
 }

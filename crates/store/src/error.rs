@@ -36,6 +36,9 @@ pub enum Error {
         "{0} was moved, removed or replaced while this program had the replica open: restart the program"
     )]
     Displaced(PathBuf),
+    /// A reader that cannot write to the store cannot keep its snapshot from being collected.
+    #[error("the owner of {0} has collected the version that this read-only view was reading: read it again")]
+    Outrun(PathBuf),
     /// Another process has the store open with files that are no longer in it.
     #[error(
         "files in {0} were removed or replaced under a program that still has it open: stop that program first"
@@ -94,23 +97,25 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether stored bytes are missing, unreadable or wrong.
+    /// Whether stored bytes are missing or wrong. A read that failed shows neither.
     pub fn is_damage(&self) -> bool {
         match self {
             Error::Corrupt { .. }
             | Error::NeedsSalvage { .. }
             | Error::Tree(larch_tree::Error::Damaged { .. }) => true,
-            Error::Io(error) => {
-                matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
-                    || self.is_failing_disk()
-            }
+            Error::Io(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof),
             _ => false,
         }
     }
 
-    /// Whether the disk could not read or write a sector. What was stored there is damage too.
+    /// Whether the disk could not read or write a sector. That may pass, as with a loose cable.
     pub fn is_failing_disk(&self) -> bool {
         matches!(self, Error::Io(error) if is_bad_sector(error))
+    }
+
+    /// Whether it is either of those. Whoever goes on without such bytes must keep them, since they may be sound.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_damage() || self.is_failing_disk()
     }
 
     /// The same failure, met after a commit's frame may have been written whole.
@@ -132,6 +137,14 @@ pub fn is_bad_sector(error: &io::Error) -> bool {
 pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is_damage() => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// As [`unless_damaged`], and also for a read that failed.
+pub(crate) fn unless_unreadable<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_unreadable() => Ok(None),
         other => other.map(Some),
     }
 }

@@ -27,6 +27,7 @@ mod backup;
 mod cache;
 mod catalog;
 mod collect;
+mod correct;
 mod create;
 mod directory;
 mod disk;
@@ -51,13 +52,14 @@ mod walk;
 pub use collect::Collected;
 pub use disk::{
     Access, ByteLocks, DirectRead, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, SharedWords,
+    sync_in_place,
 };
 pub use error::{Error, Result, is_bad_sector};
-pub use log::Salvaged;
+pub use log::{Later, Salvaged};
 pub use options::Options;
 pub use processes::Guard;
 pub use progress::{OnProgress, Progress, Stage};
-pub use record::{Batch, Record};
+pub use record::{Batch, Record, SET_ASIDE};
 pub use repair::{Damage, Scrub, Verified};
 pub use reserve::BorrowedRoom;
 pub use session::{Appended, Session};

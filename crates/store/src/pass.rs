@@ -111,7 +111,7 @@ impl<'a> Pass<'a> {
                 return read_spans(spans, |index, stored| arrive(index, stored, Source::Cache));
             }
             let mut reader = self.shared.lock().idle_readers.pop();
-            read_spans_directly(spans, &self.core.segments.gap, &mut reader, arrive);
+            read_spans_directly(spans, &self.core.segments.gap, &mut reader, &mut arrive);
             self.shared.lock().idle_readers.extend(reader);
         });
         let mut shared = self.shared.lock();

@@ -12,6 +12,14 @@ const MAX_BATCH: usize = 256 << 20;
 /// More than any encoded tree, length or sequence number takes.
 const FIELD_BYTES: usize = 64;
 
+/// What the names of records start with whose trees are kept in case they can be read again. Collection keeps what
+/// it can reach of them, their damage does not count against the store, and a backup leaves them out.
+pub const SET_ASIDE: &str = "aside/";
+
+pub(crate) fn is_set_aside(name: &[u8]) -> bool {
+    name.starts_with(SET_ASIDE.as_bytes())
+}
+
 /// What a name holds. Records are the only roots of collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {

@@ -100,7 +100,7 @@ impl Store {
         self.core.named_locks.get(&self.core.log.shared, name)
     }
 
-    /// Whether every write is refused. Such a store shows the state that it had when it was opened.
+    /// Whether every write is refused. Such a store follows the writers, but cannot keep them from collecting.
     pub fn is_read_only(&self) -> bool {
         self.core.log.directory.is_read_only
     }

@@ -1,7 +1,7 @@
 //! How much room a store takes, and how much of it is new.
 
 use crate::directory::Directory;
-use crate::error::unless_damaged;
+use crate::error::unless_unreadable;
 use crate::reserve::RESERVE;
 use crate::{Access, Result, Store};
 
@@ -35,7 +35,7 @@ impl Store {
         let directory = &self.core.log.directory;
         let segments = segment_bytes(directory)?;
         // Losing the baseline only brings the next collection forward.
-        let baseline = unless_damaged(directory.load(BASELINE))?.flatten().unwrap_or(0);
+        let baseline = unless_unreadable(directory.load(BASELINE))?.flatten().unwrap_or(0);
         Ok(Usage {
             disk_bytes: segments + directory.size(RESERVE)?.unwrap_or(0),
             free_bytes: directory.disk.free_bytes(&directory.root)?,

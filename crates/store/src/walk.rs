@@ -3,16 +3,17 @@
 //! The walk goes in rounds. All cores read a round's nodes, in the order of the disk, and pick out the children
 //! that are not marked yet. Only the caller's thread marks them, so a walk always takes the same course.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_tree::{Kind, Link, Node, Place, Tree};
 
 use crate::nodes::map_batch;
+use crate::record::is_set_aside;
 use crate::segment::{Entry, SegmentId, split};
 use crate::store::Core;
-use crate::{Error, Result};
+use crate::{Error, Record, Result};
 
 /// Deeper than any tree, so that forged nodes cannot make paths of any length.
 const MAX_DEPTH: usize = 128;
@@ -96,6 +97,7 @@ pub(crate) struct Walk<'a> {
     marks: Marks,
     /// Marked, and still to be read. The last go first, so that a walk goes down before it goes on.
     unread: Vec<Reached>,
+    set_aside: Vec<Tree>,
     pub nodes_read: u64,
     pub bytes_read: u64,
 }
@@ -114,6 +116,7 @@ impl<'a> Walk<'a> {
             reached,
             marks,
             unread,
+            set_aside: Vec::new(),
             nodes_read,
             bytes_read,
         }
@@ -123,6 +126,26 @@ impl<'a> Walk<'a> {
     pub fn mark(&mut self, trees: &[Tree]) -> Result<()> {
         trees.iter().for_each(|tree| self.start_from(*tree));
         self.read_while(NODES_PER_ROUND, &mut |_, error| Err(error))
+    }
+
+    /// Adds a record's trees. Those that are set aside wait for [`mark_set_aside`](Walk::mark_set_aside).
+    pub fn mark_record(&mut self, name: &[u8], record: &Record) -> Result<()> {
+        if !is_set_aside(name) {
+            return self.mark(&record.trees);
+        }
+        self.set_aside.extend(&record.trees);
+        Ok(())
+    }
+
+    /// Marks what can be read of the trees that are set aside, and gives the segments of what cannot. They come
+    /// last, so that damage which another tree shares is still an error.
+    pub fn mark_set_aside(&mut self) -> Result<BTreeSet<SegmentId>> {
+        self.read_while(1, &mut |_, error| Err(error))?;
+        let mut segments = BTreeSet::new();
+        for tree in std::mem::take(&mut self.set_aside) {
+            segments.extend(self.find_damage(tree)?.iter().map(|node| split(node.link.place).0));
+        }
+        Ok(segments)
     }
 
     /// All that the trees reach. Damage is an error, since it hides what lies below.
@@ -137,7 +160,7 @@ impl<'a> Walk<'a> {
         self.start_from(tree);
         self.read_while(1, &mut |node, error| {
             damaged.push(node);
-            if error.is_damage() { Ok(()) } else { Err(error) }
+            if error.is_unreadable() { Ok(()) } else { Err(error) }
         })?;
         damaged.sort_by_cached_key(Reached::path);
         Ok(damaged)

@@ -67,6 +67,13 @@ pub fn life(session: &Session) -> Result<u32> {
     Ok(LIFE.get(session, &())?.map_or(0, |life| life.id))
 }
 
+/// What makes a replica that has gone back in time like a restored backup.
+pub(super) fn becoming_a_copy() -> Batch {
+    let mut batch = Batch::default();
+    LIFE.set(&mut batch, &(), &Life { id: 0, place: None });
+    batch
+}
+
 impl Replica {
     /// Starts the first life. It differs from that of any earlier replica with this name.
     pub(super) fn begin_life(&self, batch: &mut Batch) -> Result<()> {

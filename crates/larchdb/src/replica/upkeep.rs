@@ -5,7 +5,7 @@ use std::path::{Path, absolute};
 use larch_store::{Damage, OnProgress, Salvaged, Store};
 use larch_tree::Hash;
 
-use super::Replica;
+use super::{Replica, copies};
 use crate::{Environment, Result};
 
 /// What [`Replica::verify`] found.
@@ -29,13 +29,19 @@ impl Replica {
 
     /// [`verify`](Replica::verify), telling how far it has come.
     pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
-        let larch_store::Verified { nodes, bytes, damaged } = self.store().verify_observed(on_progress)?;
+        let larch_store::Verified { nodes, bytes, damaged, .. } =
+            self.store().verify_observed(on_progress)?;
         Ok(Verified { nodes, bytes, damaged, damaged_deltas: crate::sync::set_aside_damaged_parcels(self)? })
     }
 
     /// Makes the replica in `dir` open again after it has lost the file `head`, or the end of its log.
     /// Nothing may have it open. If commits were lost, it is then like one restored from an older copy.
     pub fn salvage(dir: impl AsRef<Path>) -> Result<Salvaged> {
-        Ok(Store::salvage(Environment::default().disk, &absolute(dir)?)?)
+        Replica::salvage_in(Environment::default(), &absolute(dir)?)
+    }
+
+    /// [`salvage`](Replica::salvage), on another disk and clock.
+    pub fn salvage_in(environment: Environment, dir: &Path) -> Result<Salvaged> {
+        Ok(Store::salvage(environment.disk, dir, |_| copies::becoming_a_copy())?)
     }
 }

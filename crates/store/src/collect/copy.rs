@@ -6,6 +6,7 @@ use crate::Result;
 use crate::directory::Directory;
 use crate::load::read_spans;
 use crate::nodes::map_batch;
+use crate::repair::find_unread;
 use crate::segment::{Entry, Rewrite, SegmentId};
 use crate::store::Core;
 use crate::walk::Ordinals;
@@ -64,7 +65,13 @@ fn read(from: &Core, id: SegmentId, ordinals: &[usize]) -> Result<Vec<Copied>> {
             // Any failure is met again, and reported, by reading that entry alone.
             let stored = stored.map_or_else(|| row.read(&**file), Ok)?;
             let is_intact = Entry::is_intact(&stored, row.fingerprint, id.place(ordinal));
-            Ok(Copied { ordinal, fingerprint: row.fingerprint, stored, is_intact })
+            let unread = (!is_intact).then(|| find_unread(&from.log.directory, id.place(ordinal))).flatten();
+            Ok(match unread {
+                Some((row, stored)) => {
+                    Copied { ordinal, fingerprint: row.fingerprint, stored, is_intact: true }
+                }
+                None => Copied { ordinal, fingerprint: row.fingerprint, stored, is_intact },
+            })
         })
         .collect()
 }

@@ -46,7 +46,8 @@ impl Roots {
         self.awaits_mend || id == self.end.log || self.pinned.contains(id)
     }
 
-    pub fn mark(&self, store: &Store, gauge: &dyn Fn(u64)) -> Result<Marks> {
+    /// Also gives the segments in which a node that is set aside cannot be read. Its children are likely to be there.
+    pub fn mark(&self, store: &Store, gauge: &dyn Fn(u64)) -> Result<(Marks, BTreeSet<SegmentId>)> {
         let (directory, nodes) = (&store.core.log.directory, &store.session()?);
         let mut walk = Walk::marking(&store.core);
         walk.gauge = gauge;
@@ -54,7 +55,8 @@ impl Roots {
         let current = History::read(directory, self.end.at(0), self.end)?;
         walk.mark(&[current.first.fold.tree])?;
         for found in current.first.scan(nodes, b"", b"") {
-            walk.mark(&found?.1.trees)?;
+            let (name, record) = found?;
+            walk.mark_record(&name, &record)?;
         }
         mark_updates(&mut walk, &current)?;
 
@@ -67,7 +69,8 @@ impl Roots {
                 mark_updates(&mut walk, &history)?;
             }
         }
-        walk.into_marks()
+        let unread = walk.mark_set_aside()?;
+        Ok((walk.into_marks()?, unread))
     }
 }
 
@@ -79,7 +82,8 @@ fn mark_differences(
 ) -> Result<()> {
     walk.mark(&[catalog.fold.tree])?;
     for name in marked.differences(nodes, catalog) {
-        walk.mark(&catalog.get(nodes, &name?)?.unwrap_or_default().trees)?;
+        let name = name?;
+        walk.mark_record(&name, &catalog.get(nodes, &name)?.unwrap_or_default())?;
     }
     Ok(())
 }
@@ -87,8 +91,8 @@ fn mark_differences(
 fn mark_updates(walk: &mut Walk, history: &History) -> Result<()> {
     for update in &history.updates {
         walk.mark(&[update.fold.unwrap_or_default().tree])?;
-        for record in update.changes.iter().filter_map(|(_, change)| change.record.as_ref()) {
-            walk.mark(&record.trees)?;
+        for (name, change) in &update.changes {
+            change.record.iter().try_for_each(|record| walk.mark_record(name, record))?;
         }
     }
     Ok(())

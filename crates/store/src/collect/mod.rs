@@ -48,8 +48,8 @@ impl Store {
         // Listed before the pins are read: a segment is pinned before it exists, and until it is sealed.
         let mut segments: BTreeSet<_> = core.log.directory.segments()?.into_iter().collect();
         let roots = mark::Roots::take(core, &mut room, &mut segments)?;
-        let marks = roots.mark(self, &self.gauge(Stage::Marking, on_progress))?;
-        let unpinned = segments.iter().copied().filter(|id| !roots.keeps_whole(*id));
+        let (marks, unread) = roots.mark(self, &self.gauge(Stage::Marking, on_progress))?;
+        let unpinned = segments.iter().copied().filter(|id| !roots.keeps_whole(*id) && !unread.contains(id));
         let swept = sweep::sweep(core, &mut room, unpinned, &marks, on_progress);
         core.log.directory.remove(REWRITE)?;
 

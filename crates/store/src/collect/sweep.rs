@@ -4,8 +4,9 @@ use itertools::Itertools;
 
 use super::{Collected, Haste, Room, copy_live};
 use crate::directory::Directory;
-use crate::error::unless_damaged;
+use crate::error::unless_unreadable;
 use crate::nodes::map_batch;
+use crate::repair::remove_unread;
 use crate::segment::{Segment, SegmentId, footer_bytes};
 use crate::store::Core;
 use crate::walk::{Marks, Ordinals};
@@ -45,8 +46,9 @@ pub(super) fn sweep(
     if collected.removed_segments > 0 {
         core.segments.announce_rewrite();
         directory.sync_segments()?;
+        remove_unread(directory)?;
     }
-    let planned = map_batch(&in_use, |(id, live)| unless_damaged(plan(directory, *id, live)));
+    let planned = map_batch(&in_use, |(id, live)| unless_unreadable(plan(directory, *id, live)));
     let plans: Vec<Plan> = planned.into_iter().flatten_ok().try_collect()?;
     collected.damaged_segments += (in_use.len() - plans.len()) as u64;
     let (live, free) =
@@ -61,7 +63,7 @@ pub(super) fn sweep(
             on_progress.inspect(|tell| tell(progress));
             progress.done += plan.kept;
             let copy = || copy_live(core, directory, plan.id, plan.live, Haste::Gentle);
-            if unless_damaged(room.run(copy))?.is_some() {
+            if unless_unreadable(room.run(copy))?.is_some() {
                 collected.freed_bytes += plan.freed;
                 collected.rewritten_segments += 1;
             } else {

@@ -10,10 +10,11 @@ use std::sync::atomic::AtomicU64;
 
 pub use memory::MemoryDisk;
 pub(crate) use os::DirectReader;
-pub use os::{DirectRead, OsDisk};
+pub use os::{DirectRead, OsDisk, sync_in_place};
 
 /// The bytes that [`DiskFile::share`] maps.
 pub(crate) const PAGE: u64 = 4096;
+const READ_ATTEMPTS: u32 = 3;
 
 /// How [`Disk::open`] opens a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +75,24 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
     /// The bytes still available on the file system that holds `dir`.
     fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
+
+    /// Makes the name of `dir` durable, and those of the directories above it, whoever made them.
+    fn sync_path_to(&self, _dir: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// When a file was last written or renamed, by a clock that no program can set back, if there is one.
+    fn last_change(&self, _path: &Path) -> io::Result<Option<(i64, i64)>> {
+        Ok(None)
+    }
+
+    /// Renames a file that has been synced, and syncs it again. FAT keeps a file's length with its name, and
+    /// without that would leave the new name empty.
+    fn put_in_place(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let file = self.open(from, Access::Read)?;
+        self.rename(from, to)?;
+        file.sync()
+    }
 
     /// How many files all of the process's stores may keep open just to save opening them again.
     fn files_to_spare(&self) -> usize {
@@ -157,9 +176,20 @@ pub trait DiskFile: Send + Sync {
         Ok(1)
     }
 
+    /// As [`read_at`](DiskFile::read_at), but a read that fails with `EIO` is tried again, since that often passes.
+    fn read_patiently(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        for _ in 1..READ_ATTEMPTS {
+            match self.read_at(buffer, offset) {
+                Err(error) if crate::is_bad_sector(&error) => {}
+                outcome => return outcome,
+            }
+        }
+        self.read_at(buffer, offset)
+    }
+
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        if self.read_at(buffer, offset)? < buffer.len() {
+        if self.read_patiently(buffer, offset)? < buffer.len() {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(())

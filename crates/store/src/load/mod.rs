@@ -11,9 +11,10 @@ use larch_tree::{Link, Node, Place};
 
 use crate::directory::read_range;
 use crate::disk::DirectReader;
+use crate::repair::find_unread;
 use crate::segment::{Entry, Row, Segment, split};
 use crate::store::Core;
-use crate::{DiskFile, Result};
+use crate::{DiskFile, Error, Result};
 
 /// Some bytes of a file.
 pub(crate) type Span<'a> = (&'a dyn DiskFile, Range<u32>);
@@ -123,16 +124,29 @@ impl Core {
 
     /// Lends the stored entry of each link that can be read, by its index, in the order of their places. Any rows
     /// that are not in memory are read first, so a cold batch waits for the disk twice at most.
-    pub fn visit_stored(&self, links: &[Link], visit: impl FnMut(usize, &[u8])) {
-        self.with_spans(links, |spans| read_spans(spans, visit));
+    pub fn visit_stored(&self, links: &[Link], mut visit: impl FnMut(usize, &[u8])) {
+        self.with_spans(links, |spans| read_spans(spans, &mut visit));
     }
 
-    /// Lends the span of each link that can be found, with its index, in the order of their places.
-    pub fn with_spans(&self, links: &[Link], read: impl FnOnce(&[(usize, Span<'_>)])) {
-        let holders = (0..links.len())
-            .sorted_unstable_by_key(|&index| links[index].place.0)
-            .filter_map(|index| Some((index, self.holder(links[index].place).ok()?)))
-            .collect_vec();
+    /// Lends the span of each link that can be found, with its index, in the order of their places. Spans keep
+    /// their files open, so they come for a few segments at a time.
+    pub fn with_spans(&self, links: &[Link], mut read: impl FnMut(&[(usize, Span<'_>)])) {
+        let order = (0..links.len()).sorted_unstable_by_key(|&index| links[index].place.0).collect_vec();
+        let segment = |index: &usize| split(links[*index].place).0;
+        let by_segment = order.chunk_by(|left, right| segment(left) == segment(right)).collect_vec();
+        for some in by_segment.chunks(self.segments.most_for_one_thread()) {
+            self.with_spans_of(links, some.iter().copied().flatten().copied(), &mut read);
+        }
+    }
+
+    fn with_spans_of(
+        &self,
+        links: &[Link],
+        indexes: impl Iterator<Item = usize>,
+        read: impl FnOnce(&[(usize, Span<'_>)]),
+    ) {
+        let holders =
+            indexes.filter_map(|index| Some((index, self.holder(links[index].place).ok()?))).collect_vec();
         let (mut spans, mut unknown) = (vec![None; links.len()], Vec::new());
         for (index, holder) in &holders {
             let ordinal = split(links[*index].place).1;
@@ -154,17 +168,24 @@ impl Core {
         let attempt = || Entry::decode(&self.stored(link.place)?, link);
         match attempt() {
             // Another process may have mended the segment since this one opened it.
-            Err(error) if error.is_damage() => self.segments.close(split(link.place).0),
+            Err(error) if error.is_unreadable() => self.segments.close(split(link.place).0),
             outcome => return outcome,
         }
-        attempt().map_err(|error| match error {
-            crate::Error::Tree(_) => error,
-            _ if error.is_failing_disk() => error,
-            _ if error.is_damage() => {
+        let error = match attempt() {
+            Err(error) if error.is_damage() => error,
+            outcome => return outcome,
+        };
+        if let Some((_, stored)) = find_unread(&self.log.directory, link.place) {
+            return Entry::decode(&stored, link);
+        }
+        let is_gone = || self.stored(link.place).ok().is_none_or(|stored| stored.is_empty());
+        Err(match error {
+            _ if self.log.may_be_outrun() && is_gone() => Error::Outrun(self.log.directory.root.clone()),
+            Error::Tree(_) => error,
+            _ => {
                 larch_tree::Error::Damaged { hash: link.hash, reason: "its segment is missing or unreadable" }
                     .into()
             }
-            _ => error,
         })
     }
 

@@ -56,21 +56,21 @@ pub(super) struct Commit {
     pub update: Update,
 }
 
-struct Header {
-    kind: Kind,
-    len: usize,
+pub(super) struct Header {
+    pub kind: Kind,
+    pub len: usize,
     durable: u32,
-    checksum: u64,
+    pub checksum: u64,
 }
 
 impl Header {
     fn read(file: &dyn DiskFile, at: Position) -> std::io::Result<Option<Header>> {
         let mut bytes = [0; HEADER];
-        file.read_at(&mut bytes, at.offset.into())?;
+        file.read_patiently(&mut bytes, at.offset.into())?;
         Ok(Header::parse(&bytes, at))
     }
 
-    fn parse(bytes: &[u8], at: Position) -> Option<Header> {
+    pub fn parse(bytes: &[u8], at: Position) -> Option<Header> {
         let (fields, rest) = bytes.split_first_chunk::<16>()?;
         let [a, b, c, d, e, f, g, h, checksum @ ..] = *fields;
         let tagged = u32::from_le_bytes([a, b, c, d]);
@@ -186,6 +186,13 @@ impl Survey {
         }
         survey.frames_end = survey.frames_end.min(size);
         Ok(survey)
+    }
+
+    /// The same for a log that has been read.
+    pub fn of_bytes(bytes: &[u8], start: Position) -> Survey {
+        let mut survey = Survey { durable: start.offset, used: 0, frames_end: start.offset };
+        survey.add(bytes, start.at(0), bytes.len() as u32);
+        survey
     }
 
     fn add(&mut self, bytes: &[u8], from: Position, length: u32) {

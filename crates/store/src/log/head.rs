@@ -6,12 +6,16 @@
 
 use std::sync::Arc;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::Position;
+use super::append::Appender;
 use super::frame::{Survey, first_frame_end};
 use crate::directory::{Directory, encode};
-use crate::error::unless_damaged;
+use crate::error::{unless_damaged, unless_unreadable};
+use crate::processes::{Shared, Word};
 use crate::segment::{MAX_FILE, Segment, SegmentId};
-use crate::{Access, DiskFile, Error, Result};
+use crate::{Access, DiskFile, Error, FileId, Result};
 
 /// Holds the position after the current log's first frame.
 pub(crate) const HEAD: &str = "head";
@@ -42,6 +46,36 @@ pub(super) fn write_head(directory: &Directory, start: Position) -> Result<()> {
     directory.overwrite(HEAD, Access::Write, &start)
 }
 
+impl Appender<'_> {
+    /// Writes the head of a store whose files are known to be durable.
+    pub(super) fn write_head(&self, start: Position) -> Result<()> {
+        write_head(&self.log.directory, start)?;
+        self.log.shared.set(Word::OwnHead, head_stamp(&self.log.directory)?);
+        Ok(())
+    }
+}
+
+/// A commit syncs only the log. So files that another program has copied here, or moved, are all synced first.
+pub(super) fn sync_if_foreign(directory: &Directory, shared: &Shared) -> Result<()> {
+    let (head, path) = (head_stamp(directory)?, xxh3_64(directory.root.as_os_str().as_encoded_bytes()));
+    let is_foreign = shared.get(Word::OwnHead) != head;
+    if is_foreign {
+        directory.sync_everything()?;
+    }
+    if is_foreign || shared.get(Word::OwnPath) != path {
+        directory.disk.sync_path_to(&directory.root)?;
+    }
+    shared.set(Word::OwnHead, head);
+    shared.set(Word::OwnPath, path);
+    Ok(())
+}
+
+fn head_stamp(directory: &Directory) -> Result<u64> {
+    let (disk, head) = (&directory.disk, directory.path(HEAD));
+    let FileId { inode, born, .. } = disk.identity(&head)?;
+    Ok(xxh3_64(&postcard::to_stdvec(&(inode, born, disk.last_change(&head)?))?))
+}
+
 /// The file `acknowledged`. The store works without it, so no failure to write it is one of the caller's.
 pub(super) struct Acknowledged(Option<Arc<dyn DiskFile>>);
 
@@ -57,7 +91,7 @@ impl Acknowledged {
     }
 
     pub fn read(directory: &Directory) -> Result<Option<Position>> {
-        Ok(unless_damaged(directory.load(ACKNOWLEDGED))?.flatten())
+        Ok(unless_unreadable(directory.load(ACKNOWLEDGED))?.flatten())
     }
 }
 

@@ -25,7 +25,7 @@ pub(crate) use frame::Position;
 pub(crate) use head::{ACKNOWLEDGED, DRAFT_HEAD, HEAD, read_head};
 pub(crate) use history::History;
 pub(crate) use rotate::create_first;
-pub use salvage::Salvaged;
+pub use salvage::{Later, Salvaged};
 use tail::Tail;
 
 use crate::catalog::Catalog;
@@ -42,6 +42,7 @@ pub(crate) struct Log {
     pub shared: Arc<Shared>,
     pub pins: Arc<Pins>,
     acknowledged: head::Acknowledged,
+    lookout: in_place::Lookout,
     door: PlainLock,
     append_lock: FairLock,
     sync_lock: FairLock,
@@ -56,7 +57,7 @@ pub(crate) struct Log {
 impl Log {
     /// The newest durable catalog, and the pin that keeps all that it reaches.
     pub fn snapshot(&self) -> Result<(Pin, Arc<Catalog>)> {
-        self.directory.require_not_displaced()?;
+        self.look_out()?;
         loop {
             let durable = self.shared.position(Word::Durable);
             let pin = self.pins.snapshot(durable);
@@ -64,15 +65,22 @@ impl Log {
             // A collector keeps the current log, and reads the pins after it has made another current.
             // So if this log is current still, any collector either keeps it or will see the pin.
             if self.shared.position(Word::Durable).log == durable.log {
-                self.follow(&mut tail, durable, durable)?;
-                return Ok((pin, tail.visible(durable).clone()));
+                let Err(error) = self.follow(&mut tail, durable, durable) else {
+                    return Ok((pin, tail.visible(durable).clone()));
+                };
+                // A read-only store has no pin that counts, so that log may have been collected just now.
+                drop(tail);
+                self.look_out()?;
+                if self.shared.position(Word::Durable).log == durable.log {
+                    return Err(error);
+                }
             }
         }
     }
 
     /// The same, if this process has read that far and nobody is using the tail.
     pub fn snapshot_at_once(&self) -> Option<(Pin, Arc<Catalog>)> {
-        self.directory.require_not_displaced().ok()?;
+        self.directory.require_not_displaced().ok().filter(|()| !self.is_look_due())?;
         let durable = self.shared.position(Word::Durable);
         let (pin, mut tail) = (self.pins.snapshot(durable), self.tail.try_lock()?);
         let is_read = tail.end().log == durable.log && tail.end() >= durable;

@@ -7,11 +7,12 @@ use parking_lot::{Condvar, Mutex};
 
 use super::append::{Appender, write_zeros};
 use super::frame::Survey;
-use super::head::{Acknowledged, find_current, read_head, write_head};
+use super::head::{Acknowledged, HEAD, find_current, read_head, sync_if_foreign, write_head};
+use super::in_place::Lookout;
 use super::upgrade::upgrade;
 use super::{Log, Position, Tail};
 use crate::directory::{Directory, FORMAT, read_range};
-use crate::processes::{DOOR, FairLock, LockFile, Pins, PlainLock, Shared, Word};
+use crate::processes::{DOOR, FairLock, LOCK_FILE, LockFile, Pins, PlainLock, Shared, Word};
 use crate::reserve::Reserve;
 use crate::segment::SegmentId;
 use crate::{Error, Options, Result};
@@ -29,7 +30,10 @@ impl Log {
             }
             file => file?,
         };
-        directory.anchor_at(file.id);
+        match directory.is_read_only {
+            true => directory.anchor_at(HEAD, directory.disk.identity(&directory.path(HEAD))?),
+            false => directory.anchor_at(LOCK_FILE, file.id),
+        }
         let (reserve, door) = (Reserve::new(&directory, options), PlainLock::new(&file, DOOR));
 
         let entering = door.lock()?;
@@ -44,6 +48,9 @@ impl Log {
         }
         let recovered =
             is_first.then(|| reserve.for_opening(|| recover(&directory, &options, &shared))).transpose()?;
+        if is_first && !directory.is_read_only {
+            sync_if_foreign(&directory, &shared)?;
+        }
         let pins = reserve.for_opening(|| Pins::claim(&file))?;
         drop(entering);
 
@@ -59,6 +66,7 @@ impl Log {
             append_lock: FairLock::new(&shared, "append"),
             sync_lock: FairLock::new(&shared, "sync"),
             acknowledged: Acknowledged::open(&directory),
+            lookout: Lookout::new(&directory, tail.end().log)?,
             reserve,
             tail: Mutex::new(tail),
             has_leader: Mutex::new(false),
@@ -136,6 +144,13 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
         tail.file.write_at(&unsure[..(end.offset - durable.offset) as usize], durable.offset.into())?;
         write_zeros(&*tail.file, end.offset, used, options.log_step())?;
         tail.file.sync()?;
+    } else if !is_writable && tail.last_commit_end > durable.offset {
+        // Its writer may be waiting for that sync at this moment. Media that nobody can write take no sync.
+        match tail.file.sync() {
+            Err(error) if matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::InvalidInput) => {
+            }
+            synced => synced?,
+        }
     }
     if needs_sync || !is_writable {
         durable = end;
@@ -161,7 +176,7 @@ impl Appender<'_> {
             let (start, _) = read_head(directory)?;
             // Nothing is appended to a log before both copies of the head that names it are durable.
             if start >= shared.position(Word::End) {
-                write_head(directory, start)?;
+                self.write_head(start)?;
                 directory.sync_root()?;
                 self.publish(start)?;
             }

@@ -2,7 +2,7 @@
 
 use super::append::{Appender, commit_frame, write_zeros};
 use super::frame::Cursor;
-use super::head::{DRAFT_HEAD, HEAD, write_head};
+use super::head::{DRAFT_HEAD, HEAD};
 use super::{Log, Position};
 use crate::catalog::Catalog;
 use crate::directory::Directory;
@@ -10,8 +10,12 @@ use crate::processes::Word;
 use crate::segment::{SegmentId, footer_bytes, write_footer};
 use crate::{Access, DiskFile, Guard, Options, Result};
 
+/// A second copy of the current log's first frame, without which none of the store could be found.
+pub(super) const FIRST_FRAME: &str = "run/first-frame";
+
 /// Makes a new log durable with its first frame, and returns the position after that.
 fn begin(
+    directory: &Directory,
     file: &dyn DiskFile,
     id: SegmentId,
     next_segment: u64,
@@ -19,9 +23,14 @@ fn begin(
     options: &Options,
 ) -> Result<Position> {
     let (mut cursor, step) = (Cursor::start(id), options.log_step());
-    file.write_at(&commit_frame(&mut cursor, 0, next_segment, catalog.checkpoint())?, 0)?;
+    let frame = commit_frame(&mut cursor, 0, next_segment, catalog.checkpoint())?;
+    file.write_at(&frame, 0)?;
     write_zeros(file, file.size()? as u32, cursor.at.offset + 2 * step, step)?;
     file.sync()?;
+    // Only salvage reads the copy, so no rotation fails for want of it.
+    if let Ok(copy) = directory.open(FIRST_FRAME, Access::Create) {
+        let _ = copy.write_at(&frame, 0);
+    }
     Ok(cursor.at)
 }
 
@@ -33,7 +42,7 @@ pub(crate) fn create_first(
     catalog: &Catalog,
 ) -> Result<()> {
     let id = SegmentId(2 * number as u32);
-    let start = begin(&*directory.create_afresh(&id.name())?, id, number + 1, catalog, options)?;
+    let start = begin(directory, &*directory.create_afresh(&id.name())?, id, number + 1, catalog, options)?;
     directory.sync_segments()?;
     directory.overwrite(DRAFT_HEAD, Access::Write, &start)?;
     directory.rename(DRAFT_HEAD, HEAD)
@@ -61,15 +70,15 @@ impl Appender<'_> {
         let spare = self.take_spare()?;
         let has_durable_name = spare.is_some();
         let (id, file) = spare.map_or_else(|| SegmentId::create_log(directory, shared), Ok)?;
-        let prepared =
-            begin(&*file, id, shared.get(Word::NextSegment), &self.newest(), options).and_then(|start| {
+        let prepared = begin(directory, &*file, id, shared.get(Word::NextSegment), &self.newest(), options)
+            .and_then(|start| {
                 if !has_durable_name {
                     directory.sync_segments()?;
                 }
                 Ok((start, self.close()?))
             });
         let (start, sync_guard) = prepared.inspect_err(|_| drop(directory.remove(&id.name())))?;
-        write_head(directory, start)?;
+        self.write_head(start)?;
         self.publish(start)?;
         shared.set(Word::Appending, 0);
         drop(sync_guard);

@@ -1,6 +1,7 @@
 //! Taking a store over from format 1. Only the number in `head` changes, which keeps Larch 0.1 out from then on.
 
 use super::head::{ACKNOWLEDGED, read_head, write_head};
+use super::rotate::FIRST_FRAME;
 use crate::directory::{Directory, FORMAT, RUN};
 use crate::processes::LOCK_FILE;
 use crate::{Access, Error, Lock, Result};
@@ -30,7 +31,8 @@ pub(super) fn without_old_processes(directory: &Directory, stamp: impl FnOnce() 
     let door = directory.open(OLD_DOOR, Access::Create)?;
     door.lock(Lock::Exclusive)?;
     let names = directory.disk.list(&directory.path(RUN))?.into_iter().map(|name| format!("{RUN}/{name}"));
-    let old_files: Vec<_> = names.filter(|name| ![LOCK_FILE, OLD_DOOR].contains(&name.as_str())).collect();
+    let old_files: Vec<_> =
+        names.filter(|name| ![LOCK_FILE, FIRST_FRAME, OLD_DOOR].contains(&name.as_str())).collect();
     for slot in old_files.iter().filter(|name| name.starts_with("run/pins-")) {
         if !directory.open(slot, Access::Read)?.try_lock(Lock::Shared)? {
             return Err(Error::UpgradeBlocked(directory.root.clone()));

@@ -33,6 +33,11 @@ pub(crate) enum Word {
     Spare,
     /// The number of the lock file itself, which shows when another store's was copied over it.
     Owner,
+    /// Stands for the file `head` as this store last wrote it, once all its files were durable. It outlasts the
+    /// processes, and whoever copies or restores the store changes that file.
+    OwnHead,
+    /// The same for the directory's path.
+    OwnPath,
 }
 
 /// The first page of the lock file.

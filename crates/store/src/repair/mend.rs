@@ -6,9 +6,10 @@ use bytes::Bytes;
 use larch_tree::{Link, Node, Place};
 
 use super::Damage;
+use super::unread::keep_unread;
 use crate::catalog::Update;
 use crate::directory::read_around_damage;
-use crate::error::unless_damaged;
+use crate::error::unless_unreadable;
 use crate::processes::Word;
 use crate::segment::{
     Entry, MAX_ORDINALS, Rewrite, Row, Segment, SegmentId, fingerprint, split, write_footer,
@@ -75,7 +76,8 @@ impl Store {
             if missing.is_empty() {
                 break;
             }
-            let rows = unless_damaged(Segment::open(&log.directory, id).and_then(|segment| segment.rows()))?;
+            let rows =
+                unless_unreadable(Segment::open(&log.directory, id).and_then(|segment| segment.rows()))?;
             for (ordinal, row) in rows.iter().flatten().enumerate() {
                 if missing.remove(&row.fingerprint).is_some() {
                     found.insert(row.fingerprint, id.place(ordinal));
@@ -98,19 +100,24 @@ impl Store {
     fn replace_entries(&self, id: SegmentId, entries: &[(Place, Entry)]) -> Result<()> {
         let directory = &self.core.log.directory;
         let mut rewrite = Rewrite::begin(directory, id)?;
-        let mut frames_end = 0;
-        if let Some(old) = unless_damaged(Segment::open(directory, id))? {
+        let old = unless_unreadable(Segment::open(directory, id))?;
+        let (mut frames_end, mut has_gaps) = (0, old.is_none() && directory.size(&id.name())?.is_some());
+        if let Some(old) = old {
             for offset in (0..old.trailer.rows_start).step_by(COPY_BYTES as usize) {
-                rewrite.append(&read_around_damage(
-                    &*old.file,
-                    offset,
-                    COPY_BYTES.min(old.trailer.rows_start - offset),
-                )?)?;
+                let length = COPY_BYTES.min(old.trailer.rows_start - offset);
+                let (bytes, has_gap) = read_around_damage(&*old.file, offset, length)?;
+                has_gaps |= has_gap;
+                rewrite.append(&bytes)?;
             }
             for ordinal in 0..old.ordinal_limit() {
-                rewrite.rows.push(unless_damaged(old.row(ordinal))?.unwrap_or_default());
+                let row = unless_unreadable(old.row(ordinal))?;
+                has_gaps |= row.is_none();
+                rewrite.rows.push(row.unwrap_or_default());
             }
             frames_end = old.trailer.frames_end;
+        }
+        if has_gaps {
+            keep_unread(directory, id)?;
         }
         for (place, entry) in entries {
             let mut stored = Vec::new();

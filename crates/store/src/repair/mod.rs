@@ -2,12 +2,14 @@
 
 mod mend;
 mod scrub;
+mod unread;
 mod verify;
 
 use bytes::Bytes;
 use larch_tree::{Link, Tree};
 
 pub use scrub::Scrub;
+pub(crate) use unread::{find_unread, remove_unread};
 pub use verify::Verified;
 
 /// A node that cannot be read, and how to name it to a peer.

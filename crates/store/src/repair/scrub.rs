@@ -6,7 +6,7 @@ use larch_tree::Link;
 use serde::{Deserialize, Serialize};
 
 use super::Damage;
-use crate::error::unless_damaged;
+use crate::error::unless_unreadable;
 use crate::segment::{Entry, Row, Segment, SegmentId, split};
 use crate::{DiskFile, Result, Store};
 
@@ -28,7 +28,7 @@ impl Store {
         let mut rest = segments.iter().filter(|id| id.0 >= scrub.next_segment).peekable();
         let (mut suspects, mut spent) = (BTreeSet::new(), 0);
         while let Some(&id) = rest.next_if(|_| spent < budget.max(1)) {
-            match unless_damaged(self.check_segment(id))?.flatten() {
+            match unless_unreadable(self.check_segment(id))?.flatten() {
                 Some(bytes) => spent += bytes,
                 None => drop(suspects.insert(id)),
             }

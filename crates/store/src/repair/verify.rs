@@ -4,7 +4,8 @@ use bytes::Bytes;
 use larch_tree::Tree;
 
 use super::Damage;
-use crate::walk::{Inspects, Walk};
+use crate::record::is_set_aside;
+use crate::walk::{Inspects, Reached, Walk};
 use crate::{OnProgress, Result, Stage, Store};
 
 /// What [`Store::verify`] found.
@@ -16,6 +17,8 @@ pub struct Verified {
     pub bytes: u64,
     /// The damaged nodes. What lies below one is checked only once it is mended.
     pub damaged: Vec<Damage>,
+    /// Those that only records which are [set aside](crate::SET_ASIDE) reach. They are worth mending too.
+    pub set_aside: Vec<Damage>,
 }
 
 impl Store {
@@ -37,25 +40,26 @@ impl Store {
         let gauge = self.gauge(Stage::Verifying, on_progress);
         let mut walk = Walk::inspecting(&self.core, inspects);
         walk.gauge = &gauge;
-        let mut damaged = Vec::new();
-        let mut visit = |record: &Bytes, root: Tree| -> Result<bool> {
-            let found = walk.find_damage(root)?.into_iter();
-            damaged.extend(found.map(|it| Damage {
-                link: it.link,
-                root,
-                path: it.path(),
-                record: record.clone(),
-            }));
-            Ok(damaged.is_empty())
+        let mut visit = |record: &Bytes, trees: &[Tree], damaged: &mut Vec<Damage>| -> Result<()> {
+            for &root in trees {
+                let name =
+                    |it: Reached| Damage { link: it.link, root, path: it.path(), record: record.clone() };
+                damaged.extend(walk.find_damage(root)?.into_iter().map(name));
+            }
+            Ok(())
         };
-        let is_catalog_sound = visit(&Bytes::new(), session.catalog().fold.tree)?;
+        let (mut damaged, mut set_aside, mut last) = (Vec::new(), Vec::new(), Vec::new());
+        visit(&Bytes::new(), &[session.catalog().fold.tree], &mut damaged)?;
+        let is_catalog_sound = damaged.is_empty();
         for found in session.scan(b"") {
-            let (name, record) = match found {
-                Err(error) if error.is_damage() && !is_catalog_sound => break,
-                found => found?,
-            };
-            record.trees.iter().try_for_each(|tree| visit(&name, *tree).map(drop))?;
+            match found {
+                Err(error) if error.is_unreadable() && !is_catalog_sound => break,
+                Err(error) => return Err(error),
+                Ok((name, record)) if is_set_aside(&name) => last.push((name, record)),
+                Ok((name, record)) => visit(&name, &record.trees, &mut damaged)?,
+            }
         }
-        Ok(Verified { nodes: walk.nodes_read, bytes: walk.bytes_read, damaged })
+        last.iter().try_for_each(|(name, record)| visit(name, &record.trees, &mut set_aside))?;
+        Ok(Verified { nodes: walk.nodes_read, bytes: walk.bytes_read, damaged, set_aside })
     }
 }

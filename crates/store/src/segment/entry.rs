@@ -60,6 +60,12 @@ impl Entry {
         })
     }
 
+    /// The place for which `stored` is the intact entry of that node. It is rubbish if the entry is damaged.
+    pub fn place_of(stored: &[u8], fingerprint: u64) -> Option<Place> {
+        let (sum, body) = stored.split_first_chunk()?;
+        Some(Place(u64::from_le_bytes(*sum) ^ xxh3_64_with_seed(body, fingerprint)))
+    }
+
     pub fn decode(stored: &[u8], link: &Link) -> Result<Node> {
         let damaged = |reason| larch_tree::Error::Damaged { hash: link.hash, reason };
         if !Entry::is_intact(stored, fingerprint(link.hash), link.place) {

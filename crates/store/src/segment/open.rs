@@ -75,6 +75,11 @@ impl Segments {
         Segments { directory, shared, open, files_to_spare, room_for_rows, rewrites_seen, gap }
     }
 
+    /// How many a thread may hold besides, so that all threads together stay within the same bound again.
+    pub fn most_for_one_thread(&self) -> usize {
+        (self.files_to_spare.max(FEWEST_OPEN) / (2 * rayon::current_num_threads())).max(1)
+    }
+
     pub fn if_open(&self, id: SegmentId) -> Option<Arc<Segment>> {
         self.close_if_rewritten();
         self.open.read().segments.get(&id).map(|Counted(segment)| segment.clone())

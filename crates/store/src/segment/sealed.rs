@@ -45,15 +45,19 @@ impl Segment {
     /// It keeps the spans that it reads only if all of them would fit in `room` bytes.
     pub(super) fn open_within(directory: &Directory, id: SegmentId, room: usize) -> Result<Segment> {
         let file = directory.open(&id.name(), Access::Read)?;
+        Segment::in_file(file, id, room)?.ok_or_else(|| directory.corrupt(&id.name(), "no footer"))
+    }
+
+    /// `None` if the file has no footer.
+    pub fn in_file(file: Arc<dyn DiskFile>, id: SegmentId, room: usize) -> Result<Option<Segment>> {
         let size = file.size()?;
-        let trailer =
-            Trailer::read(&*file, id, size)?.ok_or_else(|| directory.corrupt(&id.name(), "no footer"))?;
+        let Some(trailer) = Trailer::read(&*file, id, size)? else { return Ok(None) };
         let kept = if room_for_spans(trailer) <= room { trailer.count.div_ceil(BLOCK_ROWS) } else { 0 };
         let ordinals = trailer.read_ordinals(&*file)?;
         let ordinals_ascend = ordinals.iter().flatten().is_sorted_by(|left, right| left < right);
         let (spans, (misses, last_block)) =
             ((0..kept).map(|_| OnceLock::new()).collect(), Default::default());
-        Ok(Segment { file, size, trailer, ordinals, ordinals_ascend, spans, misses, last_block })
+        Ok(Some(Segment { file, size, trailer, ordinals, ordinals_ascend, spans, misses, last_block }))
     }
 
     /// The most memory that its spans may come to take.

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use larch_store::{Access, Disk, Error, MemoryDisk, Result, Salvaged, Store};
+use larch_store::{Access, Batch, Disk, Error, MemoryDisk, Result, Salvaged, Store};
 
 use crate::script::*;
 use crate::support::*;
@@ -12,7 +12,7 @@ const HEAD: &str = "/store/head";
 const ACKNOWLEDGED: &str = "/store/acknowledged";
 
 fn salvage(disk: &MemoryDisk) -> Result<Salvaged> {
-    Store::salvage(Arc::new(disk.clone()), Path::new(DIR))
+    Store::salvage(Arc::new(disk.clone()), Path::new(DIR), |_| Batch::default())
 }
 
 fn write_over(disk: &MemoryDisk, path: impl AsRef<Path>, bytes: &[u8], offset: usize) {
@@ -34,6 +34,8 @@ fn a_log_that_is_zeroed_or_cut_anywhere_is_damage_and_its_start_can_be_salvaged(
     let (disk, log, used) = fifteen_commits();
     // The last 24 bytes are only a mark, and the first frame holds all that came before the log.
     for (from, is_cut) in (40..used - 24).flat_map(|from| [(from, false), (from, true)]) {
+        // The last commit's checksum gives back its last byte.
+        let is_mended = from == used - 25 && !is_cut;
         let disk = disk.copy();
         match is_cut {
             true => disk.open(&log, Access::Write).unwrap().set_len(from as u64).unwrap(),
@@ -42,11 +44,14 @@ fn a_log_that_is_zeroed_or_cut_anywhere_is_damage_and_its_start_can_be_salvaged(
         let found = disk.read(&log, u64::MAX).unwrap();
         assert!(matches!(open(&disk), Err(Error::NeedsSalvage { .. })), "from {from}");
         let salvaged = salvage(&disk).unwrap();
-        assert!(salvaged.lost_commits && !salvaged.rebuilt_head);
+        assert!(salvaged.lost_commits != is_mended && !salvaged.rebuilt_head, "from {from}");
         assert_eq!(disk.read(&salvaged.damaged_log.unwrap(), u64::MAX).unwrap(), found);
         let session = open(&disk).unwrap().session().unwrap();
         let kept = session.sequence();
-        assert!(kept < 15 && (kept + 2) * used as u64 / 15 > from as u64, "{kept} kept before {from}");
+        assert!(
+            (kept == 15) == is_mended && (kept + 2) * used as u64 / 15 > from as u64,
+            "{kept} kept before {from}"
+        );
         assert_eq!(session.get(b"n").unwrap(), (kept > 0).then(|| data(kept)));
         set(&session, "n", data("later")).unwrap();
     }
@@ -137,5 +142,50 @@ fn power_fails_at_every_operation_of_getting_back() {
             assert!(salvage(&disk).unwrap().lost_commits);
         }
         assert_eq!(open(&disk).unwrap().sequence().unwrap(), expected);
+    }
+}
+
+#[test]
+fn one_wrong_byte_anywhere_in_the_log_costs_no_commit() {
+    let (disk, log, used) = fifteen_commits();
+    for offset in 0..used {
+        let disk = disk.copy();
+        disk.remove(Path::new("/store/run/first-frame")).unwrap();
+        disk.flip(&log, offset as u64).unwrap();
+        assert!(open(&disk).is_ok() || !salvage(&disk).unwrap().lost_commits, "byte {offset}");
+        assert_eq!(open(&disk).unwrap().session().unwrap().get(b"n").unwrap(), Some(data(15)));
+    }
+}
+
+#[test]
+fn whatever_stretch_of_the_log_is_lost_the_rest_is_kept_or_handed_over() {
+    let (disk, store) = new_store();
+    save(&store, "old", &entries(0..5, 0)).unwrap();
+    store.collect().unwrap();
+    (0..20).for_each(|n| _ = save(&store, &format!("tree/{n:02}"), &entries([n], 0)).unwrap());
+    let (disk, log) = (disk.copy(), segments(&disk).pop().unwrap());
+    let used = disk.read(&log, u64::MAX).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
+    for from in (0..used).step_by(37) {
+        let disk = disk.copy();
+        write_over(&disk, &log, &[0xa5; 100], from);
+        let keep = |later: larch_store::Later| {
+            let mut batch = Batch::default();
+            later
+                .into_iter()
+                .for_each(|(name, record)| batch.set([b"later/", &name[..]].concat(), record.unwrap()));
+            batch
+        };
+        let salvaged = Store::salvage(Arc::new(disk.clone()), Path::new(DIR), keep).unwrap();
+        let store = open(&disk).unwrap();
+        save(&store, "new", &entries(0..50, 2)).unwrap();
+        assert_eq!(load(&store, "old").unwrap(), entries(0..5, 0));
+        let has = |name: String, n| load(&store, &name).is_ok_and(|found| found == entries([n], 0));
+        let is_here = |n: &u32| has(format!("tree/{n:02}"), *n) || has(format!("later/tree/{n:02}"), *n);
+        assert!((0..20).filter(is_here).count() >= 18, "from {from}");
+        assert_eq!(
+            store.session().unwrap().scan(b"tree/").count() < 20,
+            salvaged.lost_commits,
+            "from {from}"
+        );
     }
 }

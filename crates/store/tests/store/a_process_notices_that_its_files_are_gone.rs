@@ -109,3 +109,38 @@ fn lock_fork_and_die() {
         libc::_exit(42);
     }
 }
+
+#[test]
+fn a_process_that_only_reads_notices_a_restore() {
+    let (dir, store) = store_and_backup();
+    shell(&dir, "mv store aside; cp -a backup store");
+    // The limit only turns a hang into a failure.
+    let refusal = (0..9000).find_map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        store.session().err()
+    });
+    assert!(matches!(refusal, Some(Error::Displaced(_))));
+}
+
+#[test]
+fn no_file_takes_the_place_of_a_closed_standard_stream() {
+    let (dir, _server) = store_and_backup();
+    let test = "a_process_notices_that_its_files_are_gone::warn_with_standard_error_closed";
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    child.args(["--ignored", "--exact", test]).env("STORE_TO_OPEN", dir.path());
+    assert!(child.output().unwrap().status.success());
+}
+
+#[test]
+#[ignore = "run by the test above"]
+fn warn_with_standard_error_closed() {
+    let Some(dir) = std::env::var_os("STORE_TO_OPEN") else { return };
+    // SAFETY: nothing in this process owns that descriptor, and `write` is given the length of its text.
+    let store = unsafe {
+        libc::close(2);
+        let store = open_in(dir.as_ref()).unwrap();
+        libc::write(2, [b'w'; 200].as_ptr().cast(), 200);
+        store
+    };
+    set(&store.session().unwrap(), "small", data(1)).unwrap();
+}

@@ -75,3 +75,27 @@ fn a_crash_leaves_a_whole_store_or_none() {
         }
     }
 }
+
+#[test]
+fn a_seed_with_a_damaged_or_missing_node_leaves_no_store() {
+    let (disk, source) = new_store();
+    save(&source, "head", &entries(0..2000, 0)).unwrap();
+    let tree = save(&source, "head", &entries(0..3, 1)).unwrap();
+    source.collect().unwrap();
+    let mut refusals = 0;
+    for (path, is_removed) in segments(&disk).iter().flat_map(|path| [(path, false), (path, true)]) {
+        let disk = disk.copy();
+        if is_removed { disk.remove(path) } else { disk.flip(path, disk.file_len(path).unwrap() / 3) }
+            .unwrap();
+        match adopt(&disk, tree) {
+            Ok(copy) => assert_sound(&copy),
+            Err(error) => {
+                assert!(error.is_damage(), "{error}");
+                let opened = Store::open(Arc::new(disk.clone()), Path::new("/copy"));
+                assert!(matches!(opened, Err(larch_store::Error::NotAStore(_))));
+                refusals += 1;
+            }
+        }
+    }
+    assert!(refusals > segments(&disk).len());
+}

@@ -5,17 +5,17 @@ use larch_tree::{MemoryNodes, Nodes, Tree};
 
 use crate::support::*;
 
-struct Peer(MemoryNodes, Tree);
+pub struct Peer(MemoryNodes, Tree);
 
 impl Peer {
-    fn new(contents: &Contents) -> Peer {
+    pub fn new(contents: &Contents) -> Peer {
         let nodes = MemoryNodes::new();
         let edits = contents.iter().map(|(key, value)| Ok(larch_tree::Edit::put(key.clone(), value.clone())));
         let tree = Tree::EMPTY.apply(&nodes, edits).unwrap();
         Peer(nodes, tree)
     }
 
-    fn node(&self, damage: &Damage) -> bytes::Bytes {
+    pub fn node(&self, damage: &Damage) -> bytes::Bytes {
         assert_eq!(damage.root, self.1);
         let root = self.0.read(&self.1.root().unwrap()).unwrap();
         let child = |node: std::sync::Arc<larch_tree::Node>, index: &u32| {
@@ -24,7 +24,7 @@ impl Peer {
         damage.path.iter().fold(root, child).canonical().clone()
     }
 
-    fn repair(&self, store: &Store) -> larch_store::Result<()> {
+    pub fn repair(&self, store: &Store) -> larch_store::Result<()> {
         for _ in 0..10 {
             let damaged = store.verify()?.damaged;
             if damaged.is_empty() {

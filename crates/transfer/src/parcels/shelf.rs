@@ -204,7 +204,7 @@ impl Shelf {
             if held.contains_range(file.layout.pieces()) {
                 self.sync_or_discard(&*file.file, &self.partial_path(parcel))?;
                 // Another process may have finished it first.
-                if_found(self.disk.rename(&self.partial_path(parcel), &self.whole_path(parcel.id)))?;
+                if_found(self.disk.put_in_place(&self.partial_path(parcel), &self.whole_path(parcel.id)))?;
                 held.clear();
             }
         }
@@ -221,7 +221,7 @@ impl Shelf {
             write_block(&mut writer, &block?)?;
         }
         let parcel = writer.finish()?;
-        let renamed = file.sync().and_then(|()| self.disk.rename(draft, &self.whole_path(parcel.id)));
+        let renamed = file.sync().and_then(|()| self.disk.put_in_place(draft, &self.whole_path(parcel.id)));
         renamed.and_then(|()| self.finish(parcel)).map_err(Error::Shelf)?;
         Ok(parcel)
     }

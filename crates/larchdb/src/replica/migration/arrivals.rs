@@ -24,5 +24,14 @@ pub fn date_retained_mainlines(session: &Session, batch: &mut Batch) -> Result<(
         }
     }
     chain.reverse();
-    Order::starting_after(oldest.mainline.ledger).record(session, batch, oldest.mainline.ledger, &chain)
+    // Damage must not leave half of the dates.
+    let mut dates = batch.clone();
+    Order::starting_after(oldest.mainline.ledger).record(
+        session,
+        &mut dates,
+        oldest.mainline.ledger,
+        &chain,
+    )?;
+    *batch = dates;
+    Ok(())
 }

@@ -17,7 +17,15 @@ use crate::{Error, Result};
 type Step = fn(&Session, &mut Batch) -> Result<()>;
 
 /// New steps go at the end.
-const STEPS: &[Step] = &[save_times::date_unsealed_saves, arrivals::date_retained_mainlines];
+const STEPS: &[Step] = &[
+    |session, batch| if_readable(save_times::date_unsealed_saves(session, batch)),
+    |session, batch| if_readable(arrivals::date_retained_mainlines(session, batch)),
+];
+
+/// For a step that only adds dates. No repair could run on a replica that did not open for want of them.
+fn if_readable(dated: Result<()>) -> Result<()> {
+    super::rescue::unless_damaged(dated).map(drop)
+}
 
 /// Runs the steps that `store` has not had, and gives it back. A read-only one stays as it is, so reads must
 /// work without them.

@@ -74,11 +74,14 @@ impl MemoryFile {
 impl DiskFile for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.state()?;
+        let fails = state.failing_reads.contains(&state.reads);
+        state.reads += 1;
         let contents = state.contents(self.file);
-        if contents
-            .bad_sectors
-            .iter()
-            .any(|bad| (offset as usize..offset as usize + buffer.len()).contains(bad))
+        if fails
+            || contents
+                .bad_sectors
+                .iter()
+                .any(|bad| (offset as usize..offset as usize + buffer.len()).contains(bad))
         {
             return Err(rustix::io::Errno::IO.into());
         }

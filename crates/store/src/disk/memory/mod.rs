@@ -28,6 +28,7 @@ struct Machine {
 pub struct MemoryDisk {
     machine: Arc<Machine>,
     process: u64,
+    is_view: bool,
 }
 
 impl MemoryDisk {
@@ -48,7 +49,12 @@ impl MemoryDisk {
         let mut state = self.machine.state.lock();
         let process = state.new_id();
         state.processes.insert(process);
-        Self { machine: self.machine.clone(), process }
+        Self { process, ..self.clone() }
+    }
+
+    /// The same disk through a mount that is read-only.
+    pub fn read_only_view(&self) -> Self {
+        Self { is_view: true, ..self.clone() }
     }
 
     /// Like `kill -9`: this view's files close and their locks end, but unsynced writes stay.
@@ -102,7 +108,10 @@ impl MemoryDisk {
     pub fn copy(&self) -> Self {
         let mut state = self.machine.state.lock().clone();
         state.end_processes();
-        Self { machine: Arc::new(Machine { state: Mutex::new(state), ..Machine::default() }), process: 0 }
+        Self {
+            machine: Arc::new(Machine { state: Mutex::new(state), ..Machine::default() }),
+            ..Self::default()
+        }
     }
 
     /// As [`MemoryDisk::copy`], but as `cp -a` would make it: every file and directory has a new identity.
@@ -134,6 +143,22 @@ impl MemoryDisk {
         Ok(())
     }
 
+    /// Lets `count` more reads succeed, and fails the next `failures` with `EIO`, as a loose cable does.
+    pub fn fail_reads_after(&self, count: u64, failures: u64) {
+        let mut state = self.machine.state.lock();
+        state.failing_reads = state.reads + count..(state.reads + count).saturating_add(failures);
+    }
+
+    /// How many reads were attempted so far.
+    pub fn reads(&self) -> u64 {
+        self.machine.state.lock().reads
+    }
+
+    /// Makes every [spoilt](MemoryDisk::spoil) byte readable again.
+    pub fn heal(&self) {
+        self.machine.state.lock().files.values_mut().for_each(|contents| contents.bad_sectors.clear());
+    }
+
     /// Forgets the writes that a failed sync left only in memory, as a system does when it needs the room.
     pub fn drop_caches(&self) {
         self.machine.state.lock().files.values_mut().for_each(contents::Contents::drop_cache);
@@ -160,7 +185,7 @@ impl Disk for MemoryDisk {
     fn open(&self, path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>> {
         let mut state = self.state()?;
         let file = match (state.find(path), access) {
-            _ if state.is_read_only && access != Access::Read => {
+            _ if (state.is_read_only || self.is_view) && access != Access::Read => {
                 return Err(ErrorKind::ReadOnlyFilesystem.into());
             }
             (Ok(_), Access::CreateNew) => return Err(ErrorKind::AlreadyExists.into()),

@@ -42,6 +42,8 @@ pub(super) struct State {
     pub born: i64,
     pub operations: u64,
     pub syncs: u64,
+    pub reads: u64,
+    pub failing_reads: std::ops::Range<u64>,
     pub fail_at: Option<u64>,
     pub power_off_at: Option<u64>,
     pub capacity: Option<u64>,
@@ -139,6 +141,7 @@ impl State {
         self.handles.clear();
         self.processes.clear();
         self.shared.clear();
+        self.failing_reads = 0..0;
         self.fail_at = None;
         self.power_off_at = None;
     }

@@ -4,7 +4,7 @@ mod direct;
 mod locks;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
@@ -25,13 +25,44 @@ use super::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, PAGE, SharedWords};
 pub struct OsDisk;
 
 fn open(path: &Path, access: Access) -> io::Result<File> {
-    OpenOptions::new()
+    let file = OpenOptions::new()
         .read(true)
         .write(access != Access::Read)
         .create(access == Access::Create)
         .create_new(access == Access::CreateNew)
         .mode(0o600)
-        .open(path)
+        .open(path)?;
+    // In a program whose standard error is closed, any library's warning would be written into this file.
+    if file.as_raw_fd() <= libc::STDERR_FILENO {
+        return Ok(rustix::io::fcntl_dupfd_cloexec(&file, libc::STDERR_FILENO + 1)?.into());
+    }
+    Ok(file)
+}
+
+/// Makes `file` durable under the name `path`, which it has just been given, with the folders above it.
+pub fn sync_in_place(file: &File, path: &Path) -> io::Result<()> {
+    // See `Disk::put_in_place`.
+    file.sync_all()?;
+    sync_names(file, path)
+}
+
+fn sync_names(file: &File, path: &Path) -> io::Result<()> {
+    let device = file.metadata()?.dev();
+    for folder in path.canonicalize()?.ancestors().skip(1) {
+        if folder.metadata()?.dev() != device {
+            break;
+        }
+        match File::open(folder).and_then(|folder| folder.sync_all()) {
+            // A folder that may not be read, or a file system that syncs no folder alone.
+            Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput) => {
+                return Ok(rustix::fs::syncfs(file)?);
+            }
+            // A writable mount inside a read-only one of the same file system.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => break,
+            synced => synced?,
+        }
+    }
+    Ok(())
 }
 
 /// It asks for no time of change. Once that has been read, Linux records a finer one at the next write, at a cost.
@@ -56,9 +87,19 @@ impl Disk for OsDisk {
 
     fn create_dir_all(&self, dir: &Path) -> io::Result<()> {
         let dir = std::path::absolute(dir)?;
-        let missing: Vec<&Path> = dir.ancestors().take_while(|path| !path.exists()).collect();
+        if dir.is_dir() {
+            return Ok(());
+        }
         DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
-        missing.into_iter().filter_map(Path::parent).try_for_each(|parent| self.sync_dir(parent))
+        self.sync_path_to(&dir)
+    }
+
+    fn sync_path_to(&self, dir: &Path) -> io::Result<()> {
+        sync_names(&File::open(dir)?, dir)
+    }
+
+    fn last_change(&self, path: &Path) -> io::Result<Option<(i64, i64)>> {
+        fs::metadata(path).map(|file| Some((file.ctime(), file.ctime_nsec())))
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
@@ -119,7 +160,7 @@ impl DiskFile for OsFile {
             match self.0.read_at(&mut buffer[filled..], offset + filled as u64) {
                 Ok(0) => break,
                 Ok(count) => filled += count,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
         }
@@ -176,7 +217,7 @@ impl DiskFile for OsFile {
                 Lock::Shared => self.0.lock_shared(),
                 Lock::Exclusive => self.0.lock(),
             };
-            if !outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {
+            if !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Interrupted) {
                 return outcome;
             }
         }
@@ -237,9 +278,7 @@ impl DiskFile for OsFile {
         let map = MmapOptions::new().offset(page * PAGE).len(PAGE as usize).map_raw(&self.0)?;
         // So is touching a block that a snapshot shares. This makes it an error, from Linux 5.14 on.
         match map.advise(Advice::PopulateWrite) {
-            Err(error) if error.raw_os_error() == Some(libc::EFAULT) => {
-                Err(io::ErrorKind::StorageFull.into())
-            }
+            Err(error) if error.raw_os_error() == Some(libc::EFAULT) => Err(ErrorKind::StorageFull.into()),
             _ => Ok(Box::new(map)),
         }
     }

@@ -1,9 +1,8 @@
 //! Files in and out: `import` and `export`.
 
 use std::fs::{File, Permissions};
-use std::io::ErrorKind::{InvalidInput, PermissionDenied};
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -230,7 +229,12 @@ pub fn write_whole<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Res
     let earlier = path.metadata().ok();
     // A device or a named pipe must be written, not replaced.
     if earlier.as_ref().is_some_and(|about| !about.is_file()) {
-        return fill(&File::options().write(true).open(path)?);
+        let file = File::options().write(true).open(path)?;
+        let result = fill(&file)?;
+        if file.metadata()?.file_type().is_block_device() {
+            file.sync_data()?;
+        }
+        return Ok(result);
     }
     let path = if earlier.is_some() { path.canonicalize()? } else { std::path::absolute(path)? };
     let permissions = earlier.map_or(Permissions::from_mode(0o666), |about| about.permissions());
@@ -238,11 +242,6 @@ pub fn write_whole<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Res
     let partial = partial.prefix("larch-export-").permissions(permissions).tempfile_in(folder)?;
     let result = fill(partial.as_file())?;
     partial.as_file().sync_data()?;
-    partial.persist(&path)?;
-    // The new name is durable only with its folder. One that may be written but not read cannot be synced, and
-    // some file systems sync no folder.
-    match File::open(folder).and_then(|folder| folder.sync_all()) {
-        Err(error) if !matches!(error.kind(), PermissionDenied | InvalidInput) => Err(error.into()),
-        _ => Ok(result),
-    }
+    larch_store::sync_in_place(&partial.persist(&path)?, &path)?;
+    Ok(result)
 }

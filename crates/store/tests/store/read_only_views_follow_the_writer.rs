@@ -1,0 +1,44 @@
+//! A reader on a read-only mount takes no locks. It still sees every acknowledged commit, and none that is not durable.
+
+use larch_store::{Error, MemoryDisk};
+
+use crate::hooked_disk::HookedDisk;
+use crate::support::*;
+
+#[test]
+fn it_sees_each_commit_across_rotations_and_is_told_when_its_snapshot_is_collected() {
+    let (disk, store) = new_store();
+    let first = save(&store, "head", &entries(0..300, 0)).unwrap();
+    store.collect().unwrap();
+    let view = open(&disk.read_only_view()).unwrap();
+    let old = view.session().unwrap();
+    for version in 1..6 {
+        save(&store, "head", &entries(0..300, version)).unwrap();
+        assert_eq!(load(&view, "head").unwrap(), entries(0..300, version));
+        store.collect().unwrap();
+    }
+    view.release_memory();
+    assert!(matches!(read(&old, first), Err(Error::Outrun(_))));
+}
+
+#[test]
+fn what_it_is_shown_survives_a_power_cut() {
+    let (disk, store) = new_store();
+    drop(store);
+    let (send, checked) = std::sync::mpsc::channel();
+    let watched = disk.clone();
+    let look = move || {
+        let sequence = |disk: &MemoryDisk| open(disk).unwrap().sequence().unwrap();
+        let shown = sequence(&watched.read_only_view());
+        let kept = (0..8).map(|seed| {
+            let cut = watched.copy();
+            cut.crash(seed);
+            sequence(&cut)
+        });
+        send.send((shown, kept.min().unwrap())).unwrap();
+    };
+    let (_, store) = HookedDisk::open_store(&disk, look);
+    (1..4).for_each(|n| set(&store.session().unwrap(), "n", data(n)).unwrap());
+    let looks = Vec::from_iter(checked.try_iter());
+    assert!(looks.len() >= 3 && looks.iter().all(|(shown, kept)| shown <= kept), "{looks:?}");
+}
