@@ -1,7 +1,8 @@
 """Upgrades a serving fleet of an earlier release by the guide, one replica at a time and in a random order.
 
-Crews work and sync on both sides of the gap throughout. At the end every replica must have one mainline, with
-every acknowledged write in it. Exits with 1 if one does not.
+Crews work and sync on both sides of the gap throughout. A release of format 1 must refuse links across it,
+and any later one must take them. At the end every replica must have one mainline, with every acknowledged
+write in it. Exits with 1 if one does not.
 """
 
 import json
@@ -15,7 +16,7 @@ from pathlib import Path
 
 from checks.harness.replica import ENVIRONMENT, PATIENCE
 from checks.record import Json
-from checks.upgrade import DEPOTS, VANS, Fleet, found, parse_arguments
+from checks.upgrade import DEPOTS, VANS, WAITING, Fleet, found, parse_arguments
 
 NAMES = [*DEPOTS, *VANS]
 ROUNDS_TO_SETTLE = 4
@@ -27,6 +28,7 @@ class MixedFleet:
     def __init__(self, old: Fleet, new: Fleet, rng: random.Random) -> None:
         self.old, self.new, self.rng = old, new, rng
         self.release = dict.fromkeys(NAMES, old)
+        self.links_cross_the_gap = old.format_of(DEPOTS[0]) > 1
         self.uplinks = {name: rng.choice(DEPOTS[:at]) for at, name in enumerate(NAMES) if at}
         self.servers: dict[str, tuple[subprocess.Popen[bytes], str]] = {}
         self.values: dict[str, str] = {}
@@ -79,7 +81,12 @@ class MixedFleet:
         own = [key for key in self.values if key.startswith(f"{name}/")]
         value = f"value {self.tally['actions']}"
         self.tally["actions"] += 1
-        if roll < 0.45:
+        if roll < 0.1 and own:
+            key = self.rng.choice(own)
+            self.run(name, "put", key, "a mistake")
+            self.run(name, "commit")
+            self.run(name, "put", key, self.values[key])
+        elif roll < 0.45:
             key = self.rng.choice([*own, *[f"{name}/{self.tally['actions']}"] * 3])
             self.run(name, "put", key, value)
             self.values[key] = value
@@ -93,7 +100,7 @@ class MixedFleet:
             self.run(name, "branch", "draft")
             self.run(name, "-b", "draft", "put", f"draft/{name}", value)
             self.drafts[name] = value
-        elif roll < 0.8 and name in VANS and self.release[name] is self.old:
+        elif roll < 0.8 and name in VANS and (self.release[name] is self.old or self.links_cross_the_gap):
             self.carry(name, self.rng.choice(DEPOTS))
         else:
             self.sync(name, self.rng.choice([it for it in (NAMES if name in VANS else DEPOTS) if it != name]))
@@ -102,18 +109,18 @@ class MixedFleet:
         bundle = self.old.home / f"bundle-{self.tally['actions']}"
         self.run(van, "bundle", "create", bundle)
         self.run(depot, "bundle", "apply", bundle)
-        self.tally["bundles across the gap"] += self.release[depot] is self.new
+        self.tally["bundles across the gap"] += self.release[depot] is not self.release[van]
 
     def sync(self, name: str, peer: str) -> None:
         command = self.release[name].command(name, "sync", self.servers[peer][1])
         done = subprocess.run(command, capture_output=True, env=ENVIRONMENT, timeout=PATIENCE)
-        if self.release[name] is not self.release[peer]:
+        crosses = self.release[name] is not self.release[peer]
+        if crosses and not self.links_cross_the_gap:
             assert done.returncode != 0 and b"upgrade the older one" in done.stderr, done
             self.tally["syncs refused"] += 1
         else:
-            # 11: the work was sent, and waits for commits that are on the other side of the gap.
-            assert done.returncode in (0, 11), done
-            self.tally["syncs"] += 1
+            assert done.returncode in (0, WAITING), done
+            self.tally["syncs across the gap" if crosses else "syncs"] += 1
 
     def settle(self) -> None:
         for name, value in self.drafts.items():
@@ -165,7 +172,7 @@ def main() -> int:
         return fleet.tally + Counter(failed=int(bool(faults)))
 
     with ThreadPoolExecutor(arguments.threads) as pool:
-        total = sum(pool.map(check, range(arguments.seeds)), Counter[str]())
+        total = sum(pool.map(check, arguments.range), Counter[str]())
     print(f"{total['failed']} of {arguments.seeds} fleets failed:", dict(total))
     return int(total["failed"] > 0)
 

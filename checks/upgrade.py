@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,6 +28,8 @@ WITNESS = "witness"
 KEYS = [f"lot/{number}" for number in range(24)]
 STEPS = 70
 REFUSALS = (3, 4, 6)
+WAITING = 11
+"""The work was taken in, and waits for commits that are not there yet."""
 
 
 @dataclass
@@ -44,9 +47,12 @@ class Fleet:
         done = subprocess.run(
             command, input=data.encode(), capture_output=True, env=ENVIRONMENT, timeout=PATIENCE
         )
-        if done.returncode != 0 and not (may_refuse and done.returncode in REFUSALS):
+        if done.returncode not in (0, WAITING) and not (may_refuse and done.returncode in REFUSALS):
             raise RuntimeError(f"{' '.join(command)}: {done.stderr.decode()}")
         return parse_lines(done.stdout)
+
+    def format_of(self, name: str) -> int:
+        return int.from_bytes((self.home / name / "head").read_bytes()[8:12], "little")
 
     def mainline_after(self, name: str, bundle: Path) -> Json:
         self.run(name, "bundle", "apply", bundle)
@@ -70,6 +76,10 @@ def found(fleet: Fleet) -> None:
             server.terminate()
 
 
+def as_edit(value: str | None) -> Json:
+    return {"delete": True} if value is None else {"value": value}
+
+
 class History:
     """Crews write, resolve, revert and carry bundles, while depots write off what they wait for."""
 
@@ -83,6 +93,10 @@ class History:
                 fleet.run(depot, "settings", "--merge-fields", "true")
         steps = [self.write] * 6 + [self.send, self.get] * 4 + [self.write_off] * 2
         steps += [self.resolve, self.take_back, self.exchange, self.switch]
+        self.overwrite = []
+        if fleet.format_of(WITNESS) > 1:
+            steps += [self.put_back, self.undo, self.take_back, self.adopt]
+            self.overwrite = ["--overwrite"]
         for _ in range(STEPS):
             rng.choice(steps)()
         self.bundles += [self.bundle(van, "--commits") for van in VANS]
@@ -115,8 +129,26 @@ class History:
         who = self.anyone()
         shown = {row["key"]: row["value"] for row in self.fleet.run(who, "scan")}
         edits = (self.edit(key, shown.get(key, "")) for key in self.rng.sample(KEYS, 8))
-        self.fleet.run(who, "import", "-", "--format", "jsonl", data="\n".join(map(json.dumps, edits)))
+        self.save(who, edits)
+
+    def save(self, who: str, edits: Iterable[Json]) -> None:
+        rows = "\n".join(map(json.dumps, edits))
+        self.fleet.run(who, "import", "-", "--format", "jsonl", *self.overwrite, data=rows)
         self.fleet.run(who, "commit", may_refuse=True)
+
+    def put_back(self) -> None:
+        van = self.rng.choice(VANS)
+        if changes := self.fleet.run(van, "diff")[:3]:
+            self.save(van, ({"key": it["key"]} | as_edit(it["old"]) for it in changes))
+            self.tally["put-backs"] += len(changes)
+
+    def undo(self) -> None:
+        self.tally["undo"] += len(self.fleet.run(self.anyone(), "undo", may_refuse=True))
+
+    def adopt(self) -> None:
+        giver, taker = self.rng.sample(VANS, 2)
+        self.fleet.run(taker, "bundle", "apply", self.bundle(giver, "--commits"), may_refuse=True)
+        self.tally["merges"] += len(self.fleet.run(taker, "merge", f"crew/{giver}", may_refuse=True))
 
     def resolve(self) -> None:
         who = self.anyone()
@@ -181,11 +213,14 @@ def compare(old: Fleet, new: Fleet, history: History, label: str) -> None:
 
 def parse_arguments(module: str, description: str | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(f"python -m {module}", description=description)
-    parser.add_argument("old", type=Path, help="the `larch` of release 0.1")
+    parser.add_argument("old", type=Path, help="the `larch` of an earlier release")
     parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
     parser.add_argument("--seeds", type=int, default=20)
+    parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--threads", type=int, default=4)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    arguments.range = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
+    return arguments
 
 
 def main() -> int:
@@ -204,7 +239,7 @@ def main() -> int:
             return history.tally
 
         with ThreadPoolExecutor(arguments.threads) as pool:
-            total = sum(pool.map(check, range(arguments.seeds)), Counter[str]())
+            total = sum(pool.map(check, arguments.range), Counter[str]())
     print(f"{total['differences']} of {arguments.seeds} histories differ:", dict(total))
     return int(total["differences"] > 0)
 

@@ -45,11 +45,15 @@ pub fn thaw() -> Thawed {
     Thawed { depot, van, dir }
 }
 
-/// Compares with a stored text, line by line. A text that is not there yet is written, and fails the test once.
 pub fn assert_frozen(name: &str, found: &str) {
-    let Ok(frozen) = std::fs::read_to_string(fixture(name)) else {
-        std::fs::write(fixture(name), found).unwrap();
-        panic!("{name} has been written; read it and commit it");
+    assert_same_text(&fixture(name), found);
+}
+
+/// Compares with a stored text, line by line. A text that is not there yet is written, and fails the test once.
+pub fn assert_same_text(path: &Path, found: &str) {
+    let Ok(frozen) = std::fs::read_to_string(path) else {
+        std::fs::write(path, found).unwrap();
+        panic!("{} has been written; read it and commit it", path.display());
     };
     std::iter::zip(found.lines(), frozen.lines()).for_each(|(found, frozen)| assert_eq!(found, frozen));
     assert_eq!(found.lines().count(), frozen.lines().count());
