@@ -87,12 +87,17 @@ class Commit(NamedTuple):
     taken: int | None
 
 
-class Write(NamedTuple):
-    """What one commit did to a key."""
-
+class _Write(NamedTuple):
     commit: Commit
     old: bytes | None
     new: bytes | None
+
+
+class Write(_Write):
+    """What one commit did to a key."""
+
+    provisional: bool = False
+    """Whether `new` is only what the author expected of taking writes back. A depot gives the real result."""
 
 
 class History(NamedTuple):

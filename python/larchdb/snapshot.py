@@ -49,6 +49,10 @@ class Version(Ordered):
         """The number of open conflicts."""
         return self._now().conflict_count()
 
+    def is_provisional(self, key: Data) -> bool:
+        """Whether the key's state is only this van's guess, until a depot has merged a withdrawal of a write to it."""
+        return self._now().is_provisional(key)
+
     def _keys(self, reverse: bool) -> Iterator[bytes]:
         return self.scan_keys(reverse=reverse)
 

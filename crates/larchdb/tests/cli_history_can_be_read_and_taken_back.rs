@@ -43,7 +43,9 @@ fn work_can_be_undone_reverted_and_picked() {
     let commit = larch.ok("commit -b side");
     larch.ok(&format!("cherry-pick {commit}"));
     assert_eq!(larch.ok("root"), larch.ok("root side"));
-    larch.ok(&format!("revert {commit}"));
+    larch.exits(4, &format!("revert {commit}"));
+    let pick = larch.ok("commit");
+    larch.ok(&format!("revert {pick}"));
     assert_eq!(larch.ok("root"), start);
     larch.ok("branch -d side");
     assert_eq!(larch.json("branch").len(), 1);

@@ -72,22 +72,26 @@ fn a_withdrawal_is_final_and_cherry_pick_brings_the_work_back() {
 }
 
 #[test]
-fn a_commit_that_was_only_cherry_picked_is_reverted_by_value() {
+fn a_cherry_pick_is_reverted_by_the_commit_that_holds_it() {
     let mut story = Story::whole("d put B");
-    let draft = story.replica("d").create_branch("draft", "main").unwrap();
+    let (depot, main) = (story.replica("d"), home(&story.replica("d")));
+    let draft = depot.create_branch("draft", "main").unwrap();
     draft.put("k", "C").unwrap();
-    story.commits.insert("draft".into(), draft.commit("").unwrap().unwrap().short());
-    let error = home(&story.replica("d")).revert(&story.commits["draft"]).unwrap_err();
-    assert!(error.to_string().contains("is not on main"), "{error}");
-    story.then("d pick draft; d shows C; d revert draft").ends_as("B");
+    let picked = draft.commit("").unwrap().unwrap().short();
+    main.cherry_pick(&picked).unwrap();
+    story.commits.insert("pick".into(), main.commit("").unwrap().unwrap().short());
 
-    // Once the key has moved on, the value from before the pick must not come back as a side.
-    story.then("d pick draft; d put D");
-    assert_eq!(
-        home(&story.replica("d")).revert(&story.commits["draft"]).unwrap_err().kind(),
-        ErrorKind::Invalid
-    );
-    story.ends_as("D");
+    let error = main.revert(&picked).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Invalid);
+    assert!(error.to_string().contains("is not on main"), "{error}");
+    story.then("d shows C; d revert pick").ends_as("B");
+}
+
+#[test]
+fn undo_goes_back_a_save_at_a_time_through_a_put_back() {
+    let undone = "v1 put B; v1 put C; v1 put A; v1 undo; v1 shows C; v1 undo; v1 shows B";
+    Story::whole(undone).ends_as("B");
+    Story::whole(&format!("{undone}; v1 undo; v1 shows A")).ends_as("A");
 }
 
 #[test]

@@ -53,9 +53,22 @@ impl Theme {
 }
 
 /// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
-/// `V` and `W` are vans, `D` and `E` depots, `K` is a key, and each `X` is some value.
-const MOTIFS: [(&[Theme], &str); 16] = [
+/// `V` and `W` are vans, `D` and `E` depots, `K` is a key, each `X` is some value, and every `Y` is the same one.
+const MOTIFS: [(&[Theme], &str); 23] = [
     (&[], "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
+    (
+        &[Theme::Undo],
+        "V set K Y; V sync D; V set K X; V commit; V set K X; V commit; V set K Y; V commit; V undo; V undo",
+    ),
+    (&[Theme::Undo], "D set K Y; V set K Y; V send D; V undo; V set K X; V load D; V set K X"),
+    (&[Theme::Revert], "V set K Y; W set K Y; W sync D; V sync D; V revert 0; V set K X; V set K X"),
+    (&[Theme::Revert], "V set K X; V commit; V set K X; V sync D; V revert 1; V sync D; V revert 0"),
+    (
+        &[Theme::Revert, Theme::Joins],
+        "V set K X; W set K X; D set K X; W sync D; V sync D; V revert 0; V pick 0",
+    ),
+    (&[Theme::Revert, Theme::Branches], "V/t set K Y; V/t commit; V set K Y; V stray 0"),
+    (&[Theme::Fields], "V set K -; V sync D; V set K X; V commit; V set K X; V send D; V set K -; V get D"),
     (&[Theme::WriteOffs], "E set K X; V load E; V set K X; V send D; D write-off"),
     (&[Theme::WriteOffs], "W set K X; W sync E; V load E; V set K X; V send D; D write-off; V load D"),
     (&[Theme::Files], "V export; D set K X; V sync D; V reimport K X; V reimport K X"),
@@ -147,7 +160,9 @@ impl Cast {
     fn weave(&self, random: &mut Random, motif: &str, steps: &mut Vec<Step>) {
         let [van, depot, key] = [Slot::Van, Slot::Depot, Slot::Key].map(|slot| self.draw(random, slot, ""));
         let others = [self.draw(random, Slot::Van, &van), self.draw(random, Slot::Depot, &depot)];
-        let parts = [("V", &van), ("W", &others[0]), ("D", &depot), ("E", &others[1]), ("K", &key)];
+        let same = self.draw(random, Slot::Value, "");
+        let parts =
+            [("V", &van), ("W", &others[0]), ("D", &depot), ("E", &others[1]), ("K", &key), ("Y", &same)];
         let mut position = random.below(steps.len() as u64) as usize;
         for text in motif.split(';') {
             let text = parts.iter().fold(text.to_owned(), |text, (letter, word)| text.replace(letter, word));

@@ -27,6 +27,8 @@ pub struct Notebook {
     saves: BTreeMap<&'static str, Save>,
     /// Deeds that cannot be folded with the saves, and are sealed after them.
     pub errand: Vec<Deed>,
+    /// Values that were saved as the branch showed them, with the commit that the replica made of them.
+    pub restated: Option<(CommitId, Vec<Deed>)>,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -85,6 +87,7 @@ impl Notebook {
             merges_fields,
             saves: BTreeMap::new(),
             errand: Vec::new(),
+            restated: None,
             moves: Vec::new(),
             made: Commits::new(),
             file: None,

@@ -15,6 +15,8 @@ pub enum Fault {
     SettledUnasked,
     /// A branch does not show what its crew has just done.
     WrongView,
+    /// A depot's history of a key ends with a state that its mainline does not have.
+    FalseHistory,
     /// The same commits made two mainlines.
     Order,
     /// Work that survives never reaches mainline.

@@ -11,7 +11,7 @@ use crate::machine::Machine;
 use crate::notebook::{Contents, KEYS, Notebook};
 use crate::oracle::{Commits, Grain, Intent, Occasion, Oracle, Sight};
 use crate::violation::Checked;
-use crate::{Fault, Sides};
+use crate::{Fault, Sides, Value};
 
 /// Everything that has been seen anywhere in the fleet.
 #[derive(Clone, Default)]
@@ -27,6 +27,8 @@ pub struct Witness {
     origins: BTreeMap<CommitId, (PublicKey, Commits)>,
     /// The commits that each depot has ever merged, on any of its disks.
     merged_at: BTreeMap<String, Commits>,
+    /// Saves of a value that the branch showed already. Each has the commits that had written its key by then.
+    repeated: Vec<(&'static str, Value, Commits)>,
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
 }
 
@@ -70,12 +72,15 @@ impl Witness {
             self.origins.insert(id, (replica.key(), under.clone()));
             under.insert(id);
         }
-        let saves = notebook.seal(made.first().copied());
+        let (restating, restated) = notebook.restated.take().unzip();
+        let sealing = made.first().filter(|id| Some(**id) != restating);
+        let saves = notebook.seal(sealing.copied());
         let only_sealed = origin.mainline == notebook.origin.mainline
             && sight.pending == notebook.sight.pending.iter().chain(&made).copied().collect();
         if only_sealed
             && !made.is_empty()
             && errand.is_empty()
+            && restating.is_none()
             && saves.iter().all(|it| it.intent == Intent::Put)
         {
             is_as_left()?;
@@ -83,7 +88,8 @@ impl Witness {
         let dropped = notebook.sight.all().find(|id| !sight.holds(id) && !self.may_leave(replica, id));
         Fault::Lost.unless(dropped.is_none(), || format!("{name} has dropped a commit"))?;
 
-        for (deeds, commit) in [(saves, made.first()), (errand, made.last())] {
+        let restated = restated.map(|deeds| (deeds, restating.as_ref()));
+        for (deeds, commit) in [(saves, sealing)].into_iter().chain(restated).chain([(errand, made.last())]) {
             let Some(&commit) = commit else {
                 self.oracle.judge_unsealed(&deeds, &notebook.sight)?;
                 continue;
@@ -117,7 +123,11 @@ impl Witness {
         self.judge_mainline(&mainline)?;
         if machine.is_depot() {
             let (merged, _) = &self.mainlines[&mainline.origin().mainline];
-            self.merged_at.entry(machine.replica.name().into()).or_default().extend(merged);
+            let known = self.merged_at.entry(machine.replica.name().into()).or_default();
+            if !merged.is_subset(known) {
+                known.extend(merged);
+                self.judge_history(&mainline)?;
+            }
         }
         for (name, notebook) in &machine.notebooks {
             let mainline = self.mainlines.get(&notebook.origin.mainline);
@@ -150,12 +160,39 @@ impl Witness {
         Ok(())
     }
 
+    /// The newest line of a key's history on a depot agrees with its mainline.
+    fn judge_history(&self, mainline: &Snapshot) -> Checked {
+        for (key, held) in contents_of(mainline)? {
+            let Some(newest) = mainline.writes(key, None)?.next().transpose()? else { continue };
+            let told = Sides::from(&newest.update.new);
+            // An ordinary write may have met others, or have been merged with them by field.
+            let is_whole = !told.is_conflict() && !told.last().is_record() && self.written_off.is_empty();
+            let agrees = match self.oracle.takes_back(newest.entry.id, key.as_bytes()) {
+                true => told == held || !self.written_off.is_empty(),
+                false => !is_whole || told.0.is_subset(&held.0),
+            };
+            Fault::FalseHistory
+                .unless(agrees, || format!("{key}={held}, and its history ends with {told}"))?;
+        }
+        Ok(())
+    }
+
+    /// Notes a save that seemed to change nothing, on a branch that has these commits and no other save to the key.
+    pub fn note_repeated(&mut self, key: &'static str, value: Value, sight: &Sight) {
+        self.repeated.push((key, value, self.oracle.writers(key.as_bytes(), sight.all())));
+    }
+
     /// Whether a second depot has ever had the commit.
     pub fn has_spread(&self, commit: &CommitId) -> bool {
         self.merged_at.values().filter(|merged| merged.contains(commit)).count() > 1
     }
 
     pub fn judge_contents(&self, commits: &Commits, contents: &Contents) -> Checked {
+        for (key, value, writers) in self.repeated.iter().filter(|_| self.written_off.is_empty()) {
+            let is_last = self.oracle.writers(key.as_bytes(), commits.iter()) == *writers;
+            let detail = || format!("{key}={}, which lacks the last save, {value}", contents[key]);
+            Fault::Lost.unless(!is_last || contents[key].0.contains(value), detail)?;
+        }
         contents
             .iter()
             .try_for_each(|(key, found)| self.oracle.judge_mainline(commits, key.as_bytes(), found))

@@ -25,10 +25,10 @@ fn a_record_keeps_its_fields_through_two_write_offs() {
 }
 
 #[test]
-fn a_put_back_leaves_a_write_that_an_earlier_put_back_hid() {
+fn a_save_over_an_earlier_put_back_arrives() {
     let hidden =
         "v2 fork; v2 set k B; v1 meet v2; d2 set k B; v1 sync d2; v2/t set k B; v2 set k A; v1 meet v2";
-    ends("k=B", &format!("{hidden}; v2 merge t; v2 set k A"));
+    ends("k=A", &format!("{hidden}; v2 merge t; v2 set k A"));
 }
 
 #[test]
@@ -115,4 +115,12 @@ fn a_save_that_may_be_a_put_back_is_a_side_against_a_write_that_missed_it() {
         "v1 set k B; v1 commit; v1 set k C; v1 commit; d1 set k D; v1 load d1; v1 set k E; v1 commit";
     let returned = "v1 set k F; v1 commit; v1 set k B; v1 commit";
     ends("k=E|G", &format!("{resolved}; {returned}; v2 meet v1; v2 adopt v1; v2 set k G; v1 set k E"));
+}
+
+/// The join that records a guessed value has some other value as its old state.
+#[test]
+fn neither_undo_nor_a_pick_goes_by_the_old_state_of_a_join() {
+    let put_back = "v2 set k C; v2 commit; v2 set k B; v2 send d1; v2 undo";
+    ends("k=B", &format!("{put_back}; v2 set k B; v2 set k C; v2 load d1; v2 set k C; v2 undo"));
+    ends("k=A|B", "v1 set k B; v1 sync d1; v1 revert 0; v1 set k A; v1 set k B; v1 sync d1; v1 pick 1");
 }

@@ -111,7 +111,9 @@ impl Record for LogEntry {
 impl Record for KeyWrite {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
         let Update { old, new, .. } = self.update;
-        record!(py, Write(self.entry.to_python(py)?, old.to_python(py)?, new.to_python(py)?))
+        let write = record!(py, Write(self.entry.to_python(py)?, old.to_python(py)?, new.to_python(py)?))?;
+        write.setattr("provisional", self.is_provisional)?;
+        Ok(write)
     }
 }
 

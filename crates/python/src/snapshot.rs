@@ -80,6 +80,10 @@ impl Snapshot {
         self.look_up(py, |snapshot| snapshot.contains(&key.0))
     }
 
+    fn is_provisional(&self, py: Python, key: Data) -> Result<bool> {
+        self.look_up(py, |snapshot| snapshot.is_provisional(&key.0))
+    }
+
     fn count(&self, py: Python, keys: Keys) -> Result<u64> {
         let snapshot = self.0.get()?;
         Ok(py.detach(|| snapshot.count(keys.0))?)

@@ -151,7 +151,8 @@ pub fn holds(replica: &Replica, id: CommitId) -> bool {
 /// key already had that side.
 fn change_of(replica: &Replica, id: CommitId) -> Checked<Change> {
     let commit = replica.show(&id.to_string())?;
-    let updates = commit.updates(KeyRange::ALL)?.map_ok(|it| (it.key, ((&it.old).into(), (&it.new).into())));
+    let updates =
+        commit.updates_as_made(KeyRange::ALL)?.map_ok(|it| (it.key, ((&it.old).into(), (&it.new).into())));
     let mut change: Change = updates.try_collect()?;
     let mut joined = BTreeSet::new();
     for marked in commit.marks(KeyRange::ALL)? {

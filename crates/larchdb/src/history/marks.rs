@@ -48,6 +48,11 @@ impl Mark {
         }
     }
 
+    /// Whether the key's other writes decide what it leaves, so that the commit's new state need not be the result.
+    pub(crate) fn depends_on_others(&self) -> bool {
+        matches!(self, Mark::Join | Mark::Withdraw(_) | Mark::PutBack(_))
+    }
+
     /// The commits whose writes it withdraws.
     pub fn targets(&self) -> &[CommitId] {
         match self {

@@ -63,6 +63,11 @@ impl<'a> Sight<'a> {
         self.commits.get_or(id, || Ok(tables::COMMITS.get(self.session, &id)?.map(Arc::new)))
     }
 
+    /// [`find`](Sight::find), for a pass over more commits than should be remembered.
+    pub fn peek(&self, id: CommitId) -> Result<Option<Arc<HeldCommit>>> {
+        tables::COMMITS.get(self.session, &id)?.map_or_else(|| self.find(id), |held| Ok(Some(held.into())))
+    }
+
     pub fn commit(&self, id: CommitId) -> Result<Arc<HeldCommit>> {
         self.find(id)?.ok_or(Error::MissingChange(id))
     }

@@ -5,17 +5,18 @@ use std::cell::OnceCell;
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use larch_store::Session;
-use larch_tree::{KeyRange, Tree};
+use larch_tree::{Edit, KeyRange, Tree};
 
 use super::change::Measured;
+use super::guesses::lists_any;
 use super::reader::KeyReader;
 use super::settle::{Act, Kind};
 use super::{
     BranchHead, Change, CommitId, FormerStates, HeldCommit, Mark, Sight, State, Update, Version, Writers,
     view,
 };
-use crate::Result;
 use crate::streams::{batches, join};
+use crate::{Error, Result};
 
 /// A branch's pending commits, on which `author` is about to make one more.
 pub struct Draft<'a> {
@@ -85,6 +86,12 @@ impl<'a> Draft<'a> {
     fn put_back(&self, update: Update, writers: &[CommitId]) -> Result<Option<(Bytes, Mark)>> {
         let reader = KeyReader::new(&self.sight, &update.key);
         let (acts, saved) = (acts(&reader, writers)?, reader.shrink(update.new));
+        // Over a withdrawal of a merged write, the branch cannot tell what one more would leave.
+        for act in &acts {
+            if lists_any(self.sight.session, self.head.mainline.ledger, &act.targets)? {
+                return Ok(None);
+            }
+        }
         for first in self.own(&acts).rev().filter(|act| act.is_plain() && act.old.reads_like(&saved)) {
             let mark =
                 Mark::PutBack(self.own(&acts).map(|act| act.id).filter(|id| *id >= first.id).collect());
@@ -117,7 +124,7 @@ impl<'a> Draft<'a> {
                 let reader = KeyReader::new(&self.sight, &update.key);
                 let (acts, before) = (acts(&reader, &writers)?, reader.shrink(update.old.clone()));
                 // Undoing a put-back is a write like any other, since withdrawal is final.
-                let is_first = |act: &Act| act.kind != Kind::PutBack && act.old.reads_like(&before);
+                let is_first = |act: &Act| act.kind == Kind::Put && act.old.reads_like(&before);
                 let (mut targets, mut has_standing) = (Vec::new(), false);
                 for act in self.own(&acts) {
                     if act.id == commit || self.sight.saw(act.id, commit)? {
@@ -126,8 +133,14 @@ impl<'a> Draft<'a> {
                             && !acts.iter().any(|other| other.targets.contains(&act.id));
                     }
                 }
-                // With nothing left to withdraw, a put-back would not bring the old value back.
-                if !has_standing || !self.own(&acts).any(|act| act.id == commit && is_first(act)) {
+                // A put-back would not bring the old value back with nothing left to withdraw, or once a later
+                // one has withdrawn the write that made it.
+                let later = acts.iter().filter(|act| targets.contains(&act.id));
+                let is_undermined = later.flat_map(|act| &act.targets).any(|id| !targets.contains(id));
+                if is_undermined
+                    || !has_standing
+                    || !self.own(&acts).any(|act| act.id == commit && is_first(act))
+                {
                     others.push(update);
                     continue;
                 }
@@ -141,8 +154,8 @@ impl<'a> Draft<'a> {
         Ok((version, marks, rest))
     }
 
-    /// The version and the marks of a commit that withdraws the writes of `target`.
-    pub fn withdrawing(&self, target: &HeldCommit) -> Result<(Version, Tree)> {
+    /// The marks of a commit that withdraws the writes of `target`. It is refused if none of them is left.
+    pub fn withdrawing(&self, target: &HeldCommit) -> Result<Tree> {
         let nodes = self.sight.session;
         let marked = target.marks.range(nodes, KeyRange::ALL).map(|entry| Ok(entry?));
         let keys = join(target.change.updates(nodes), marked, |update, (key, _)| update.key.cmp(key));
@@ -151,18 +164,65 @@ impl<'a> Draft<'a> {
             EitherOrBoth::Both(_, (key, mark)) => Mark::read(&mark).targets().is_empty().then_some(key),
             EitherOrBoth::Right(_) => None,
         });
-        let (mut version, mut marks, mark) = (self.head.sealed, Tree::EMPTY, Mark::Withdraw(vec![target.id]));
-        for batch in batches(keys, |key| key.len() + size_of::<Update>()) {
-            let batch = batch?;
-            let states = batch.iter().zip(self.writers_of(batch.iter())?).map(|(key, writers)| {
-                let reader = KeyReader::new(&self.sight, key);
-                let shown = self.shows(&reader, acts(&reader, &writers)?, &mark, State::Settled(None))?;
-                Ok((key.clone(), reader.restore(shown)?))
-            });
-            version = version.apply(nodes, states)?;
-            marks = Mark::add(nodes, marks, batch.into_iter().map(|key| (key, mark.clone())))?;
+        let mark = Mark::Withdraw(vec![target.id]);
+        let mut marks =
+            keys.process_results(|keys| Mark::add(nodes, Tree::EMPTY, keys.map(|key| (key, mark.clone()))))??;
+        if marks.is_empty() {
+            return Ok(marks);
         }
-        Ok((version, marks))
+        let merged = self.head.mainline.ledger.commits(nodes, &[]).rev().map_ok(|(id, it)| (id, it.message));
+        let merged = merged.take_while(|it| !matches!(it, Ok((id, _)) if id.height <= target.id.height));
+        let pending = self.head.pending_in(&self.sight)?.into_iter().map(|id| Ok((id, String::new())));
+        for later in pending.chain(merged) {
+            let (id, message) = later?;
+            marks = match self.sight.peek(id)? {
+                Some(later) => {
+                    let all = later.marks.range(nodes, KeyRange::ALL);
+                    let gone = all.filter_ok(|(_, mark)| Mark::read(mark).targets().contains(&target.id));
+                    marks.apply(nodes, gone.map_ok(|(key, _)| Edit { key, value: None }))?
+                }
+                // A van has only the ledger's word for other members' commits.
+                None if message.starts_with(&revert_message(target.id)) => Tree::EMPTY,
+                None => marks,
+            };
+            if marks.is_empty() {
+                return Err(Error::Invalid(format!(
+                    "commit {} has been taken back already, by {}; if its work was cherry-picked or saved again since, \
+                     revert the commit that holds that",
+                    target.id.short(),
+                    id.short()
+                )));
+            }
+        }
+        Ok(marks)
+    }
+
+    /// The update of a join that gives `key` a `value` which the branch guesses that it has. `None` if the branch
+    /// does not show it, or if the last write says so already.
+    pub fn restating(&self, key: Bytes, value: Option<Bytes>) -> Result<Option<Update>> {
+        let (nodes, reader) = (self.sight.session, KeyReader::new(&self.sight, &key));
+        let (shown, new) = (self.head.sealed.state(nodes, &key)?, State::Settled(value.clone()));
+        let mut acts = acts(&reader, &self.writers_of([&key].into_iter())?.concat())?;
+        let short = reader.shrink(new.clone());
+        let says_so = |act: &Act| act.targets.is_empty() && !act.is_by_field && act.new == short;
+        if !shown.holds(&value) || acts.last().is_some_and(says_so) {
+            return Ok(None);
+        }
+        // A join replaces nothing, so any other value that the key has had will do as its old state.
+        for target in acts.iter().flat_map(|act| act.targets.clone()).collect_vec() {
+            acts.extend(self.sight.find(target)?.map(|_| reader.act(target)).transpose()?);
+        }
+        let now = [self.head.mainline.version.state(nodes, &key)?, shown].map(|state| reader.shrink(state));
+        let written = acts.iter().rev().filter(|act| act.old != act.new).flat_map(|act| [&act.new, &act.old]);
+        let Some(other) = now.iter().chain(written).flat_map(State::values).find(|it| !short.holds(it))
+        else {
+            return Err(Error::Invalid(format!(
+                "the key \"{}\" is provisional until a depot has merged a withdrawal; sync, and then save it",
+                key.escape_ascii()
+            )));
+        };
+        let old = reader.restore(State::Settled(other.clone()))?;
+        Ok(Some(Update { key: key.clone(), old, new }))
     }
 
     /// The marks that make every save a join.
@@ -197,6 +257,11 @@ impl<'a> Draft<'a> {
     fn own<'b>(&self, acts: &'b [Act]) -> impl DoubleEndedIterator<Item = &'b Act> {
         acts.iter().filter(|act| act.author == self.author && act.kind != Kind::Withdraw)
     }
+}
+
+/// How the message of a commit that reverts `target` begins.
+pub fn revert_message(target: CommitId) -> String {
+    format!("Revert {}", target.short())
 }
 
 fn acts(reader: &KeyReader, writers: &[CommitId]) -> Result<Vec<Act>> {

@@ -1,18 +1,24 @@
 //! What a branch shows: the depots' rules, applied to its pending commits over mainline's values. Only a depot knows
-//! who wrote those values, so the result is provisional until one has merged the commits.
+//! who wrote those values, so the result is provisional until one has merged the commits. Where a merged write is
+//! withdrawn, a van [guesses](super::Guesses), and a depot looks up the writers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
 
 use super::contest::Contest;
+use super::guesses::lists_any;
 use super::merge_pass::merge_writes;
+use super::past::{self, Past};
 use super::reader::KeyReader;
 use super::settle::{Act, Case, Kind};
-use super::sight::Listing;
+use super::sight::{Answers, Listing};
 use super::version::write_in;
-use super::{CommitId, HeldCommit, Mainline, Sight, State, Version, Writers, format_1};
+use super::{
+    CommitId, HeldCommit, Ledger, Mainline, Mark, Sight, State, Version, Writers, format_1, is_on_a_depot,
+};
 use crate::Result;
 
 /// `version`, which is `mainline` with the `applied` commits, once it has the `new` ones too.
@@ -27,7 +33,9 @@ pub fn with_commits(
     let current: &BTreeSet<_> = &new.iter().filter(is_current).map(|held| held.id).collect();
     let is_uncontested =
         |contest: &Contest| contest.lone_write().is_some_and(|(id, _)| current.contains(&id));
+    let merged = Merged { sight, ledger: mainline.ledger, past: Answers::new([]) };
     let settle = |_: &[Bytes], contests: Vec<Contest>| {
+        let mut known_writers = merged.writers_where_withdrawn(&contests)?;
         let contested = contests.iter().filter(|it| !is_uncontested(it)).map(|it| it.key().clone());
         let mut on_mainline = mainline.version.states(sight.session, &contested.collect_vec())?;
         Ok(contests.into_iter().map(move |contest| {
@@ -37,6 +45,10 @@ pub fn with_commits(
             let Some(start) = start.filter(is_moved) else {
                 return Ok(contest.into_uncontested().expect("it has a lone write"));
             };
+            if let Some(mut writers) = known_writers.remove(contest.key()) {
+                writers.extend(contest.writers());
+                return Ok((contest.key().clone(), past::settled(sight, contest.key(), &writers)?));
+            }
             let (mut reader, writers) = (KeyReader::of(sight, &contest), contest.writers());
             let may_split =
                 |id: &CommitId| sight.commit(*id).map(|it| it.commit.merges_fields || !it.marks.is_empty());
@@ -55,6 +67,38 @@ pub fn with_commits(
         settle,
         write_in(sight.session),
     )
+}
+
+/// The commits of a branch's mainline.
+struct Merged<'a> {
+    sight: &'a Sight<'a>,
+    ledger: Ledger,
+    /// Few branches need it, and a van has none.
+    past: Answers<(), Option<Arc<Past>>>,
+}
+
+impl Merged<'_> {
+    /// On a depot, the merged writers of each key where a pending commit withdraws one of them.
+    fn writers_where_withdrawn(&self, contests: &[Contest]) -> Result<BTreeMap<Bytes, BTreeSet<CommitId>>> {
+        let (sight, session, mut keys) = (self.sight, self.sight.session, Vec::new());
+        for contest in contests.iter().filter(|contest| contest.lone_write().is_none()) {
+            for writer in contest.writers() {
+                if let Some(mark) = Mark::of(session, sight.commit(writer)?.marks, contest.key())?
+                    && lists_any(session, self.ledger, mark.targets())?
+                {
+                    keys.push(contest.key().clone());
+                    break;
+                }
+            }
+        }
+        let read = || {
+            let commits = self.ledger.commits(session, &[]).map_ok(|(id, _)| id);
+            is_on_a_depot(session)?.then(|| Past::of(sight, commits.try_collect()?).map(Arc::new)).transpose()
+        };
+        let past = if keys.is_empty() { None } else { self.past.get_or((), read)? };
+        let writers = past.map(|past| past.writers(sight, &keys)).transpose()?.unwrap_or_default();
+        Ok(keys.into_iter().zip(writers).collect())
+    }
 }
 
 /// The state that the ascending `pending` acts make of `start`, which is the key's on `mainline`. The acts and the

@@ -101,8 +101,8 @@ fn responses(route: &Route) -> Value {
     }
     if route.parameters().any(|it| matches!(it.name, "branch" | "at")) {
         let names = ["ETag", "Larch-Root", "Larch-Stamp", "Larch-Origin"].into_iter();
-        let names =
-            names.chain((route.is_for_one_key() && route.method == "GET").then_some("Larch-Conflict"));
+        let reads_a_key = route.is_for_one_key() && route.method == "GET";
+        let names = names.chain(["Larch-Conflict", "Larch-Provisional"].into_iter().filter(|_| reads_a_key));
         responses["200"]["headers"] = names.map(|name| (name, component("headers", name))).collect();
     }
     if may_be_known(route) {

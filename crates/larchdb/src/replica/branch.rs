@@ -120,7 +120,13 @@ impl Branch {
             let old = edit.head.working.contents;
             let edits = edits_to_match(&edit.session, old, sorted.into_iter());
             let contents = old.apply(&edit.session, edits)?;
-            edit.overwrite(Version { contents, ..Version::default() })
+            let (version, mut restated) = (Version { contents, ..Version::default() }, edit.restated()?);
+            for key in edit.guesses()?.keys(KeyRange::ALL) {
+                let key = key?;
+                restated.note(&key, &contents.get(&edit.session, &key)?)?;
+            }
+            edit.check_sides(edit.head.working, version, edit.resolves)?;
+            edit.save_restating(version, restated)
         })
     }
 
@@ -130,12 +136,17 @@ impl Branch {
         let mut resolved = 0;
         let snapshot = self.update(|edit| {
             let before = Snapshot::new(edit.session.clone(), edit.head.clone());
-            let choose =
-                |Conflict { key, sides }| Some((key, State::Settled(choice.pick(&sides)?.value.clone())));
-            let states = before.conflicts(range).filter_map(|conflict| conflict.map(choose).transpose());
-            let version = edit.head.working.apply(&edit.session, states.inspect(|_| resolved += 1))?;
-            edit.save(version);
-            Ok(())
+            let choose = |Conflict { key, sides }| Some((key, choice.pick(&sides)?.value.clone()));
+            let mut restated = edit.restated()?;
+            let chosen = before.conflicts(range).filter_map(|conflict| conflict.map(choose).transpose());
+            let states = chosen.map(|chosen| {
+                let (key, value) = chosen?;
+                resolved += 1;
+                restated.note(&key, &value).map(|()| (key, State::Settled(value)))
+            });
+            let version = edit.head.working.apply(&edit.session, states)?;
+            edit.check_sides(edit.head.working, version, true)?;
+            edit.save_restating(version, restated)
         })?;
         Ok((resolved, snapshot))
     }

@@ -9,10 +9,10 @@ use larch_tree::Tree;
 use super::save_times::SaveTimes;
 use super::{Lock, Locked, Policy, Replica, Snapshot, undo};
 use crate::history::{
-    BranchHead, Change, CommitId, Draft, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Measured, Summary,
-    Version, tables,
+    BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Measured,
+    Sight, State, Summary, Version, Withdrawals, tables,
 };
-use crate::tables::{FORMER_STATES, SAVE_TIMES};
+use crate::tables::{FORMER_STATES, SAVE_TIMES, WITHDRAWALS};
 use crate::{Error, Result};
 
 /// Changes to one head. Nothing is stored until [`finish`](HeadEdit::finish).
@@ -130,14 +130,43 @@ impl<'a> HeadEdit<'a> {
         &mut self,
         sorted: impl Iterator<Item = larch_tree::Result<larch_tree::Edit>>,
     ) -> Result<()> {
-        self.overwrite(self.head.working.write(&self.session, sorted)?)
+        let mut restated = self.restated()?;
+        let states = sorted.map(|edit| {
+            let larch_tree::Edit { key, value } = edit?;
+            restated.note(&key, &value)?;
+            Ok((key, State::Settled(value)))
+        });
+        let version = self.head.working.apply(&self.session, states)?;
+        self.check_sides(self.head.working, version, self.resolves)?;
+        self.save_restating(version, restated)
     }
 
-    /// Saves a version that plain writes made. If they settled a conflict, the caller must have said so.
-    pub fn overwrite(&mut self, version: Version) -> Result<()> {
-        self.check_sides(self.head.working, version, self.resolves)?;
-        self.save(version);
-        Ok(())
+    /// The keys whose states the branch can only guess.
+    pub fn guesses(&self) -> Result<Guesses> {
+        let sight = Sight::new(&self.session, &self.fresh);
+        Guesses::of(&sight, &self.head, self.stored_withdrawals()?)
+    }
+
+    fn stored_withdrawals(&self) -> Result<Withdrawals> {
+        let stored = (!self.head.tips.is_empty()).then(|| WITHDRAWALS.get(&self.session, &self.name));
+        Ok(stored.transpose()?.flatten().unwrap_or_default())
+    }
+
+    /// What the branch, which has no saves, would show after a commit that had only these marks.
+    pub(super) fn version_with(&self, marks: Tree) -> Result<Version> {
+        let (session, head) = (&self.session, &self.head);
+        let (identity, nothing) = (self.replica.identity(session)?, head.saves(session)?);
+        let merges_fields = Policy::read(session)?.merges_fields;
+        let trial = head.clone().seal(
+            session,
+            &identity,
+            Summary::default(),
+            Vec::new(),
+            merges_fields,
+            (nothing, marks),
+        )?;
+        let tip = [trial.id];
+        Ok(head.joined(session, &[&self.fresh[..], &[trial]].concat(), head.mainline, &tip)?.sealed)
     }
 
     pub fn note_move(&mut self, before: Version, after: Version) {
@@ -178,7 +207,7 @@ impl<'a> HeadEdit<'a> {
         self.commit_measured(message, writes_off, self.head.saves(&self.session)?, marks)
     }
 
-    fn commit_measured(
+    pub(super) fn commit_measured(
         &mut self,
         message: &str,
         writes_off: Vec<CommitId>,
@@ -209,7 +238,10 @@ impl<'a> HeadEdit<'a> {
         )?;
         let (held, is_shared) = (HeldCommit { arrived: now, ..held }, self.is_home());
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
-        undo::note_held(self, held.id)?;
+        // An edit's first commit has all the saves.
+        if self.fresh.is_empty() {
+            undo::note_held(self, held.id)?;
+        }
         self.fresh.push(held.clone());
         // A marked key need not take the state that was saved for it.
         if !marks.is_empty() {
@@ -276,10 +308,24 @@ impl<'a> HeadEdit<'a> {
         if batch.is_empty() { Ok(()) } else { Ok(self.session.commit(batch)?) }
     }
 
+    fn store_withdrawals(&mut self) -> Result<()> {
+        if !self.head.tips.is_empty() {
+            let sight = Sight::new(&self.session, &self.fresh);
+            let withdrawals = self.stored_withdrawals()?.updated(&sight, &self.head)?;
+            WITHDRAWALS.set(&mut self.batch, &self.name, &withdrawals);
+        } else if !self.original.tips.is_empty() {
+            WITHDRAWALS.remove(&mut self.batch, &self.name);
+        }
+        Ok(())
+    }
+
     /// All that the edit has to store.
     fn take_batch(&mut self) -> Result<Batch> {
         if self.head.moves < self.original.moves {
             crate::files::forget_move(&self.session, &mut self.batch, &self.name, self.head.moves)?;
+        }
+        if (self.head.mainline, &self.head.tips) != (self.original.mainline, &self.original.tips) {
+            self.store_withdrawals()?;
         }
         if self.head != self.original || !self.batch.is_empty() {
             let times = self.save_times()?;

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::log::Log;
 use super::{LogEntry, Snapshot};
-use crate::history::{CommitId, Sight, Update, Writers, held};
+use crate::history::past::{self, Past};
+use crate::history::{CommitId, Ledger, Mark, Sight, Update, Writers, held, is_on_a_depot};
 use crate::{Error, Result};
 
 /// The first search is small, so that the newest writes come at once. Each is four times the one before.
@@ -34,6 +35,9 @@ pub struct KeyWrite {
     pub entry: LogEntry,
     /// The key's state before and after it.
     pub update: Update,
+    /// Whether the new state is only what the author expected of taking writes back. A depot that has merged the
+    /// commit gives the real one.
+    pub is_provisional: bool,
 }
 
 impl KeyWrite {
@@ -72,6 +76,9 @@ pub struct Writes<'a> {
     /// What the last search found and has not been read, each with whether the commit is here.
     found: std::vec::IntoIter<(CommitId, bool)>,
     commits_not_here: u64,
+    ledger: Ledger,
+    /// On a depot, once a marked write has needed them: the writers that are still to come.
+    earlier: Option<BTreeSet<CommitId>>,
 }
 
 impl Snapshot {
@@ -108,6 +115,8 @@ impl Snapshot {
             search_size: FIRST_SEARCH,
             found: Vec::new().into_iter(),
             commits_not_here: 0,
+            ledger: self.head.mainline.ledger,
+            earlier: None,
         })
     }
 }
@@ -134,20 +143,42 @@ impl Writes<'_> {
 
     /// The next write among the commits that have been searched.
     pub(crate) fn next_found(&mut self) -> Result<Option<KeyWrite>> {
-        for (id, is_here) in self.found.by_ref() {
+        while let Some((id, is_here)) = self.found.next() {
             if !is_here {
                 self.commits_not_here += 1;
-            } else if let Some(update) = held(self.session, id)?
-                .change
-                .updates_of(self.session, &self.key)?
-                .next()
-                .transpose()?
-                .flatten()
-            {
-                return Ok(Some(KeyWrite { entry: self.log.entry(id)?, update }));
+            } else if let Some(write) = self.write_by(id)? {
+                return Ok(Some(write));
             }
         }
         Ok(None)
+    }
+
+    fn write_by(&mut self, id: CommitId) -> Result<Option<KeyWrite>> {
+        let (session, [key]) = (self.session, &self.key);
+        let (held, entry) = (held(session, id)?, self.log.entry(id)?);
+        let made = held.change.updates_of(session, &self.key)?.next().transpose()?.flatten();
+        let mark = Mark::of(session, held.marks, key)?.filter(Mark::depends_on_others);
+        if let Some(earlier) = &mut self.earlier {
+            earlier.remove(&id);
+        }
+        if mark.is_none() || !entry.in_mainline || !is_on_a_depot(session)? {
+            let is_provisional = mark.is_some_and(|mark| !mark.targets().is_empty());
+            return Ok(made.map(|update| KeyWrite { entry, update, is_provisional }));
+        }
+        let sight = Sight::new(session, &[]).within(self.ledger);
+        let earlier = match &self.earlier {
+            Some(earlier) => earlier,
+            None => {
+                let past = Past::of(&sight, self.log.commits(Some(id))?.try_collect()?)?;
+                self.earlier.insert(past.writers(&sight, &self.key)?.remove(0))
+            }
+        };
+        let update = past::effect(&sight, key.clone(), earlier.clone(), id)?;
+        Ok((made.is_some() || update.old != update.new).then_some(KeyWrite {
+            entry,
+            update,
+            is_provisional: false,
+        }))
     }
 
     fn next_write(&mut self) -> Result<Option<KeyWrite>> {

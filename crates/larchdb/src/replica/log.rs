@@ -1,7 +1,10 @@
 //! Reading history.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{EitherOrBoth, Itertools};
 use larch_store::Session;
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
@@ -9,8 +12,15 @@ use serde::{Deserialize, Serialize};
 use super::arrivals::{Arrival, Order};
 use super::revision::find_commit;
 use super::{Replica, Snapshot, current};
-use crate::history::{Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Summary, Update, held, tables};
+use crate::history::past::{self, Past};
+use crate::history::{
+    BranchHead, Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Sight, Summary, Update, held, tables,
+};
+use crate::streams::{batches, join};
 use crate::{Error, Result};
+
+/// About what a key's writers take in memory.
+const SEARCH_WEIGHT: usize = 1024;
 
 /// One commit in a log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +40,8 @@ pub struct CommitView {
     /// What the log says of it.
     pub entry: LogEntry,
     held: Option<HeldCommit>,
+    /// Whether this is a depot that has merged it, and so can tell what its marks came to.
+    is_known: bool,
     session: Session,
 }
 
@@ -45,7 +57,8 @@ impl Replica {
         let summary =
             merged.or_else(|| Some(held.as_ref()?.commit.summary.clone())).ok_or(Error::MissingChange(id))?;
         let taken = Order::read(&session)?.arrival_of(&session, id)?.filter(|_| in_mainline);
-        Ok(CommitView { entry: LogEntry { id, summary, in_mainline, taken }, held, session })
+        let is_known = in_mainline && self.is_depot();
+        Ok(CommitView { entry: LogEntry { id, summary, in_mainline, taken }, held, is_known, session })
     }
 }
 
@@ -55,10 +68,73 @@ impl CommitView {
         self.held.as_ref().map(|held| (held.commit.mainline, &held.commit.parents[..]))
     }
 
-    /// What it did to the keys in `range`, ascending.
+    /// What it did to the keys in `range`, ascending. For a [marked](CommitView::marks) key, a depot that has merged
+    /// the commit gives what that did to its mainline.
     pub fn updates(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Update>> + Send> {
-        let Change { before, after } = self.change()?;
-        Ok(before.diff(&self.session, after, range))
+        self.updates_working_out(range, Mark::depends_on_others)
+    }
+
+    /// The [`updates`](CommitView::updates) as its author's branch showed them, which is what its id covers.
+    pub fn updates_as_made(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Update>> + Send> {
+        self.updates_working_out(range, |_| false)
+    }
+
+    /// What a cherry-pick repeats: the values that the author saved, and the true results of its withdrawals.
+    pub(super) fn updates_to_repeat(&self) -> Result<impl Iterator<Item = Result<Update>>> {
+        let updates = self.updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_)))?;
+        let marks = self.held()?.marks;
+        Ok(updates.map(move |update| {
+            let Update { key, old, new } = update?;
+            // A join replaced nothing, and so neither may its pick.
+            let is_join = !new.is_conflict() && Mark::of(&self.session, marks, &key)? == Some(Mark::Join);
+            Ok(Update { key, old: if is_join { new.clone() } else { old }, new })
+        }))
+    }
+
+    /// Whether the key's new state among the [`updates`](CommitView::updates) is only what the author expected of
+    /// taking writes back. A depot that has merged the commit knows the result.
+    pub fn is_provisional(&self, key: impl AsRef<[u8]>) -> Result<bool> {
+        let mark = Mark::of(&self.session, self.held()?.marks, key.as_ref())?;
+        Ok(!self.is_known && mark.is_some_and(|mark| !mark.targets().is_empty()))
+    }
+
+    fn updates_working_out(
+        &self,
+        range: KeyRange,
+        is_wanted: fn(&Mark) -> bool,
+    ) -> Result<impl Iterator<Item = Result<Update>> + Send> {
+        let (session, Change { before, after }) = (&self.session, self.held()?.change);
+        let marks = self.is_known.then(|| self.marks(range.clone())).transpose()?.into_iter().flatten();
+        let keys = marks.filter_map_ok(move |(key, mark)| is_wanted(&mark).then_some(key));
+        let sight = Sight::new(session, &[]).within(current(session)?.mainline.ledger);
+        let sight = Arc::new(sight);
+        let (mut past, searching) = (None, sight.clone());
+        let searched = batches(keys, |key| key.len() + SEARCH_WEIGHT).map(move |keys| {
+            let keys = keys?;
+            let past = match &past {
+                Some(past) => past,
+                None => past.insert(Past::of(&searching, self.earlier()?)?),
+            };
+            Result::Ok(past.writers(&searching, &keys)?.into_iter().zip(keys))
+        });
+        let made = before.diff(session, after, range);
+        let paired = join(made, searched.flatten_ok(), |update, (_, key)| update.key.cmp(key));
+        let updates = paired.map(move |pair| match pair? {
+            EitherOrBoth::Left(update) => Ok(Some(update)),
+            EitherOrBoth::Both(_, (earlier, key)) => {
+                past::effect(&sight, key, earlier, self.entry.id).map(Some)
+            }
+            EitherOrBoth::Right((earlier, key)) => {
+                Ok(Some(past::effect(&sight, key, earlier, self.entry.id)?).filter(|it| it.old != it.new))
+            }
+        });
+        Ok(updates.flatten_ok())
+    }
+
+    /// The commits that this replica's mainline took before it.
+    fn earlier(&self) -> Result<BTreeSet<CommitId>> {
+        let mainline = Snapshot::new(self.session.clone(), BranchHead::at(current(&self.session)?.mainline));
+        Log::of(&mainline)?.commits(Some(self.entry.id))?.collect()
     }
 
     /// The keys in `range` that it did not simply write, ascending: it joined their conflicts, or withdrew other
@@ -66,10 +142,6 @@ impl CommitView {
     pub fn marks(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<(Bytes, Mark)>> + Send> {
         let marks = self.held()?.marks.range(&self.session, range);
         Ok(marks.map(|entry| Ok(entry.map(|(key, mark)| (key, Mark::read(&mark)))?)))
-    }
-
-    pub(super) fn change(&self) -> Result<Change> {
-        Ok(self.held()?.change)
     }
 
     fn held(&self) -> Result<&HeldCommit> {

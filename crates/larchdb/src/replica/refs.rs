@@ -5,7 +5,7 @@ use larch_store::{Batch, Session};
 use super::revision::{find_commit, find_mainline};
 use super::{Branch, HeadEdit, Lock, Replica, Snapshot, undo};
 use crate::history::{BranchHead, tables};
-use crate::tables::{FORMER_STATES, SAVE_TIMES, Table};
+use crate::tables::{FORMER_STATES, SAVE_TIMES, Table, WITHDRAWALS};
 use crate::{Error, Result, names};
 
 impl Replica {
@@ -43,6 +43,7 @@ impl Replica {
         edit.seal("")?;
         tables::BRANCHES.remove(&mut edit.batch, &name.into());
         FORMER_STATES.remove(&mut edit.batch, &name.into());
+        WITHDRAWALS.remove(&mut edit.batch, &name.into());
         SAVE_TIMES.remove(&mut edit.batch, &name.into());
         undo::forget_after_seal(&mut edit)?;
         edit.session.commit(std::mem::take(&mut edit.batch))?;

@@ -9,7 +9,7 @@ use larch_store::Session;
 use larch_tree::{Hash, KeyRange, Tree};
 
 use super::Cursor;
-use crate::history::{BranchHead, CommitId, MainlineId, Sides, State, Update, Version};
+use crate::history::{BranchHead, CommitId, Guesses, MainlineId, Sides, Sight, State, Update, Version};
 use crate::{Branch, Result, tables};
 
 /// A version that never changes, whatever is saved or collected meanwhile. It keeps its data on
@@ -121,6 +121,20 @@ impl Snapshot {
     /// The key's value, or the sides of its conflict.
     pub fn state(&self, key: impl AsRef<[u8]>) -> Result<State> {
         self.head.working.state(&self.session, key.as_ref())
+    }
+
+    /// The keys whose states are only this van's guess, until a depot has merged the withdrawal of a write to them.
+    /// Saves to them are safe, even of the value that they show.
+    pub fn guesses(&self) -> Result<Guesses> {
+        let (session, head) = (&self.session, &self.head);
+        let stored = tables::WITHDRAWALS.all(session).map_ok(|(_, known)| known);
+        let known = stored.filter_ok(|known| known.are_of(head)).next().transpose()?;
+        Guesses::of(&Sight::new(session, &[]), head, known.unwrap_or_default())
+    }
+
+    /// Whether the key is among the [`guesses`](Snapshot::guesses).
+    pub fn is_provisional(&self, key: impl AsRef<[u8]>) -> Result<bool> {
+        Ok(!self.head.tips.is_empty() && self.guesses()?.contains(key)?)
     }
 
     /// This version, for a thread that must not block, such as one that holds an interpreter's lock. A read of it

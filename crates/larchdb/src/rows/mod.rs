@@ -35,6 +35,11 @@ pub fn marked(row: Row, in_conflict: bool) -> Row {
     if in_conflict { row.with("conflict", true) } else { row }
 }
 
+/// Adds the mark of a state that only a depot can confirm, where it applies.
+pub fn provisional(row: Row, is_provisional: bool) -> Row {
+    if is_provisional { row.with("provisional", true) } else { row }
+}
+
 /// A commit, as a log lists it.
 pub fn commit_row(entry: &LogEntry) -> Row {
     let summary = &entry.summary;

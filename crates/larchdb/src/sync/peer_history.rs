@@ -11,8 +11,7 @@ use tokio::sync::mpsc;
 use super::Node;
 use super::message::{Request, ask};
 use super::peer::Peer;
-use crate::encoding::{decode, encode};
-use crate::history::held;
+use crate::encoding::{decode, decode_start, encode};
 use crate::{CommitId, Error, KeyHistory, KeyWrite, LogEntry, Result, Update, names};
 
 /// A page ends once its writes weigh this much. A write that weighs more travels apart.
@@ -22,6 +21,7 @@ const SEARCHES_PER_PAGE: usize = 5;
 const PART_BYTES: usize = 16 << 20;
 const LARGEST_WRITE: usize = 1 << 30;
 
+/// The commits whose writes are provisional follow it, if there are any.
 #[derive(Default, Serialize, Deserialize)]
 struct Page {
     /// Each with its update, unless that is too large for a page.
@@ -36,11 +36,13 @@ impl Node {
     pub(crate) fn history_page(&self, key: &[u8], after: Option<CommitId>) -> Result<Bytes> {
         let main = self.replica.snapshot(names::MAIN)?;
         let (mut writes, mut page, mut weight) = (main.writes(key, after)?, Page::default(), 0);
+        let mut provisional = Vec::new();
         'page: for _ in 0..SEARCHES_PER_PAGE {
             page.next = writes.search()?;
             while let Some(write) = writes.next_found()? {
                 let (id, own_weight) = (write.entry.id, write.weight());
                 weight += own_weight;
+                provisional.extend(write.is_provisional.then_some(id));
                 page.writes.push((write.entry, (own_weight <= PAGE_BYTES).then_some(write.update)));
                 if weight >= PAGE_BYTES {
                     page.next = Some(id);
@@ -49,13 +51,14 @@ impl Node {
             }
         }
         page.commits_not_here = writes.commits_not_here();
-        Ok(zstd::bulk::compress(&encode(&page), zstd::DEFAULT_COMPRESSION_LEVEL)?.into())
+        let bytes = if provisional.is_empty() { encode(&page) } else { encode(&(page, provisional)) };
+        Ok(zstd::bulk::compress(&bytes, zstd::DEFAULT_COMPRESSION_LEVEL)?.into())
     }
 
     /// A part of the bytes of what commit `id` did to `key`. Only the last part is short.
     pub(super) fn part_of_write(&self, id: CommitId, key: Bytes, part: usize) -> Result<Bytes> {
-        let (session, key) = (self.replica.session()?, [key]);
-        let update = held(&session, id)?.change.updates_of(&session, &key)?.next().transpose()?.flatten();
+        let commit = self.replica.show(&id.to_string())?;
+        let update = commit.updates((&key[..]..=&key[..]).into())?.next().transpose()?;
         let whole = encode(&update.ok_or(Error::MissingChange(id))?);
         Ok(Bytes::copy_from_slice(whole.chunks(PART_BYTES).nth(part).unwrap_or_default()))
     }
@@ -72,15 +75,17 @@ impl Node {
             loop {
                 let packed: Bytes = ask(&peer.caller, &Request::History { key: key.clone(), after }).await?;
                 let page = zstd::bulk::decompress(&packed, 4 * PAGE_BYTES);
-                let page: Page =
-                    decode(&page.map_err(|cause| Error::Malformed(format!("history: {cause}")))?)?;
+                let bytes = page.map_err(|cause| Error::Malformed(format!("history: {cause}")))?;
+                let (page, rest): (Page, _) = decode_start(&bytes)?;
+                let provisional: Vec<CommitId> = if rest.is_empty() { Vec::new() } else { decode(rest)? };
                 let mut history = KeyHistory { writes: Vec::new(), commits_not_here: page.commits_not_here };
                 for (entry, update) in page.writes {
                     let update = match update {
                         Some(update) => update,
                         None => large_write(peer, entry.id, &key).await?,
                     };
-                    history.writes.push(KeyWrite { entry, update });
+                    let is_provisional = provisional.contains(&entry.id);
+                    history.writes.push(KeyWrite { entry, update, is_provisional });
                 }
                 after = page.next;
                 if pages.send(history).await.is_err() || after.is_none() {

@@ -16,7 +16,9 @@ pub(crate) use self::table::plain_record;
 pub use self::table::{Stored, Table};
 use crate::exchange::{apply, joining, no_delta, parcels, sightings, step};
 use crate::files::{baseline, layouts};
-use crate::history::{BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run};
+use crate::history::{
+    BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, Withdrawals,
+};
 use crate::replica::members::{authors, invitations, membership, recovery};
 use crate::replica::{
     KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, overnight, rescue,
@@ -70,6 +72,8 @@ schema! {
     SAVE_TIMES = "saved/", String => save_times::SaveTimes;
     /// For each branch that has many pending commits. A record that is stale or missing costs only time.
     FORMER_STATES = "former/", String => FormerStates;
+    /// For each branch that has pending commits. A record that is stale or missing costs only time.
+    WITHDRAWALS = "withdrawals/", String => Withdrawals;
     /// Branches whose saves were there when the replica was found to be a copy.
     DOUBTED = "doubted/", String => ();
     /// Where saves were given up to damage, until someone has been told.

@@ -68,6 +68,7 @@ pub const ACTIONS: &[Action] = {
         action(Branch,  "commit",    &[],            3,  &[],                writing::commit),
         action(Branch,  "undo",      &[],            5,  &[Undo],            taking_back::undo),
         action(Branch,  "revert",    &[Number],      4,  &[Revert],          taking_back::revert),
+        action(Branch,  "stray",     &[Number],      1,  &[Revert],          taking_back::stray),
         action(Machine, "fork",      &[],            1,  &[Branches],        branches::fork),
         action(Branch,  "merge",     &[Source],      5,  &[Branches],        branches::merge),
         action(Branch,  "adopt",     &[Van],         3,  &[Crews],           branches::adopt),

@@ -22,13 +22,16 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
         Move::Save { key, before, after, seal: Seal::Done(commit), .. } => {
             let notebook = scene.notebook();
             let made_elsewhere = &notebook.sight.pending - &notebook.made;
+            let pending = notebook.sight.pending.clone();
             let oracle = &scene.fleet.witness.oracle;
             let goes_too_far =
                 commit.is_some_and(|id| oracle.is_continued(id, key.as_bytes(), &made_elsewhere));
             Fault::Lost.unless(!goes_too_far, || format!("undo went past what a copy wrote to {key}"))?;
             let is_first_in = |id: &_| oracle.writes_of(*id).any(|it| it.key == key && it.shown == before);
             let change = Deed { key: key.into(), intent: Intent::Put, shown: after, written: before.clone() };
-            let commit = commit.filter(is_first_in).map(|id| (id, oracle.is_put_back(id, key.as_bytes())));
+            let commit = commit
+                .filter(is_first_in)
+                .map(|id| (id, oracle.is_undone_afresh(id, key.as_bytes(), &pending)));
             let (intent, written) = match commit {
                 Some((id, Some(false))) => (Intent::Undo(id), before),
                 Some((_, None)) => (Intent::Unknown(None), Sides::from(&undone.state(key)?)),
@@ -58,6 +61,8 @@ pub fn revert(scene: &mut Scene) -> Checked<bool> {
     let sight = scene.notebook().sight.clone();
     let is_due = scene.machine().is_depot() && scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
     let Some(_) = (if is_due { Some(outcome?) } else { unless_refused(outcome)? }) else { return Ok(false) };
+    let is_second = scene.fleet.witness.oracle.is_reverted(commit, &sight.all().copied().collect());
+    Fault::WrongView.unless(!is_second, || "a commit was reverted a second time".into())?;
     let notebook = scene.notebook();
     let withdrawal = |write: Deed| {
         let shown = notebook.shows(super::scene::known_key(&write.key)).clone();
@@ -66,4 +71,17 @@ pub fn revert(scene: &mut Scene) -> Checked<bool> {
     let deeds = writes.into_iter().map(withdrawal).collect();
     notebook.moves.clear();
     scene.seal_errand(deeds).map(|()| true)
+}
+
+/// Reverts a commit that the machine has and the branch lacks, as by forgetting `-b`.
+pub fn stray(scene: &mut Scene) -> Checked<bool> {
+    let (sight, number) = (scene.notebook().sight.clone(), scene.number());
+    let (witness, machine) = (&scene.fleet.witness, &scene.fleet.machines[scene.name]);
+    let merged = &witness.mainline(machine)?.0;
+    let strangers = witness.commits.iter().rev().filter(|id| !sight.holds(id) && !merged.contains(id));
+    let Some(commit) = strangers.filter(|id| machine.holds(id)).nth(number).copied() else {
+        return Ok(false);
+    };
+    let is_refused = unless_refused(scene.handle()?.revert(&commit.to_string()))?.is_none();
+    Fault::Lost.unless(is_refused, || "a commit that is not on the branch was reverted".into()).map(|()| true)
 }

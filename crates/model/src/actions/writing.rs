@@ -2,10 +2,11 @@
 
 use larchdb::files::{IfStale, ImportOptions, ReadOptions, read};
 use larchdb::rows::{Row, value_row};
-use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, Snapshot, State};
+use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, Mark, Snapshot, State};
 
 use super::Scene;
 use super::scene::{known_key, unless_refused};
+use crate::notebook::{Move, Notebook, Seal};
 use crate::oracle::{Deed, Intent, repeat};
 use crate::violation::Checked;
 use crate::witness::contents_of;
@@ -22,8 +23,7 @@ pub fn put(scene: &mut Scene) -> Checked<bool> {
             .unless(is_refused, || format!("a plain put took the place of {key}={shown}"))?;
         return Ok(false);
     }
-    saved?;
-    Ok(note_save(scene, key, value))
+    note_save(scene, &saved?, key, value)
 }
 
 /// A put or delete that says that it resolves, if the key is in conflict.
@@ -32,8 +32,8 @@ pub fn set(scene: &mut Scene) -> Checked<bool> {
     if !scene.notebook().shows(key).is_conflict() {
         return put(scene);
     }
-    scene.handle()?.resolving().save([Edit { key: key.into(), value: value.stored() }])?;
-    Ok(note_save(scene, key, value))
+    let saved = scene.handle()?.resolving().save([Edit { key: key.into(), value: value.stored() }])?;
+    note_save(scene, &saved, key, value)
 }
 
 /// Resolves a conflict to one of its sides.
@@ -41,15 +41,64 @@ pub fn keep(scene: &mut Scene) -> Checked<bool> {
     let (key, branch) = (scene.key(), scene.handle()?);
     let State::Conflict(sides) = branch.snapshot()?.state(key)? else { return Ok(false) };
     let position = scene.number() % sides.len();
-    branch.resolve(KeyRange::prefix(key.as_bytes()), &Choice::Side(position))?;
-    Ok(note_save(scene, key, Value::read(sides[position].value.as_ref())))
+    let (_, saved) = branch.resolve(KeyRange::prefix(key.as_bytes()), &Choice::Side(position))?;
+    note_save(scene, &saved, key, Value::read(sides[position].value.as_ref()))
 }
 
-fn note_save(scene: &mut Scene, key: &'static str, value: Value) -> bool {
-    let (notebook, written) = (scene.notebook(), Sides::from(value));
-    let is_change = *notebook.shows(key) != written;
-    notebook.save_as_move(key, written);
-    is_change
+fn note_save(scene: &mut Scene, saved: &Snapshot, key: &'static str, value: Value) -> Checked<bool> {
+    let (shown, written) = (scene.notebook().shows(key).clone(), Sides::from(value.clone()));
+    let is_change = shown != written;
+    let repeated = note_restated(scene, saved, Vec::from_iter((!is_change).then_some((key, value))))?;
+    if saved.origin().commits == scene.notebook().origin.commits {
+        scene.notebook().save_as_move(key, written);
+    } else {
+        let (before, after) = (shown.clone(), written.clone());
+        let deed = is_change.then(|| Deed { key: key.into(), intent: Intent::Put, shown, written });
+        scene.seal_errand(Vec::from_iter(deed))?;
+        if is_change {
+            let Notebook { moves, origin, .. } = scene.notebook();
+            moves.push(Move::Save {
+                key,
+                before,
+                after,
+                seal: Seal::Done(origin.commits.last().copied()),
+                file_had: None,
+            });
+        }
+    }
+    note_repeated(scene, repeated);
+    Ok(is_change)
+}
+
+type Meant = Vec<(&'static str, Value)>;
+
+/// Gives the values that a command was `meant` to leave, and that the sealed branch showed already. Where that was
+/// only a guess, the command has made a commit that joins them.
+fn note_restated(scene: &mut Scene, saved: &Snapshot, mut meant: Meant) -> Checked<Meant> {
+    let (replica, notebook) = (scene.replica(), scene.notebook());
+    let is_new = |id: &_| !notebook.origin.commits.contains(id);
+    if let Some(newest) = saved.origin().commits.pop().filter(is_new) {
+        let mut deeds = Vec::new();
+        for marked in replica.show(&newest.to_string())?.marks(KeyRange::ALL)? {
+            let (key, Mark::Join) = marked? else { continue };
+            let shown = notebook.shows(known_key(&key)).clone();
+            let mut values = meant.iter().filter(|(own, value)| *own == key && shown.0.contains(value));
+            let written = values
+                .next()
+                .ok_or_else(|| Fault::FalseConflict.with("a save joined a value of its own accord"))?;
+            deeds.push(Deed { key, intent: Intent::Join, written: written.1.clone().into(), shown });
+        }
+        notebook.restated = (!deeds.is_empty()).then_some((newest, deeds));
+    }
+    meant.retain(|(key, value)| {
+        *notebook.shows(key) == notebook.sealed[key] && notebook.sealed[key].0.contains(value)
+    });
+    Ok(meant)
+}
+
+fn note_repeated(scene: &mut Scene, repeated: impl IntoIterator<Item = (&'static str, Value)>) {
+    let sight = scene.notebook().sight.clone();
+    repeated.into_iter().for_each(|(key, value)| scene.fleet.witness.note_repeated(key, value, &sight));
 }
 
 /// Imports a file of one row, which joins a conflict if it meets one.
@@ -58,7 +107,7 @@ pub fn import(scene: &mut Scene) -> Checked<bool> {
     let saved = import_row(&scene.handle()?, key.as_bytes(), &value)?;
     let shown = scene.notebook().shows(key).clone();
     if !shown.is_conflict() {
-        return Ok(note_save(scene, key, value));
+        return note_save(scene, &saved, key, value);
     }
     follow(scene, &saved, &[Deed { key: key.into(), intent: Intent::Put, shown, written: value.into() }])
 }
@@ -92,7 +141,13 @@ pub fn follow(scene: &mut Scene, saved: &Snapshot, changes: &[Deed]) -> Checked<
         let key = known_key(&change.key);
         deeds.extend(repeat(change, &before[key], &after[key], by_field)?);
     }
+    let meant = changes.iter().flat_map(|change| {
+        let is_written = |it: &&Value| !change.written.is_conflict() || !change.shown.0.contains(it);
+        change.written.0.iter().filter(is_written).map(|value| (known_key(&change.key), value.clone()))
+    });
+    let repeated = note_restated(scene, saved, meant.collect())?;
     note_repeats(scene, saved, deeds)?;
+    note_repeated(scene, repeated.into_iter().filter(|(key, _)| before[key] == after[key]));
     Ok(before != after)
 }
 

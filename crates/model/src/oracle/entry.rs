@@ -151,6 +151,13 @@ impl Entry {
         gone: &Bounds<usize>,
         on_mainline: Option<&Sides>,
     ) -> Bounds<usize> {
+        // Over a withdrawal of a merged write the branch only guesses, so a save is never a put-back.
+        let is_guess = |taken: fn(&Entry) -> &Positions| {
+            self.pending.iter().any(|&at| !taken(&earlier[at]).is_subset(&self.pending))
+        };
+        if is_guess(|it| &it.takes_back.must) {
+            return Bounds::default();
+        }
         let mut may = Positions::new();
         for start in self.own(earlier).rev() {
             let first = &earlier[start];
@@ -165,15 +172,12 @@ impl Entry {
                 .all(|&at| is_plain(&earlier[at]) && (at == start || earlier[at].knew.contains(&start)));
             let is_undisturbed = &self.knew ^ &first.knew == run && self.pending.is_superset(&first.pending);
             let is_clear = may.is_empty() && first.takes_back.may.is_empty() && !gone.may.contains(&start);
-            if is_one_line && is_undisturbed && is_clear {
+            if is_one_line && is_undisturbed && is_clear && !is_guess(|it| &it.takes_back.may) {
                 return Bounds { may: run.clone(), must: run };
             }
             // With no other pending write under the first, only mainline's value can be left.
             let rests_on_pending = !first.pending.is_disjoint(&self.pending);
-            // A pending withdrawal of a merged write also makes the branch show something else than mainline.
-            let rewinds = |at: &usize| !earlier[*at].takes_back.may.is_subset(&self.pending);
-            let is_rewound = self.pending.difference(&run).any(rewinds);
-            if rests_on_pending || is_rewound || on_mainline.is_none_or(|held| *held == self.deed.written) {
+            if rests_on_pending || on_mainline.is_none_or(|held| *held == self.deed.written) {
                 // The crew's writes on another branch are in no order with these, and so may be among its last.
                 may.extend(self.own(earlier).filter(|at| !first.knew.contains(at)).chain(run));
             }

@@ -132,10 +132,39 @@ impl Oracle {
             .any(|it| it.commit.is_some_and(|id| commits.contains(&id)))
     }
 
-    /// Whether what the commit wrote to the key is a put-back. `None` if it can be meant either way.
-    pub fn is_put_back(&self, commit: CommitId, key: &[u8]) -> Option<bool> {
-        let taken = &self.entries.get(key)?.iter().find(|entry| entry.commit == Some(commit))?.takes_back;
-        (taken.may == taken.must).then_some(!taken.must.is_empty())
+    /// Those of `commits` that did something to the key.
+    pub fn writers<'a>(&self, key: &[u8], commits: impl Iterator<Item = &'a CommitId>) -> Commits {
+        commits.copied().filter(|&id| self.is_touched(key, &[id].into())).collect()
+    }
+
+    /// Whether one of `commits` reverts `target`.
+    pub fn is_reverted(&self, target: CommitId, commits: &Commits) -> bool {
+        let mut reverts =
+            self.entries.values().flatten().filter(|it| it.deed.intent == Intent::Revert(target));
+        reverts.any(|it| it.commit.is_some_and(|id| commits.contains(&id)) && !it.takes_back.must.is_empty())
+    }
+
+    /// Whether the commit surely takes back a write to the key.
+    pub fn takes_back(&self, commit: CommitId, key: &[u8]) -> bool {
+        let mut entries = self.entries.get(key).into_iter().flatten();
+        entries.any(|it| it.commit == Some(commit) && !it.takes_back.must.is_empty())
+    }
+
+    /// Whether undoing the commit's write must be a write afresh: it is a put-back, or one that its crew has made
+    /// since took back what lay under it. `None` if a save among those can be meant either way.
+    pub fn is_undone_afresh(&self, commit: CommitId, key: &[u8], pending: &Commits) -> Option<bool> {
+        let entries = self.entries.get(key)?;
+        let first = entries.iter().position(|entry| entry.commit == Some(commit))?;
+        let since = entries.iter().filter(|it| {
+            it.commit.is_some_and(|id| pending.contains(&id))
+                && it.author == entries[first].author
+                && (it.commit == Some(commit) || it.knew.contains(&first))
+        });
+        let reaches_under = |taken: fn(&Entry) -> &BTreeSet<usize>| {
+            since.clone().flat_map(taken).any(|&at| at != first && !entries[at].knew.contains(&first))
+        };
+        let surely = reaches_under(|it| &it.takes_back.must);
+        (surely == reaches_under(|it| &it.takes_back.may)).then_some(surely)
     }
 
     /// Whether the author of `commit` has built on its write to the key, in one of `later`.

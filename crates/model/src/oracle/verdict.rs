@@ -27,12 +27,15 @@ pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Check
     let case = Case::new(entries, |id| commits.contains(id));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
     claims.iter().try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter()))?;
+    case.require_last_save(found)?;
+    case.require_end_of_line(found)?;
     if found.is_conflict() && case.has_holes { case.allow_written(found) } else { allow_only(found, &claims) }
 }
 
 pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: Option<&Sides>) -> Checked {
     let case = Case::new(entries, |id| sight.holds(id));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
+    case.require_end_of_line(found)?;
     let is_own = |(at, _): &&Claim| {
         entries[*at].commit.is_some_and(|id| sight.pending.contains(&id))
             && entries[*at].takes_back.may.is_empty()
@@ -86,6 +89,43 @@ impl<'a> Case<'a> {
         } else {
             WHOLE..WHOLE + 1
         }
+    }
+
+    /// Whether the entry was made with all the earlier ones in hand.
+    fn follows_all(&self, at: usize) -> bool {
+        self.present.range(..at).all(|earlier| self.entries[at].knew.contains(earlier))
+    }
+
+    /// A save that was made with every other write in hand is the value or a side, whatever it was sealed as.
+    fn require_last_save(&self, found: &Sides) -> Checked {
+        let Some(&at) = self.present.last().filter(|&&at| self.follows_all(at) && !self.has_holes) else {
+            return Ok(());
+        };
+        let deed = &self.entries[at].deed;
+        if !matches!(deed.intent, Intent::Put | Intent::Join) || deed.written.is_conflict() {
+            return Ok(());
+        }
+        let is_changed = |field: &usize| deed.shown.field(*field) != deed.written.field(*field);
+        let is_kept =
+            self.fields().filter(is_changed).all(|it| deed.written.field(it).0.is_subset(&found.field(it).0));
+        Fault::Lost.unless(is_kept, || format!("{found}, which lacks the last save, {}", deed.written))
+    }
+
+    /// Where each save or undo followed all before it, as a lone crew's do, the key is as the last one left it.
+    fn require_end_of_line(&self, found: &Sides) -> Checked {
+        let is_in_line = |&at: &usize| {
+            let deed = &self.entries[at].deed;
+            self.follows_all(at)
+                && matches!(deed.intent, Intent::Put | Intent::Undo(_))
+                && !deed.written.is_conflict()
+        };
+        let Some(&last) =
+            self.present.last().filter(|_| !self.has_holes && self.present.iter().all(is_in_line))
+        else {
+            return Ok(());
+        };
+        let left = &self.entries[last].deed.written;
+        Fault::CameBack.unless(found == left, || format!("{found}, though one line of saves left {left}"))
     }
 
     /// A write-off excuses a side that was replaced, but not one that never was.

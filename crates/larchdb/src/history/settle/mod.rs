@@ -127,6 +127,26 @@ impl<'a> Case<'a> {
             self.claims.insert(0, Claim { act: None, side, parts, covers: restored.clone() });
         }
         self.claims.retain(|claim| claim.act.is_some() || claim.covers.contains(&true));
+        self.join_start();
+    }
+
+    /// Makes one value of the starting state's claims if no field is in dispute, so that the next write to be
+    /// rewound can be recognised whole.
+    fn join_start(&mut self) {
+        let start = &self.claims[self.claims_of(None)];
+        let agreed = |field: usize| {
+            start.iter().filter(|it| it.covers[field]).map(|it| it.parts[field]).all_equal_value().ok()
+        };
+        let Some(parts) =
+            (0..self.fields.len()).map(agreed).collect::<Option<Parts>>().filter(|_| start.len() > 1)
+        else {
+            return;
+        };
+        let value =
+            self.fields.join(&parts, &start.iter().map(|it| (&it.side.value, &it.parts)).collect_vec());
+        let (parts, covers) = (self.fields.split(&value), vec![true; parts.len()]);
+        let whole = Claim { act: None, side: Side { value, ..Side::default() }, parts, covers };
+        self.claims.splice(self.claims_of(None), [whole]);
     }
 
     /// The fields that must all be as `act` left them, in `parts`, before `field` can be taken for its work. An

@@ -8,7 +8,9 @@ use crate::http::call::Call;
 use crate::http::lines::Lines;
 use crate::http::problem::{Outcome, Problem};
 use crate::http::reply;
-use crate::rows::{Row, commit_row, conflict_row, conflict_row_with_origins, mark_row, update_row};
+use crate::rows::{
+    Row, commit_row, conflict_row, conflict_row_with_origins, mark_row, provisional, update_row,
+};
 use crate::{Choice, KeyRange};
 
 pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
@@ -31,12 +33,10 @@ pub fn show(call: &Call, lines: &mut Lines) -> Outcome<()> {
             let marks = commit.marks(call.query.range())?.take(call.query.limit());
             return out.rows(marks.map_ok(|(key, mark)| mark_row(&key, &mark)));
         }
-        out.rows(
-            commit
-                .updates(call.query.range())?
-                .take(call.query.limit())
-                .map_ok(|it| update_row(Row::new(), &it)),
-        )
+        out.rows(commit.updates(call.query.range())?.take(call.query.limit()).map(|update| {
+            let update = update?;
+            Ok(provisional(update_row(Row::new(), &update), commit.is_provisional(&update.key)?))
+        }))
     })
 }
 

@@ -10,7 +10,7 @@ use crate::http::call::Call;
 use crate::http::lines::{Lines, Writer};
 use crate::http::problem::Outcome;
 use crate::http::reply;
-use crate::rows::{Row, entry_row, status_row, version_row};
+use crate::rows::{Row, entry_row, provisional, status_row, version_row};
 
 /// Fewer keys than this are not worth waking other cores for.
 const LEAST_PARALLEL_KEYS: u64 = 20_000;
@@ -24,7 +24,9 @@ pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
 fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> {
     let (range, limit) = (call.query.range(), call.query.limit());
     let (reverse, has_values) = (call.query.flag("reverse"), !call.query.flag("keys"));
+    let guesses = version.guesses()?;
     if !reverse
+        && guesses.is_empty()
         && limit == usize::MAX
         && version.count(range.clone())? >= LEAST_PARALLEL_KEYS
         && version.conflicts(range.clone()).next().is_none()
@@ -45,7 +47,8 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
     let mut cursor = version.cursor(range, reverse);
     for _ in 0..limit {
         let Some(entry) = cursor.advance()? else { break };
-        out.row(entry_row(entry.key, has_values.then_some(entry.value), entry.in_conflict))?;
+        let row = entry_row(entry.key, has_values.then_some(entry.value), entry.in_conflict);
+        out.row(provisional(row, guesses.contains(entry.key)?))?;
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use crate::http::problem::{Outcome, Problem, TASK};
 use crate::http::reply::{self, OCTETS, Reply};
 use crate::http::room::PIECE_BYTES;
 use crate::http::stored::StoredKey;
-use crate::rows::{Row, marked, state_row};
+use crate::rows::{Row, marked, provisional, state_row};
 use crate::{Edit, Error, Hash, Snapshot};
 
 pub fn get(call: &mut Call) -> Outcome {
@@ -35,7 +35,8 @@ pub fn get(call: &mut Call) -> Outcome {
 
 pub fn entry(call: &mut Call) -> Outcome {
     read(call, |version, key, _| {
-        Ok(read_from(version, state_row(Row::new().bytes("key", key), &version.state(key)?)))
+        let row = state_row(Row::new().bytes("key", key), &version.state(key)?);
+        Ok(read_from(version, provisional(row, version.is_provisional(key)?)))
     })
 }
 
@@ -63,6 +64,9 @@ fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -> Outcome) 
     reply::name_version(reply.headers_mut(), &version);
     if in_conflict {
         reply::set(reply.headers_mut(), HeaderName::from_static("larch-conflict"), true);
+    }
+    if version.is_provisional(&key)? {
+        reply::set(reply.headers_mut(), HeaderName::from_static("larch-provisional"), true);
     }
     Ok(tagged(reply, tag))
 }

@@ -23,6 +23,8 @@ struct Waiter {
 /// What ends a wait.
 enum Word {
     Lead,
+    /// The save may have to make a commit, which a group cannot.
+    SaveAlone(Save),
     Done(Box<Result<Snapshot>>),
 }
 
@@ -38,7 +40,7 @@ impl SaveQueues {
         let branch = save.branch.clone();
         // In the queue it would wait for another thread's lock, where no deadlock could be seen.
         if branch.replica.is_in_transaction() {
-            return branch.update(|edit| edit.write(save.sorted.into_iter().map(Ok)));
+            return save_alone(save);
         }
         let (wake, words) = mpsc::sync_channel(1);
         let mut waiting = self.waiting.lock();
@@ -51,6 +53,7 @@ impl SaveQueues {
         loop {
             match words.recv().expect("the thread that was saving for this one panicked") {
                 Word::Lead => self.lead(&branch),
+                Word::SaveAlone(save) => return save_alone(save),
                 Word::Done(outcome) => return *outcome,
             }
         }
@@ -60,11 +63,19 @@ impl SaveQueues {
     fn lead(&self, branch: &Branch) {
         let leading = Leading(self, &branch.name);
         let waiters = std::mem::take(self.waiting.lock().entry(branch.name.clone()).or_default());
-        let (saves, callers): (Vec<_>, Vec<_>) = waiters.into_iter().map(|it| (it.save, it.wake)).unzip();
+        let (mut saves, mut callers): (Vec<_>, Vec<_>) =
+            waiters.into_iter().map(|it| (it.save, it.wake)).unzip();
         // A guard may be the caller's own code, which must be shown nothing that is not durable.
         let is_guarded = saves.iter().any(|save| !save.branch.terms.are_plain());
         let begin = if is_guarded { HeadEdit::begin } else { HeadEdit::begin_ahead };
         let appended = begin(&branch.replica, &branch.name).and_then(|mut edit| {
+            let guesses = edit.guesses()?;
+            for at in (0..saves.len()).rev().filter(|_| !guesses.is_empty()) {
+                let guessed = saves[at].sorted.iter().map(|edit| guesses.contains(&edit.key));
+                if guessed.process_results(|mut all| all.contains(&true))? {
+                    callers.remove(at).send(Word::SaveAlone(saves.remove(at))).ok();
+                }
+            }
             let outcomes = self.rewriters.apply(&mut edit, &saves);
             Ok((edit.append()?, outcomes))
         });
@@ -79,6 +90,10 @@ impl SaveQueues {
             caller.send(Word::Done(Box::new(outcome))).ok();
         }
     }
+}
+
+fn save_alone(Save { branch, sorted }: Save) -> Result<Snapshot> {
+    branch.update(|edit| edit.write(sorted.into_iter().map(Ok)))
 }
 
 /// Hands over to the thread that has waited longest, after a panic too.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::{Difference, Edit, KeyRange};
 
+use super::restating::Restated;
 use crate::Result;
 use crate::history::{Change, CommitId, State, Update, Version};
 use crate::replica::{Branch, HeadEdit, Snapshot};
@@ -13,29 +14,31 @@ impl Branch {
     /// Saves the change that `commit` made. Where a key is no longer as that commit found it, the commit's value
     /// joins the key's as one more side of a [conflict](Snapshot::conflicts).
     pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
-        let change = self.replica.show(commit)?.change()?;
-        self.update(|edit| edit.pick(change))
+        let commit = self.replica.show(commit)?;
+        self.update(|edit| edit.pick(commit.updates_to_repeat()?))
     }
 }
 
 impl HeadEdit<'_> {
-    fn pick(&mut self, change: Change) -> Result<()> {
+    pub(in crate::replica) fn pick(&mut self, updates: impl Iterator<Item = Result<Update>>) -> Result<()> {
         let (ours, nodes) = (self.head.working, &self.session);
-        let pick = |(Update { key, old, new }, state): (Update, Result<State>)| {
+        let mut restated = self.restated()?;
+        let mut pick = |(Update { key, old, new }, state): (Update, Result<State>)| {
             let state = state?;
+            let written = || new.values().filter(|value| !new.is_conflict() || !old.holds(value));
+            written().try_for_each(|value| restated.note(&key, value))?;
             if state == old && !old.is_conflict() && !new.is_conflict() {
                 return Ok((key, new));
             }
-            let written = new.values().filter(|value| !new.is_conflict() || !old.holds(value));
-            Ok((key, written.fold(state, |state, value| state.joined(value, self.replica.name()))))
+            Ok((key, written().fold(state, |state, value| state.joined(value, self.replica.name()))))
         };
         let mut picked = ours;
-        for batch in batches(change.updates(nodes), Update::weight) {
+        for batch in batches(updates, Update::weight) {
             let batch = batch?;
             let states = ours.states(nodes, &batch.iter().map(|update| update.key.clone()).collect_vec())?;
-            picked = picked.apply(nodes, batch.into_iter().zip(states).map(pick))?;
+            picked = picked.apply(nodes, batch.into_iter().zip(states).map(&mut pick))?;
         }
-        self.save_with_joins(picked)
+        self.save_with_joins(picked, restated)
     }
 
     /// Saves edits whose keys ascend strictly, as one move. One that comes with `true` joins its key's values,
@@ -43,8 +46,10 @@ impl HeadEdit<'_> {
     pub fn write_or_join(&mut self, sorted: impl Iterator<Item = Result<(Edit, bool)>>) -> Result<()> {
         let (before, nodes) = (self.head.working, &self.session);
         let is_open = |key: &Bytes| before.conflicts.get_unloaded(nodes, key).map(|entry| entry.is_some());
+        let mut restated = self.restated()?;
         let states = sorted.map(|edit| {
             let (Edit { key, value }, joins) = edit?;
+            restated.note(&key, &value)?;
             if joins {
                 let state = before.state(nodes, &key)?.joined(&value, self.replica.name());
                 return Ok((key, state));
@@ -55,11 +60,11 @@ impl HeadEdit<'_> {
             Ok((key, State::Settled(value)))
         });
         let after = before.apply(nodes, states)?;
-        self.save_with_joins(after)
+        self.save_with_joins(after, restated)
     }
 
     /// A join is a write of its own, so an earlier save to its key is sealed first.
-    fn save_with_joins(&mut self, after: Version) -> Result<()> {
+    fn save_with_joins(&mut self, after: Version, restated: Restated) -> Result<()> {
         let saves = Change { before: self.head.sealed, after: self.head.working };
         self.check_sides(saves.after, after, true)?;
         let mut follows_a_save = false;
@@ -71,8 +76,7 @@ impl HeadEdit<'_> {
         if follows_a_save {
             self.seal("")?;
         }
-        self.save(after);
-        Ok(())
+        self.save_restating(after, restated)
     }
 
     /// Folds the saves into a commit in which each one is a join. It is for saves that may be out of date.

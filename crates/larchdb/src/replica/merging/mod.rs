@@ -1,6 +1,7 @@
 //! Bringing other work into a branch, and taking it out again.
 
 mod joining;
+mod restating;
 mod taking_back;
 
 use itertools::Itertools;

@@ -3,20 +3,20 @@
 use itertools::Itertools;
 use larch_tree::KeyRange;
 
-use crate::history::{Change, CommitId, HeldCommit, Mark, Update, tables};
+use crate::history::{Change, CommitId, Mark, revert_message, tables};
 use crate::replica::{Branch, HeadEdit, Snapshot, current, undo};
 use crate::{Error, Result, names};
 
 impl Branch {
     /// Withdraws the writes of `commit`, in a commit of its own. Each key becomes what it would be without
-    /// them, and later writes stay. On a van the result is provisional until a depot has merged it.
+    /// them, and later writes stay. On a van the result is [provisional](Snapshot::guesses) until a depot has merged it.
     ///
     /// A withdrawal is final, and [`undo`](Branch::undo) stops at it. [`cherry_pick`](Branch::cherry_pick)
     /// brings the work back. So a commit that only takes work back is refused, and in any other commit the keys
     /// that it [put back](crate::CommitView::marks) stay as they are.
     ///
-    /// A commit that is not part of this branch has no writes here to withdraw. If it was cherry-picked, and all
-    /// of its keys are still as it left them, their old values are saved. Otherwise it is refused.
+    /// A commit that is not part of this branch has no writes here to withdraw, and is refused. So is one that has
+    /// been taken back already.
     ///
     /// ```
     /// # let dir = tempfile::tempdir()?;
@@ -50,10 +50,14 @@ impl HeadEdit<'_> {
         }
         let is_merged = self.head.mainline.ledger.has_merged(&self.session, target.id)?;
         if !is_merged && !self.pending()?.contains(&target.id) {
-            return self.unpick(&target);
+            return Err(Error::Invalid(format!(
+                "commit {} is not on {}; if it was cherry-picked, revert the commit that holds the pick",
+                target.id.short(),
+                self.name
+            )));
         }
         self.seal("")?;
-        let (version, marks) = self.draft().withdrawing(&target)?;
+        let marks = self.draft().withdrawing(&target)?;
         let name = target.id.short();
         if marks.is_empty() && target.marks.is_empty() {
             return Ok(());
@@ -67,32 +71,12 @@ impl HeadEdit<'_> {
             .range(&self.session, KeyRange::ALL)
             .process_results(|mut marks| marks.any(|(_, mark)| !Mark::read(&mark).targets().is_empty()))?;
         let message =
-            format!("Revert {name}{}", if is_partial { ", except for what it put back" } else { "" });
+            revert_message(target.id) + if is_partial { ", except for what it put back" } else { "" };
+        let version = self.version_with(marks)?;
         self.check_sides(self.head.working, version, true)?;
         self.head.working = version;
         self.commit_marked(&message, Vec::new(), marks)?;
         undo::forget_after_seal(self)
-    }
-
-    /// Saves the opposite of a commit that is not on the branch. A key that has changed since could only join a
-    /// conflict, which would bring back a value that was replaced.
-    fn unpick(&mut self, target: &HeldCommit) -> Result<()> {
-        let (ours, nodes) = (self.head.working, &self.session);
-        let refusal = || {
-            Error::Invalid(format!(
-                "commit {} is not on {}; if it was cherry-picked, revert the commit that holds the pick",
-                target.id.short(),
-                self.name
-            ))
-        };
-        if !target.marks.is_empty() || !target.change.is_plain() {
-            return Err(refusal());
-        }
-        let states = target.change.updates(nodes).map(|update| {
-            let Update { key, old, new } = update?;
-            if ours.state(nodes, &key)? == new { Ok((key, old)) } else { Err(refusal()) }
-        });
-        self.overwrite(ours.apply(nodes, states)?)
     }
 
     /// Takes back a save that the pending `commit` holds. Where that save was the commit's first to a key, the key

@@ -97,6 +97,11 @@ pub fn revert(context: &mut Context, Pick { commit, expect }: Pick) -> Result<()
     let branch = context.branch(&expect)?;
     let saved = progress::busy("Reverting", || branch.revert(&commit))?;
     print_save(context, &format!("Reverted {commit}"), Row::new(), branch.name(), &saved)?;
+    if !saved.guesses()?.is_empty() {
+        context
+            .out
+            .note(format_args!("what its keys show is {}; `larch sync` settles it", show::PROVISIONAL));
+    }
     let reverted = context.replica()?.show(&commit)?;
     let marks = reverted.marks(KeyRange::ALL)?;
     let kept = marks.process_results(|marks| marks.filter(|(_, mark)| !mark.targets().is_empty()).count())?;

@@ -32,6 +32,7 @@ impl Listing {
         out: &mut Output,
         start: impl Fn(bool) -> Row,
         updates: impl Iterator<Item = larchdb::Result<Update>>,
+        is_provisional: impl Fn(&[u8]) -> larchdb::Result<bool>,
     ) -> Result<bool> {
         if self.summary {
             let tally = Tally::of(updates)?;
@@ -44,9 +45,15 @@ impl Listing {
         let mut updates = updates.peekable();
         let has_lines = updates.peek().is_some();
         while let Some(update) = updates.next().transpose()? {
+            let is_provisional = is_provisional(&update.key)?;
             out.emit(
-                || show::update_row(start(updates.peek().is_none()), &update),
-                || show::update(&update),
+                || {
+                    show::provisional(
+                        show::update_row(start(updates.peek().is_none()), &update),
+                        is_provisional,
+                    )
+                },
+                || show::update_marked(&update, is_provisional),
             )?;
         }
         Ok(has_lines)
@@ -100,7 +107,8 @@ pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<(
         None => replica.status()?.mainline,
     };
     let new = context.snapshot(&Revision { revision: new })?;
-    listing.print(&mut context.out, |_| Row::new(), old.diff(&new, listing.range.keys()?)).map(drop)
+    let (updates, guesses) = (old.diff(&new, listing.range.keys()?), new.guesses()?);
+    listing.print(&mut context.out, |_| Row::new(), updates, |key| guesses.contains(key)).map(drop)
 }
 
 #[derive(Args)]
@@ -140,7 +148,8 @@ pub fn show(context: &mut Context, Show { commit, marks, listing }: Show) -> Res
     } else if !context.out.json && marked.next().is_some() {
         context.out.note("this commit withdraws writes or joins conflicts; --marks lists those keys");
     }
-    listing.print(&mut context.out, |_| Row::new(), view.updates(listing.range.keys()?)?).map(drop)
+    let updates = view.updates(listing.range.keys()?)?;
+    listing.print(&mut context.out, |_| Row::new(), updates, |key| view.is_provisional(key)).map(drop)
 }
 
 #[derive(Args)]
@@ -171,7 +180,9 @@ pub fn watch(context: &mut Context, Watch { revision, since, listing }: Watch) -
         // Only a move's last line has its cursor, so a reader that stops midway gets the whole move again.
         let start =
             |is_last| Row::new().with("root", &root).with("cursor", if is_last { &cursor } else { &before });
-        let has_lines = listing.print(out, start, old.diff(&new, range.clone()))?;
+        let guesses = new.guesses()?;
+        let has_lines =
+            listing.print(out, start, old.diff(&new, range.clone()), |key| guesses.contains(key))?;
         out.flush()?;
         if !(out.json && has_lines) {
             tell_cursor(out, &cursor);

@@ -83,9 +83,12 @@ fn list(
     limit: Option<usize>,
 ) -> Result<()> {
     for write in writes.take(limit.unwrap_or(usize::MAX)) {
-        let KeyWrite { entry, update } = &write?;
-        let text = || format!("{}\n  {}", show::commit(entry), show::update(update));
-        context.out.emit(|| show::update_row(show::commit_row(entry), update), text)?;
+        let KeyWrite { entry, update, is_provisional } = &write?;
+        let text = || format!("{}\n  {}", show::commit(entry), show::update_marked(update, *is_provisional));
+        context.out.emit(
+            || show::provisional(show::update_row(show::commit_row(entry), update), *is_provisional),
+            text,
+        )?;
     }
     Ok(())
 }

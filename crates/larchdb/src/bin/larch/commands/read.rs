@@ -23,20 +23,24 @@ pub struct Get {
 
 pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
     let (key, snapshot) = (key.bytes()?, context.snapshot(&revision)?);
-    let state = snapshot.state(&key)?;
+    let (state, is_provisional) = (snapshot.state(&key)?, snapshot.is_provisional(&key)?);
     let Some(value) = state.value() else {
         let message = format!("{} has no key \"{}\"", context.revision_name(&revision)?, OneLine(&key));
+        let message = if is_provisional { format!("{message} ({})", show::PROVISIONAL) } else { message };
         context.out.name_source(&snapshot);
         return Err(failure(ErrorKind::NotFound, message));
     };
     let out = &mut context.out;
     if out.json {
-        let row = show::state_row(Row::new().bytes("key", &key), &state);
+        let row = show::provisional(show::state_row(Row::new().bytes("key", &key), &state), is_provisional);
         return out.emit(|| show::source_row(row, &snapshot), || "");
     }
     out.raw().write_all(value)?;
     if out.is_terminal && !value.ends_with(b"\n") {
         writeln!(out.raw())?;
+    }
+    if is_provisional {
+        out.note(format_args!("this value is {}; `larch sync` settles it", show::PROVISIONAL));
     }
     if let State::Conflict(sides) = &state {
         let sides = show::sides(sides);
@@ -68,17 +72,22 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let (snapshot, range) = (context.snapshot(&scan.revision)?, scan.range.keys()?);
     context.out.name_source(&snapshot);
     let (json, out) = (context.out.json, context.out.raw());
-    // With no place to stop and no conflicts to keep step with, every core can take a part.
-    if !scan.reverse && scan.limit.is_none() && snapshot.conflicts(range.clone()).next().is_none() {
+    let guesses = snapshot.guesses()?;
+    // With no place to stop and no keys to mark, every core can take a part.
+    if !scan.reverse
+        && scan.limit.is_none()
+        && guesses.is_empty()
+        && snapshot.conflicts(range.clone()).next().is_none()
+    {
         let source = Selection::new(&snapshot, range);
         let line =
-            |text: &mut Vec<u8>, key: &[u8], value: &[u8]| Ok(scan.line(text, json, key, value, false)?);
+            |text: &mut Vec<u8>, key: &[u8], value: &[u8]| Ok(scan.line(text, json, key, value, [false; 2])?);
         return fold_parts(&source, line, |text| Ok(out.write_all(&text)?)).map(drop).map_err(from_formats);
     }
     let mut cursor = snapshot.cursor(range, scan.reverse);
     for _ in 0..scan.limit.unwrap_or(usize::MAX) {
         let Some(entry) = cursor.advance()? else { break };
-        scan.line(out, json, entry.key, entry.value, entry.in_conflict)?;
+        scan.line(out, json, entry.key, entry.value, [entry.in_conflict, guesses.contains(entry.key)?])?;
     }
     Ok(())
 }
@@ -90,16 +99,18 @@ impl Scan {
         json: bool,
         key: &[u8],
         value: &[u8],
-        in_conflict: bool,
+        [in_conflict, is_provisional]: [bool; 2],
     ) -> io::Result<()> {
         if json {
-            out.write_all(&show::entry_row(key, (!self.keys).then_some(value), in_conflict).finish())?;
+            let row = show::entry_row(key, (!self.keys).then_some(value), in_conflict);
+            out.write_all(&show::provisional(row, is_provisional).finish())?;
         } else {
             write!(out, "{}", OneLine(key))?;
             if !self.keys {
                 write!(out, "\t{}", OneLine(value))?;
             }
             out.write_all(if in_conflict { b"\t(conflict)" } else { b"" })?;
+            out.write_all(if is_provisional { b"\t(provisional)" } else { b"" })?;
         }
         out.write_all(b"\n")
     }

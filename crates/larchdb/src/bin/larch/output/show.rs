@@ -95,6 +95,14 @@ fn abridged([old, new]: [&str; 2]) -> [String; 2] {
     })
 }
 
+pub const PROVISIONAL: &str =
+    "provisional: it rests on a withdrawal, and only a depot can tell what that leaves";
+
+pub fn update_marked(change: &Update, is_provisional: bool) -> String {
+    let text = update(change);
+    if is_provisional { format!("{text}\n    ({PROVISIONAL})") } else { text.to_string() }
+}
+
 pub fn update(update: &Update) -> impl Display {
     fmt::from_fn(move |out| {
         let key = OneLine(&update.key);

@@ -1,0 +1,119 @@
+//! The keys whose states a van can only guess.
+//!
+//! What is left once a write is withdrawn depends on who else has written the key, and a van sees only mainline's
+//! values. So a pending withdrawal of a merged write makes the key's state a guess, until a depot has merged it.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::{Hash, KeyRange, Tree};
+use serde::{Deserialize, Serialize};
+
+use super::branch::beyond;
+use super::{BranchHead, CommitId, Ledger, Mark, Sight, is_on_a_depot, plain_record};
+use crate::Result;
+
+/// Those of `tips` and their ancestors that `ledger` lacks, and that withdraw a write which it lists.
+/// A branch keeps this, so that a save need not read every pending commit.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Withdrawals {
+    ledger: Option<Hash>,
+    tips: Vec<CommitId>,
+    commits: Vec<CommitId>,
+}
+plain_record!(Withdrawals);
+
+impl Withdrawals {
+    pub fn are_of(&self, head: &BranchHead) -> bool {
+        self.ledger == Some(head.mainline.ledger.hash()) && self.tips == head.tips
+    }
+
+    /// Brings the record up to `head`.
+    pub fn updated(self, sight: &Sight, head: &BranchHead) -> Result<Withdrawals> {
+        if self.are_of(head) {
+            return Ok(self);
+        }
+        let ledger = head.mainline.ledger;
+        let mut known = if self.ledger == Some(ledger.hash()) { self } else { Withdrawals::default() };
+        let mut unreached = known.tips.clone();
+        unreached.retain(|tip| !head.tips.contains(tip));
+        for id in beyond(sight, head.mainline, &head.tips, &known.tips)? {
+            let held = sight.commit(id)?;
+            unreached.retain(|tip| !held.commit.parents.contains(tip));
+            if guessed_keys(sight.session, ledger, held.marks, KeyRange::ALL).next().transpose()?.is_some() {
+                known.commits.push(id);
+            }
+        }
+        // An undone merge has taken commits off the branch.
+        if !unreached.is_empty() {
+            return Withdrawals::default().updated(sight, head);
+        }
+        known.commits.sort();
+        known.commits.dedup();
+        Ok(Withdrawals { ledger: Some(ledger.hash()), tips: head.tips.clone(), commits: known.commits })
+    }
+}
+
+/// The keys of one version whose states are provisional, because the version withdraws a write that mainline has and
+/// only a depot can tell what that leaves. A depot has none. See [`Snapshot::guesses`](crate::Snapshot::guesses).
+pub struct Guesses {
+    session: Session,
+    ledger: Ledger,
+    marks: Vec<Tree>,
+}
+
+impl Guesses {
+    /// `known` may be any branch's record, or an empty one.
+    pub(crate) fn of(sight: &Sight, head: &BranchHead, known: Withdrawals) -> Result<Guesses> {
+        let mut commits = known.updated(sight, head)?.commits;
+        if !commits.is_empty() && is_on_a_depot(sight.session)? {
+            commits.clear();
+        }
+        let marks = commits.into_iter().map(|id| sight.commit(id).map(|held| held.marks)).try_collect()?;
+        Ok(Guesses { session: sight.session.clone(), ledger: head.mainline.ledger, marks })
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty()
+    }
+
+    /// Whether `key` is one of them. It may read as absent.
+    pub fn contains(&self, key: impl AsRef<[u8]>) -> Result<bool> {
+        for &marks in &self.marks {
+            if let Some(mark) = Mark::of(&self.session, marks, key.as_ref())?
+                && lists_any(&self.session, self.ledger, mark.targets())?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Those in `range`, ascending.
+    pub fn keys(&self, range: KeyRange) -> impl Iterator<Item = Result<Bytes>> {
+        let each =
+            self.marks.iter().map(|&marks| guessed_keys(&self.session, self.ledger, marks, range.clone()));
+        let merged =
+            each.collect_vec().into_iter().kmerge_by(|low, high| low.as_ref().ok() < high.as_ref().ok());
+        merged.dedup_by(|one, next| matches!((one, next), (Ok(one), Ok(next)) if one == next))
+    }
+}
+
+fn guessed_keys(
+    session: &Session,
+    ledger: Ledger,
+    marks: Tree,
+    range: KeyRange,
+) -> impl Iterator<Item = Result<Bytes>> {
+    let guessed = move |entry: larch_tree::Result<(Bytes, Bytes)>| {
+        let (key, mark) = entry?;
+        Ok(lists_any(session, ledger, Mark::read(&mark).targets())?.then_some(key))
+    };
+    marks.range(session, range).map(guessed).flatten_ok()
+}
+
+/// Whether withdrawing `targets` leaves a state that a branch on `ledger` cannot work out by values.
+pub(super) fn lists_any(session: &Session, ledger: Ledger, targets: &[CommitId]) -> Result<bool> {
+    targets.iter().map(|&id| ledger.lists(session, id)).process_results(|mut all| all.contains(&true))
+}

@@ -1,0 +1,78 @@
+//! Saves of the very value that a branch has guessed for a key.
+//!
+//! A commit holds only what differs, so such a save would be in none, and a wrong guess would lose it. It is
+//! committed at once as a join, which changes nothing if the guess was right and is a side if it was not.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::Tree;
+
+use crate::Result;
+use crate::history::{Change, Guesses, Mark, Measured, Update, Version};
+use crate::replica::HeadEdit;
+use crate::streams::batches;
+
+const MESSAGE: &str = "Provisional values that were saved as they stood";
+
+/// Collects the values that one save gives to keys which are guessed to have them.
+pub struct Restated {
+    guesses: Guesses,
+    session: Session,
+    sealed: Version,
+    /// Ascending keys, each with the position of the value among its sides.
+    found: Vec<(Bytes, usize)>,
+}
+
+impl Restated {
+    /// Notes that the save is meant to leave `value` in `key`, alone or as a side. Keys ascend.
+    pub fn note(&mut self, key: &Bytes, value: &Option<Bytes>) -> Result<()> {
+        if self.guesses.contains(key)? {
+            let side = self.sealed.state(&self.session, key)?.values().position(|side| side == value);
+            self.found.extend(side.map(|side| (key.clone(), side)));
+        }
+        Ok(())
+    }
+}
+
+impl HeadEdit<'_> {
+    pub(in crate::replica) fn restated(&self) -> Result<Restated> {
+        let (session, sealed) = (self.session.clone(), self.head.sealed);
+        Ok(Restated { guesses: self.guesses()?, session, sealed, found: Vec::new() })
+    }
+
+    /// Saves `after`, and first commits those of the `restated` values that a commit of the saves would not hold.
+    pub(in crate::replica) fn save_restating(&mut self, after: Version, restated: Restated) -> Result<()> {
+        let Restated { session, sealed, found, .. } = restated;
+        let mut unrecorded = Vec::new();
+        for (key, side) in found {
+            let settles =
+                sealed.state(&session, &key)?.is_conflict() && !after.state(&session, &key)?.is_conflict();
+            unrecorded.extend((!settles).then_some((key, side)));
+        }
+        if unrecorded.is_empty() {
+            self.save(after);
+            return Ok(());
+        }
+        // Where an earlier save has changed the key, sealing that is enough to make this one a change too.
+        let save = Change { before: self.head.working, after };
+        self.seal("")?;
+        let (mut joins, mut marks, draft) = (Change::default(), Tree::EMPTY, self.draft());
+        let updates = unrecorded.into_iter().map(|(key, side)| {
+            let value = sealed.state(&session, &key)?.values().nth(side).cloned().flatten();
+            draft.restating(key, value)
+        });
+        for batch in batches(updates.flatten_ok(), Update::weight) {
+            let batch = batch?;
+            joins = joins.with(&session, &batch)?;
+            marks = Mark::add(&session, marks, batch.into_iter().map(|update| (update.key, Mark::Join)))?;
+        }
+        if !marks.is_empty() {
+            let joins = Measured { change: joins, counts: joins.counts(&session)?, bulk: false };
+            self.commit_measured(MESSAGE, Vec::new(), joins, marks)?;
+        }
+        let states = save.updates(&session).map_ok(|update| (update.key, update.new));
+        self.save(self.head.working.apply(&session, states)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! A van can only guess what withdrawing a merged write leaves. No save is lost to that guess, and a depot makes none.
+#![allow(clippy::unwrap_used)]
+
+mod story;
+mod support;
+
+use larchdb::{Edit, ErrorKind, KeyRange, State};
+use story::{KEY, Story};
+use support::{home, main_of};
+
+/// Two crews wrote `B`, so `B` stays though `v1` has withdrawn its own. The van guesses `A`.
+const WRONG_GUESS: &str = "v1 put B as mine; v2 put B; v2 sync; v1 sync; v1 revert mine; v1 shows A";
+const RIGHT_GUESS: &str = "v1 put B as mine; v1 sync; v1 revert mine; v1 shows A";
+
+fn text(state: &State) -> &str {
+    str::from_utf8(state.value().unwrap()).unwrap()
+}
+
+#[test]
+fn a_save_over_an_earlier_put_back_is_no_put_back() {
+    Story::whole("v2 put B; v2 sync; v1 put B; v1 send; v1 put A; v1 put C; v1 get; v1 put A").ends_as("A|B");
+}
+
+#[test]
+fn a_save_of_the_guessed_value_arrives() {
+    for saves in ["v1 put A", "v1 put X; v1 put A", "v1 put A; v1 put A"] {
+        Story::whole(&format!("{WRONG_GUESS}; {saves}; v1 shows A")).ends_as("A|B");
+        Story::whole(&format!("{RIGHT_GUESS}; {saves}; v1 shows A")).ends_as("A");
+    }
+}
+
+#[test]
+fn so_does_a_deletion_of_a_key_that_is_guessed_to_be_absent() {
+    let deleted = "d put -; v1 sync; v2 sync; v1 put B as mine; v2 put B; v2 sync; v1 sync; v1 revert mine";
+    Story::whole(&format!("{deleted}; v1 shows -; v1 put -")).ends_as("-|B");
+}
+
+#[test]
+fn whichever_way_it_is_saved() {
+    let ways: [fn(&larchdb::Branch); 5] = [
+        |branch| drop(branch.put(KEY, "X").and_then(|_| branch.put(KEY, "A")).unwrap()),
+        |branch| drop(branch.save([Edit::put("j", "1"), Edit::put(KEY, "A")]).unwrap()),
+        |branch| drop(branch.import([Ok(Edit::put(KEY, "A"))]).unwrap()),
+        |branch| drop(branch.replace([Ok(Edit::put(KEY, "A"))]).unwrap()),
+        |branch| {
+            let saved = branch.transaction(|entries| {
+                entries.put(KEY, "A");
+                Ok::<_, larchdb::Error>(())
+            });
+            saved.unwrap().log().unwrap().for_each(|entry| drop(entry.unwrap()));
+        },
+    ];
+    for save in ways {
+        let story = Story::whole(WRONG_GUESS);
+        save(&home(&story.replica("v1")));
+        story.ends_as("A|B");
+    }
+}
+
+#[test]
+fn saving_it_again_makes_no_more_commits() {
+    let story = Story::whole(WRONG_GUESS);
+    let branch = home(&story.replica("v1"));
+    assert_eq!(branch.put(KEY, "A").unwrap().origin(), branch.put(KEY, "A").unwrap().origin());
+}
+
+#[test]
+fn a_pick_brings_back_a_side_that_the_van_still_shows() {
+    let disputed = "v1 put Az as mine; v2 put By; v3 put Cx; v2 sync; v3 sync; v1 sync";
+    Story::by_field(&format!("{disputed}; v1 revert mine; v1 pick mine")).ends_as("Az|By|Cy");
+}
+
+#[test]
+fn a_commit_is_reverted_only_once() {
+    for (first, second) in [("v1", "v1"), ("v1", "d"), ("d", "d"), ("d", "v1")] {
+        let picked =
+            format!("v1 put B as mine; v1 sync; {first} revert mine; v1 sync; v1 pick mine; v1 sync");
+        let story = Story::whole(&picked);
+        let refusal = home(&story.replica(second)).revert(&story.commits["mine"]).unwrap_err();
+        assert!(refusal.to_string().contains("taken back already"), "{refusal}");
+        story.ends_as("B");
+    }
+}
+
+#[test]
+fn a_commit_that_was_never_on_the_branch_is_not_reverted() {
+    let story = Story::whole("v1 sync; v2 put -; v2 sync");
+    let van = story.replica("v1");
+    let trial = van.create_branch("trial", van.default_branch()).unwrap();
+    trial.delete(KEY).unwrap();
+    let stranger = trial.commit("").unwrap().unwrap();
+    story.fleet.sync(&van);
+    assert_eq!(home(&van).revert(&stranger.short()).unwrap_err().kind(), ErrorKind::Invalid);
+    story.ends_as("-");
+}
+
+#[test]
+fn a_record_that_its_crew_made_edited_and_deleted_stays_deleted() {
+    let sent = "d put -; v1 sync; v1 put Ax; v1 put Bx; v1 send";
+    Story::by_field(&format!("{sent}; v1 put -; v1 get; v1 shows -")).ends_as("-");
+}
+
+#[test]
+fn a_van_says_what_is_provisional_until_a_depot_has_merged_it() {
+    let story = Story::whole(WRONG_GUESS);
+    let van = story.replica("v1");
+    let version = home(&van).put("j", "1").unwrap();
+    assert_eq!(Vec::from_iter(version.guesses().unwrap().keys(KeyRange::ALL).map(Result::unwrap)), [KEY]);
+    assert_eq!([KEY, "j"].map(|key| version.is_provisional(key).unwrap()), [true, false]);
+    let revert = version.history(KEY).unwrap().writes.remove(0);
+    assert!(revert.is_provisional);
+    assert!(van.show(&revert.entry.id.short()).unwrap().is_provisional(KEY).unwrap());
+
+    story.ends_as("B");
+    assert!(!home(&van).snapshot().unwrap().is_provisional(KEY).unwrap());
+    assert!(van.snapshot(&revert.entry.id.short()).unwrap().is_provisional(KEY).unwrap());
+}
+
+#[test]
+fn a_depot_tells_what_a_revert_really_left() {
+    for author in ["d", "v1"] {
+        let written = format!("{author} put B as first; {author} put C as second; v1 sync");
+        let story =
+            Story::whole(&format!("{written}; {author} revert first; v1 sync; {author} revert second"));
+        story.ends_as("A");
+        let depot = &story.fleet.depot;
+        let newest = main_of(depot).history(KEY).unwrap().writes.remove(0);
+        assert_eq!(
+            (text(&newest.update.old), text(&newest.update.new), newest.is_provisional),
+            ("C", "A", false)
+        );
+        let (id, commit) = (newest.entry.id.short(), depot.show(&newest.entry.id.short()).unwrap());
+        assert_eq!(
+            Vec::from_iter(commit.updates(KeyRange::ALL).unwrap().map(Result::unwrap)),
+            [newest.update]
+        );
+        assert!(!commit.is_provisional(KEY).unwrap());
+        assert_eq!(depot.snapshot(&id).unwrap().get(KEY).unwrap().unwrap(), "A");
+    }
+}
+
+#[test]
+fn a_depots_own_branch_never_shows_a_guess() {
+    let story = Story::whole("v1 put B as mine; v2 put B; v2 sync; v1 sync");
+    let reverted =
+        story.fleet.depot.create_branch("trial", "main").unwrap().revert(&story.commits["mine"]).unwrap();
+    assert_eq!(reverted.get(KEY).unwrap().unwrap(), "B");
+    assert!(!reverted.is_provisional(KEY).unwrap());
+}
