@@ -59,8 +59,9 @@ def cambridge(folder: Path, scratch: Path) -> Editions:
     replica, rows = found(scratch / "reader"), []
     for year in (2013, 2014):
         file = folder / f"cambridge-parcels-{year}.geojson"
-        larch(replica, "import", file, "--key", "ML", "--keep", "last", "--skip-missing", "--replace")
-        rows.append(larch(replica, "export"))
+        as_edition = "--replace", "--overwrite"
+        larch(replica, "import", file, "--key", "ML", "--keep", "last", "--skip-missing", *as_edition)
+        rows.append(larch(replica, "--json", "scan"))
     old, new = map(parse, rows)
     change = [
         {"key": key.decode(), **({"value": value.decode()} if (value := new.get(key)) else {"delete": True})}

@@ -106,14 +106,16 @@ class Branch:
         self,
         path: StrPath,
         key: str | None,
-        saving: tuple[bool, _Keys, bool, bool, bool, bool],
+        saving: tuple[bool, _Keys, bool, bool, bool, tuple[bool, bool, bool]],
         keep: str | None,
         skip_missing: bool,
         format: str | None,
         encoding: str | None,
         totals: str | None,
         as_text: bool,
-    ) -> tuple[tuple[int, int, int, list[str]], tuple[int, int, int, int, int, int], list[bytes]]: ...
+    ) -> tuple[
+        tuple[int, int, int, list[str]], list[int], list[list[bytes]], list[tuple[bytes, str, str, str]]
+    ]: ...
     def begin(self) -> tuple[Transaction, Snapshot]: ...
     def resolve(self, keys: _Keys, chosen: int | str | None) -> int: ...
     def commit(self, message: str) -> str | None: ...

@@ -85,6 +85,8 @@ class Branch(Version, Writable):
         dry_run: bool = False,
         overwrite: bool = False,
         keep_newer: bool = False,
+        keep_mine: bool = False,
+        list_respelt: bool = False,
         resolve: bool = False,
         keep: Literal["first", "last"] | None = None,
         skip_missing: bool = False,
@@ -99,15 +101,20 @@ class Branch(Version, Writable):
         among them, and missing ids unless `skip_missing`. A CSV's row of totals is refused unless `totals`
         chooses. Each record is laid over the stored one, unless `as_text`.
 
-        `replace` deletes the keys that the file lacks, in the range of `prefix`, `start` and `stop`. It needs
-        `force` to delete most of them. An old export undoes no later work, unless `overwrite`. If it could be
-        either of two exports it is refused, unless `keep_newer`. An edit of a key in conflict joins the
-        conflict, unless `resolve`. With `dry_run` nothing is saved.
+        `replace` deletes the keys that the file lacks and its export showed, in the range of `prefix`, `start`
+        and `stop`. It needs `force` to delete most of them. Only what the rows' stamps prove to be edits is
+        saved, and a row that could undo other work is refused. `keep_newer` leaves those rows, `keep_mine`
+        saves them, and `overwrite` saves all that differs from the branch. An edit of a key in conflict joins
+        the conflict, unless `resolve`. With `dry_run` nothing is saved. `list_respelt` lists every cell that
+        is taken for another program's spelling of the stored value.
         """
-        saving = (replace, (prefix, start, stop), force, dry_run, overwrite, keep_newer)
+        choices = (overwrite, keep_newer, keep_mine)
+        saving = (replace, (prefix, start, stop), force, dry_run, list_respelt, choices)
         options = (key, saving, keep, skip_missing, format, encoding, totals, as_text)
-        read, counts, joined_keys = self._writer(resolve).import_file(path, *options)
-        return Imported(*read, *counts, joined_keys)
+        read, counts, (joined_keys, doubted_keys), cells = self._writer(resolve).import_file(path, *options)
+        added, changed, deleted, unchanged, stale, joined, doubted, respelt = counts
+        edits = (added, changed, deleted, unchanged, stale, joined)
+        return Imported(*read, *edits, joined_keys, doubted, doubted_keys, respelt, cells)
 
     def expecting(self, stamp: str) -> "Branch":
         """The same branch, whose saves raise `HeadMovedError` unless it still has this `stamp`.

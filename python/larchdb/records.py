@@ -111,7 +111,10 @@ class Imported(NamedTuple):
     """What an import read from its file, and what became of the records.
 
     `stale` counts the records in which work since the file's export was kept. `joined` counts those whose
-    edit became one side of a conflict, and `joined_keys` has the first thousand of them.
+    edit became one side of a conflict, and `joined_keys` has the first thousand of them. `doubted` and
+    `doubted_keys` are the same for those that nothing proved to be edits. `respelt` counts the cells that were
+    taken for another program's spelling. `respelt_cells` has the first ten, or all with `list_respelt`, each
+    as its key, its field, the stored text and the file's.
     """
 
     rows: int
@@ -125,6 +128,10 @@ class Imported(NamedTuple):
     stale: int
     joined: int
     joined_keys: list[bytes]
+    doubted: int
+    doubted_keys: list[bytes]
+    respelt: int
+    respelt_cells: list[tuple[bytes, str, str, str]]
 
 
 class Membership(NamedTuple):

@@ -7,11 +7,12 @@ from larchdb import Branch, InvalidError, Replica
 def test_repeated_ids_are_refused_unless_one_is_chosen(main: Branch, tmp_path: Path) -> None:
     file = tmp_path / "lots.csv"
     file.write_text("lot,use\n7,orchard\n7,wood\n,pond\n")
-    main["old"] = "1"
+    main["old"] = "{}"
     with pytest.raises(InvalidError, match="lot"):
         main.import_file(file, key="lot", skip_missing=True)
     assert list(main) == [b"old"]
-    assert main.import_file(file, key="lot", keep="last", skip_missing=True, replace=True)[:3] == (1, 1, 1)
+    done = main.import_file(file, key="lot", keep="last", skip_missing=True, replace=True, overwrite=True)
+    assert done[:3] == (1, 1, 1)
     assert main == {b"7": b'{"lot":"7","use":"wood"}'}
 
 
@@ -31,11 +32,15 @@ def test_replacing_keeps_to_its_range_and_can_be_tried_first(main: Branch, tmp_p
     before, file = dict(main), tmp_path / "lots.csv"
     file.write_text("lot,area\na1,1.5\na2,2\na4,3\n")
     with pytest.raises(InvalidError, match="4 of 6"):
-        main.import_file(file, key="lot", replace=True)
-    tried = main.import_file(file, key="lot", replace=True, prefix="a", dry_run=True)
+        main.import_file(file, key="lot", replace=True, overwrite=True)
+    with pytest.raises(InvalidError, match='"a2", "a3"'):
+        main.import_file(file, key="lot", replace=True, prefix="a")
+    assert main.import_file(file, key="lot", keep_newer=True, dry_run=True).changed == 0
+    tried = main.import_file(file, key="lot", replace=True, prefix="a", keep_mine=True, dry_run=True)
     assert (tried.added, tried.changed, tried.deleted, tried.unchanged) == (1, 1, 1, 1)
+    assert (tried.doubted_keys, tried.respelt_cells) == ([b"a2", b"a3"], [(b"a1", "area", "1.50", "1.5")])
     assert main == before
-    assert main.import_file(file, key="lot", replace=True, prefix="a") == tried
+    assert main.import_file(file, key="lot", replace=True, prefix="a", keep_mine=True) == tried
     assert list(main) == [b"a1", b"a2", b"a4", b"b1", b"b2", b"b3"]
 
 

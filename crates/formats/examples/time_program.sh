@@ -26,7 +26,7 @@ for order in sorted shuffled; do
 done
 export LARCH_DIR=shuffled
 [ "$(larch root)" = "$(larch -C sorted root)" ]
-larch export | cmp - sorted.jsonl
+larch export | sed 's/,"larch_base":"[a-z]*"}$/}/' | cmp - sorted.jsonl
 timed export 1 larch export
 timed "export, CSV" 1 larch export --format csv
 timed scan 1 larch scan

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 /// A kind of file that Larch reads and writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
     /// One JSON object on each line.
     JsonLines,

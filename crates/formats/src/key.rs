@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
-use crate::{Error, Result};
+use crate::{Error, Result, Stamp};
 
 /// One field, as in `ML`, or text with fields in braces, as in `roads/{TOWN}/{ID}`.
 #[derive(Clone, Debug)]
@@ -45,8 +45,31 @@ impl KeyPattern {
         self.fields().any(|field| field.trim() == name)
     }
 
+    /// Whether the key is one field and nothing else.
+    pub fn is_one_field(&self) -> bool {
+        matches!(&self.parts[..], [(before, _)] if before.is_empty()) && self.ending.is_empty()
+    }
+
+    /// Whether a stored record may be of the table whose keys this makes. `text` gives its fields.
+    pub fn may_have_made<'a>(&self, key: &[u8], text: impl Fn(&str) -> Option<Cow<'a, str>>) -> bool {
+        let made = self.fields().map(text).collect::<Option<Vec<_>>>().and_then(|texts| self.fill(texts));
+        match made {
+            Some(made) => id_of(&made) == id_of(&String::from_utf8_lossy(key)),
+            None => key.starts_with(self.parts[0].0.as_bytes()) && key.ends_with(self.ending.as_bytes()),
+        }
+    }
+
+    /// The key of a row. A stamp can prove that the spaces around an id belong to it.
+    pub fn key_of<'a>(&self, texts: Vec<Cow<'a, str>>, stamp: Option<Stamp>) -> Option<Cow<'a, str>> {
+        let literal = stamp.and_then(|stamp| {
+            let parts = self.parts.iter().zip(&texts).flat_map(|((before, _), text)| [before, &text[..]]);
+            Some(String::from_iter(parts) + &self.ending).filter(|key| stamp.is_for(key.as_bytes()))
+        });
+        literal.map(Cow::Owned).or_else(|| self.fill(texts))
+    }
+
     /// The key for the texts of the fields, in order. `None` if one of them is blank.
-    pub fn fill<'a>(&self, texts: impl IntoIterator<Item = Cow<'a, str>>) -> Option<Cow<'a, str>> {
+    fn fill<'a>(&self, texts: impl IntoIterator<Item = Cow<'a, str>>) -> Option<Cow<'a, str>> {
         let mut key = String::new();
         for ((before, _), text) in self.parts.iter().zip(texts) {
             let id = match text {
@@ -56,7 +79,7 @@ impl KeyPattern {
             if id.is_empty() {
                 return None;
             }
-            if self.parts.len() == 1 && before.is_empty() && self.ending.is_empty() {
+            if self.is_one_field() {
                 return Some(id);
             }
             key.extend([before, &id[..]]);

@@ -13,6 +13,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod capacity;
 mod crs;
 mod error;
 pub mod fit;
@@ -20,18 +21,20 @@ mod format;
 pub mod json;
 mod key;
 mod layout;
+mod marks;
 mod pipeline;
 mod read;
 mod sort;
 mod spelling;
+mod stamp;
 mod write;
 
+pub use capacity::Capacity;
 pub use error::{BadIds, Error, Lines, Result};
 pub use format::Format;
 pub use layout::Layout;
+pub use marks::{Marks, Row};
 pub use read::{Import, Keep, ReadOptions, Totals, read};
 pub use sort::{Sorted, Sorter};
+pub use stamp::{ExportId, STAMP, SidesDigest, Stamp, short_hash};
 pub use write::{Entry, LeftOut, Source, WriteOptions, fold_parts, write, write_json_bytes};
-
-/// The column or property in which an export says that a value is provisional. An import leaves it out.
-const PROVISIONAL: &str = "larch_conflict";

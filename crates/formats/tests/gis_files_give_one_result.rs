@@ -80,7 +80,7 @@ fn a_missing_number_from_python_is_null() {
 fn a_sequence_has_one_feature_on_each_line() {
     let spread = B.replace(',', ",\n");
     let file = export(Format::GeoJsonLines, &puts(&[("12", &spread), ("a", A)])).unwrap();
-    assert_eq!(file, format!("{}\n{A}\n", B.replace(',', ", ")));
+    assert_eq!(support::unstamped(&file), format!("{B}\n{A}\n"));
 }
 
 #[test]

@@ -4,17 +4,25 @@
 mod support;
 
 use bytes::Bytes;
+use larch_formats::Row;
 use larch_formats::fit::{Shape, respelt_from};
 use support::keyed;
 
 /// What is stored once the first record of `file` is laid over `stored`.
 fn lay(stored: &str, file: &str) -> Result<String, String> {
-    let mut import = larch_formats::read(file.as_bytes(), &keyed("k"), ".".as_ref()).unwrap();
-    let (edit, stored) = (import.edits.next().unwrap().unwrap(), Bytes::from(stored.to_owned()));
+    let import = larch_formats::read(file.as_bytes(), &keyed("k"), ".".as_ref()).unwrap();
+    let (Row { edit, marks }, stored) =
+        (import.edits.rows().next().unwrap().unwrap(), Bytes::from(stored.to_owned()));
     let mut shape = Shape::default();
     shape.add(&stored);
-    let laid = import.overlay.unwrap().lay(&edit.key, &edit.value.unwrap(), Some(&stored), &shape, false);
-    laid.map(|value| String::from_utf8(value.into()).unwrap()).map_err(|error| error.to_string())
+    let laid = import.overlay.unwrap().lay(
+        &edit.key,
+        (&edit.value.unwrap(), &marks),
+        Some(&stored),
+        [&shape; 2],
+        false,
+    );
+    laid.map(|laid| String::from_utf8(laid.value.into()).unwrap()).map_err(|error| error.to_string())
 }
 
 fn record(json: &str) -> String {
@@ -199,9 +207,9 @@ fn a_respelt_id_leads_to_its_stored_key() {
     };
     let ids = ["44", "7", "2-Jan", "1.1", "1.23456789012346E+017", "12000", "2.67E-15", "5.0", "roads/42"];
     for (id, key) in ids.into_iter().zip(keys) {
-        assert_eq!(respelt_from(id.as_bytes(), first_from), Ok(Some(key.into())));
+        assert_eq!(respelt_from(id.as_bytes(), false, first_from), Ok(Some(key.into())));
     }
     for id in ["8", "07", "70", "1-3", "roads/7", "x"] {
-        assert_eq!(respelt_from(id.as_bytes(), first_from), Ok(None), "{id}");
+        assert_eq!(respelt_from(id.as_bytes(), false, first_from), Ok(None), "{id}");
     }
 }

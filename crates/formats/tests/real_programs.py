@@ -4,9 +4,11 @@
 
 It needs `ogr2ogr`, `soffice` and the `geopandas` package. Parcels have their id in `ML`, and a text field
 `MAP`. Those whose ids start with `106-` are the district that is edited. Without a file it makes up a few.
+Each file is imported on the van that exported it, and on a depot.
 """
 
 import csv
+import itertools
 import json
 import random
 import subprocess
@@ -167,20 +169,20 @@ def fleet(program: str, folder: Path, parcels: Path) -> Iterator[Fleet]:
 
 
 def round_trip(
-    larch: Fleet, route: str, folder: Path, *keys: str, meanwhile: Callable[[Path], None]
+    larch: Fleet, route: str, importer: str, folder: Path, *keys: str, meanwhile: Callable[[Path], None]
 ) -> list[int]:
     extension, convert = ROUTES[route]
     folder.mkdir()
     file = folder / f"out.{extension}"
     larch("van-1", "export", "-o", file, *keys)
     meanwhile(file)
-    [report] = larch("van-1", "import", convert(file), "--key", "ML")
+    [report] = larch(importer, "import", convert(file), "--key", "ML")
     return [report[name] for name in ["added", "changed", "deleted", "unchanged"]]
 
 
-def check(larch: Fleet, route: str) -> None:
-    unedited = round_trip(larch, route, larch.folder / "unedited", meanwhile=lambda _: None)
-    assert unedited[:3] == [0, 0, 0], f"{route}: {unedited}\n{larch('van-1', 'diff')[:3]}"
+def check(larch: Fleet, route: str, importer: str) -> None:
+    unedited = round_trip(larch, route, importer, larch.folder / "unedited", meanwhile=lambda _: None)
+    assert unedited[:3] == [0, 0, 0], f"{route}: {unedited}\n{larch(importer, 'diff')[:3]}"
 
     expected = larch.district()
     first, second, third, fourth, *_ = expected
@@ -194,7 +196,7 @@ def check(larch: Fleet, route: str) -> None:
         larch.sync("van-2", "van-1")
 
     edited = round_trip(
-        larch, route, larch.folder / "edited", "--prefix", DISTRICT, meanwhile=both_crews_edit
+        larch, route, importer, larch.folder / "edited", "--prefix", DISTRICT, meanwhile=both_crews_edit
     )
     larch.sync("van-1")
     del expected[fourth]
@@ -209,17 +211,17 @@ def check(larch: Fleet, route: str) -> None:
         f"{route}: {[(found.get(key), it) for key, it in expected.items() if found.get(key) != it]}"
     )
     assert edited[:3] == [1, 2, 0] and not larch("depot", "conflicts"), f"{route}: {edited}"
-    print(f"{route}: added, changed, deleted and unchanged are {unedited} unedited, and {edited} edited")
+    print(f"{route}, on {importer}: added, changed, deleted, unchanged: {unedited} unedited, {edited} edited")
 
 
 def main(program: str, given: str | None = None) -> None:
-    for route in ROUTES:
+    for route, importer in itertools.product(ROUTES, ["van-1", "depot"]):
         with tempfile.TemporaryDirectory() as name:
             parcels = Path(given) if given else Path(name) / "parcels.geojson"
             if not given:
                 parcels.write_text(json.dumps({"type": "FeatureCollection", "features": made_up_parcels()}))
             with fleet(program, Path(name), parcels) as larch:
-                check(larch, route)
+                check(larch, route, importer)
 
 
 if __name__ == "__main__":

@@ -98,7 +98,7 @@ fn repeated_and_missing_ids_need_a_choice() {
 #[test]
 fn an_export_reads_back() {
     let table = export(Format::Csv, &expected()).unwrap();
-    assert!(table.starts_with("id,area,owner\r\n'007,'1.50,"));
+    assert!(table.starts_with("id,area,owner,larch_base\r\n'007,'1.50,"));
     assert_eq!(edits(table, &keyed("id")), expected());
     let plain = puts(&[(" a", "x,\r\ny"), ("b", "{}")]);
     assert_eq!(edits(export(Format::Csv, &plain).unwrap(), &ReadOptions::default()), plain);
@@ -121,18 +121,29 @@ fn text_that_a_spreadsheet_would_run_or_change_is_guarded_and_comes_back() {
         "123456789012",
         "'007",
         "''=1",
+        "'tis",
+        "'",
+        "(5)",
+        "50%",
+        "$5",
+        "Mar-5",
+        "12 PM",
+        "1 1/2",
+        "3/4/2007",
+        "1:5",
     ];
-    let safe = ["7", "1.5", "106-54", "2007-06-06", "'tis", "a=b", "'", "6\" pipe"];
+    let safe = ["7", "1.5", "106-54", "2007-06-06", "10:30", "12A-3", "7 Mill Lane", "a=b", "6\" pipe"];
     for (text, is_risky) in risky.map(|text| (text, true)).into_iter().chain(safe.map(|text| (text, false))) {
         let entries = puts(&[("a", &serde_json::json!({"id": "a", "x": text}).to_string())]);
         let table = export(Format::Csv, &entries).unwrap();
-        let cell = table.strip_prefix("id,x\r\na,").unwrap().trim_start_matches('"');
+        let cell = table.strip_prefix("id,x,larch_base\r\na,").unwrap().trim_start_matches('"');
         assert_eq!(cell.starts_with(&format!("'{text}")), is_risky, "{table}");
         assert_eq!(edits(table, &keyed("id")), entries);
         let plain = puts(&[(text, text)]);
         assert_eq!(edits(export(Format::Csv, &plain).unwrap(), &ReadOptions::default()), plain);
     }
-    assert_eq!(export(Format::Csv, &puts(&[("a", r#"{"=x":-5,"id":"a"}"#)])).unwrap(), "id,'=x\r\na,-5\r\n");
+    let table = export(Format::Csv, &puts(&[("a", r#"{"=x":-5,"id":"a"}"#)])).unwrap();
+    assert_eq!(support::unstamped(&table), "id,'=x\r\na,-5\r\n");
 }
 
 #[test]
@@ -166,5 +177,8 @@ fn a_key_can_be_made_of_text_and_fields() {
 #[test]
 fn an_export_has_every_field_and_the_key() {
     let entries = puts(&[("a", r#"{"key":1.0}"#), ("b", r#"{"ring":[1,2],"x":null}"#)]);
-    assert_eq!(export(Format::Csv, &entries).unwrap(), "_key,key,ring,x\r\na,1.0,,\r\nb,,\"[1,2]\",\r\n");
+    assert_eq!(
+        support::unstamped(&export(Format::Csv, &entries).unwrap()),
+        "_key,key,ring,x\r\na,1.0,,\r\nb,,\"[1,2]\",\r\n"
+    );
 }

@@ -38,64 +38,97 @@ fn overtaken_export(exporter: &str) -> (Scratch, Running) {
     for van in ["van-2", "van-1"] {
         larch.ok(&format!("-C {van} sync {address}"));
     }
-    let text = std::fs::read_to_string(larch.path("out.csv")).unwrap();
-    larch.write("work.csv", text.replace("a2,Ines,orchard", "a2,Ines,barn"));
+    larch.edit("out.csv", "work.csv", &[("a2,Ines,orchard", "a2,Ines,barn")]);
     (larch, server)
 }
 
 #[test]
-fn old_values_are_refused_and_then_passed_over() {
+fn only_the_files_own_edit_is_saved_whatever_the_importer_has_exported() {
     for (exporter, importer) in [("depot", "van-1"), ("van-1", "depot"), ("van-2", "van-1")] {
-        for (replace, undone) in [("", 3), (" --replace", 4)] {
+        for replace in ["", " --replace"] {
             let (larch, _server) = overtaken_export(exporter);
             let on = |line: &str| larch.ok(&format!("-C {importer} {line}"));
-            if importer == "depot" {
-                on("settings --version-days 0");
-                on("export -o nightly.jsonl");
-            }
-            let (root, import) = (on("root"), format!("-C {importer} import work.csv --key lot{replace}"));
-            for _ in ["before a collection", "after"] {
-                larch.fails(4, &import, &format!("undo later work on {undone} of its keys"));
-                on("gc");
-            }
-            assert_eq!(on("root"), root);
+            std::fs::create_dir(larch.path("office")).unwrap();
+            on("export -o office/work.csv");
+            on("export -o nightly.jsonl");
+            let import = format!("import work.csv --key lot{replace}");
             for changed in [1, 0] {
-                let done = larch.ok(&format!("{import} --keep-newer"));
+                let done = on(&import);
                 assert!(done.contains(&format!("0 added, {changed} changed, 0 deleted")), "{done}");
                 on("commit");
+                on("gc");
             }
             for (id, usage) in [("a1", "orchard"), ("a2", "barn"), ("a99", "orchard")] {
                 assert_eq!(on(&format!("get {id}")), lot(id, "Omar", usage));
             }
-            larch.ok(&format!("{import} --overwrite"));
+            on(&format!("{import} --overwrite"));
             assert_eq!(on("get a1"), lot("a1", "Ines", "orchard"));
         }
     }
 }
 
 #[test]
-fn a_van_that_has_let_its_history_go_asks() {
-    let (larch, _server) = overtaken_export("depot");
-    larch.ok("-C van-1 settings --version-days 0");
-    larch.ok("-C van-1 gc");
-    for option in ["", " --replace", " --keep-newer"] {
-        larch.fails(4, &format!("-C van-1 import work.csv --key lot{option}"), "too little history");
-    }
-    larch.write("edits.csv", "lot,owner\na1,Ines\na2,Ines\n");
-    assert!(larch.ok("-C van-1 import edits.csv --key lot").contains("2 changed"));
-    larch.ok("-C van-1 import work.csv --key lot --overwrite");
+fn an_edit_of_what_has_changed_since_is_a_conflict_there_too() {
+    let (larch, _server) = overtaken_export("van-1");
+    larch.edit("out.csv", "work.csv", &[("a1,Ines", "a1,Wen"), ("a3,Ines", "a3,Wen")]);
+    larch.drop_row("work.csv", "a2,");
+    let report = &larch.json("import work.csv --key lot --replace")[0];
+    assert_eq!(report["joined_keys"], serde_json::json!(["a1", "a2", "a3"]));
 }
 
 #[test]
-fn new_editions_need_no_option() {
+fn a_van_that_has_let_its_history_go_refuses_just_the_rows_that_it_cannot_judge() {
+    let (larch, _server) = overtaken_export("depot");
+    larch.ok("-C van-1 settings --version-days 0 --change-days 0");
+    larch.ok("-C van-1 gc");
+    larch.edit("work.csv", "work.csv", &[("a4,Ines", "a4,Wen")]);
+    let import = "-C van-1 import work.csv --key lot --replace";
+    larch.fails(4, import, "for \"a1\", \"a2\", \"a3\"\n");
+    larch.fails(4, import, "for \"a99\"\n");
+    assert!(larch.ok(&format!("{import} --keep-newer")).contains("0 added, 1 changed, 0 deleted"));
+    assert_eq!(larch.ok("-C van-1 get a4"), lot("a4", "Wen", "orchard"));
+    assert!(larch.ok(&format!("{import} --keep-mine")).contains("1 added, 2 changed, 1 deleted"));
+}
+
+#[test]
+fn an_edit_that_was_imported_elsewhere_and_corrected_is_not_repeated() {
+    for exporter in ["depot", "van-1"] {
+        let (larch, _server, address) = fleet();
+        larch.ok(&format!("-C {exporter} export -o work.csv"));
+        larch.edit("work.csv", "work.csv", &[("a2,Ines", "a2,Wen")]);
+        for line in ["import work.csv --key lot", &format!("put a2 {}", lot("a2", "Ines", "orchard"))] {
+            larch.ok(&format!("-C van-1 {line}"));
+            larch.ok(&format!("-C van-1 sync {address}"));
+        }
+        larch.fails(4, "import work.csv --key lot", "saved before");
+    }
+}
+
+#[test]
+fn a_new_edition_is_asked_for() {
     for replica in ["depot", "van-1"] {
         let (larch, _server, _) = fleet();
         larch.write("2.csv", table((2..45).map(|n| (n, if n < 20 { "Wen" } else { "Ines" }))));
-        larch.write("3.csv", table((3..44).map(|n| (n, if n < 19 { "Wen" } else { "Kofi" }))));
-        for edition in ["2.csv", "3.csv"] {
-            let done = larch.ok(&format!("-C {replica} import {edition} --key lot --replace"));
-            assert!(!done.contains(" 0 deleted"), "{done}");
-            larch.ok(&format!("-C {replica} commit"));
-        }
+        let import = format!("-C {replica} import 2.csv --key lot --replace");
+        larch.fails(4, &import, "19 of the stored keys");
+        assert!(larch.ok(&format!("{import} --overwrite")).contains("5 added, 18 changed, 1 deleted"));
+    }
+}
+
+#[test]
+fn a_list_of_edits_is_saved_as_it_is() {
+    let (larch, _server, _) = fleet();
+    larch.ok("export -o dump.jsonl");
+    let row = |n: u32, owner| {
+        serde_json::json!({"key": format!("a{n}"), "value": lot(&format!("a{n}"), owner, "orchard")})
+            .to_string()
+            + "\n"
+    };
+    for owner in ["Wen", "Kofi", "Ines"] {
+        larch.write("day.jsonl", row(7, owner) + &String::from_iter((10..30).map(|n| row(n, "Ines"))));
+        larch.ok("import day.jsonl");
+        larch.ok("integrate");
+        assert_eq!(larch.ok("get a7"), lot("a7", owner, "orchard"));
+        assert!(larch.json("conflicts").is_empty());
     }
 }

@@ -45,7 +45,7 @@ fn a_file_that_gdal_respelt_changes_nothing_and_says_so() {
         assert!(done.contains("0 added, 0 changed, 0 deleted, 2 unchanged. Nothing changed"), "{done}");
         assert_eq!(larch.ok("root"), root);
     }
-    import(&larch, "moved.csv", as_table.replace("(4 5)", "(4 5.5)"), "n");
+    import(&larch, "moved.csv", as_table.replace("(4 5)", "(4 5.5)"), "n --overwrite");
     assert_eq!(larch.ok("get b"), stored[1].replace("4,5", "4,5.5"));
 }
 
@@ -63,7 +63,7 @@ fn a_respelt_id_is_refused_unless_the_file_has_both() {
 fn a_record_is_found_under_a_key_that_only_looks_like_its_id() {
     let larch = Scratch::with_depot();
     larch.ok("put Cafe\u{301} {\"n\":\"Cafe\u{301}\",\"use\":\"barn\"}");
-    assert!(import(&larch, "in.csv", "n,use\nCafé,pond\n", "n").contains("0 added, 1 changed"));
+    assert!(import(&larch, "in.csv", "n,use\nCafé,pond\n", "n --overwrite").contains("0 added, 1 changed"));
     assert_eq!(larch.ok("count"), "1");
 }
 
@@ -72,8 +72,8 @@ fn a_feature_with_an_id_of_its_own_and_one_among_its_properties_is_a_row_like_an
     let larch = Scratch::with_depot();
     let stored = point(r#""id":3,"#, r#""id":3,"owner":"Wen","use":"wood""#, "4,5");
     import(&larch, "in.geojson", collection("", &[&stored]), "id");
-    assert!(larch.ok("export --format csv").starts_with("id,geometry,owner,use\r\n"));
-    import(&larch, "some.csv", "id,owner\n3,Kofi\n", "id");
+    assert!(larch.ok("export --format csv").starts_with("id,geometry,owner,use,larch_base\r\n"));
+    import(&larch, "some.csv", "id,owner\n3,Kofi\n", "id --overwrite");
     assert_eq!(larch.ok("get 3"), stored.replace("Wen", "Kofi"));
 }
 
@@ -110,7 +110,10 @@ fn an_export_names_what_it_leaves_out_and_replacing_spares_that() {
         notes.contains("\"a\", which has another coordinate system") && notes.contains("\"d\", which is not"),
         "{notes}"
     );
-    assert!(larch.ok("import out.geojson --key n --replace").contains("0 added, 0 changed, 0 deleted"));
+    for option in ["", " --overwrite"] {
+        let done = larch.ok(&format!("import out.geojson --key n --replace{option}"));
+        assert!(done.contains("0 added, 0 changed, 0 deleted"), "{done}");
+    }
     assert!(larch.exits(0, "export -o out.csv").1.contains("\"d\", which is not a JSON object"));
 }
 
@@ -119,13 +122,13 @@ fn an_export_has_the_column_order_and_the_members_of_the_file_that_was_imported(
     let larch = Scratch::with_depot();
     import(&larch, "in.csv", "street,n,city\nMill Lane,a,Ash\nHigh Street,b,Ash\n", "n");
     import(&larch, "more.csv", "city,n\nElm,c\n", "n");
-    assert!(larch.ok("export --format csv").starts_with("street,n,city\r\n"));
+    assert!(larch.ok("export --format csv").starts_with("street,n,city,larch_base\r\n"));
     let members = r#""license":"PDDL","name":"plots","#;
     import(
         &larch,
         "in.geojson",
         collection(members, &[&point("", r#""n":"a""#, "4,5")]),
-        "n --replace --force",
+        "n --replace --force --overwrite",
     );
     assert!(
         larch
@@ -133,10 +136,9 @@ fn an_export_has_the_column_order_and_the_members_of_the_file_that_was_imported(
             .starts_with(&format!(r#"{{"type":"FeatureCollection",{members}"#))
     );
     larch.ok("export -o out.geojsonl");
-    assert_eq!(
-        std::fs::read_to_string(larch.path("out.geojsonl")).unwrap(),
-        point("", r#""n":"a""#, "4,5") + "\n"
-    );
+    let line = larch.text("out.geojsonl");
+    let stamp = &serde_json::from_str::<serde_json::Value>(&line).unwrap()["properties"]["larch_base"];
+    assert_eq!(line, point("", &format!(r#""larch_base":{stamp},"n":"a""#), "4,5") + "\n");
 }
 
 #[test]
@@ -164,9 +166,8 @@ fn a_changed_row_joins_its_conflict_unless_the_import_resolves() {
         larch.write("edited", file.replacen("Omar", "Wen", 1));
         let report = &larch.json(&format!("import edited --format {format}{key} --replace"))[0];
         assert_eq!((&report["joined_keys"], sides()), (&serde_json::json!(["a"]), vec![3, 2]), "{format}");
-        larch.write("edited", file.replacen("Omar", "Kofi", 1));
         larch.ok(&format!("import edited --format {format}{key} --resolve"));
         assert_eq!(sides(), [2], "{format}");
-        assert_eq!(larch.ok("get a"), point("", r#""n":"a","owner":"Kofi""#, "4,5"));
+        assert_eq!(larch.ok("get a"), point("", r#""n":"a","owner":"Wen""#, "4,5"));
     }
 }

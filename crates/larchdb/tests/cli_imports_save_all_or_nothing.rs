@@ -33,7 +33,7 @@ fn a_new_edition_gives_the_root_of_a_fresh_import() {
     larch.write("new.csv", "\u{feff}owner;id\r\nKofi;4\r\nWen;3\r\nOlga;2\r\n");
     larch.ok("import old.csv --key id");
     larch.ok("tag old");
-    larch.ok("import new.csv --key id --replace");
+    larch.ok("import new.csv --key id --replace --overwrite");
     larch.ok("init fresh --name fresh");
     larch.ok("-C fresh import new.csv --key id");
     assert_eq!(larch.ok("root"), larch.ok("-C fresh root"));

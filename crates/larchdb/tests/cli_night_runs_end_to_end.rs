@@ -37,7 +37,9 @@ fn the_documented_script_brings_a_crews_edits_to_mainline() {
     let output = larch.shell(&SCRIPT.replace("127.0.0.1:7400", &free.to_string()));
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let read = |name| std::fs::read_to_string(larch.path(name)).unwrap();
-    assert_eq!(read("export"), "{\"key\":\"b\",\"value\":\"2\"}\n{\"key\":\"c\",\"value\":\"\"}\n");
+    let exported = read("export");
+    let rows = exported.lines().map(|row| row.split_once(",\"larch_base\":").unwrap().0);
+    assert!(rows.eq([r#"{"key":"b","value":"2""#, r#"{"key":"c","value":"""#]), "{exported}");
     assert_eq!(read("root"), larch.ok("root main") + "\n");
     assert_eq!(read("conflicts"), "");
 }

@@ -62,7 +62,7 @@ fn three_cells_change_three_records() {
 fn a_new_row_takes_the_shape_of_the_others_and_a_geometry_needs_no_column() {
     let (larch, _) = parcels();
     larch.write("few.csv", "lot,area,sold,zip\n1002,,true,7\n0,3,,007\n");
-    larch.ok("import few.csv --key lot");
+    larch.ok("import few.csv --key lot --overwrite");
     assert_eq!(larch.ok("get 1002"), feature(POINT, r#""area":null,"lot":1002,"sold":true,"zip":"7""#));
     assert_eq!(larch.ok("get 0"), feature("null", r#""area":3,"lot":0,"sold":null,"zip":"007""#));
 }
@@ -97,7 +97,7 @@ fn an_edition_with_a_new_column_gives_the_root_of_a_fresh_import() {
     larch.write("old.csv", "id,owner,gone\n1,Ines,x\n2,Omar,y\n");
     larch.write("new.csv", "id,owner,note\n1,Ines,\n2,Omar,5\n3,Wen,\n");
     larch.ok("import old.csv --key id");
-    larch.ok("import new.csv --key id --replace");
+    larch.ok("import new.csv --key id --replace --overwrite");
     larch.ok("init fresh --name fresh");
     larch.ok("-C fresh import new.csv --key id");
     assert_eq!(larch.ok("root"), larch.ok("-C fresh root"));

@@ -19,16 +19,6 @@ fn parcels() -> Scratch {
     larch
 }
 
-/// Saves the file `from` as `to`, with some text replaced.
-fn edit(larch: &Scratch, from: &str, to: &str, changes: &[(&str, &str)]) {
-    let text = std::fs::read_to_string(larch.path(from)).unwrap();
-    let edited = changes.iter().fold(text, |text, (old, new)| {
-        assert!(text.contains(old), "{old} is not in {text}");
-        text.replacen(old, new, 1)
-    });
-    larch.write(to, edited);
-}
-
 /// Added, changed, deleted, unchanged, stale and joined.
 fn import(larch: &Scratch, line: &str) -> [u64; 6] {
     let report = &larch.json(&format!("import {line}"))[0];
@@ -54,7 +44,7 @@ fn another_crews_edits_survive_a_renamed_file_after_a_collection() {
         larch.ok("-C van-1 settings --version-days 0");
         larch.ok("-C van-1 gc");
 
-        edit(&larch, "work.csv", "renamed.csv", &[("a2,Ines,orchard", "a2,Ines,barn")]);
+        larch.edit("work.csv", "renamed.csv", &[("a2,Ines,orchard", "a2,Ines,barn")]);
         let (done, note) = larch.exits(0, &format!("-C van-1 import renamed.csv --key lot{replace}"));
         assert!(done.contains("0 added, 1 changed, 0 deleted") && note.contains("\"a1\""), "{done}{note}");
         larch.ok(&format!("-C van-1 sync {address}"));
@@ -77,12 +67,9 @@ fn an_edit_of_what_has_changed_since_is_a_conflict() {
     larch.ok(&format!("put a1 {}", lot("a1", "Omar", "orchard")));
     larch.ok(&format!("put a2 {}", lot("a2", "Omar", "orchard")));
     larch.ok("delete a3");
-    edit(
-        &larch,
-        "work.csv",
-        "work.csv",
-        &[("a1,Ines", "a1,Wen"), ("a2,Ines,orchard\r\n", ""), ("a3,Ines", "a3,Wen")],
-    );
+    larch.ok("export -o backup.jsonl");
+    larch.edit("work.csv", "work.csv", &[("a1,Ines", "a1,Wen"), ("a3,Ines,orchard", "a3,Wen,pond")]);
+    larch.drop_row("work.csv", "a2,");
     let report = &larch.json("import work.csv --key lot --replace")[0];
     assert_eq!(report["joined_keys"], serde_json::json!(["a1", "a2", "a3"]));
     let sides = larch.ok("conflicts --prefix a1");
@@ -114,44 +101,155 @@ fn one_file_can_be_edited_and_imported_again_and_again() {
     let larch = parcels();
     larch.ok("export -o work.csv");
     larch.ok(&format!("put b1 {}", lot("b1", "Omar", "orchard")));
-    for (old, new) in [("Ines", "Wen"), ("Wen", "Kofi"), ("Kofi", "Ines"), ("Ines", "Wen")] {
-        edit(&larch, "work.csv", "work.csv", &[(&format!("a1,{old}"), &format!("a1,{new}"))]);
-        assert_eq!(import(&larch, "work.csv --key lot"), [0, 1, 0, 8, 1, 0], "{old} to {new}");
-        assert_eq!(larch.ok("get a1"), lot("a1", new, "orchard"));
-        larch.ok("gc");
-    }
+    larch.edit("work.csv", "work.csv", &[("a1,Ines", "a1,Wen")]);
+    assert_eq!(import(&larch, "work.csv --key lot"), [0, 1, 0, 8, 1, 0]);
+    larch.ok("commit");
     larch.ok("undo");
     assert_eq!(import(&larch, "work.csv --key lot"), [0, 1, 0, 8, 1, 0]);
+    larch.edit("work.csv", "work.csv", &[("a1,Wen,orchard", "a1,Wen,pond")]);
+    assert_eq!(import(&larch, "work.csv --key lot"), [0, 1, 0, 8, 1, 0]);
+    for (old, new) in [("Wen", "Kofi"), ("Kofi", "Ines"), ("Ines", "Wen")] {
+        larch.edit("work.csv", "work.csv", &[(&format!("a1,{old}"), &format!("a1,{new}"))]);
+        let (_, refusal) = larch.exits(4, "import work.csv --key lot");
+        assert!(refusal.contains("for \"a1\"\n") && !refusal.contains("--overwrite"), "{refusal}");
+        assert_eq!(import(&larch, "work.csv --key lot --keep-mine"), [0, 1, 0, 8, 1, 0], "{old} to {new}");
+        assert_eq!(larch.ok("get a1"), lot("a1", new, "pond"));
+        larch.ok("gc");
+    }
+    assert_eq!(larch.ok("get b1"), lot("b1", "Omar", "orchard"));
+}
+
+#[test]
+fn an_edit_that_has_been_corrected_is_not_repeated() {
+    let larch = parcels();
+    larch.ok("export -o work.csv");
+    larch.write("work.csv", larch.text("work.csv").replace("a1,Ines", "a1,Wen") + "c1,Wen,pond\n");
+    larch.ok("import work.csv --key lot");
+    larch.write("fix.csv", "lot,owner\na1,Kofi\n");
+    larch.ok("import fix.csv --key lot --overwrite");
+    assert_eq!(import(&larch, "work.csv --key lot"), [0, 0, 0, 10, 1, 0]);
     larch.ok(&format!("put a1 {}", lot("a1", "Ines", "orchard")));
-    assert_eq!(import(&larch, "work.csv --key lot"), [0, 0, 0, 9, 2, 0]);
+    larch.ok("delete c1");
+    larch.fails(4, "import work.csv --key lot", "for \"a1\", \"c1\"\n");
+    assert_eq!(import(&larch, "work.csv --key lot --keep-newer"), [0, 0, 0, 10, 2, 0]);
 }
 
 #[test]
 fn two_copies_of_one_export_keep_each_others_edits() {
     let larch = parcels();
-    larch.ok("export -o work.csv");
-    edit(&larch, "work.csv", "one.csv", &[("a1,Ines", "a1,Wen")]);
-    edit(&larch, "work.csv", "two.csv", &[("a2,Ines", "a2,Kofi")]);
-    larch.ok("import one.csv --key lot");
-    assert_eq!(import(&larch, "two.csv --key lot"), [0, 1, 0, 8, 1, 0]);
-    assert_eq!(larch.ok("get a1"), lot("a1", "Wen", "orchard"));
+    larch.ok("export -o out.csv");
+    larch.edit("out.csv", "work.csv", &[("a1,Ines", "a1,Wen")]);
+    larch.ok("import work.csv --key lot");
+    larch.edit("out.csv", "work.csv", &[("a1,Ines,orchard", "a1,Ines,pond"), ("a2,Ines", "a2,Kofi")]);
+    larch.fails(4, "import work.csv --key lot", "another copy, for \"a1\"\n");
+    assert_eq!(import(&larch, "work.csv --key lot --keep-newer"), [0, 2, 0, 7, 1, 0]);
+    assert_eq!(larch.ok("get a1"), lot("a1", "Wen", "pond"));
 }
 
 #[test]
-fn a_file_that_could_come_from_two_exports_is_told_by_its_name_or_refused() {
+fn two_exports_of_one_version_are_not_copies() {
     let larch = parcels();
-    larch.ok("export -o old.csv");
-    larch.ok(&format!("put a1 {}", lot("a1", "Omar", "orchard")));
-    larch.ok("export -o new.csv");
-    edit(&larch, "new.csv", "fresh.csv", &[("a2,Ines", "a2,Wen")]);
-    assert_eq!(import(&larch, "fresh.csv --key lot --dry-run"), [0, 1, 0, 8, 0, 0]);
-    edit(&larch, "new.csv", "new.csv", &[("a1,Omar", "a1,Ines")]);
-    assert_eq!(import(&larch, "new.csv --key lot --dry-run"), [0, 1, 0, 8, 0, 0]);
-    assert_eq!(import(&larch, "old.csv --key lot --dry-run"), [0, 0, 0, 9, 1, 0]);
-    edit(&larch, "old.csv", "either.csv", &[]);
-    larch.fails(4, "import either.csv --key lot", "either of two exports");
-    assert_eq!(import(&larch, "either.csv --key lot --keep-newer"), [0, 0, 0, 9, 1, 0]);
-    assert_eq!(import(&larch, "either.csv --key lot --overwrite"), [0, 1, 0, 8, 0, 0]);
+    for line in ["export -o one.csv", "export -o two.csv"] {
+        larch.ok(line);
+    }
+    larch.edit("one.csv", "one.csv", &[("a1,Ines", "a1,Wen")]);
+    larch.edit("two.csv", "two.csv", &[("a2,Ines", "a2,Kofi")]);
+    larch.ok("import one.csv --key lot");
+    assert_eq!(import(&larch, "two.csv --key lot"), [0, 1, 0, 8, 1, 0]);
+}
+
+#[test]
+fn files_with_the_same_cells_are_told_apart_by_their_stamps() {
+    let larch = Scratch::with_depot();
+    let table = |usage| String::from_iter((0..20).map(|n| format!("a{n},{usage}\n")));
+    for (usage, export) in [("meadow", "old.csv"), ("mistake", "new.csv")] {
+        larch.write("in.csv", format!("lot,use\n{}", table(usage)));
+        larch.ok("import in.csv --key lot --overwrite");
+        larch.ok("commit");
+        larch.ok(&format!("export -o {export}"));
+    }
+    // The last of them is to the file's own name, as when an export fails to replace it.
+    for _ in 0..65 {
+        larch.ok("export -o work.csv");
+    }
+    larch.edit("old.csv", "work.csv", &[]);
+    assert_eq!(import(&larch, "work.csv --key lot"), [0, 0, 0, 20, 20, 0]);
+    larch.write("work.csv", larch.text("new.csv").replace("mistake", "meadow"));
+    assert_eq!(import(&larch, "work.csv --key lot"), [0, 20, 0, 0, 0, 0]);
+}
+
+#[test]
+fn importing_one_district_does_not_spoil_anothers_file() {
+    let larch = parcels();
+    for district in ["a", "b"] {
+        larch.ok(&format!("export --prefix {district} -o {district}.csv"));
+    }
+    larch.edit("a.csv", "a.csv", &[("a1,Ines", "a1,Wen")]);
+    larch.ok("import a.csv --key lot");
+    larch.ok(&format!("put b1 {}", lot("b1", "Omar", "orchard")));
+    let monday = larch.text("b.csv");
+    larch.ok("export --prefix b -o b.csv");
+    larch.write("b.csv", monday);
+    assert_eq!(import(&larch, "b.csv --key lot"), [0, 0, 0, 5, 1, 0]);
+}
+
+#[test]
+fn a_row_with_no_stamp_of_its_own_may_only_add_a_key() {
+    let larch = parcels();
+    larch.ok("export --prefix a -o out.csv");
+    let exported = larch.text("out.csv");
+    let copy = |id: &str| exported.lines().nth(1).unwrap().replace("a1,Ines", &format!("{id},Wen"));
+    for row in ["b1,Wen,pond".into(), copy("b1")] {
+        larch.write("work.csv", format!("{exported}{row}\n"));
+        larch.fails(
+            4,
+            "import work.csv --key lot",
+            "no larch_base stamp to show what was exported for \"b1\"",
+        );
+    }
+    larch.write("work.csv", format!("{exported}c1,Wen,pond\n{}\n", copy("c2")));
+    assert_eq!(import(&larch, "work.csv --key lot"), [2, 0, 0, 4, 0, 0]);
+    assert_eq!(larch.ok("get c2"), lot("c2", "Wen", "orchard"));
+    larch.write("work.csv", format!("{exported}c3,Wen,pond,oops\n"));
+    larch.fails(4, "import work.csv --key lot", "line 6: larch_base has been changed");
+}
+
+#[test]
+fn a_remade_branch_takes_the_files_edits() {
+    let larch = parcels();
+    larch.ok("export -o work.csv");
+    larch.edit("work.csv", "work.csv", &[("a1,Ines", "a1,Wen")]);
+    for _ in 0..2 {
+        larch.ok("branch trial");
+        assert_eq!(import(&larch, "work.csv --key lot -b trial"), [0, 1, 0, 8, 0, 0]);
+        larch.ok("branch -d trial");
+    }
+}
+
+#[test]
+fn an_export_with_most_rows_edited_keeps_the_columns_that_it_lacks() {
+    let larch = parcels();
+    larch.ok("export -o work.csv");
+    larch.write("work.csv", larch.text("work.csv").replace("owner,", "").replace("Ines,orchard", "pond"));
+    assert_eq!(import(&larch, "work.csv --key lot --replace"), [0, 9, 0, 0, 0, 0]);
+    assert_eq!(larch.ok("get a1"), lot("a1", "Ines", "pond"));
+    larch.write("cut.csv", "lot,use\na1,wood\n");
+    larch.fails(
+        4,
+        "import cut.csv --key lot --replace --prefix a1",
+        "also drops \"owner\" from every record",
+    );
+}
+
+#[test]
+fn overwriting_once_does_not_let_the_file_delete_what_it_never_showed() {
+    let larch = parcels();
+    larch.ok("export -o work.csv");
+    larch.ok(&format!("put a9 {}", lot("a9", "Omar", "pond")));
+    larch.edit("work.csv", "work.csv", &[("a1,Ines", "a1,Wen")]);
+    larch.ok("import work.csv --key lot --overwrite");
+    larch.drop_row("work.csv", "a2,");
+    assert_eq!(import(&larch, "work.csv --key lot --replace"), [0, 0, 1, 9, 1, 0]);
 }
 
 #[test]
@@ -163,7 +261,7 @@ fn a_later_dump_or_export_of_everything_is_not_taken_for_the_districts_file() {
     }
     larch.ok("export --prefix a");
     larch.ok("export -o report.csv");
-    edit(&larch, "work.csv", "saved.csv", &[("a2,Ines", "a2,Wen")]);
+    larch.edit("work.csv", "saved.csv", &[("a2,Ines", "a2,Wen")]);
     assert_eq!(import(&larch, "saved.csv --key lot"), [0, 1, 0, 3, 1, 1]);
 }
 
@@ -173,10 +271,11 @@ fn an_export_whose_old_values_were_let_go_is_refused() {
     let rows = |value| String::from_iter((0..260_000).map(|key| format!("{key},{value}\n")));
     larch.write("old.csv", format!("key,value\n{}", rows("old")));
     larch.write("new.csv", format!("key,value\n{}", rows("new")));
-    for line in ["import old.csv", "export -o work.csv", "import new.csv", "gc"] {
+    for line in ["import old.csv", "export -o work.csv", "import new.csv --overwrite", "gc"] {
         larch.ok(line);
     }
-    larch.fails(4, "import work.csv", "Export again");
+    larch.edit("work.csv", "renamed.csv", &[]);
+    larch.fails(4, "import renamed.csv", "cannot find the record that was exported");
     assert_eq!(import(&larch, "work.csv --overwrite"), [0, 260_000, 0, 0, 0, 0]);
 }
 
@@ -185,13 +284,17 @@ fn replacing_stays_in_its_range_and_deletes_most_of_it_only_when_forced() {
     let larch = parcels();
     let root = larch.ok("root");
     larch.ok("export --prefix a -o work.csv");
-    edit(&larch, "work.csv", "work.csv", &[("a2,Ines,orchard\r\n", "")]);
-    larch.fails(4, "import work.csv --key lot --replace", "would delete 6 of 9 keys");
+    larch.drop_row("work.csv", "a2,");
     larch.fails(4, "import work.csv --key lot --prefix a", "--replace");
-    assert_eq!(import(&larch, "work.csv --key lot --replace --dry-run"), [0, 0, 6, 3, 0, 0]);
+    assert_eq!(import(&larch, "work.csv --key lot --replace --dry-run"), [0, 0, 1, 3, 0, 0]);
+    larch.fails(4, "import work.csv --key lot --replace --overwrite", "would delete 6 of 9 keys");
     assert_eq!(larch.ok("root"), root);
     assert_eq!(import(&larch, "work.csv --key lot --replace --prefix a"), [0, 0, 1, 3, 0, 0]);
-    assert_eq!(import(&larch, "work.csv --key lot --replace --force"), [0, 0, 5, 3, 0, 0]);
+    for row in ["a3,", "a4,"] {
+        larch.drop_row("work.csv", row);
+    }
+    larch.fails(4, "import work.csv --key lot --replace", "would delete 2 of 3 keys");
+    assert_eq!(import(&larch, "work.csv --key lot --replace --force"), [0, 0, 2, 1, 0, 0]);
 }
 
 #[test]

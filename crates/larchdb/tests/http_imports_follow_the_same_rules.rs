@@ -16,10 +16,11 @@ fn a_stale_district_replaces_only_its_own_edits() {
     let options = ExportOptions { format: Format::Csv, range: KeyRange::prefix(b"a"), name: None };
     let mut file = Vec::new();
     replica.export("main", &options, &mut file, |_| ()).unwrap();
-    let file = String::from_utf8(file).unwrap().replace("a2,x\r\n", "");
+    let file = String::from_utf8(file).unwrap();
+    let file: String = file.split_inclusive('\n').filter(|row| !row.starts_with("a2,")).collect();
     let later = replica.branch("main").unwrap().put("a1", r#"{"id":"a1","n":"later"}"#).unwrap();
 
-    assert!(import("replace=true", &file).is(400).text().contains("4 of 6"));
+    assert!(import("replace=true&overwrite=true", &file).is(400).text().contains("4 of 6"));
     import("prefix=a", &file).is(400);
     let report = import("replace=true&prefix=a&dry_run=true", &file).is(200).json();
     assert_eq!(
@@ -31,4 +32,10 @@ fn a_stale_district_replaces_only_its_own_edits() {
     assert_eq!(client.ok("GET /v1/scan").column("key"), ["a1", "a3", "b1", "b2", "b3"]);
     assert_eq!(replica.snapshot("main").unwrap().get("a1").unwrap(), later.get("a1").unwrap());
     assert_eq!(import("overwrite=true", &file).is(200).json()["changed"], 1);
+
+    let plain = "id,n\nb1,y\n";
+    assert!(import("name=plain.csv", plain).is(400).text().contains("plain.csv"));
+    assert_eq!(import("dry_run=true", plain).is(200).json()["doubted_keys"][0], "b1");
+    assert_eq!(import("keep_newer=true", plain).is(200).json()["changed"], 0);
+    assert_eq!(import("keep_mine=true&list_respelt=true", plain).is(200).json()["changed"], 1);
 }

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Instant;
 
 use clap::Parser;
-use larch_model::{Fault, History, Theme, invent, play, shrink};
+use larch_model::{Fault, History, Theme, errands, invent, play, play_errands, shrink, shrink_errands};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -21,6 +21,9 @@ struct Arguments {
     /// The same, for this seed's history.
     #[arg(long, conflicts_with = "history")]
     replay: Option<u64>,
+    /// Plays histories of exports and imports, with an oracle of their own.
+    #[arg(long, conflicts_with_all = ["history", "replay"])]
+    files: bool,
     /// How many seeds to play.
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
@@ -75,15 +78,36 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in numbers.take_while(|&it| it < arguments.seeds).map(|it| arguments.from.wrapping_add(it)) {
+            let is_shown = |fault: Fault| {
+                failed.fetch_add(1, Relaxed);
+                let is_wanted = arguments.faults.is_empty() || arguments.faults.contains(&fault);
+                is_wanted && shown.fetch_add(1, Relaxed) < arguments.shown
+            };
+            if arguments.files {
+                match play_errands(&errands(seed)) {
+                    Ok(imports) => {
+                        let mut counts = counts.lock();
+                        counts
+                            .entry("import")
+                            .or_default()
+                            .iter_mut()
+                            .zip(imports)
+                            .for_each(|(all, more)| *all += more);
+                    }
+                    Err(violation) if is_shown(violation.fault) => {
+                        let (short, violation) = shrink_errands(errands(seed), violation);
+                        println!("seed {seed}: {short:?}  => {violation}");
+                    }
+                    Err(_) => {}
+                }
+                continue;
+            }
             let history = invent(seed, themes, &arguments.with);
             let played = play(&history, false);
             for (verb, has_acted) in played.steps {
                 counts.lock().entry(verb).or_default()[usize::from(!has_acted)] += 1;
             }
-            let Some(violation) = played.violation else { continue };
-            failed.fetch_add(1, Relaxed);
-            let is_wanted = arguments.faults.is_empty() || arguments.faults.contains(&violation.fault);
-            if is_wanted && shown.fetch_add(1, Relaxed) < arguments.shown {
+            if let Some(violation) = played.violation.filter(|violation| is_shown(violation.fault)) {
                 let (short, violation) = shrink(history, violation);
                 println!("seed {seed}: {short}  => {violation}");
             }

@@ -35,8 +35,6 @@ pub struct Notebook {
     pub made: Commits,
     /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
     pub file: Option<File>,
-    /// Every state in which a file of the crew's was exported or imported.
-    pub earlier_files: Vec<Rows>,
 }
 
 pub type Rows = BTreeMap<&'static str, Value>;
@@ -44,6 +42,8 @@ pub type Rows = BTreeMap<&'static str, Value>;
 #[derive(Clone)]
 pub struct File {
     pub is_table: bool,
+    /// Of the rows that were exported.
+    pub stamps: BTreeMap<&'static str, String>,
     /// As it was exported, or last imported.
     pub saved: Rows,
     pub rows: Rows,
@@ -91,7 +91,6 @@ impl Notebook {
             moves: Vec::new(),
             made: Commits::new(),
             file: None,
-            earlier_files: Vec::new(),
         }
     }
 
@@ -146,7 +145,6 @@ impl Notebook {
                 *file_had = None;
             }
         }
-        self.earlier_files.push(file.rows.clone());
         self.file = Some(file);
     }
 

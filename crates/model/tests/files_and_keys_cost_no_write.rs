@@ -13,8 +13,8 @@ fn a_file_with_no_row_of_its_export_left_is_still_that_export() {
 }
 
 #[test]
-fn an_export_of_nothing_is_remembered() {
-    ends("k=B", "v1 set k -; v1 export; v1 set k B; v1 reimport j C");
+fn a_key_that_the_export_did_not_show_is_not_deleted() {
+    ends("k=B", "v1 set j A; v1 set k -; v1 export; v1 set k B; v1 reimport j C");
 }
 
 #[test]
@@ -25,7 +25,10 @@ fn an_edit_that_the_branch_had_already_counts_as_saved() {
 
 #[test]
 fn an_older_export_of_the_same_name_does_not_take_the_files_place() {
-    ends("k=A|C", "v1 export; v1 set k C; v1 export; v1 reimport k B; v1 set k A; v1 reimport k C");
+    let corrected = "v1 export; v1 set k C; v1 export; v1 reimport k B; v1 set k A";
+    ends("k=A|D", &format!("{corrected}; v1 reimport k D"));
+    // The exported value may be a second copy's, so the import is refused.
+    ends("k=A", &format!("{corrected}; v1 reimport k C"));
 }
 
 #[test]

@@ -19,10 +19,12 @@ use crate::waiting::{Abandoned, interruptibly, is_main_thread};
 
 const EDITS_BETWEEN_PAUSES: usize = 4096;
 
-/// `replace` with its range, `force`, `dry_run`, `overwrite` and `keep_newer`.
-type Saving = (bool, Keys, bool, bool, bool, bool);
-/// The fields of Python's `Imported`: what was read, the counts, and the keys that joined conflicts.
-type Report = ((u64, u64, u64, Vec<String>), (u64, u64, u64, u64, u64, u64), Vec<Vec<u8>>);
+/// `replace` with its range, `force`, `dry_run`, `list_respelt`, and `overwrite`, `keep_newer` and `keep_mine`.
+type Saving = (bool, Keys, bool, bool, bool, [bool; 3]);
+/// The fields of Python's `Imported`: what was read, the counts, the keys that joined conflicts and that were doubted,
+/// and the respelt cells.
+type Report =
+    ((u64, u64, u64, Vec<String>), [u64; 8], [Vec<Vec<u8>>; 2], Vec<(Vec<u8>, String, String, String)>);
 
 #[pyclass(frozen, module = "larchdb._native")]
 pub struct Branch {
@@ -135,11 +137,12 @@ impl Branch {
         let format = format.map(parse).transpose()?.or(Format::of_path(&path));
         let totals = totals.map(str::parse).transpose()?;
         let options = ReadOptions { format, key, keep, skip_missing, encoding, totals, as_text };
-        let (replace, range, force, dry_run, overwrite, keep_newer) = saving;
+        let (replace, range, force, dry_run, list_respelt, [overwrite, keep_newer, keep_mine]) = saving;
         let how = ImportOptions {
             replace: ImportOptions::range_to_replace(replace, range.0)?,
             force,
-            if_stale: IfStale::from_flags(overwrite, keep_newer)?,
+            if_stale: IfStale::from_flags(overwrite, keep_newer)?.or_flag(keep_mine, IfStale::KeepMine)?,
+            list_respelt,
             dry_run,
             name: path.file_name().map(|name| name.to_string_lossy().into()),
         };
@@ -153,12 +156,11 @@ impl Branch {
                 &dir,
             )?;
             let done = branch.import_with(read, &how, || abandoned.check())?;
-            let Counts { added, changed, deleted, unchanged, stale, joined } = done.counts;
-            let (read, keys) = (
-                (done.rows, done.repeats, done.skipped, done.notes),
-                done.joined.iter().map(|key| key.to_vec()),
-            );
-            Ok((read, (added, changed, deleted, unchanged, stale, joined), keys.collect()))
+            let Counts { added, changed, deleted, unchanged, stale, joined, doubted, respelt } = done.counts;
+            let keys = [done.joined, done.doubted].map(|keys| keys.into_iter().map(Vec::from).collect());
+            let cells = done.respelt.into_iter().map(|it| (it.key.into(), it.field, it.stored, it.found));
+            let counts = [added, changed, deleted, unchanged, stale, joined, doubted, respelt];
+            Ok(((done.rows, done.repeats, done.skipped, done.notes), counts, keys, cells.collect()))
         })
     }
 

@@ -13,9 +13,40 @@ pub fn lookalike_keys(key: &[u8]) -> impl Iterator<Item = Bytes> {
     str::from_utf8(key).into_iter().flat_map(lookalikes).map(Bytes::from)
 }
 
-/// Whether a spreadsheet would respell the id at the end of `key`.
+/// Whether a spreadsheet would respell some part of `key`.
 pub fn is_respellable_id(key: &[u8]) -> bool {
-    str::from_utf8(key).is_ok_and(|key| ids(key).any(|(_, id)| sheet::needs_guard(id)))
+    let is_padded = |key: &str| key.split(|letter: char| !letter.is_ascii_digit()).any(number::is_padded);
+    str::from_utf8(key).is_ok_and(|key| is_padded(key) || ids(key).any(|(_, id)| sheet::needs_guard(id)))
+}
+
+/// The stored key that is `key` with more zeros before any of its numbers. `start` is what has been matched.
+fn with_zeros<E>(
+    start: String,
+    key: &str,
+    starting: &impl Fn(&str) -> Result<Option<Bytes>, E>,
+    has_added: bool,
+) -> Result<Option<Bytes>, E> {
+    let Some(at) = key.find(|letter: char| letter.is_ascii_digit()) else {
+        let whole = start + key;
+        return Ok(if has_added {
+            starting(&whole)?.filter(|found| found.len() == whole.len())
+        } else {
+            None
+        });
+    };
+    let (mut start, rest) = (start + &key[..at], &key[at..]);
+    let (digits, rest) =
+        rest.split_at(rest.find(|letter: char| !letter.is_ascii_digit()).unwrap_or(rest.len()));
+    for zeros in 0..=WIDEST_PADDED.saturating_sub(digits.len()) {
+        if starting(&start)?.is_none() {
+            break;
+        }
+        if let Some(found) = with_zeros(start.clone() + digits, rest, starting, has_added || zeros > 0)? {
+            return Ok(Some(found));
+        }
+        start.push('0');
+    }
+    Ok(None)
 }
 
 /// The key itself, and its last part with what comes before.
@@ -24,16 +55,22 @@ fn ids(key: &str) -> impl Iterator<Item = (&str, &str)> {
 }
 
 /// The stored key that a spreadsheet would have turned into the new `key`, if there is one.
-/// `first_from` gives the first stored key that is not below its argument.
+/// In a key that `has_parts` it may have respelt each. `first_from` gives the first stored key that is not below its argument.
 pub fn respelt_from<E>(
     key: &[u8],
+    has_parts: bool,
     first_from: impl Fn(&[u8]) -> Result<Option<Bytes>, E>,
 ) -> Result<Option<Bytes>, E> {
     let Ok(key) = str::from_utf8(key) else { return Ok(None) };
     let starting =
         |start: &str| Ok(first_from(start.as_bytes())?.filter(|found| found.starts_with(start.as_bytes())));
+    if has_parts && let Some(found) = with_zeros(String::new(), key, &starting, false)? {
+        return Ok(Some(found));
+    }
     for (before, id) in ids(key) {
         let mut sources = sheet::sources(id);
+        // A guard that a conversion has kept.
+        sources.extend(id.strip_prefix('\'').filter(|id| sheet::needs_guard(id)).map(str::to_owned));
         let whole = id.strip_suffix(".0").unwrap_or(id);
         if number::is_whole(whole) && !whole.starts_with(['0', '-', '+']) {
             for zeros in (1..=WIDEST_PADDED.saturating_sub(whole.len())).map(|count| "0".repeat(count)) {

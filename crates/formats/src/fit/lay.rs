@@ -1,18 +1,27 @@
 //! One record of a file, laid over one stored record.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
-use super::{Agreement, Overlay, Shape, value};
-use crate::crs;
-use crate::json::{Fields, Record, text_of};
-use crate::key::id_of;
+use bytes::Bytes;
+
+use super::cell::Cell;
+use super::{Overlay, Respelt, Shape, value};
+use crate::error::excerpt;
+use crate::json::{Fields, Record, quoted, text_of};
+use crate::key::{id_of, with_line_feeds};
+use crate::marks::SHAPEFILE_NAME;
 use crate::spelling::{self, Kind, geometry, sheet};
+use crate::{Format, Marks, crs};
 
 pub(super) struct Laying<'a> {
     pub overlay: &'a Overlay,
     pub shape: &'a Shape,
+    pub adjacent: &'a Shape,
     pub key: &'a [u8],
+    pub marks: &'a Marks,
     pub is_edition: bool,
+    pub respelt: Vec<Respelt>,
 }
 
 /// A file's record, with each field where the stored record keeps it, and without those that programs add.
@@ -22,6 +31,12 @@ struct Aligned<'a> {
     untyped: bool,
     /// It comes from a feature, which says what its coordinate system is.
     has_crs: bool,
+    /// The fields that had a guard.
+    guarded: BTreeSet<String>,
+    /// It has a null geometry, as has every record of the file.
+    lacks_geometry: bool,
+    /// The number that a GeoPackage gave it, unless it is the user's own.
+    fid: Option<Cow<'a, str>>,
 }
 
 pub(super) fn is_wkt(name: &str) -> bool {
@@ -33,25 +48,12 @@ fn is_blank(json: &str) -> bool {
 }
 
 impl Laying<'_> {
-    pub fn compare(&self, row: Record, old: &Record) -> Agreement {
-        let Ok(row) = self.align(row, Some(old)) else { return Agreement { same: 0, edited: 1 } };
-        let mut agreement = Agreement::default();
-        let mut count = |is_same: bool, json: &str| match is_same {
-            true => agreement.same += u64::from(!is_blank(json)),
-            false => agreement.edited += 1,
-        };
-        for (name, json) in row.record.fields.iter().filter(|(name, _)| !self.overlay.key.uses(name)) {
-            count(is_same_field(json, old.fields.get(name), row.untyped), json);
-        }
-        for (name, json) in row.record.members.iter().flatten().filter(|(name, _)| *name != "crs") {
-            count(is_same_member(name, json, old.member(name), row.untyped), json);
-        }
-        self.removed(&row, old).for_each(|_| count(false, ""));
-        agreement
-    }
-
     /// `None` if nothing was edited.
-    pub fn lay<'a>(&self, row: Record<'a>, old: Option<Record<'a>>) -> Result<Option<Record<'a>>, String> {
+    pub fn lay<'a>(
+        &mut self,
+        row: Record<'a>,
+        old: Option<Record<'a>>,
+    ) -> Result<Option<Record<'a>>, String> {
         let row = self.align(row, old.as_ref())?;
         let is_new = old.is_none();
         let old = old.unwrap_or_default();
@@ -60,20 +62,47 @@ impl Laying<'_> {
             laid.fields.remove(name);
         }
         for (name, json) in &row.record.fields {
-            let (had, column) = (old.fields.get(name), self.shape.field(name));
-            let is_new_column = self.is_edition && had.is_none() && column.is_none();
-            if is_new || is_new_column || !is_same_field(json, had, row.untyped) {
-                let had = had.map(|json| &json[..]);
-                let new = match row.untyped {
-                    true => value::from_cell(name, json, had, column)?,
-                    false if self.is_edition => json.to_string(),
-                    false => value::from_json(
-                        json,
-                        had.filter(|had| *had != "null" && !self.has_fractions(name)).or(column),
-                    ),
-                };
-                laid.fields.insert(name.clone(), new.into());
+            let (had, column) = (old.fields.get(name).map(|json| &json[..]), self.shape.field(name));
+            let is_new_column = had.is_none() && column.is_none();
+            if is_new_column {
+                self.refuse_shortened(name, &old)?;
             }
+            let cell = Cell {
+                overlay: self.overlay,
+                name,
+                json,
+                had,
+                untyped: row.untyped,
+                is_guarded: row.guarded.contains(&name[..]),
+                had_guards: self.exported_as() == Some(Format::Csv),
+            };
+            let is_added = is_new || (is_new_column && self.is_edition);
+            if !is_added && cell.is_unedited()? {
+                self.pass_over(name, json, had);
+                continue;
+            }
+            let new = match row.untyped {
+                true if cell.is_text(column) => json.to_string(),
+                true => value::from_cell(name, json, had, column)?,
+                false if self.is_edition => json.to_string(),
+                false => value::from_json(
+                    json,
+                    had.filter(|had| *had != "null" && !self.has_fractions(name)).or(column),
+                ),
+            };
+            laid.fields.insert(name.clone(), new.into());
+        }
+        if let Some(fid) = &row.fid {
+            self.pass_over("fid", fid, None);
+        }
+        if let Some(had) = old.member("geometry").filter(|had| row.lacks_geometry && *had != "null") {
+            if matches!(self.exported_as(), Some(Format::GeoJson | Format::GeoJsonLines))
+                && !geometry::is_malformed(had)
+            {
+                return Err("its geometry is null, as is every other in the file, so a program may have dropped them. To \
+                    keep them, import the file as CSV. To clear them, add --exact".into());
+            }
+            self.pass_over("geometry", "null", Some(had));
         }
         if let Some(members) = &row.record.members {
             self.lay_members(&row, members, &old, is_new, laid.members.get_or_insert_default())?;
@@ -91,12 +120,53 @@ impl Laying<'_> {
         Ok(Some(laid))
     }
 
+    fn exported_as(&self) -> Option<Format> {
+        Some(self.marks.stamp?.export.format)
+    }
+
+    /// Notes a cell that was taken for no edit, if it differs at all.
+    fn pass_over(&mut self, name: &str, json: &str, had: Option<&str>) {
+        let had = had.unwrap_or("null");
+        let [found, stored] = [json, had].map(|json| text_of(json).unwrap_or_default());
+        let is_retyped = !self.overlay.was_table && Kind::of(json) != Kind::of(had);
+        let is_alike = || {
+            with_line_feeds(&found) == with_line_feeds(&stored)
+                || value::canonical(had).is_some_and(|had| had == json)
+        };
+        if json != had && (is_retyped || !is_alike()) {
+            self.respelt.push(Respelt {
+                key: Bytes::copy_from_slice(self.key),
+                field: excerpt(name.as_bytes()),
+                stored: excerpt(stored.as_bytes()),
+                found: excerpt(found.as_bytes()),
+                is_repair: name == "geometry" && geometry::is_malformed(had) && !geometry::is_malformed(json),
+            });
+        }
+    }
+
+    /// A shapefile cuts names short, and numbers those that then clash. An edit would land in a new field.
+    fn refuse_shortened(&self, name: &str, old: &Record) -> Result<(), String> {
+        let start = name.trim_end_matches(|last: char| last.is_ascii_digit()).trim_end_matches('_');
+        let start = if start.len() + 2 >= SHAPEFILE_NAME { start } else { name };
+        let is_source = |stored: &&str| {
+            stored.len() > SHAPEFILE_NAME && stored.starts_with(start) && !self.overlay.has_column(stored)
+        };
+        let stored = old.fields.keys().map(|name| &name[..]).chain(self.shape.field_names());
+        match stored.take_while(|_| name.len() == SHAPEFILE_NAME && !self.is_edition).find(is_source) {
+            Some(stored) => Err(format!(
+                "{name:?} looks like {stored:?} as a shapefile cuts it short. Give the column its whole name, or \
+                 use a GeoPackage"
+            )),
+            None => Ok(()),
+        }
+    }
+
     fn has_fractions(&self, name: &str) -> bool {
         self.shape.field(name).is_some_and(|json| Kind::of(json) == Some(Kind::Number) && json.contains('.'))
     }
 
     fn lay_members<'a>(
-        &self,
+        &mut self,
         row: &Aligned,
         members: &Fields<'a>,
         old: &Record,
@@ -114,6 +184,8 @@ impl Laying<'_> {
                     _ => json.to_string(),
                 };
                 laid.insert(name.clone(), new.into());
+            } else if name != "bbox" {
+                self.pass_over(name, json, had);
             }
         }
         if has_moved {
@@ -124,8 +196,9 @@ impl Laying<'_> {
                 _ => _ = laid.remove("bbox"),
             }
         }
-        let had = if is_new { self.shape.crs.as_deref() } else { old.member("crs") };
-        let named = members.get("crs").and_then(|json| text_of(json).ok()).filter(|crs| !crs.is_empty());
+        let around = self.adjacent.crs().or(self.shape.crs()).unwrap_or(Ok(None));
+        let had = if is_new { around.unwrap_or_default() } else { old.member("crs") };
+        let named = members.get("crs").and_then(|json| value::crs(json));
         // A feature that names no system is in degrees, unless a program only lost the name.
         let is_in_degrees =
             || members.get("geometry").is_some_and(|json| json != "null" && geometry::may_be_degrees(json));
@@ -134,6 +207,15 @@ impl Laying<'_> {
                 crs::system(Some(named)).map(|_| named)
             }
             None if row.has_crs && has_moved && is_in_degrees() => None,
+            None if is_new
+                && around.is_err()
+                && members.get("geometry").is_some_and(|json| json != "null") =>
+            {
+                return Err(
+                    "the records around it are in different coordinate systems. Name its own in \"crs\""
+                        .into(),
+                );
+            }
             _ => had,
         };
         match crs {
@@ -159,37 +241,59 @@ impl Laying<'_> {
     fn align<'a>(&self, row: Record<'a>, old: Option<&Record>) -> Result<Aligned<'a>, String> {
         let stored_name = |name: &str| {
             let fields = &old?.fields;
-            let trimmed = || fields.keys().find(|stored| self.overlay.is_table && stored.trim() == name);
+            let trimmed = || fields.keys().find(|stored| self.overlay.was_table && stored.trim() == name);
             fields.get_key_value(name).map(|(stored, _)| stored).or_else(trimmed)
         };
         let is_stored = |name: &str| stored_name(name).is_some() || self.shape.field(name).is_some();
         let has_wkt = row.fields.keys().any(|name| is_wkt(name) && !is_stored(name));
         let (has_crs, untyped) =
-            (row.members.is_some(), self.overlay.is_table || (has_wkt && row.members.is_some()));
+            (row.members.is_some(), self.overlay.was_table || (has_wkt && row.members.is_some()));
         let is_feature = match old {
             Some(old) if old.members.is_some() => !self.is_edition || has_crs || untyped,
             None if has_crs || self.shape.is_all_features() => has_crs || untyped,
             _ => (has_crs && self.overlay.has_column("geometry")) || (has_wkt && untyped),
         };
         let mut members = row.members.unwrap_or_default();
-        if !self.overlay.has_column("geometry") {
+        // A table that was converted has a null geometry beside its column of that name.
+        let has_outlines = self.overlay.has_column("geometry")
+            && !(self.overlay.was_table && row.fields.contains_key("geometry"));
+        let dropped = members.get("geometry").is_some_and(|json| json == "null") && !has_outlines;
+        if dropped {
             members.remove("geometry");
         }
+        let (has_cells, mut guarded) = (!has_crs || self.overlay.was_table, BTreeSet::new());
         let had = old.and_then(|old| old.member("geometry")).unwrap_or("null");
-        let (mut fields, mut outlines) = (Fields::new(), Vec::new());
-        for (name, json) in row.fields {
+        let (mut fields, mut outlines, mut fid) = (Fields::new(), Vec::new(), None);
+        for (field, (name, mut json)) in row.fields.into_iter().enumerate() {
+            let stored = stored_name(&name).and_then(|stored| text_of(old?.fields.get(stored)?).ok());
+            // A table that has lost its stamps may still have its guards.
+            let kept_guard = self.overlay.is_table
+                && self.marks.stamp.is_none()
+                && !self.marks.is_guarded(field)
+                && json.starts_with("\"'")
+                && stored.is_some_and(|stored| sheet::needs_guard(&stored) && !stored.starts_with('\''));
+            if kept_guard {
+                json = quoted(&text_of(&json).unwrap_or_default()[1..]).into();
+            }
+            if kept_guard || self.marks.is_guarded(field) {
+                guarded.insert(stored_name(&name).unwrap_or(&name).to_string());
+            }
+            let is_own_member = has_cells && old.is_some_and(|old| old.member(&name).is_some());
             let is_member = || old.and_then(|old| old.member(&name)).or(self.shape.member(&name)).is_some();
             match stored_name(&name) {
                 Some(stored) if *stored != name => _ = fields.insert(stored.to_string().into(), json),
-                _ if is_stored(&name) => _ = fields.insert(name, json),
-                _ if self.is_added_by_a_program(&name, &json, old.is_some()) => {}
-                _ if is_feature && (is_wkt(&name) || (!has_crs && name == "geometry")) => {
+                Some(_) => _ = fields.insert(name, json),
+                _ if is_stored(&name) && !is_own_member => _ = fields.insert(name, json),
+                _ if self.is_added_by_a_program(&name, &json, old.is_some()) => {
+                    fid = fid.or((name == "fid").then_some(json))
+                }
+                _ if is_feature && (is_wkt(&name) || (has_cells && name == "geometry")) => {
                     // A spreadsheet cuts a long geometry short.
                     let is_as_stored = text_of(&json)
                         .is_ok_and(|cell| sheet::is_cut_short(&cell, had) && had.starts_with(&*cell));
                     outlines.push(if is_as_stored { had.into() } else { value::geometry(&name, &json)? });
                 }
-                _ if is_feature && (!has_crs || name == "id") && is_member() => {
+                _ if is_feature && (has_cells || name == "id") && is_member() => {
                     _ = members.insert(name, json)
                 }
                 _ => _ = fields.insert(name, json),
@@ -197,12 +301,19 @@ impl Laying<'_> {
         }
         // Of several copies of the geometry, the one that differs is the one that was edited.
         outlines.extend(members.remove("geometry").map(Cow::into_owned));
-        let is_only = outlines.len() == 1;
+        let (is_only, lacks_geometry) = (outlines.len() == 1, dropped && outlines.is_empty());
         let outline = outlines
             .into_iter()
             .max_by_key(|json| (json != "null", !is_only && !geometry::is_same(json, had)));
         members.extend(outline.map(|json| ("geometry".into(), json.into())));
-        Ok(Aligned { record: Record { fields, members: is_feature.then_some(members) }, untyped, has_crs })
+        Ok(Aligned {
+            record: Record { fields, members: is_feature.then_some(members) },
+            untyped,
+            has_crs,
+            guarded,
+            lacks_geometry,
+            fid,
+        })
     }
 
     /// An export adds a column for the key when no field holds it, and a GeoPackage numbers its rows.
@@ -210,20 +321,15 @@ impl Laying<'_> {
         let holds_key = || text_of(json).is_ok_and(|text| id_of(&text).as_bytes() == self.key);
         (is_old_record || !self.shape.is_empty())
             && match name.trim_start_matches('_') {
-                "key" => self.overlay.is_table && (self.overlay.key.uses(name) || holds_key()),
+                "key" => self.overlay.was_table && (self.overlay.key.uses(name) || holds_key()),
                 _ => name == "fid" && !self.overlay.key.uses(name) && !self.is_edition,
             }
     }
 }
 
-fn is_same_field(json: &str, had: Option<&Cow<str>>, untyped: bool) -> bool {
-    spelling::is_same(json, had.map_or("null", |had| had), untyped)
-}
-
-pub(super) fn is_same_member(name: &str, json: &str, had: Option<&str>, untyped: bool) -> bool {
+fn is_same_member(name: &str, json: &str, had: Option<&str>, untyped: bool) -> bool {
     match (name, had) {
         ("geometry", _) => geometry::is_same(json, had.unwrap_or("null")),
-        ("crs", _) => crs::system(Some(json)) == crs::system(had),
         // It follows from the geometry.
         ("bbox", _) => true,
         // Programs number the features that they write.

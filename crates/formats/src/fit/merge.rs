@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::lay::is_same_member;
+use super::value::canonical;
+use crate::crs;
 use crate::json::{Fields, Record};
-use crate::spelling;
+use crate::spelling::{self, Kind, geometry};
 
 /// The result of [`merge`].
 pub struct Merged {
@@ -35,15 +36,16 @@ fn merge_records(base: Option<&Bytes>, edited: &Bytes, current: &Bytes) -> Optio
     let base = base.map_or(Some(Record::default()), |base| Record::parse(base))?;
     let (edited, stored) = (Record::parse(edited)?, Record::parse(current)?);
     let mut merged = stored.clone();
-    let is_same_field =
-        |_: &str, new: &str, old: Option<&str>| spelling::is_same(new, old.unwrap_or("null"), false);
-    let mut clashes = apply(&base.fields, &edited.fields, &mut merged.fields, is_same_field);
+    let mut clashes = apply(&base.fields, &edited.fields, &mut merged.fields, |_, a, b| is_equal(a, b));
     match (&edited.members, &mut merged.members) {
         (None, None) => {}
         (Some(members), Some(merged)) => {
-            let is_same = |name: &str, new: &str, old: Option<&str>| match name {
-                "bbox" => new == old.unwrap_or("null"),
-                _ => is_same_member(name, new, old, false),
+            let is_same = |name: &str, a: &str, b: &str| match name {
+                "geometry" => {
+                    geometry::is_malformed(a) == geometry::is_malformed(b) && geometry::is_same(a, b)
+                }
+                "crs" => crs::system(Some(a)) == crs::system(Some(b)),
+                _ => is_equal(a, b),
             };
             clashes |= apply(&base.members.clone().unwrap_or_default(), members, merged, is_same);
             // Coordinates mean nothing in the other side's system.
@@ -66,21 +68,32 @@ fn merge_records(base: Option<&Bytes>, edited: &Bytes, current: &Bytes) -> Optio
     })
 }
 
+/// Whether two stored values differ at most as JSON libraries write them.
+pub(super) fn is_equal(a: &str, b: &str) -> bool {
+    a == b
+        || match (Kind::of(a), Kind::of(b)) {
+            (Some(Kind::Text), Some(Kind::Text)) => canonical(a) == canonical(b),
+            (first, second) => {
+                first == second && spelling::is_same(a, b, false) && spelling::is_same(b, a, false)
+            }
+        }
+}
+
 /// Says whether an edited field had been changed in `merged` too.
 fn apply<'a>(
     base: &Fields<'a>,
     edited: &Fields<'a>,
     merged: &mut Fields<'a>,
-    is_same: impl Fn(&str, &str, Option<&str>) -> bool,
+    is_same: impl Fn(&str, &str, &str) -> bool,
 ) -> bool {
     let mut clashes = false;
     for name in base.keys().merge(edited.keys()).dedup() {
-        let [was, new, now] = [base, edited, merged].map(|fields| fields.get(name).map(|json| &json[..]));
-        let new_json = new.unwrap_or("null");
-        if is_same(name, new_json, was) || is_same(name, new_json, now) {
+        let [was, new, now] =
+            [base, edited, merged].map(|fields| fields.get(name).map_or("null", |json| json));
+        if base.get(name) == edited.get(name) || is_same(name, new, now) {
             continue;
         }
-        clashes |= !is_same(name, now.unwrap_or("null"), was);
+        clashes |= !is_same(name, now, was);
         match edited.get(name) {
             Some(json) => merged.insert(name.clone(), json.clone()),
             None => merged.remove(name),

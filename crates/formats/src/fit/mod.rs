@@ -3,24 +3,30 @@
 //! A file that comes back from another program is spelt that program's way, and may lack columns. So a
 //! field that still shows what is stored changes nothing, and an edited one takes the type of its column.
 
+mod cell;
 mod ids;
 mod lay;
 mod merge;
+mod receipt;
 mod shape;
 mod value;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use bytes::Bytes;
 
 pub use ids::{is_respellable_id, lookalike_keys, respelt_from};
 pub use merge::{Merged, merge};
+pub use receipt::{Edits, Receipt, Sifted};
 pub use shape::Shape;
 
 use crate::error::excerpt;
-use crate::json::Record;
+use crate::json::{Object, Record};
 use crate::key::KeyPattern;
-use crate::{Error, PROVISIONAL, Result};
+use crate::marks::mark_named;
+use crate::spelling::date::Orders;
+use crate::{Error, Marks, Result};
 
 /// The one rule by which a record from a file is laid over the stored one.
 #[derive(Clone, Debug)]
@@ -28,17 +34,48 @@ pub struct Overlay {
     pub(crate) key: KeyPattern,
     /// The records are rows of a table, in which everything is text.
     pub(crate) is_table: bool,
+    /// They are, or were exported as such and converted.
+    pub(crate) was_table: bool,
     /// The fields that any record of the file has. A geometry counts if one is not null.
     pub(crate) columns: BTreeSet<String>,
+    /// Those that hold a number or a truth in some record, so that no program has made them all text.
+    pub(crate) typed_columns: BTreeSet<String>,
+    /// For the columns that show how their dates are written.
+    pub(crate) date_orders: BTreeMap<String, Orders>,
 }
 
-/// How many fields of some records are as stored, and how many are edited. Ids and blanks are in neither count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Agreement {
-    /// The fields that are as stored, or only respelt.
-    pub same: u64,
-    /// The others.
-    pub edited: u64,
+/// A file's record, laid over a stored one.
+pub struct Laid {
+    /// The value to store. It is the stored one unless something was edited.
+    pub value: Bytes,
+    /// The cells that differ and yet were taken for no edit.
+    pub respelt: Vec<Respelt>,
+}
+
+/// A cell that was taken for another program's spelling of the stored value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Respelt {
+    /// Its record's key.
+    pub key: Bytes,
+    /// Its field.
+    pub field: String,
+    /// The start of the stored text.
+    pub stored: String,
+    /// The start of the file's.
+    pub found: String,
+    /// It is a malformed geometry that the file drops or closes, as a person may have done too.
+    pub is_repair: bool,
+}
+
+impl fmt::Display for Respelt {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Respelt { key, field, stored, found, .. } = self;
+        write!(
+            out,
+            "{:?}: {field:?} stays {stored:?}, where the file has {found:?}",
+            String::from_utf8_lossy(key)
+        )
+    }
 }
 
 impl Overlay {
@@ -47,44 +84,51 @@ impl Overlay {
         self.is_table && self.columns.iter().any(|name| lay::is_wkt(name))
     }
 
-    /// Compares the file's record for `key` with a stored one.
-    pub fn compare(&self, key: &[u8], row: &[u8], stored: &[u8]) -> Agreement {
-        let Some((row, stored)) = Record::parse(row).zip(Record::parse(stored)) else {
-            return Agreement { same: 0, edited: 1 };
-        };
-        let shape = Shape::default();
-        lay::Laying { overlay: self, shape: &shape, key, is_edition: false }.compare(row, &stored)
+    /// Whether keys are made of more than one field's text.
+    pub fn has_key_parts(&self) -> bool {
+        !self.key.is_one_field()
     }
 
-    /// The value to store for the file's record `row`. It is `stored` itself unless something was edited.
+    /// Lays the file's record `row` over the one that is `stored`. A new one takes its types from the `shape` of its
+    /// table, and its coordinate system from that of the `adjacent` records.
     ///
     /// A file that `is_edition` stands for the whole record, so a field that it has no column for is dropped.
     pub fn lay(
         &self,
         key: &[u8],
-        row: &Bytes,
+        (row, marks): (&Bytes, &Marks),
         stored: Option<&Bytes>,
-        shape: &Shape,
+        [shape, adjacent]: [&Shape; 2],
         is_edition: bool,
-    ) -> Result<Bytes> {
-        if stored == Some(row) || (shape.is_empty() && !self.makes_features()) {
-            return Ok(row.clone());
+    ) -> Result<Laid> {
+        let as_it_is = || Ok(Laid { value: row.clone(), respelt: Vec::new() });
+        if stored == Some(row) || (shape.is_empty() && stored.is_none() && !self.makes_features()) {
+            return as_it_is();
         }
-        let Some(record) = Record::parse(row) else { return Ok(row.clone()) };
-        let old = stored.and_then(|value| Record::parse(value));
-        let laid = lay::Laying { overlay: self, shape, key, is_edition }.lay(record, old);
-        let laid =
-            laid.map_err(|problem| Error::File(format!("the record {:?}: {problem}", excerpt(key))))?;
-        Ok(laid.map_or_else(|| stored.unwrap_or(row).clone(), |laid| laid.into_json().into()))
+        let Some(record) = Record::parse(row) else { return as_it_is() };
+        let refusal = |problem| Error::File(format!("the record {:?}: {problem}", excerpt(key)));
+        let mut laying =
+            lay::Laying { overlay: self, shape, adjacent, key, marks, is_edition, respelt: Vec::new() };
+        let value =
+            match laying.lay(record, stored.and_then(|value| Record::parse(value))).map_err(refusal)? {
+                Some(laid) => {
+                    let json = laid.into_json();
+                    Object::parse(json.as_bytes())
+                        .map_err(|error| refusal(format!("it would not be JSON: {error}")))?;
+                    json.into()
+                }
+                None => stored.unwrap_or(row).clone(),
+            };
+        Ok(Laid { value, respelt: laying.respelt })
     }
 
     /// The stored fields that the file has no column for.
     pub fn absent_columns<'a>(&self, shape: &'a Shape) -> Vec<&'a str> {
-        shape.field_names().filter(|name| !self.has_column(name)).collect()
+        shape.field_names().filter(|name| !self.has_column(name) && mark_named(name).is_none()).collect()
     }
 
     /// A header's names have been trimmed.
     fn has_column(&self, name: &str) -> bool {
-        name != PROVISIONAL && (self.columns.contains(name) || self.columns.contains(name.trim()))
+        mark_named(name).is_none() && (self.columns.contains(name) || self.columns.contains(name.trim()))
     }
 }

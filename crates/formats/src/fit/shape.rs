@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::Overlay;
-use crate::json::{Fields, Record};
+use crate::crs;
+use crate::json::{Fields, Record, text_of};
 use crate::spelling::Kind;
 
 /// No more names are learnt, so that records which share none cannot fill memory.
@@ -18,8 +19,8 @@ pub struct Shape {
     members: Columns,
     has_features: bool,
     has_plain_records: bool,
-    /// The first feature's `crs`.
-    pub(super) crs: Option<String>,
+    /// The features' first two coordinate systems, each with its `crs`.
+    systems: BTreeMap<Option<String>, Option<String>>,
 }
 
 /// Each name, with a value that shows its type. That is text if the records disagree.
@@ -34,18 +35,21 @@ impl Shape {
     }
 
     /// Learns from a record that is stored near one of the file's keys, unless it is of another table.
-    pub fn add_neighbour(&mut self, stored: &[u8], file: &Overlay) {
+    pub fn add_neighbour(&mut self, key: &[u8], stored: &[u8], file: &Overlay) {
         let Some(record) = Record::parse(stored) else { return };
         let names = record.fields.keys().chain(record.members.iter().flat_map(Fields::keys));
         let shared = names.filter(|name| file.has_column(name)).count();
-        if 2 * shared > file.columns.len().min(record.fields.len()) {
+        let text =
+            |name: &str| text_of(record.fields.get(name).map(|json| &json[..]).or(record.member(name))?).ok();
+        let columns = file.columns.iter().filter(|name| file.has_column(name)).count();
+        if 2 * shared > columns.min(record.fields.len()) && file.key.may_have_made(key, text) {
             self.add_record(&record);
         }
     }
 
     fn add_record(&mut self, record: &Record) {
-        if !self.has_features {
-            self.crs = record.member("crs").map(str::to_owned);
+        if record.members.is_some() {
+            self.learn_system(record.member("crs").map(str::to_owned));
         }
         self.has_features |= record.members.is_some();
         self.has_plain_records |= record.members.is_none();
@@ -55,13 +59,28 @@ impl Shape {
 
     /// Learns all that `other` has.
     pub fn join(&mut self, other: Shape) {
-        if !self.has_features {
-            self.crs = other.crs;
-        }
+        other.systems.into_values().for_each(|crs| self.learn_system(crs));
         self.has_features |= other.has_features;
         self.has_plain_records |= other.has_plain_records;
         other.fields.iter().for_each(|(name, json)| learn(&mut self.fields, name, json));
         other.members.iter().for_each(|(name, json)| learn(&mut self.members, name, json));
+    }
+
+    fn learn_system(&mut self, crs: Option<String>) {
+        if self.systems.len() < 2 {
+            self.systems.entry(crs::system(crs.as_deref())).or_insert(crs);
+        }
+    }
+
+    /// Whether some feature names a coordinate system, so that a new one needs those next to it to tell its own.
+    pub fn has_systems(&self) -> bool {
+        self.systems.keys().any(Option::is_some)
+    }
+
+    /// The `crs` of the features, if there are any. It is an error if they differ.
+    pub(super) fn crs(&self) -> Option<Result<Option<&str>, ()>> {
+        let (_, crs) = self.systems.first_key_value()?;
+        Some(if self.systems.len() == 1 { Ok(crs.as_deref()) } else { Err(()) })
     }
 
     pub(super) fn is_empty(&self) -> bool {

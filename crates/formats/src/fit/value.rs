@@ -32,8 +32,8 @@ pub(super) fn from_cell(
 
 fn misfit(name: &str, holds: &str, cell: &str) -> String {
     format!(
-        "{name:?} holds {holds}, but the file has {:?}. Correct the cell, or store every cell of the file as \
-         text with --as-text",
+        "{name:?} holds {holds}, but the file has {:?}. Correct the cell, or put an apostrophe before it in an \
+         export to store it as text. --as-text stores every cell of the file as text",
         excerpt(cell.as_bytes())
     )
 }
@@ -64,7 +64,7 @@ fn list(cell: &str, example: &str) -> Option<String> {
     (items.len() == count).then(|| format!("[{}]", items.join(",")))
 }
 
-fn canonical(text: &str) -> Option<String> {
+pub(super) fn canonical(text: &str) -> Option<String> {
     let (value, mut json) = (serde_json::from_str::<&RawValue>(text).ok()?, Vec::new());
     write_value(&mut json, value.get(), 1).ok()?;
     String::from_utf8(json).ok()
@@ -84,6 +84,12 @@ pub(super) fn from_json(json: &str, example: Option<&str>) -> String {
         _ => None,
     });
     restyled.unwrap_or_else(|| json.into())
+}
+
+/// A `crs` from a cell, which shows an object as JSON and a name as it is.
+pub(super) fn crs(json: &str) -> Option<String> {
+    let cell = text_of(json).ok().filter(|cell| !cell.trim().is_empty())?;
+    Some(canonical(&cell).filter(|json| json.starts_with('{')).unwrap_or_else(|| json.into()))
 }
 
 /// A geometry from a field that holds GeoJSON or well-known text.

@@ -35,8 +35,10 @@ impl<'a> Object<'a> {
         Object::parse(self.get(name)?.as_bytes()).ok()
     }
 
+    /// A row of a table may have that word as its `type` too, but its cells are all text.
     pub(crate) fn is_feature(&self) -> bool {
-        self.get("type") == Some("\"Feature\"")
+        let has = |name| self.get(name).is_some_and(|json| !json.starts_with('"'));
+        self.get("type") == Some("\"Feature\"") && (has("properties") || has("geometry"))
     }
 
     /// Appends the object with no spaces, members in order of name, and only the escapes that JSON needs.

@@ -5,13 +5,14 @@ use std::io::{BufReader, Read};
 use super::header::{Header, declared_delimiter, name};
 use super::table::{Rows, Table};
 use super::text::NOT_UTF8;
-use super::{Intake, Parsed, Totals};
+use super::{Intake, Parsed, Totals, units};
 use crate::error::excerpt;
 use crate::json::write_string;
 use crate::key::{KeyPattern, with_line_feeds};
+use crate::marks::mark_named;
 use crate::pipeline::{PIECE_BYTES, convert};
-use crate::spelling::sheet::unguarded;
-use crate::{Error, PROVISIONAL, Result};
+use crate::spelling::date::Orders;
+use crate::{Error, Marks, Result, Stamp};
 
 const MISQUOTED: &str = "a cell starts with a quote, but goes on after the quote that closes it. If the first \
     quote is a stray one, remove it. If it is part of the text, put quotes around the cell and double those inside";
@@ -26,7 +27,7 @@ pub(super) fn read(
     if head.trim_ascii().is_empty() {
         return Ok(());
     }
-    let header = Header::find(head, key)?;
+    let header = Header::find(head, key, intake.exported_as)?;
     if header.line > 1 + u64::from(declared_delimiter(head).is_some()) {
         intake.notes.push(format!("the header is on line {}; the lines above it were left out", header.line));
     }
@@ -34,7 +35,15 @@ pub(super) fn read(
     if key.is_some() {
         intake.layout.columns = header.names.iter().filter(|name| is_stored(name)).cloned().collect();
     }
-    let columns = Columns::of(header, key, totals)?;
+    let mut columns = Columns::of(header, key, totals)?;
+    if key.is_some() && totals != Some(Totals::Keep) {
+        columns.units = units::find(head, &columns.header);
+    }
+    match columns.units {
+        Some(line) if totals.is_none() => return Err(Error::row(line, units::REFUSAL)),
+        Some(line) => intake.notes.push(format!("line {line}, a row of units, was left out")),
+        None => {}
+    }
     let mut table = Table::new(BufReader::with_capacity(PIECE_BYTES, input), columns.header.delimiter);
     let piece = || {
         let mut rows = Rows::default();
@@ -54,7 +63,7 @@ fn names_totals(id: &str) -> bool {
 }
 
 fn is_stored(name: &str) -> bool {
-    !name.is_empty() && name != PROVISIONAL
+    !name.is_empty() && mark_named(name).is_none()
 }
 
 struct Columns<'a> {
@@ -67,6 +76,8 @@ struct Columns<'a> {
     /// How many bytes the names add to each row.
     overhead: usize,
     totals: Option<Totals>,
+    /// The line of a row of units, to be left out.
+    units: Option<u64>,
 }
 
 impl<'a> Columns<'a> {
@@ -92,6 +103,7 @@ impl<'a> Columns<'a> {
             members,
             overhead,
             totals,
+            units: None,
         })
     }
 
@@ -101,13 +113,18 @@ impl<'a> Columns<'a> {
 
     fn parse(&self, rows: &Rows) -> Result<Parsed> {
         let mut parsed = Parsed::with_capacity(self.stored_bytes(rows));
-        let mut value = Vec::new();
-        for (line, cells) in rows.iter().filter(|(line, _)| *line > self.header.line) {
+        let (mut value, mut orders) = (Vec::new(), vec![Orders::default(); self.header.names.len()]);
+        for (line, cells) in
+            rows.iter().filter(|(line, _)| *line > self.header.line && Some(*line) != self.units)
+        {
+            orders.iter_mut().zip(&cells).for_each(|(orders, cell)| orders.learn(cell));
             if rows.misquoted.contains(&line) {
                 return Err(Error::row(line, MISQUOTED));
             }
             self.add(&mut parsed, line, &cells, &mut value).map_err(|problem| Error::row(line, problem))?;
         }
+        let shown = self.header.names.iter().zip(orders).filter(|(_, orders)| *orders != Orders::default());
+        parsed.date_orders = shown.map(|(name, orders)| (name.clone(), orders)).collect();
         Ok(parsed)
     }
 
@@ -120,8 +137,20 @@ impl<'a> Columns<'a> {
     ) -> Result<(), String> {
         let mut cells: Vec<&str> =
             cells.iter().map(|cell| str::from_utf8(cell)).collect::<Result<_, _>>().map_err(|_| NOT_UTF8)?;
+        let (Header { names, guards, stamp: stamp_column, .. }, width) = (&self.header, cells.len());
+        // Files that were joined end to end repeat their header.
+        let is_header =
+            |cells: &[&str]| cells.iter().zip(names).all(|(a, b)| name(a.as_bytes(), *guards) == *b);
+        let may_be_header = (self.pattern.is_some() || stamp_column.is_some())
+            && cells.get(self.key[0]).is_some_and(|id| id.trim().ends_with(&names[self.key[0]]));
+        if may_be_header && is_header(&cells) {
+            return Ok(());
+        }
+        let stamp = Stamp::in_cell(stamp_column.and_then(|column| cells.get(column)).unwrap_or(&""))?;
         // DOS programs end a file with Ctrl-Z.
-        if cells.iter().all(|cell| matches!(cell.trim(), "" | "\x1a")) {
+        let is_blank =
+            |column: usize| Some(column) == *stamp_column || matches!(cells[column].trim(), "" | "\x1a");
+        if (0..width).all(is_blank) && !stamp.is_some_and(|stamp| stamp.is_for(cells[0].as_bytes())) {
             return Ok(());
         }
         for cell in cells.iter_mut().skip(1).filter(|_| self.header.is_spaced) {
@@ -133,22 +162,19 @@ impl<'a> Columns<'a> {
             *cell = cell.strip_prefix(' ').unwrap_or(cell);
         }
         self.check_shape(&cells)?;
+        let mut marks = Marks::with(stamp);
         let Some(pattern) = self.pattern else {
-            let [key, value] = [cells[0], cells[1]].map(|cell| unguarded(cell).as_bytes());
-            return parsed.chunk.push(line, key, Some(value)).map_err(|error| error.to_string());
+            let [key, value] = [cells[0], cells[1]].map(|cell| guards.take_off(cell).as_bytes());
+            return parsed.add(line, key, Some(value), &marks);
         };
-        let Some(key) = pattern.fill(self.key.iter().map(|&column| unguarded(cells[column]).into())) else {
+        let ids = self.key.iter().map(|&column| guards.take_off(cells[column]).into());
+        let Some(key) = pattern.key_of(ids.collect(), stamp) else {
             parsed.missing.push(line);
             return Ok(());
         };
         let id = cells[self.key[0]].trim();
-        // Files that were joined end to end repeat their header.
-        let names = &self.header.names;
-        if id.ends_with(&names[self.key[0]]) && cells.iter().zip(names).all(|(a, b)| name(a.as_bytes()) == *b)
-        {
-            return Ok(());
-        }
-        if self.totals != Some(Totals::Keep) && names_totals(id) {
+        let is_exported = || stamp.is_some_and(|stamp| stamp.is_for(key.as_bytes()));
+        if self.totals != Some(Totals::Keep) && names_totals(id) && !is_exported() {
             if self.totals.is_none() {
                 return Err(format!(
                     "{id:?} looks like a row of totals. Leave it out with --totals skip, or import it as a \
@@ -159,9 +185,14 @@ impl<'a> Columns<'a> {
             return Ok(());
         }
         value.clear();
-        for (column, before) in &self.members {
+        value.extend(self.members.is_empty().then_some(b'{'));
+        for (field, (column, before)) in self.members.iter().enumerate() {
             value.extend_from_slice(before);
-            match unguarded(cells[*column]) {
+            let text = guards.take_off(cells[*column]);
+            if text.len() < cells[*column].len() {
+                marks.note_guard(field);
+            }
+            match text {
                 cell if memchr::memchr2(b'\r', b'\n', cell.as_bytes()).is_some() => {
                     let cell = with_line_feeds(cell);
                     if parsed.note.is_none() && self.looks_like_rows(&cell, id) {
@@ -175,7 +206,7 @@ impl<'a> Columns<'a> {
             }
         }
         value.push(b'}');
-        parsed.add_record(line, &key, value)
+        parsed.add_record(line, &key, value, &marks)
     }
 
     /// Two stray quotes can also make a table that is well formed.

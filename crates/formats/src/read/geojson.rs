@@ -12,14 +12,25 @@ use super::{Intake, Parsed, records};
 use crate::json::{self, Object};
 use crate::key::KeyPattern;
 use crate::pipeline::{PIECE_BYTES, convert};
-use crate::{Error, Layout, Result, crs};
+use crate::{Error, Format, Layout, Result, crs};
 
 const LATE_CRS: &str =
     "in a file of several collections, each must have one \"crs\", before its \"features\"";
 
-pub(super) fn read(input: impl Read, key: Option<&KeyPattern>, intake: &mut Intake) -> Result<()> {
+const NO_COLLECTION: &str = "this object has a list called \"features\", but looks like a record. If it is a \
+    collection, give it \"type\": \"FeatureCollection\". If not, put the records in one array, or read them as JSON Lines";
+
+pub(super) fn read(
+    input: impl Read,
+    format: Format,
+    key: Option<&KeyPattern>,
+    intake: &mut Intake,
+) -> Result<()> {
     let mut features = Features {
         scanner: Scanner::new(input),
+        key,
+        is_sequence: format == Format::GeoJsonLines,
+        opening: Looks::default(),
         place: Place::Top,
         count: 0,
         before_collection: 0,
@@ -27,7 +38,8 @@ pub(super) fn read(input: impl Read, key: Option<&KeyPattern>, intake: &mut Inta
         late_crs: None,
         layout: Layout::default(),
     };
-    convert(|| features.piece(), |piece| parse(&piece, key), |parsed| intake.add(parsed))?;
+    let has_guards = intake.exported_as == Some(Format::Csv);
+    convert(|| features.piece(), |piece| parse(&piece, key, has_guards), |parsed| intake.add(parsed))?;
     (intake.layout, intake.late_crs) = (features.layout, features.late_crs);
     Ok(())
 }
@@ -45,10 +57,10 @@ struct Feature {
     crs: Option<Arc<Declared>>,
 }
 
-fn parse(piece: &Piece, key: Option<&KeyPattern>) -> Result<Parsed> {
+fn parse(piece: &Piece, key: Option<&KeyPattern>, has_guards: bool) -> Result<Parsed> {
     let mut parsed = Parsed::with_capacity(piece.text.len());
     for Feature { number, line, text, crs } in &piece.features {
-        records::add(&mut parsed, *number, &piece.text[text.clone()], key, crs.as_deref())
+        records::add(&mut parsed, *number, &piece.text[text.clone()], key, crs.as_deref(), has_guards)
             .map_err(|problem| Error::row(*line, format!("feature {number}: {problem}")))?;
     }
     Ok(parsed)
@@ -60,8 +72,34 @@ enum Place {
     List { in_collection: bool, at_start: bool },
 }
 
-struct Features<R> {
+/// What some members of an object with a list of `features` say of it.
+#[derive(Clone, Copy, Default)]
+struct Looks {
+    is_collection: bool,
+    has_other_type: bool,
+    has_key: bool,
+}
+
+impl Looks {
+    fn of(members: &[u8], key: Option<&KeyPattern>) -> Looks {
+        let Ok(members) = Object::parse(members) else { return Looks::default() };
+        let is_collection =
+            members.get("type").map(|name| name.eq_ignore_ascii_case("\"FeatureCollection\""));
+        let has_key = key.is_some_and(|key| key.fields().any(|field| members.get(field).is_some()));
+        Looks {
+            is_collection: is_collection == Some(true),
+            has_other_type: is_collection == Some(false),
+            has_key,
+        }
+    }
+}
+
+struct Features<'a, R> {
     scanner: Scanner<R>,
+    key: Option<&'a KeyPattern>,
+    is_sequence: bool,
+    /// Of the members before the features that are being read.
+    opening: Looks,
     place: Place,
     count: u64,
     /// How many features came before the collection being read.
@@ -73,7 +111,7 @@ struct Features<R> {
     layout: Layout,
 }
 
-impl<R: Read> Features<R> {
+impl<R: Read> Features<'_, R> {
     fn piece(&mut self) -> Result<Option<(Piece, usize)>> {
         let mut piece = Piece::default();
         while piece.text.len() + piece.features.len() * size_of::<Feature>() < PIECE_BYTES {
@@ -131,7 +169,10 @@ impl<R: Read> Features<R> {
         loop {
             let start = text.len();
             self.name(&mut text)?;
-            if &text[start..] == b"\"features\":" && self.scanner.eat(b'[')? {
+            if &text[start..] == b"\"features\":"
+                && self.may_be_collection(&text)
+                && self.scanner.eat(b'[')?
+            {
                 text.extend(b"[]}");
                 self.crs = self.take_members(&text, line)?.map(Arc::new);
                 self.before_collection = self.count;
@@ -148,6 +189,12 @@ impl<R: Read> Features<R> {
         }
     }
 
+    /// A record may have a member called `features` too.
+    fn may_be_collection(&mut self, opening: &[u8]) -> bool {
+        self.opening = Looks::of(&[opening, b"[]}"].concat(), self.key);
+        self.opening.is_collection || !(self.opening.has_other_type || self.is_sequence)
+    }
+
     /// Reads the members that follow a collection's features.
     fn finish_collection(&mut self) -> Result<()> {
         let line = self.scanner.line;
@@ -159,6 +206,13 @@ impl<R: Read> Features<R> {
         }
         self.scanner.expect(b'}')?;
         text.push(b'}');
+        let (opening, closing) = (self.opening, Looks::of(&text, self.key));
+        if !opening.is_collection
+            && !closing.is_collection
+            && (closing.has_other_type || opening.has_key || closing.has_key)
+        {
+            return Err(Error::row(line, NO_COLLECTION));
+        }
         if let Some(Declared::Other(crs)) = self.take_members(&text, line)? {
             if self.before_collection > 0 || self.crs.is_some() {
                 return Err(Error::row(line, LATE_CRS));

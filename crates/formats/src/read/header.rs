@@ -6,8 +6,9 @@ use super::no_such_field;
 use super::table::{Rows, Table};
 use super::text::NOT_UTF8;
 use crate::key::KeyPattern;
-use crate::spelling::sheet::unguarded;
-use crate::{Error, PROVISIONAL, Result};
+use crate::marks::mark_named;
+use crate::spelling::sheet::Guards;
+use crate::{Error, Format, Result, STAMP};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How far down the header may be, under titles and notes.
@@ -27,23 +28,34 @@ pub(super) struct Header {
     pub key: Option<Vec<usize>>,
     /// A space follows every delimiter, and is no part of the next cell.
     pub is_spaced: bool,
+    /// The column of stamps.
+    pub stamp: Option<usize>,
+    pub guards: Guards,
 }
 
 impl Header {
     /// The header is the first row that names the key field, and the delimiter is the one that shows it.
-    pub fn find(head: &[u8], pattern: Option<&KeyPattern>) -> Result<Header> {
+    pub fn find(head: &[u8], pattern: Option<&KeyPattern>, exported_as: Option<Format>) -> Result<Header> {
         let declared = declared_delimiter(head);
         let mut candidates = Vec::new();
         for &delimiter in if declared.is_some() { declared.as_slice() } else { &DELIMITERS } {
             let (mut table, mut rows) = (Table::new(head, delimiter), Rows::default());
             (0..=MAX_TITLE_ROWS).take_while(|_| table.read_row(&mut rows).unwrap_or(false)).for_each(drop);
             candidates.extend(rows.iter().skip(declared.iter().count()).map(|(line, cells)| {
-                let names: Vec<_> = cells.iter().map(|cell| name(cell)).collect();
+                let stamp =
+                    cells.iter().position(|cell| mark_named(&name(cell, Guards::None)) == Some(STAMP));
+                let guards = match (stamp, exported_as) {
+                    (None, _) => Guards::Unknown,
+                    (_, None | Some(Format::Csv)) => Guards::Exported,
+                    _ => Guards::None,
+                };
+                let names: Vec<_> = cells.iter().map(|cell| name(cell, guards)).collect();
                 let column = |field: &str| names.iter().position(|name| name == field.trim());
-                let is_plain = names == ["key", "value"] || names == ["key", "value", PROVISIONAL];
+                let is_plain = names.starts_with(&["key".into(), "value".into()])
+                    && names[2..].iter().all(|name| mark_named(name).is_some());
                 let key = pattern.map_or(is_plain.then(|| vec![0]), |key| key.fields().map(column).collect());
                 let is_spaced = cells.len() > 1 && cells[1..].iter().all(|cell| cell.starts_with(b" "));
-                Header { delimiter, line, key, names, is_spaced }
+                Header { delimiter, line, key, names, is_spaced, stamp, guards }
             }));
         }
         let width = |header: &Header| header.names.iter().filter(|name| !name.is_empty()).count();
@@ -61,6 +73,6 @@ impl Header {
     }
 }
 
-pub(super) fn name(cell: &[u8]) -> String {
-    unguarded(String::from_utf8_lossy(cell).trim_start_matches('\u{feff}')).trim().replace("\r\n", "\n")
+pub(super) fn name(cell: &[u8], guards: Guards) -> String {
+    guards.take_off(String::from_utf8_lossy(cell).trim_start_matches('\u{feff}')).trim().replace("\r\n", "\n")
 }

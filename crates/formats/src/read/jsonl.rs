@@ -14,8 +14,9 @@ use super::{Intake, Parsed, records};
 use crate::format::line_ending;
 use crate::json::{self, Text};
 use crate::key::KeyPattern;
+use crate::marks::PROVISIONAL;
 use crate::pipeline::{PIECE_BYTES, convert};
-use crate::{Error, PROVISIONAL, Result};
+use crate::{Error, Format, Marks, Result, Stamp};
 
 /// The longest row that can be valid: every byte of it spelled as `\u0000`.
 const MAX_LINE: usize = 6 * (MAX_KEY + MAX_VALUE) + 1024;
@@ -32,7 +33,8 @@ pub(super) fn read(
     intake: &mut Intake,
 ) -> Result<()> {
     let mut pieces = Pieces { input, ending: line_ending(head), rest: Vec::new(), line: 1 };
-    convert(|| pieces.next(), |piece| parse(&piece, key_field), |parsed| intake.add(parsed))
+    let has_guards = intake.exported_as == Some(Format::Csv);
+    convert(|| pieces.next(), |piece| parse(&piece, key_field, has_guards), |parsed| intake.add(parsed))
 }
 
 /// Whole lines.
@@ -85,7 +87,7 @@ impl<R: Read> Pieces<R> {
     }
 }
 
-fn parse(piece: &Piece, key_field: Option<&KeyPattern>) -> Result<Parsed> {
+fn parse(piece: &Piece, key_field: Option<&KeyPattern>, has_guards: bool) -> Result<Parsed> {
     let mut parsed = Parsed::with_capacity(piece.text.len());
     let text = str::from_utf8(&piece.text).map_err(|error| {
         let line = piece.first_line + memchr_iter(b'\n', &piece.text[..error.valid_up_to()]).count() as u64;
@@ -96,7 +98,7 @@ fn parse(piece: &Piece, key_field: Option<&KeyPattern>) -> Result<Parsed> {
         let text = text.trim_start_matches('\u{feff}').trim_ascii();
         let added = match key_field {
             _ if text.is_empty() => Ok(()),
-            Some(_) => records::add(&mut parsed, line, text.as_bytes(), key_field, None),
+            Some(_) => records::add(&mut parsed, line, text.as_bytes(), key_field, None, has_guards),
             None => add_row(&mut parsed, line, text),
         };
         added.map_err(|problem| refusal(line, text.as_bytes(), &problem))?;
@@ -124,6 +126,7 @@ struct Row<'a> {
     delete: Option<bool>,
     /// An export's mark on a provisional value.
     conflict: Option<bool>,
+    larch_base: Option<Text<'a>>,
 }
 
 fn add_row(parsed: &mut Parsed, line: u64, text: &str) -> Result<(), String> {
@@ -137,10 +140,11 @@ fn add_row(parsed: &mut Parsed, line: u64, text: &str) -> Result<(), String> {
     if row.conflict == Some(true) {
         parsed.note_columns([PROVISIONAL].into_iter());
     }
+    let marks = Marks::with(Stamp::in_cell(row.larch_base.as_ref().map_or("", |Text(text)| text))?);
     match (&value, row.delete == Some(true)) {
         (Some(_), true) => Err(format!("there is both a value and \"delete\". {SHAPE}")),
         (None, false) => Err(format!("there is neither a value nor \"delete\". {SHAPE}")),
-        _ => parsed.chunk.push(line, &key, value.as_deref()).map_err(|error| error.to_string()),
+        _ => parsed.add(line, &key, value.as_deref(), &marks),
     }
 }
 

@@ -8,19 +8,26 @@ mod records;
 mod scanner;
 mod table;
 mod text;
+mod units;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::Path;
+
+use bytes::Bytes;
 
 use crate::error::{EXAMPLES, excerpt};
 use crate::fit::Overlay;
 use crate::key::KeyPattern;
+use crate::marks::{PROVISIONAL, mark_named};
 use crate::sort::{Chunk, Repeats};
-use crate::{BadIds, Error, Format, Layout, Lines, PROVISIONAL, Result, Sorted, Sorter};
+use crate::spelling::date::Orders;
+use crate::{BadIds, Capacity, Error, ExportId, Format, Layout, Lines, Marks, Result, Sorted, Sorter, Stamp};
 
 /// The names of no more fields are noted, so that records which share none cannot fill memory.
 const MAX_COLUMNS: usize = 1 << 16;
+/// Each takes a search of the replica.
+const MAX_EXPORTS: usize = 1000;
 
 /// How to read a file. The default suits Larch's own rows.
 #[derive(Clone, Debug, Default)]
@@ -36,7 +43,7 @@ pub struct ReadOptions {
     pub skip_missing: bool,
     /// A label such as `windows-1252`. A byte order mark overrides it, and the default is UTF-8.
     pub encoding: Option<String>,
-    /// What to do with a row of a table whose id is a word such as "Total". If absent, it is refused.
+    /// What to do with a table's row of units, or one whose id is a word such as "Total". If absent, it is refused.
     pub totals: Option<Totals>,
     /// Store each record just as the file has it, whatever is stored. A table's cells are then all text.
     pub as_text: bool,
@@ -80,6 +87,10 @@ pub struct Import {
     pub overlay: Option<Overlay>,
     /// What the file has besides its records.
     pub layout: Layout,
+    /// The exports that its rows' stamps name, each with one of its keys.
+    pub exports: BTreeMap<ExportId, Bytes>,
+    /// The entries that it could have had. Only Larch's own rows can hold anything.
+    pub capacity: Capacity,
     /// Whether it marks some values as provisional, as an export does.
     pub has_marks: bool,
     /// Whether some id has accents or line ends, which can be coded in several ways.
@@ -106,6 +117,11 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
         fields: Vec::new(),
         notes: Vec::new(),
         columns: BTreeSet::new(),
+        typed_columns: BTreeSet::new(),
+        date_orders: BTreeMap::new(),
+        exports: BTreeMap::new(),
+        exported_as: Stamp::first_in(&head).map(|stamp| stamp.export.format),
+        has_features: false,
         has_lookalike_ids: false,
         layout: Layout::default(),
         late_crs: None,
@@ -113,7 +129,7 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
     match format {
         Format::JsonLines => jsonl::read(&head, input, key, &mut intake)?,
         Format::Csv => csv::read(&head, input, key, options.totals, &mut intake)?,
-        Format::GeoJson | Format::GeoJsonLines => geojson::read(input, key, &mut intake)?,
+        Format::GeoJson | Format::GeoJsonLines => geojson::read(input, format, key, &mut intake)?,
     }
     intake.finish(format, pattern, options)
 }
@@ -129,6 +145,11 @@ struct Parsed {
     note: Option<String>,
     /// The names of the records' fields, ascending.
     columns: Vec<String>,
+    /// Those that hold a number or a truth in some record.
+    typed_columns: BTreeSet<String>,
+    date_orders: Vec<(String, Orders)>,
+    exports: BTreeMap<ExportId, Bytes>,
+    has_features: bool,
     has_geometry: bool,
     has_lookalike_ids: bool,
 }
@@ -138,9 +159,17 @@ impl Parsed {
         Parsed { chunk: Chunk::with_capacity(bytes), ..Parsed::default() }
     }
 
-    fn add_record(&mut self, row: u64, key: &str, value: &[u8]) -> Result<(), String> {
+    fn add_record(&mut self, row: u64, key: &str, value: &[u8], marks: &Marks) -> Result<(), String> {
         self.has_lookalike_ids |= key.bytes().any(|byte| byte == b'\n' || !byte.is_ascii());
-        self.chunk.push(row, key.as_bytes(), Some(value)).map_err(|error| error.to_string())
+        self.add(row, key.as_bytes(), Some(value), marks)
+    }
+
+    fn add(&mut self, row: u64, key: &[u8], value: Option<&[u8]>, marks: &Marks) -> Result<(), String> {
+        if let Some(stamp) = marks.stamp.filter(|it| !self.exports.contains_key(&it.export) && it.is_for(key))
+        {
+            self.exports.insert(stamp.export, Bytes::copy_from_slice(key));
+        }
+        self.chunk.push(row, key, value, marks).map_err(|error| error.to_string())
     }
 
     /// `names` ascend, and are nearly always known already.
@@ -166,6 +195,12 @@ struct Intake {
     fields: Vec<String>,
     notes: Vec<String>,
     columns: BTreeSet<String>,
+    typed_columns: BTreeSet<String>,
+    date_orders: BTreeMap<String, Orders>,
+    exports: BTreeMap<ExportId, Bytes>,
+    /// The format of the export that the file starts with, which it may have been converted from.
+    exported_as: Option<Format>,
+    has_features: bool,
     has_lookalike_ids: bool,
     layout: Layout,
     late_crs: Option<String>,
@@ -183,13 +218,26 @@ impl Intake {
         self.columns.extend(
             parsed.columns.into_iter().take(room).chain(parsed.has_geometry.then(|| "geometry".into())),
         );
+        let room = MAX_COLUMNS.saturating_sub(self.typed_columns.len());
+        self.typed_columns.extend(parsed.typed_columns.into_iter().take(room));
+        for (name, orders) in parsed.date_orders {
+            self.date_orders.entry(name).or_default().join(orders);
+        }
+        self.exports.extend(parsed.exports);
+        if self.exports.len() > MAX_EXPORTS {
+            return Err(Error::File(format!(
+                "the file has rows of over {MAX_EXPORTS} exports; import it in parts"
+            )));
+        }
+        self.has_features |= parsed.has_features;
         self.has_lookalike_ids |= parsed.has_lookalike_ids;
         self.sorter.push_chunk(parsed.chunk)
     }
 
     fn finish(self, format: Format, key: Option<KeyPattern>, options: &ReadOptions) -> Result<Import> {
-        let Intake { sorter, rows, missing, fields, notes, columns, has_lookalike_ids, layout, late_crs } =
-            self;
+        let Intake {
+            sorter, rows, missing, fields, notes, columns, has_lookalike_ids, layout, exports, ..
+        } = self;
         let field = options.key.as_deref().unwrap_or("key");
         if rows == 0
             && !fields.is_empty()
@@ -213,10 +261,35 @@ impl Intake {
             }
             return Err(Error::Ids(report));
         }
-        edits.late_crs = late_crs;
-        let (has_marks, is_table) = (columns.contains(PROVISIONAL), format == Format::Csv);
-        let overlay = key.filter(|_| !options.as_text).map(|key| Overlay { key, is_table, columns });
-        Ok(Import { edits, overlay, layout, has_marks, has_lookalike_ids, rows, skipped: missing, notes })
+        edits.late_crs = self.late_crs;
+        let (has_marks, is_table) =
+            (columns.iter().any(|name| mark_named(name) == Some(PROVISIONAL)), format == Format::Csv);
+        let capacity = match key {
+            Some(_) if self.has_features => Capacity::Features,
+            Some(_) => Capacity::Records,
+            None if is_table => Capacity::Text,
+            None => Capacity::Anything,
+        };
+        let overlay = key.filter(|_| !options.as_text).map(|key| Overlay {
+            key,
+            is_table,
+            was_table: is_table || self.exported_as == Some(Format::Csv),
+            columns,
+            typed_columns: self.typed_columns,
+            date_orders: self.date_orders,
+        });
+        Ok(Import {
+            edits,
+            overlay,
+            layout,
+            exports,
+            capacity,
+            has_marks,
+            has_lookalike_ids,
+            rows,
+            skipped: missing,
+            notes,
+        })
     }
 }
 

@@ -6,10 +6,12 @@ use serde_json::value::RawValue;
 
 use super::Parsed;
 use super::text::NOT_UTF8;
-use crate::PROVISIONAL;
 use crate::error::excerpt;
 use crate::json::{self, Object, Record};
 use crate::key::KeyPattern;
+use crate::marks::mark_named;
+use crate::spelling::Kind;
+use crate::{Marks, STAMP, Stamp};
 
 /// What a collection says of its features' coordinate system. It overrules what they say themselves, since
 /// a program that reprojects them copies their own `crs` unread.
@@ -19,24 +21,35 @@ pub(super) enum Declared {
     Other(Box<RawValue>),
 }
 
-/// Adds the record `text`, or notes that it has no id.
+/// Adds the record `text`, or notes that it has no id. One that was converted from a CSV export `has_guards`.
 pub(super) fn add(
     parsed: &mut Parsed,
     row: u64,
     text: &[u8],
     key: Option<&KeyPattern>,
     crs: Option<&Declared>,
+    has_guards: bool,
 ) -> Result<(), String> {
     let invalid = |error| json::problem(&error);
     let mut record: Object = match serde_json::from_str(str::from_utf8(text).map_err(|_| NOT_UTF8)?) {
         Ok(record) => record,
         Err(error) => {
-            return add(parsed, row, &without_nan(text).ok_or_else(|| locate(text, &error))?, key, crs);
+            return add(
+                parsed,
+                row,
+                &without_nan(text).ok_or_else(|| locate(text, &error))?,
+                key,
+                crs,
+                has_guards,
+            );
         }
     };
     let properties = if record.is_feature() { record.object("properties") } else { None };
     let fields = properties.as_ref().unwrap_or(&record);
-    let Some(id) = key.map(|key| id(key, fields, &record)).transpose()?.flatten() else {
+    let stamp = fields.0.iter().find(|(name, _)| mark_named(name) == Some(STAMP));
+    let stamp =
+        Stamp::in_cell(&json::text_of(stamp.map_or("null", |(_, json)| json.get())).map_err(invalid)?)?;
+    let Some(id) = key.map(|key| id(key, fields, &record, stamp, has_guards)).transpose()?.flatten() else {
         let is_property = |field| record.object("properties").is_some_and(|all| all.get(field).is_some());
         if !record.is_feature() && key.is_some_and(|key| key.fields().any(is_property)) {
             return Err(
@@ -51,9 +64,19 @@ pub(super) fn add(
         parsed.missing.push(row);
         return Ok(());
     };
-    parsed.note_columns(fields.0.iter().map(|(name, _)| &name[..]));
+    parsed.note_columns(
+        fields.0.iter().map(|(name, _)| name.strip_prefix('\'').filter(|_| has_guards).unwrap_or(name)),
+    );
+    for (name, json) in &fields.0 {
+        if matches!(Kind::of(json.get()), Some(Kind::Number | Kind::Truth))
+            && !parsed.typed_columns.contains(&name[..])
+        {
+            parsed.typed_columns.insert(name.to_string());
+        }
+    }
+    parsed.has_features |= record.is_feature();
     parsed.has_geometry |= record.get("geometry").is_some_and(|geometry| geometry != "null");
-    let is_marked = fields.get(PROVISIONAL).is_some();
+    let is_marked = has_guards || fields.0.iter().any(|(name, _)| mark_named(name).is_some());
     if let Some(crs) = crs {
         record.0.retain(|(name, _)| name != "crs");
         if let Declared::Other(crs) = crs {
@@ -62,11 +85,28 @@ pub(super) fn add(
     }
     let mut value = Vec::with_capacity(text.len());
     record.write_canonical(&mut value).map_err(invalid)?;
+    let mut marks = Marks::with(stamp);
     if is_marked && let Some(mut unmarked) = Record::parse(&value) {
-        unmarked.fields.remove(PROVISIONAL);
+        unmarked.fields.retain(|name, _| mark_named(name).is_none());
+        if has_guards {
+            drop_guards(&mut unmarked, &mut marks);
+        }
         value = unmarked.into_json().into();
     }
-    parsed.add_record(row, &id, &value)
+    parsed.add_record(row, &id, &value, &marks)
+}
+
+fn drop_guards(record: &mut Record, marks: &mut Marks) {
+    let fields = std::mem::take(&mut record.fields).into_iter();
+    record.fields.extend(fields.map(|(name, json)| (without_guard(name), json)));
+    for (field, json) in record.fields.values_mut().enumerate().filter(|(_, json)| json.starts_with("\"'")) {
+        json.to_mut().remove(1);
+        marks.note_guard(field);
+    }
+}
+
+fn without_guard(text: Cow<'_, str>) -> Cow<'_, str> {
+    text.strip_prefix('\'').map(|rest| Cow::Owned(rest.into())).unwrap_or(text)
 }
 
 /// `None` if a field of the key is absent or blank. The field `id` may be a feature's own.
@@ -74,15 +114,18 @@ fn id<'a>(
     key: &KeyPattern,
     fields: &Object<'a>,
     record: &Object<'a>,
+    stamp: Option<Stamp>,
+    has_guards: bool,
 ) -> Result<Option<Cow<'a, str>>, String> {
     let text = |field: &str| {
         let json = fields.get(field).or_else(|| record.get("id").filter(|_| field == "id")).unwrap_or("null");
         if json.starts_with(['{', '[']) {
             return Err(format!("the field {field:?} must hold text or a number"));
         }
-        json::text_of(json).map_err(|error| json::problem(&error))
+        let text = json::text_of(json).map_err(|error| json::problem(&error))?;
+        Ok(if has_guards { without_guard(text) } else { text })
     };
-    itertools::process_results(key.fields().map(text), |texts| key.fill(texts))
+    Ok(key.key_of(key.fields().map(text).collect::<Result<_, _>>()?, stamp))
 }
 
 /// Python writes a missing number as `NaN`, which JSON lacks. `None` if there is no such word.

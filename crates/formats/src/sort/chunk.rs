@@ -4,17 +4,21 @@ use bytes::Bytes;
 use larch_tree::{MAX_KEY, MAX_VALUE};
 
 use super::frame;
+use crate::Marks;
 
 /// Key length (2), kind (1), body length (4) and row number (8).
 pub(super) const HEADER: usize = 15;
 /// Larger values are kept apart, so that a merge holds none of them until it is due.
 const MAX_INLINE: usize = 8 << 10;
-const _: () = assert!(HEADER + MAX_KEY + MAX_INLINE <= frame::MAX_PLAIN);
+/// Marks count towards that, and the longest are only a little longer.
+const _: () = assert!(HEADER + MAX_KEY + MAX_INLINE + 1024 <= frame::MAX_PLAIN);
 
 pub(super) const DELETE: u8 = 0;
 pub(super) const INLINE: u8 = 1;
 /// The body is the offset (8) and length (4) of the value's frame in the spill file.
 pub(super) const APART: u8 = 2;
+/// Added to a kind if the body starts with the length (2) and bytes of the row's marks.
+pub(super) const MARKED: u8 = 4;
 
 /// One packed edit.
 #[derive(Clone, Copy)]
@@ -55,8 +59,8 @@ impl<'a> Record<'a> {
 #[derive(Default)]
 pub(crate) struct Chunk {
     pub(super) packed: Vec<u8>,
-    /// Row, key and framed value of the edits whose values are too large to pack.
-    pub(super) large: Vec<(u64, Bytes, Bytes)>,
+    /// Row, key, marks and framed value of the edits whose values are too large to pack.
+    pub(super) large: Vec<(u64, Bytes, Vec<u8>, Bytes)>,
     pub(crate) rows: u64,
 }
 
@@ -65,17 +69,27 @@ impl Chunk {
         Chunk { packed: Vec::with_capacity(bytes), ..Chunk::default() }
     }
 
-    pub fn push(&mut self, row: u64, key: &[u8], value: Option<&[u8]>) -> larch_tree::Result<()> {
+    pub fn push(
+        &mut self,
+        row: u64,
+        key: &[u8],
+        value: Option<&[u8]>,
+        marks: &Marks,
+    ) -> larch_tree::Result<()> {
         if key.len() > MAX_KEY {
             return Err(larch_tree::Error::KeyTooLong { length: key.len() });
         }
+        let marks = marks.encode();
         match value {
-            None => self.pack(row, key, DELETE, &[]),
-            Some(value) if value.len() <= MAX_INLINE => self.pack(row, key, INLINE, value),
+            None => self.pack(row, key, DELETE, &marks, &[]),
+            Some(value) if marks.len() + value.len() <= MAX_INLINE => {
+                self.pack(row, key, INLINE, &marks, value)
+            }
             Some(value) if value.len() <= MAX_VALUE => {
                 self.large.push((
                     row,
                     Bytes::copy_from_slice(key),
+                    marks,
                     frame::of_value(value).map_err(larch_tree::Error::other)?,
                 ));
             }
@@ -85,14 +99,14 @@ impl Chunk {
         Ok(())
     }
 
-    pub(super) fn pack(&mut self, row: u64, key: &[u8], kind: u8, body: &[u8]) {
+    pub(super) fn pack(&mut self, row: u64, key: &[u8], kind: u8, marks: &[u8], body: &[u8]) {
+        let length = (marks.len() as u16).to_le_bytes();
+        let (kind, length) = if marks.is_empty() { (kind, &[][..]) } else { (kind | MARKED, &length[..]) };
         let mut header = [0; HEADER];
         header[..2].copy_from_slice(&(key.len() as u16).to_le_bytes());
         header[2] = kind;
-        header[3..7].copy_from_slice(&(body.len() as u32).to_le_bytes());
+        header[3..7].copy_from_slice(&((length.len() + marks.len() + body.len()) as u32).to_le_bytes());
         header[7..].copy_from_slice(&row.to_le_bytes());
-        self.packed.extend_from_slice(&header);
-        self.packed.extend_from_slice(key);
-        self.packed.extend_from_slice(body);
+        [&header, key, length, marks, body].into_iter().for_each(|part| self.packed.extend_from_slice(part));
     }
 }

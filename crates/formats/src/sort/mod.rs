@@ -21,7 +21,7 @@ pub(crate) use sorted::Repeats;
 pub use sorted::Sorted;
 
 use crate::pipeline::PIECE_BYTES;
-use crate::{Error, Result};
+use crate::{Error, Marks, Result, Row};
 use merge::Merge;
 use spill::{Runs, Spill};
 
@@ -71,7 +71,12 @@ impl Sorter {
 
     /// Adds an edit. A key or value over the limit is refused.
     pub fn push(&mut self, edit: Edit) -> Result<()> {
-        self.open.push(self.pushed, &edit.key, edit.value.as_deref())?;
+        self.push_row(Row { edit, marks: Marks::default() })
+    }
+
+    /// Adds an edit with its marks.
+    pub fn push_row(&mut self, Row { edit, marks }: Row) -> Result<()> {
+        self.open.push(self.pushed, &edit.key, edit.value.as_deref(), &marks)?;
         self.pushed += 1;
         if self.open.packed.len() >= PIECE_BYTES.min(self.pile_limit) {
             let full = take(&mut self.open);
@@ -118,10 +123,10 @@ impl Sorter {
     }
 
     fn move_large_values(&mut self, chunk: &mut Chunk) -> io::Result<()> {
-        for (row, key, value) in take(&mut chunk.large) {
+        for (row, key, marks, value) in take(&mut chunk.large) {
             let length = (value.len() as u32).to_le_bytes();
             let at = self.spill()?.append(&[value])?.start.to_le_bytes();
-            chunk.pack(row, &key, chunk::APART, &[&at[..], &length[..]].concat());
+            chunk.pack(row, &key, chunk::APART, &marks, &[&at[..], &length[..]].concat());
         }
         Ok(())
     }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use larch_tree::Edit;
 
-use super::chunk::{DELETE, HEADER, INLINE, Record};
+use super::chunk::{DELETE, HEADER, INLINE, MARKED, Record};
 use super::spill::Spill;
 use crate::error::{EXAMPLES, excerpt};
-use crate::{BadIds, Error, Lines, Result};
+use crate::{BadIds, Error, Lines, Marks, Result, Row};
 
 type Rounds = Box<dyn Iterator<Item = io::Result<Vec<Bytes>>> + Send>;
 
@@ -35,6 +35,18 @@ pub struct Sorted {
 impl Sorted {
     pub(super) fn new(rounds: Rounds, spill: Option<Arc<Spill>>, repeats: Repeats) -> Sorted {
         Sorted { rounds, chunks: Vec::new().into_iter(), chunk: Bytes::new(), spill, repeats, late_crs: None }
+    }
+
+    /// The edits with their marks.
+    pub fn rows(mut self) -> impl Iterator<Item = larch_tree::Result<Row>> + Send {
+        std::iter::from_fn(move || self.next_row())
+    }
+
+    fn next_row(&mut self) -> Option<larch_tree::Result<Row>> {
+        let row = self.next_kept().inspect_err(|_| {
+            *self = Sorted::new(Box::new(std::iter::empty()), None, Repeats::KeepLast);
+        });
+        row.map_err(Into::into).transpose()
     }
 
     /// Reads to the end, and adds every repeated key to `report`.
@@ -79,7 +91,7 @@ impl Sorted {
         Ok(wanted.map(|record| record.0.len()).map(|length| self.chunk.split_to(length)))
     }
 
-    fn next_edit(&mut self) -> Result<Option<Edit>> {
+    fn next_kept(&mut self) -> Result<Option<Row>> {
         let Some(mut kept) = self.take(None)? else { return Ok(None) };
         while self.peek()?.is_some_and(|next| next.key() == Record(&kept).key()) {
             match &self.repeats {
@@ -96,11 +108,14 @@ impl Sorted {
         self.unpack(kept).map(Some)
     }
 
-    fn unpack(&self, mut record: Bytes) -> Result<Edit> {
+    fn unpack(&self, mut record: Bytes) -> Result<Row> {
         let (kind, key_length) = (Record(&record).kind(), Record(&record).key().len());
         record.advance(HEADER);
         let key = record.split_to(key_length);
-        let value = match (kind, &self.spill) {
+        let marks_length = if kind & MARKED == 0 { 0 } else { record.get_u16_le() };
+        let marks = Marks::decode(&record[..marks_length.into()]);
+        record.advance(marks_length.into());
+        let value = match (kind & !MARKED, &self.spill) {
             (DELETE, _) => None,
             (INLINE, _) => Some(record),
             (_, Some(spill)) => {
@@ -113,7 +128,7 @@ impl Sorted {
             (Some(crs), Some(feature)) => Some(crate::crs::assign(&feature, crs).unwrap_or(feature)),
             (_, value) => value,
         };
-        Ok(Edit { key, value })
+        Ok(Row { edit: Edit { key, value }, marks })
     }
 }
 
@@ -121,9 +136,6 @@ impl Iterator for Sorted {
     type Item = larch_tree::Result<Edit>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let edit = self.next_edit().inspect_err(|_| {
-            *self = Sorted::new(Box::new(std::iter::empty()), None, Repeats::KeepLast);
-        });
-        edit.map_err(Into::into).transpose()
+        Some(self.next_row()?.map(|row| row.edit))
     }
 }

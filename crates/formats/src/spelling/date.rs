@@ -4,6 +4,7 @@ use super::sheet::MONTHS;
 
 /// Nanoseconds in a millisecond, which is all that GDAL keeps of a time.
 const MILLISECOND: u64 = 1_000_000;
+const DAY: u64 = 86_400_000 * MILLISECOND;
 
 /// A spreadsheet counts days from this one.
 const SERIAL_ZERO: Day = (1899, 12, 30);
@@ -23,6 +24,56 @@ struct Moment<'a> {
     is_year_first: bool,
     time: Option<Time>,
     time_text: &'a str,
+}
+
+/// The ways in which dates with the year last are shown to be written.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Orders {
+    month_first: bool,
+    day_first: bool,
+}
+
+impl Orders {
+    /// Learns from a cell that can be read in only one way. No country puts the month first between dots.
+    pub fn learn(&mut self, cell: &[u8]) {
+        let is_divider = |at: usize| cell.get(at).is_some_and(|byte| b"/.-".contains(byte));
+        if !(is_divider(1) || is_divider(2)) || cell.iter().filter(|byte| b"/.-".contains(byte)).count() < 2 {
+            return;
+        }
+        let Some(text) = str::from_utf8(cell).ok().filter(|text| parse(text).is_some()) else { return };
+        let mut numbers = text.split(['/', '.', '-']).map(whole);
+        let (Some(Some(first)), Some(Some(second))) = (numbers.next(), numbers.next()) else { return };
+        self.month_first |= second > 12;
+        self.day_first |= first > 12 || (second <= 12 && cell[..3].contains(&b'.'));
+    }
+
+    pub fn join(&mut self, other: Orders) {
+        self.month_first |= other.month_first;
+        self.day_first |= other.day_first;
+    }
+
+    /// The order in which `new` is the ISO date `old`, if in the other order it is another day.
+    pub fn assumed(new: &str, old: &str) -> Option<Orders> {
+        let (new, old) = (parse(new)?, parse(old).filter(|old| old.is_year_first)?);
+        let [month_first, _] = new.days[..] else { return None };
+        let month_first = month_first.1 == old.days.first()?.1;
+        Some(Orders { month_first, day_first: !month_first })
+    }
+}
+
+/// As in `2007-06-14`, `10:30` or `2007-06-14T10:30:00Z`.
+pub(crate) fn is_iso(text: &str) -> bool {
+    let has_form = |moment: Moment| match moment.days[..] {
+        [] => text.as_bytes()[2] == b':' && moment.time.is_some_and(|time| time.nanoseconds < DAY),
+        _ => moment.is_year_first && text.as_bytes()[4] == b'-',
+    };
+    !text.ends_with('M') && parse(text).is_some_and(has_form)
+}
+
+/// Whether `new` is just the day of the time `old`.
+pub(crate) fn has_lost_its_time(new: &str, old: &str) -> bool {
+    let Some((new, old)) = parse(new).zip(parse(old)) else { return false };
+    new.time.is_none() && old.time.is_some_and(|time| time.nanoseconds > 0) && new.days == old.days
 }
 
 /// Only a spreadsheet puts the year last, so that is looked for only in a table's cell.
@@ -47,7 +98,7 @@ pub(crate) fn is_same(new: &str, old: &str, untyped: bool) -> bool {
         && new_time.nanoseconds.abs_diff(old_time.nanoseconds) < MILLISECOND;
     let is_same_clock = is_rounded || new_time.nanoseconds == old_time.nanoseconds;
     // A GeoPackage has every time in UTC, so one with no zone comes back with a Z.
-    let is_same_zone = new_time.zone.unwrap_or(0) == old_time.zone.unwrap_or(0);
+    let is_same_zone = new_time.zone == old_time.zone || (new_time.zone, old_time.zone) == (Some(0), None);
     let instant = |moment: &Moment, time: Time| {
         let minutes = day_number(*moment.days.first()?) * 24 * 60 - i64::from(time.zone?);
         Some(minutes * 60_000 + (time.nanoseconds / MILLISECOND) as i64)
@@ -131,6 +182,8 @@ fn parse_time(text: &str) -> Option<Time> {
     let (clock, suffix) = text.split_at(text.find(['Z', '+', '-', ' ']).unwrap_or(text.len()));
     let (clock, fraction) = clock.split_once('.').unwrap_or((clock, "0"));
     let mut parts = clock.split(':').map(|part| whole(part).filter(|&n| part.len() <= 2 && n <= 60));
+    // Programs write minutes and seconds with two digits.
+    clock.split(':').skip(1).all(|part| part.len() == 2).then_some(())?;
     let (hour, minute, second) = (parts.next()??, parts.next()??, parts.next().unwrap_or(Some(0))?);
     let (hour, zone) = match suffix {
         "" => (hour, None),

@@ -15,7 +15,7 @@ pub(crate) fn is_same(new: &str, old: &str) -> bool {
         || compare(new, old, 0).unwrap_or_else(|| super::is_same(new, old, false))
 }
 
-fn is_malformed(geometry: &str) -> bool {
+pub(crate) fn is_malformed(geometry: &str) -> bool {
     let Some((kind, parts)) = Object::parse(geometry.as_bytes()).ok().as_ref().and_then(parts) else {
         return false;
     };

@@ -57,7 +57,7 @@ fn is_same_at(new: &str, old: &str, untyped: bool, depth: usize) -> bool {
         (None, _) | (_, None) => untyped && new_text.is_empty() && old_text.is_empty(),
         (Some(kind), Some(Kind::Text)) => {
             let may_be_typed = untyped || kind != Kind::Text;
-            with_line_feeds(new_text) == with_line_feeds(old_text) && (untyped || !new_text.contains('\r'))
+            (untyped && with_line_feeds(new_text) == with_line_feeds(old_text))
                 || new_text == old_text
                 || date::is_same(new_text, old_text, untyped)
                 || (may_be_typed && sheet::may_become(old_text, new_text))
@@ -65,13 +65,18 @@ fn is_same_at(new: &str, old: &str, untyped: bool, depth: usize) -> bool {
                 || (kind == Kind::Structure && is_same_structure(new, old_text.trim(), depth))
         }
         (Some(Kind::Truth), Some(Kind::Number)) => false,
-        (_, Some(Kind::Number)) => number::is_same(new_text.trim(), old),
+        (_, Some(Kind::Number)) => {
+            !number::is_padded(new_text.trim()) && number::is_same(new_text.trim(), old)
+        }
         (_, Some(Kind::Truth)) => truth(new_text) == Some(old),
-        (_, Some(Kind::Structure)) => {
+        (Some(Kind::Text), Some(Kind::Structure)) => {
             is_same_structure(new_text.trim(), old, depth)
                 || is_same_list(new_text, old, depth)
-                || python::to_json(new_text).is_some_and(|new| is_same_structure(&new, old, depth))
+                || (depth == 0
+                    && python::to_json(new_text).is_some_and(|new| is_same_structure(&new, old, depth)))
+                || python::is_rounded_array(new_text, old)
         }
+        (_, Some(Kind::Structure)) => is_same_structure(new, old, depth),
     }
 }
 

@@ -18,6 +18,11 @@ pub(crate) fn is_whole(number: &str) -> bool {
     !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
 }
 
+/// Whether it has a plus or a leading zero, which no program adds.
+pub(crate) fn is_padded(number: &str) -> bool {
+    matches!(number.trim_start_matches('-').as_bytes(), [b'+', ..] | [b'0', b'0'..=b'9', ..])
+}
+
 pub(crate) fn is_same(new_text: &str, old_text: &str) -> bool {
     let (Some(new), Some(old)) = (parse(new_text), parse(old_text)) else { return new_text == old_text };
     let is_cut_short = digits(old_text) > KEPT_DIGITS

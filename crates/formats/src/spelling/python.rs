@@ -23,6 +23,32 @@ pub(crate) fn to_json(text: &str) -> Option<String> {
     Some(json)
 }
 
+/// Whether `text` is the list of numbers `old` as NumPy prints it: with no commas, and eight decimals at most.
+pub(crate) fn is_rounded_array(text: &str, old: &str) -> bool {
+    fn words(list: &str) -> Vec<&str> {
+        list.split(|next: char| next.is_whitespace() || "[],".contains(next))
+            .filter(|it| !it.is_empty())
+            .collect()
+    }
+    let is_rounded = |(new, old): (&str, &str)| {
+        let rounded = |old: f64| if new.contains('e') { format!("{old:.8e}") } else { format!("{old:.8}") };
+        new == old
+            || (new.contains('.')
+                && number::parse(old).is_some_and(|old| number::parse(new) == number::parse(&rounded(old))))
+    };
+    let (new, stored) = (words(text), words(old));
+    text.starts_with('[')
+        && !text.contains(',')
+        && text.matches('[').count() == old.matches('[').count()
+        && new.len() == stored.len()
+        && new.into_iter().zip(stored).all(is_rounded)
+}
+
+/// NumPy prints only the ends of a long list.
+pub(crate) fn is_abridged(text: &str) -> bool {
+    text.starts_with('[') && text.split_whitespace().any(|word| word == "...")
+}
+
 fn word(text: &str) -> Option<(String, usize)> {
     let length = text.find(|next: char| next.is_whitespace() || ",:]}".contains(next))?;
     let json = match &text[..length] {

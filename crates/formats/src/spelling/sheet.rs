@@ -1,31 +1,76 @@
 //! Text that a spreadsheet would run or change, and the apostrophe that stops it.
 
-use super::number;
+use super::{date, number};
 
 pub(super) const MONTHS: [&str; 12] =
     ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
 /// No spreadsheet's number or date is longer.
 const LONGEST_TYPED: usize = 64;
 
-/// Whether an export puts an apostrophe before `text`. [`unguarded`] gives every text back.
+/// Whether an export puts an apostrophe before `text`.
 pub(crate) fn needs_guard(text: &str) -> bool {
-    if text.starts_with('\'') { unguarded(text).len() < text.len() } else { is_at_risk(text) }
+    text.starts_with('\'') || is_at_risk(text)
 }
 
-/// Drops a guard, even if the number behind it has been edited into one that needs none.
-#[inline]
-pub(crate) fn unguarded(cell: &str) -> &str {
-    let Some(rest) = cell.strip_prefix('\'') else { return cell };
-    let text = rest.trim_start_matches('\'');
-    let is_figures =
-        !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit() || b".-/".contains(&byte));
-    if is_figures || is_at_risk(text) { rest } else { cell }
+/// What an apostrophe at the start of a table's cell means.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Guards {
+    /// The table is a CSV export, so it is a guard.
+    Exported,
+    /// The table was made from an export of another format, so it is text.
+    None,
+    /// The table has no stamps. It is a guard before figures, and before text that needs one.
+    Unknown,
+}
+
+impl Guards {
+    #[inline]
+    pub fn take_off(self, cell: &str) -> &str {
+        let Some(rest) = cell.strip_prefix('\'') else { return cell };
+        let text = rest.trim_start_matches('\'');
+        let is_figures =
+            !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit() || b".-/".contains(&byte));
+        match self {
+            Guards::Exported => rest,
+            Guards::Unknown if is_figures || is_at_risk(text) => rest,
+            _ => cell,
+        }
+    }
 }
 
 fn is_at_risk(text: &str) -> bool {
     text.starts_with(['\t', '\r', '\n'])
         || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
-        || (text.len() <= LONGEST_TYPED && (is_odd_number(text) || is_day_and_month(text)))
+        || (text.len() <= LONGEST_TYPED
+            && text.bytes().any(|byte| byte.is_ascii_digit())
+            && (is_odd_number(text) || is_day_and_month(text.trim()) || is_special_number(text)))
+}
+
+/// An amount, a share, a fraction, a time or a date, which a spreadsheet saves in a form of its own. ISO dates and
+/// times are left to it, since an import knows them again.
+fn is_special_number(text: &str) -> bool {
+    let is_known_word = |word: &str| {
+        let is_month = |month: &&str| word.get(..3).is_some_and(|start| start.eq_ignore_ascii_case(month));
+        ["", "am", "pm", "a", "p", "e", "t"].iter().any(|known| word.eq_ignore_ascii_case(known))
+            || MONTHS.iter().any(is_month)
+    };
+    let mut words = text.split(|letter: char| !letter.is_alphabetic());
+    if date::is_iso(text)
+        || as_number(text).is_some()
+        || text.starts_with(['[', '{'])
+        || !words.all(is_known_word)
+    {
+        return false;
+    }
+    // Lots such as 106-54 and 12A-3 are safe, and common.
+    let parts: Vec<_> = text.split('-').collect();
+    let is_lot = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+        && parts
+            .iter()
+            .all(|part| !part.is_empty() && part.bytes().filter(u8::is_ascii_alphabetic).count() < 2);
+    let is_date = matches!(parts[..], [_, middle, _] if middle.parse().is_ok_and(|day: u8| day <= 31))
+        && !text.contains(char::is_alphabetic);
+    !is_lot || is_date
 }
 
 fn as_number(text: &str) -> Option<String> {
@@ -70,9 +115,11 @@ pub(crate) fn may_become(old: &str, new: &str) -> bool {
 /// Whether `cell` has just as many characters as Excel or LibreOffice keeps, and the `stored` text has more.
 pub(crate) fn is_cut_short(cell: &str, stored: &str) -> bool {
     const LONGEST_CELLS: [usize; 2] = [32_767, 65_535];
-    stored.len() > cell.len()
-        && cell.len() >= LONGEST_CELLS[0]
-        && LONGEST_CELLS.contains(&cell.encode_utf16().count())
+    // A guard may have been one of them.
+    let is_full = |count: usize| {
+        LONGEST_CELLS.contains(&(count + usize::from(needs_guard(stored)))) || LONGEST_CELLS.contains(&count)
+    };
+    stored.len() > cell.len() && cell.len() + 1 >= LONGEST_CELLS[0] && is_full(cell.encode_utf16().count())
 }
 
 /// As in `2.67E-15`.

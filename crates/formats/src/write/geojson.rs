@@ -1,13 +1,14 @@
 //! Features, one on each line: in a collection, or alone.
 
-use std::borrow::Cow;
 use std::io::Write;
 
 use itertools::Itertools;
 
+use super::survey::Survey;
 use super::{Part, Source, Writer};
 use crate::json::{Object, Record, quoted};
-use crate::{PROVISIONAL, Result, crs};
+use crate::marks::{KEY, PROVISIONAL};
+use crate::{Result, STAMP, Stamp, crs};
 
 /// A collection has the coordinate system of most of its first features.
 const SAMPLE: usize = 1024;
@@ -19,18 +20,20 @@ pub(super) fn write_collection(mut writer: Writer<impl Source, impl Write + Send
     // GIS programs look for the coordinate system only on the collection.
     let named = usual_crs(writer.source)?;
     let system = crs::system(named.as_deref());
-    let members = writer.layout.members.iter().map(|(name, json)| (&name[..], json));
+    let members = writer.options.layout.members.iter().map(|(name, json)| (&name[..], json));
     let members = members
         .chain(named.iter().map(|crs| ("crs", crs)))
         .map(|(name, json)| format!("{}:{json},", quoted(name)));
     write!(writer.out, "{{\"type\":\"FeatureCollection\",{}\"features\":[", members.format(""))?;
-    let feature = |part: &mut Part, _: &[u8], value: &[u8], is_provisional: bool| {
+    let adds_key = needs_key(writer.source)?;
+    let feature = |part: &mut Part, key: &[u8], value: &[u8], stamp: Stamp| {
         let own = crs_of(value).ok_or(NO_FEATURE)?;
         if own != named.as_deref() && crs::system(own) != system {
             return Err("has another coordinate system than the other features");
         }
+        let text = as_written(value, adds_key.then_some(key), stamp, true)?;
         part.text.extend_from_slice(b",\n");
-        part.text.extend_from_slice(&as_written(value, own.is_some(), is_provisional));
+        part.text.extend_from_slice(&text);
         Ok(())
     };
     let count = writer.write_entries(feature, 1)?;
@@ -39,10 +42,11 @@ pub(super) fn write_collection(mut writer: Writer<impl Source, impl Write + Send
 }
 
 pub(super) fn write_lines(mut writer: Writer<impl Source, impl Write + Send>) -> Result<u64> {
-    let feature = |part: &mut Part, _: &[u8], value: &[u8], is_provisional: bool| {
+    let adds_key = needs_key(writer.source)?;
+    let feature = |part: &mut Part, key: &[u8], value: &[u8], stamp: Stamp| {
         crs_of(value).ok_or(NO_FEATURE)?;
         // A string has its line ends escaped, so any others are only white space.
-        let text = as_written(value, false, is_provisional);
+        let text = as_written(value, adds_key.then_some(key), stamp, false)?;
         part.text.extend(text.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }));
         part.text.push(b'\n');
         Ok(())
@@ -50,17 +54,28 @@ pub(super) fn write_lines(mut writer: Writer<impl Source, impl Write + Send>) ->
     writer.write_entries(feature, 0)
 }
 
-fn as_written(feature: &[u8], drops_crs: bool, is_provisional: bool) -> Cow<'_, [u8]> {
-    let Some(mut record) = (drops_crs || is_provisional).then(|| Record::parse(feature)).flatten() else {
-        return feature.into();
-    };
+fn needs_key(source: &impl Source) -> Result<bool> {
+    Ok(!Survey::of(source, |value| crs_of(value).is_some())?.has_key_field())
+}
+
+fn as_written(
+    feature: &[u8],
+    key: Option<&[u8]>,
+    stamp: Stamp,
+    drops_crs: bool,
+) -> Result<Vec<u8>, &'static str> {
+    let mut record = Record::parse(feature).ok_or(NO_FEATURE)?;
     if let Some(members) = record.members.as_mut().filter(|_| drops_crs) {
         members.remove("crs");
     }
-    if is_provisional {
-        record.fields.insert(PROVISIONAL.into(), "\"provisional\"".into());
+    let key = key.map(str::from_utf8).transpose().map_err(|_| "has a key that is not text")?;
+    let stamp_text = stamp.to_string();
+    for (name, text) in
+        [(KEY, key), (PROVISIONAL, stamp.sides.map(|_| "provisional")), (STAMP, Some(&stamp_text))]
+    {
+        record.fields.extend(text.map(|text| (name.into(), quoted(text).into())));
     }
-    record.into_json().into_bytes().into()
+    Ok(record.into_json().into_bytes())
 }
 
 fn usual_crs(source: &impl Source) -> Result<Option<String>> {

@@ -3,13 +3,16 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 use crate::json::write_string;
+use crate::{STAMP, Stamp};
 
-pub(super) fn row(out: &mut Vec<u8>, key: &[u8], value: &[u8], is_provisional: bool) {
+pub(super) fn row(out: &mut Vec<u8>, key: &[u8], value: &[u8], stamp: Stamp) {
     out.push(b'{');
     write_json_bytes(out, "key", key);
     out.push(b',');
     write_json_bytes(out, "value", value);
-    out.extend_from_slice(if is_provisional { b",\"conflict\":true}\n" } else { b"}\n" });
+    out.extend_from_slice(if stamp.sides.is_some() { b",\"conflict\":true," } else { b"," });
+    write_json_bytes(out, STAMP, stamp.to_string().as_bytes());
+    out.extend_from_slice(b"}\n");
 }
 
 /// Appends the JSON member `"name":"text"`, or `"name_base64":"..."` if `bytes` are not UTF-8.

@@ -4,6 +4,7 @@ mod csv;
 mod geojson;
 mod jsonl;
 mod source;
+mod survey;
 
 use std::io::Write;
 
@@ -12,13 +13,13 @@ pub use jsonl::write_json_bytes;
 pub use source::{Entry, Source, fold_parts};
 
 use crate::error::excerpt;
-use crate::{Error, Format, Layout, Result};
+use crate::{Error, ExportId, Format, Layout, Result, Stamp};
 
 /// How to write a file.
 #[derive(Clone, Debug)]
 pub struct WriteOptions {
-    /// Its format.
-    pub format: Format,
+    /// Its format, and what its rows' stamps name it by.
+    pub export: ExportId,
     /// Its order of columns, or its collection's members.
     pub layout: Layout,
 }
@@ -42,11 +43,11 @@ pub fn write(
     mut out: impl Write + Send,
     mut left_out: impl FnMut(LeftOut) -> Result<()> + Send,
 ) -> Result<u64> {
-    let mut writer = Writer { source, layout: &options.layout, out: &mut out, left_out: &mut left_out };
-    let count = match options.format {
+    let mut writer = Writer { source, options, out: &mut out, left_out: &mut left_out };
+    let count = match options.export.format {
         Format::JsonLines => writer.write_entries(
-            |part, key, value, is_provisional| {
-                jsonl::row(&mut part.text, key, value, is_provisional);
+            |part, key, value, stamp| {
+                jsonl::row(&mut part.text, key, value, stamp);
                 Ok(())
             },
             0,
@@ -61,7 +62,7 @@ pub fn write(
 
 struct Writer<'a, S, W> {
     source: &'a S,
-    layout: &'a Layout,
+    options: &'a WriteOptions,
     out: W,
     left_out: &'a mut (dyn FnMut(LeftOut) -> Result<()> + Send),
 }
@@ -73,15 +74,16 @@ struct Part {
 }
 
 impl<S: Source, W: Write + Send> Writer<'_, S, W> {
-    /// `row` is told whether a value is provisional. The first row goes without the `separator` bytes that start it.
+    /// The first row goes without the `separator` bytes that start it.
     fn write_entries(
         &mut self,
-        row: impl Fn(&mut Part, &[u8], &[u8], bool) -> Result<(), &'static str> + Sync,
+        row: impl Fn(&mut Part, &[u8], &[u8], Stamp) -> Result<(), &'static str> + Sync,
         mut separator: usize,
     ) -> Result<u64> {
-        let (source, has_conflicts) = (self.source, self.source.has_conflicts());
+        let (source, has_conflicts, export) = (self.source, self.source.has_conflicts(), self.options.export);
         let add = |part: &mut Part, key: &[u8], value: &[u8]| {
-            if let Err(problem) = row(part, key, value, has_conflicts && source.is_in_conflict(key)?) {
+            let sides = if has_conflicts { source.sides(key)? } else { None };
+            if let Err(problem) = row(part, key, value, Stamp::new(export, key, value, sides)) {
                 part.left_out.push(LeftOut { key: Bytes::copy_from_slice(key), problem });
             }
             Ok(())

@@ -5,8 +5,8 @@ use std::ops::Bound;
 use bytes::Bytes;
 use larch_tree::KeyRange;
 
-use crate::Result;
 use crate::pipeline::{PIECE_BYTES, convert};
+use crate::{Result, SidesDigest};
 
 /// A part of usual records makes about one piece.
 const KEYS_PER_PART: u64 = 1024;
@@ -29,9 +29,9 @@ pub trait Source: Sync {
         false
     }
 
-    /// Whether this key's is.
-    fn is_in_conflict(&self, _key: &[u8]) -> larch_tree::Result<bool> {
-        Ok(false)
+    /// A digest of this key's sides, if it is in conflict.
+    fn sides(&self, _key: &[u8]) -> larch_tree::Result<Option<SidesDigest>> {
+        Ok(None)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Reads files that are given as literals.
 #![allow(dead_code, clippy::unwrap_used)]
 
-use larch_formats::{Entry, Format, ReadOptions, Source, WriteOptions, read, write};
+use larch_formats::{Entry, ExportId, Format, ReadOptions, Source, WriteOptions, read, write};
 use larch_tree::KeyRange;
 
 pub type Edits = Vec<(Vec<u8>, Option<Vec<u8>>)>;
@@ -43,9 +43,19 @@ impl Source for Puts<'_> {
     }
 }
 
+/// A file's text without its stamps, each of which must be where an export puts it.
+pub fn unstamped(file: &str) -> String {
+    let line = |line: &str| match (line.split_once(r#","larch_base":""#), line.rsplit_once(',')) {
+        (Some((before, after)), _) => format!("{before}{}\n", after.split_once('"').unwrap().1),
+        (None, cells) => format!("{}\r\n", cells.unwrap().0),
+    };
+    file.lines().map(line).collect()
+}
+
 pub fn export(format: Format, edits: &Edits) -> Result<String, String> {
     let mut out = Vec::new();
-    let options = WriteOptions { format, layout: Default::default() };
+    let export = ExportId { format, fleet: [1; 2], view: [2; 4], turn: [3; 2] };
+    let options = WriteOptions { export, layout: Default::default() };
     let refuse = |entry: larch_formats::LeftOut| Err(std::io::Error::other(format!("{entry:?}")).into());
     write(&options, &Puts(edits), &mut out, refuse).map_err(|error| error.to_string())?;
     Ok(String::from_utf8(out).unwrap())

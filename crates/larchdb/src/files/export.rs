@@ -2,18 +2,19 @@
 
 use std::io::Write;
 
-use larch_formats::{LeftOut, Sorter, WriteOptions};
-use larch_store::Batch;
-use larch_tree::Edit;
+use larch_formats::{ExportId, Format, LeftOut, WriteOptions, short_hash};
 
-use super::baseline::Baseline;
-use super::{ExportOptions, Exported, NAMED_KEYS, Selection, layouts};
+use super::receipts::Receipts;
+use super::rows::NAMED_KEYS;
+use super::shown::{Shown, view_of};
+use super::{ExportOptions, Exported, Selection, layouts, origins};
+use crate::encoding::encode;
 use crate::history::tables;
 use crate::{Replica, Result, Snapshot, names};
 
 impl Replica {
-    /// Writes a range of `revision` to `out`, and notes what the file showed, so that importing it later
-    /// saves only its own edits. `progress` is told how many more keys have been read.
+    /// Writes a range of `revision` to `out`. Each row has a stamp of what it showed, so that importing the
+    /// file later saves only its own edits. `progress` is told how many more keys have been read.
     ///
     /// ```
     /// use larchdb::KeyRange;
@@ -24,7 +25,7 @@ impl Replica {
     /// replica.branch("main")?.put("7", r#"{"lot":7,"use":"orchard"}"#)?;
     /// let (options, mut file) = (ExportOptions { format: Format::Csv, range: KeyRange::ALL, name: None }, Vec::new());
     /// replica.export("main", &options, &mut file, |_| ())?;
-    /// assert_eq!(file, b"lot,use\r\n7,orchard\r\n");
+    /// assert!(file.starts_with(b"lot,use,larch_base\r\n7,orchard,"));
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn export(
@@ -38,38 +39,53 @@ impl Replica {
         let has_conflicts = from.conflicts(range.clone()).next().transpose()?.is_some();
         let mut source = Selection::new(&from, range.clone());
         (source.has_conflicts, source.progress) = (has_conflicts, &progress);
-        let (mut absent, mut left_out, mut left_out_count) = (Sorter::new(self.dir()), Vec::new(), 0);
+        let (mut left_out, mut left_out_count) = (Vec::new(), 0);
         let leave_out = |entry: LeftOut| {
             left_out_count += 1;
-            left_out.extend((left_out.len() < NAMED_KEYS).then(|| entry.clone()));
-            absent.push(Edit::delete(entry.key))
+            left_out.extend((left_out.len() < NAMED_KEYS).then_some(entry));
+            Ok(())
         };
-        let how = WriteOptions { format: options.format, layout: layouts::find(from.nodes(), range)? };
+        let export = self.name_export(&from, options)?;
+        let how = WriteOptions { export, layout: layouts::find(from.nodes(), range)? };
         let keys = larch_formats::write(&how, &source, out, leave_out)?;
         // A replica on a full or read-only disk must still give up its data.
-        let failure = self.note_export(&from, revision, options, keys, absent).err();
+        let failure = self.note_export(&from, revision, export, options).err();
         let notes = Vec::from_iter(failure.map(|error| {
-            format!(
-                "the export could not be noted, so importing this file would undo any later work: {error}"
-            )
+            let file = options.name.as_deref().unwrap_or("this file");
+            format!("the export could not be noted, so an import of {file} may refuse rows that other work has changed: {error}")
         }));
         Ok(Exported { keys, left_out_count, left_out, has_conflicts, notes, from })
+    }
+
+    /// Files for people each have an id of their own, so that they are not taken for copies of one another.
+    /// JSON Lines of the same data are the same bytes, until edits of them have been imported.
+    fn name_export(
+        &self,
+        from: &Snapshot,
+        ExportOptions { format, range, .. }: &ExportOptions,
+    ) -> Result<ExportId> {
+        let (session, view) = (from.nodes(), view_of(from.version().contents, range));
+        let plain = ExportId { format: *format, fleet: origins::fleet_of(self), view, turn: [0; 2] };
+        if *format == Format::JsonLines && !Receipts::exist(session, plain)? {
+            return Ok(plain);
+        }
+        Ok(ExportId { turn: short_hash(&encode(&(self.name(), Shown::next_number(session)?))), ..plain })
     }
 
     fn note_export(
         &self,
         from: &Snapshot,
         revision: &str,
+        id: ExportId,
         options: &ExportOptions,
-        keys: u64,
-        absent: Sorter,
     ) -> Result<()> {
-        let (session, version, mut batch) = (from.nodes(), from.version(), Batch::default());
-        // A local branch's export is new work to any other branch.
-        let is_local = !names::is_shared(revision) && tables::BRANCHES.has(session, &revision.into())?;
-        let branch = is_local.then(|| revision.into());
-        let baseline = Baseline::of_export(version.contents, keys, branch, options.clone());
-        baseline.with(session, absent.finish()?)?.store(&self.session()?, &mut batch)?;
-        Ok(session.commit(batch).map(drop)?)
+        let is_local = !names::is_shared(revision) && tables::BRANCHES.has(from.nodes(), &revision.into())?;
+        Shown::store(
+            (from.nodes(), &self.session()?),
+            id,
+            from.head(),
+            is_local.then(|| revision.into()),
+            options.range.clone(),
+        )
     }
 }

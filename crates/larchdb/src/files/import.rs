@@ -3,17 +3,15 @@
 use bytes::Bytes;
 use itertools::{Either, EitherOrBoth, Itertools};
 use larch_formats::fit::{Overlay, Shape};
-use larch_formats::{Import, Sorted, Sorter};
+use larch_formats::{Import, Marks, Sorted, Sorter};
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 
-use super::baseline::Baseline;
-use super::foreign::Foreign;
+use super::batch::Judging;
 use super::outcome::Judge;
-use super::recognise::{Origins, Recogniser};
 use super::rows::{Row, batches};
 use super::tally::Tally;
-use super::{IfStale, ImportOptions, Imported, layouts, respelt_ids};
+use super::{ImportOptions, Imported, layouts, origins, receipts, respelt_ids};
 use crate::replica::HeadEdit;
 use crate::streams::join;
 use crate::{Branch, Error, Result};
@@ -31,20 +29,25 @@ impl Branch {
     }
 
     /// Saves the edits in a file that has been [read](crate::files::read), all or none. What another program only
-    /// respelt is no edit, and nor is an old value in an export that other work has overtaken.
+    /// respelt is no edit, and nor is an old value in an export that other work has overtaken. A record with no
+    /// stamp can add a key, and changes a stored one only if [`IfStale`](super::IfStale) says so.
     ///
     /// An edit of a key in conflict joins the conflict, unless the branch is [`resolving`](Branch::resolving).
     /// `each_row` can report progress, or fail to call the save off.
     ///
     /// ```
-    /// use larchdb::files::{ImportOptions, ReadOptions, read};
+    /// use larchdb::KeyRange;
+    /// use larchdb::files::{ExportOptions, Format, ImportOptions, ReadOptions, read};
     ///
     /// # let dir = tempfile::tempdir()?;
     /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
     /// let main = replica.branch("main")?;
     /// main.put("7", r#"{"area":1.50,"lot":7,"use":"orchard"}"#)?;
+    /// let (how, mut table) = (ExportOptions { format: Format::Csv, range: KeyRange::ALL, name: None }, Vec::new());
+    /// replica.export("main", &how, &mut table, |_| ())?;
+    /// let table = String::from_utf8(table)?.replace("1.50,orchard", "1.5,vineyard");
     /// let options = ReadOptions { key: Some("lot".into()), ..ReadOptions::default() };
-    /// let file = read("lot,area,use\n7,1.5,vineyard\n".as_bytes(), &options, replica.dir())?;
+    /// let file = read(table.as_bytes(), &options, replica.dir())?;
     /// let imported = main.import_with(file, &ImportOptions::default(), || Ok(()))?;
     /// assert_eq!(imported.counts.changed, 1);
     /// assert_eq!(imported.saved.get("7")?.unwrap(), r#"{"area":1.50,"lot":7,"use":"vineyard"}"#);
@@ -64,10 +67,11 @@ impl Branch {
             )));
         }
         let (read, skipped) = (file.rows, file.skipped.count);
-        let mut tally = Tally::new(self.replica.dir(), file.notes.clone());
+        let mut tally = Tally::new(self.replica.dir(), options, file.notes.clone());
         let saved = self.update(|edit| self.save_file(edit, file, options, &mut tally, each_row))?;
-        let Tally { rows, counts, joined, notes, .. } = tally;
-        Ok(Imported { rows, counts, repeats: read - rows, skipped, joined, notes, saved })
+        let Tally { rows, counts, joined, doubted, respelt, notes, .. } = tally;
+        let (joined, doubted) = (joined.first, doubted.first);
+        Ok(Imported { rows, counts, repeats: read - rows, skipped, joined, doubted, respelt, notes, saved })
     }
 
     fn save_file(
@@ -78,138 +82,113 @@ impl Branch {
         tally: &mut Tally,
         mut each_row: impl FnMut() -> std::io::Result<()>,
     ) -> Result<()> {
-        let (session, version) = (&edit.session.clone(), edit.head.working);
-        let (contents, name, mut edits) = (version.contents, options.name.as_deref(), file.edits);
-        let overlay = file.overlay.as_ref();
+        let (session, head) = (&edit.session.clone(), &edit.head.clone());
+        let (version, overlay, replaced) = (head.working, file.overlay.as_ref(), options.replace.as_ref());
+        let (contents, mut edits) = (version.contents, file.edits);
         if file.has_lookalike_ids && !contents.is_empty() {
             edits = self.under_stored_keys(session, contents, edits)?;
         }
-        let (edits, origins) = self.find_origins(session, contents, edits, overlay, options, tally)?;
-        let is_edition = options.replace.is_some() && (origins.ranked.is_empty() || origins.is_rewritten);
-        let (ranked, shape) = (&origins.ranked[..], Shape::default());
-        let mut judge = Judge { session, version, overlay, origins: ranked, name, is_edition, shape };
-        let mut foreign = Foreign::suspect(self, &edit.head, &origins, options)?;
-        let returned = ranked
-            .iter()
-            .map(|origin| origin.baseline.returned(edit, self.name(), options.name.clone()))
-            .collect_vec();
-        (tally.resolves, tally.has_marks) = (edit.resolves, file.has_marks);
+        let origins = origins::find(self, (session, head), (&file.exports, &file.capacity), replaced)?;
+        let (has_stamps, is_edition) = (!origins.is_empty(), options.is_edition(!origins.is_empty()));
 
-        let rows = with_lacking(session, contents, edits, options.replace.clone());
-        let likeliest = ranked.first().map(|origin| &origin.baseline).zip(options.replace.clone());
-        let gone = likeliest.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range));
-        let rows = with_deletions(rows, gone).map(|row| {
+        // A deletion that other work has made too is still one of the file's edits.
+        let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
+        let gone =
+            shown.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range.clone()));
+        let rows = with_deletions(with_lacking(session, contents, edits, replaced), gone).map(|row| {
             each_row()?;
             row
         });
-        let is_first =
-            version.is_empty() && ranked.is_empty() && !overlay.is_some_and(Overlay::makes_features);
-        let mut writes = if is_first {
-            Either::Left(rows.filter_map_ok(|row| tally.add_first(row.edit)))
+        let is_first = version.is_empty()
+            && head.tips.is_empty()
+            && !origins.values().any(|origin| origin.is_of_this_fleet)
+            && !overlay.is_some_and(Overlay::makes_features);
+        let mut shape = Shape::default();
+        if is_first {
+            save(edit, rows.filter_map_ok(|row| tally.add_first(row.edit)), options)?;
         } else {
-            let writes = batches(rows).map(|batch| {
-                let batch = batch?;
-                let mut outcomes = judge.judge(&batch)?;
-                if let Some(foreign) = &mut foreign {
-                    foreign.review(&judge, &batch, &mut outcomes)?;
-                }
-                let writes = batch.into_iter().zip(outcomes).map(|(row, outcome)| tally.add(row, outcome));
-                writes.flatten_ok().collect::<Result<Vec<_>>>()
-            });
-            Either::Right(writes.flatten_ok())
-        };
-        match options.dry_run {
-            true => writes.try_for_each(|write| write.map(drop))?,
-            false => edit.write_or_join(writes.by_ref())?,
+            let judge = Judge {
+                session,
+                version,
+                guesses: self.snapshot()?.guesses()?,
+                overlay,
+                capacity: &file.capacity,
+                origins: &origins,
+                if_stale: options.if_stale,
+                resolves: edit.resolves,
+                has_marks: file.has_marks,
+                is_edition,
+                shape,
+            };
+            let mut judging = Judging::new(judge, head, batches(rows));
+            let outcomes = std::iter::from_fn(|| judging.next().transpose());
+            save(
+                edit,
+                outcomes.map(|judged| judged.and_then(|(row, outcome)| tally.add(row, outcome))).flatten_ok(),
+                options,
+            )?;
+            shape = judging.judge.shape;
         }
-        drop(writes);
 
-        let covered = options.replace.clone().map(|range| contents.count(session, range)).transpose()?;
-        tally.conclude(options, covered)?;
-        tally.note_columns(
-            overlay.map(|overlay| overlay.absent_columns(&judge.shape)).unwrap_or_default(),
-            is_edition,
-        );
+        let covered = replaced.map(|range| contents.count(session, range.clone())).transpose()?;
+        tally.conclude(
+            covered,
+            &overlay.map(|it| it.absent_columns(&shape)).unwrap_or_default(),
+            has_stamps,
+        )?;
         if options.dry_run {
             return Ok(());
         }
-        // An edit that the branch had already is saved too, and must not count again once other work replaces it.
-        // Rows that only join sides which a conflict has already are counted, and yet leave nothing to undo.
-        let is_idle = edit.head.working == version;
-        // A file that was edited into another export has no edits against that, but has against the one of its name.
-        if name.is_some() && ranked.iter().position(|it| it.baseline.name.as_deref() == name) > Some(0) {
-            tally.own_edits.entry(0).or_insert_with(|| Sorter::new(self.replica.dir()));
+        // An edit that the branch had already gets a receipt too, and so does not count again once other work replaces it.
+        let newer = std::mem::take(&mut tally.receipts).into_iter();
+        let newer = newer.map(|(id, newer)| Ok((id, origins[&id].receipts.with(session, newer.finish()?)?)));
+        let newer = newer.collect::<Result<Vec<_>>>()?;
+        if !newer.is_empty() {
+            receipts::store(edit, self.name(), newer)?;
         }
-        for (at, own_edits) in std::mem::take(&mut tally.own_edits) {
-            let baseline = returned[at].clone().with(session, own_edits.finish()?)?;
-            if is_idle { baseline.after_last_move() } else { baseline }.store(session, &mut edit.batch)?;
-        }
-        if is_idle {
+        if edit.head.working == version {
             return Ok(());
         }
         if let Some(span) = tally.span().filter(|_| is_edition || 2 * tally.counts.added > tally.rows) {
-            layouts::keep(
-                session,
-                &mut edit.batch,
-                (file.layout, span, tally.rows),
-                options.replace.as_ref(),
-            )?;
+            layouts::keep(session, &mut edit.batch, (file.layout, span, tally.rows), replaced)?;
         }
         Ok(())
     }
 
     fn under_stored_keys(&self, session: &Session, contents: Tree, edits: Sorted) -> Result<Sorted> {
         let mut sorter = Sorter::new(self.replica.dir());
-        for edit in edits {
-            let Edit { key, value } = edit?;
-            sorter.push(Edit { key: respelt_ids::stored_key(session, contents, key)?, value })?;
+        for row in edits.rows() {
+            let mut row = row?;
+            row.edit.key = respelt_ids::stored_key(session, contents, row.edit.key)?;
+            sorter.push_row(row)?;
         }
         Ok(sorter.finish()?)
     }
+}
 
-    /// That takes a pass over the edits, so they are given back afresh.
-    fn find_origins(
-        &self,
-        session: &Session,
-        contents: Tree,
-        edits: Sorted,
-        overlay: Option<&Overlay>,
-        options: &ImportOptions,
-        tally: &mut Tally,
-    ) -> Result<(Sorted, Origins)> {
-        let all = Baseline::all_for(session, self.name())?;
-        if options.if_stale != IfStale::Overwrite {
-            tally.note_lost(&all, options.name.as_deref())?;
-        }
-        let baselines = all.into_iter().filter(|baseline| !baseline.is_lost).collect_vec();
-        if baselines.is_empty() {
-            return Ok((edits, Origins::default()));
-        }
-        let (mut again, mut recogniser) =
-            (Sorter::new(self.replica.dir()), Recogniser::new(session, contents, overlay, baselines));
-        for batch in batches(with_lacking(session, contents, edits, options.replace.clone())) {
-            let batch = batch?;
-            recogniser.add(&batch)?;
-            batch.into_iter().filter(|row| row.is_in_file).try_for_each(|row| again.push(row.edit))?;
-        }
-        let mut origins = recogniser.finish(options.name.as_deref());
-        if options.if_stale == IfStale::Overwrite {
-            origins.ranked.iter_mut().for_each(|origin| origin.baseline.catch_up(contents));
-        }
-        Ok((again.finish()?, origins))
+fn save(
+    edit: &mut HeadEdit,
+    mut writes: impl Iterator<Item = Result<(Edit, bool)>>,
+    options: &ImportOptions,
+) -> Result<()> {
+    match options.dry_run {
+        true => writes.try_for_each(|write| write.map(drop)),
+        false => edit.write_or_join(writes),
     }
 }
 
 /// The file's rows, and a deletion for each key of `replaced` that it lacks.
-fn with_lacking(
-    session: &Session,
+fn with_lacking<'a>(
+    session: &'a Session,
     contents: Tree,
     edits: Sorted,
-    replaced: Option<KeyRange>,
-) -> impl Iterator<Item = Result<Row>> {
-    let rows = edits.map(|edit| Ok(Row { edit: edit?, is_in_file: true }));
+    replaced: Option<&KeyRange>,
+) -> impl Iterator<Item = Result<Row>> + use<'a> {
+    let rows = edits
+        .rows()
+        .map(|row| Ok(row.map(|row| Row { edit: row.edit, marks: row.marks, is_in_file: true })?));
     let Some(range) = replaced else { return Either::Left(rows) };
-    Either::Right(with_deletions(rows, contents.range(session, range).map(|entry| Ok(entry?.0))))
+    Either::Right(with_deletions(rows, contents.range(session, range.clone()).map(|entry| Ok(entry?.0))))
 }
 
 /// The rows, and a deletion for each of `keys` that has none.
@@ -218,7 +197,9 @@ fn with_deletions(
     keys: impl Iterator<Item = Result<Bytes>>,
 ) -> impl Iterator<Item = Result<Row>> {
     join(keys, rows, |key, row| key.cmp(&row.edit.key)).map_ok(|pair| match pair {
-        EitherOrBoth::Left(key) => Row { edit: Edit::delete(key), is_in_file: false },
+        EitherOrBoth::Left(key) => {
+            Row { edit: Edit::delete(key), marks: Marks::default(), is_in_file: false }
+        }
         EitherOrBoth::Both(_, row) | EitherOrBoth::Right(row) => row,
     })
 }

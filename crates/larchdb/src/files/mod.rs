@@ -1,47 +1,49 @@
 //! JSON Lines, CSV and GeoJSON. To import, [`read`] a file and give it to [`Branch::import_with`]. To export,
 //! call [`Replica::export`](crate::Replica::export).
 
-pub(crate) mod baseline;
+mod batch;
 mod export;
-mod foreign;
 mod import;
 pub(crate) mod layouts;
+mod origins;
 mod outcome;
 mod past;
-mod recognise;
+pub(crate) mod receipts;
 mod respelt_ids;
 mod rows;
 mod selection;
+pub(crate) mod shown;
 mod tally;
 
 use std::fmt;
 
-pub(crate) use baseline::{forget_move, trim};
 use bytes::Bytes;
+pub use larch_formats::fit::Respelt;
 pub use larch_formats::{Error as FileError, Format, Import, Keep, LeftOut, ReadOptions, Totals, read};
 use larch_tree::KeyRange;
+pub(crate) use receipts::{forget_move, start_branch};
 pub use selection::Selection;
+pub(crate) use shown::trim;
 
 #[cfg(doc)]
 use crate::Branch;
 use crate::rows::Row;
 use crate::{Error, Result, Snapshot};
 
-/// How many keys a report names.
-const NAMED_KEYS: usize = 1000;
-
-/// How to save a file. The default adds and changes records, and deletes none that the file merely lacks.
+/// How to save a file. The default saves the edits that it can prove, and deletes no key that the file merely lacks.
 #[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
-    /// Delete the keys in this range that the file lacks.
+    /// Delete the keys in this range that the file lacks, and that its export showed.
     pub replace: Option<KeyRange>,
     /// Do so even if they are most of the range.
     pub force: bool,
-    /// What to do if the file was exported before other work was saved.
+    /// What to do with rows that are not proven to be edits of what is stored.
     pub if_stale: IfStale,
     /// Report what would happen, and save nothing.
     pub dry_run: bool,
-    /// The file's name, without its folder. It helps to tell which export the file came from.
+    /// Give every respelt cell in the report, and not just the first ten.
+    pub list_respelt: bool,
+    /// What messages call the file. It has no effect on the result.
     pub name: Option<String>,
 }
 
@@ -55,28 +57,42 @@ impl ImportOptions {
         }
         Ok(replace.then_some(range))
     }
+
+    /// Whether the file stands for whole records, so that they lose the fields that it lacks.
+    fn is_edition(&self, has_stamps: bool) -> bool {
+        self.replace.is_some() && self.if_stale == IfStale::Overwrite && !has_stamps
+    }
 }
 
-/// What to do with a file that was exported before other work was saved.
+/// What to do with a row that may or may not be meant to replace what is stored: one with no stamp, one whose
+/// exported record cannot be found, or one that differs from an earlier import of the same export.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum IfStale {
-    /// Save only the file's own edits. Refuse it if an old value could be an edit, as in another replica's export.
+    /// Refuse the file.
     #[default]
     MergeIfSure,
-    /// Save only the file's own edits, and never take an old value for one.
+    /// Leave what is stored, and save the file's other edits. This is `--keep-newer`.
     Merge,
-    /// Save all that differs from the branch, which undoes the other work.
+    /// Save the file's side of those rows, and keep later work on all others. This is `--keep-mine`.
+    KeepMine,
+    /// Save all that differs from the branch, which undoes any work since the file's export.
     Overwrite,
 }
 
 impl IfStale {
     /// The choice that the options `overwrite` and `keep_newer` make.
     pub fn from_flags(overwrite: bool, keep_newer: bool) -> Result<IfStale> {
-        match (overwrite, keep_newer) {
-            (true, true) => Err(Error::Invalid("choose one of --overwrite and --keep-newer".into())),
-            (true, false) => Ok(IfStale::Overwrite),
-            (false, true) => Ok(IfStale::Merge),
-            (false, false) => Ok(IfStale::MergeIfSure),
+        IfStale::default().or_flag(overwrite, IfStale::Overwrite)?.or_flag(keep_newer, IfStale::Merge)
+    }
+
+    /// `choice` if its flag `is_given`. Two choices are refused.
+    pub fn or_flag(self, is_given: bool, choice: IfStale) -> Result<IfStale> {
+        match (is_given, self) {
+            (false, _) => Ok(self),
+            (true, IfStale::MergeIfSure) => Ok(choice),
+            (true, _) => {
+                Err(Error::Invalid("choose one of --overwrite, --keep-newer and --keep-mine".into()))
+            }
         }
     }
 }
@@ -94,6 +110,10 @@ pub struct Imported {
     pub skipped: u64,
     /// The first thousand keys on which the file's value became one side of a conflict.
     pub joined: Vec<Bytes>,
+    /// The first thousand keys that [`IfStale`] decided, or that a dry run would be refused for.
+    pub doubted: Vec<Bytes>,
+    /// The cells that were taken for respellings: the first ten, or all with [`ImportOptions::list_respelt`].
+    pub respelt: Vec<Respelt>,
     /// What was done to the file that its owner may want to know.
     pub notes: Vec<String>,
     /// The branch afterwards.
@@ -103,11 +123,18 @@ pub struct Imported {
 impl Imported {
     /// The report as the command line and the HTTP API give it.
     pub fn row(&self) -> Row {
-        let Counts { added, changed, deleted, unchanged, stale, joined } = self.counts;
+        let Counts { added, changed, deleted, unchanged, stale, joined, doubted, respelt } = self.counts;
         let row = Row::new().with("imported", self.rows).with("added", added).with("changed", changed);
         let row = row.with("deleted", deleted).with("unchanged", unchanged).with("stale", stale);
-        let keys: Vec<_> = self.joined.iter().map(|key| String::from_utf8_lossy(key)).collect();
-        let row = row.with("joined", joined).with("joined_keys", keys).with("repeats", self.repeats);
+        let text = |key: &Bytes| String::from_utf8_lossy(key).into_owned();
+        let row =
+            row.with("joined", joined).with("joined_keys", Vec::from_iter(self.joined.iter().map(text)));
+        let row =
+            row.with("doubted", doubted).with("doubted_keys", Vec::from_iter(self.doubted.iter().map(text)));
+        let cell = |it: &Respelt| serde_json::json!({"key": text(&it.key), "field": it.field, "stored": it.stored, "found": it.found});
+        let row =
+            row.with("respelt", respelt).with("respelt_cells", Vec::from_iter(self.respelt.iter().map(cell)));
+        let row = row.with("repeats", self.repeats);
         row.with("skipped", self.skipped).with("notes", &self.notes)
     }
 }
@@ -127,6 +154,10 @@ pub struct Counts {
     pub stale: u64,
     /// Those of the added, changed and deleted whose edit became one side of a conflict.
     pub joined: u64,
+    /// The records that nothing proved to be edits of what is stored.
+    pub doubted: u64,
+    /// The cells that differ from what is stored, and were taken for another program's spelling of it.
+    pub respelt: u64,
 }
 
 impl Counts {
@@ -150,7 +181,7 @@ pub struct ExportOptions {
     pub format: Format,
     /// The keys.
     pub range: KeyRange,
-    /// The file's name, without its folder. It helps an import to tell that a file came from this export.
+    /// What messages call the file.
     pub name: Option<String>,
 }
 

@@ -1,171 +1,333 @@
-//! What each row of a file does to its key.
+//! What one row of a file does to its key.
 
 use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::fit::{Merged, Overlay, Shape, is_respellable_id, merge};
+use larch_formats::fit::{Edits, Merged, Overlay, Receipt, Respelt, Shape, is_respellable_id, merge};
+use larch_formats::{Capacity, ExportId, SidesDigest, Stamp};
 use larch_store::Session;
 use larch_tree::KeyRange;
 
-use super::baseline::Baseline;
-use super::recognise::Origin;
+use super::IfStale;
+use super::origins::{Origin, Origins};
+use super::past::Past;
 use super::respelt_ids;
-use super::rows::{Row, in_parts, keys_of};
-use crate::Result;
-use crate::history::Version;
+use super::rows::Row;
+use super::selection::digest_of_sides;
+use crate::history::{CommitId, Guesses, Version};
+use crate::{Result, State};
 
-/// So many records on each side of a key show what its table is like.
-const NEIGHBOURS: usize = 64;
 const NEIGHBOURS_BYTES: usize = 1 << 20;
 
+/// Why nothing proves that a row is meant to replace what is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// It has no stamp of its own.
+    NoStamp,
+    /// Its stamp is of a record that cannot be found here.
+    UnknownRecord,
+    /// The file lacks the key, and its export is not known here.
+    UnknownExport,
+    /// The cell has been imported before.
+    ImportedBefore,
+    /// It would settle a conflict whose sides the export did not show.
+    UnseenSides,
+}
+
+#[derive(Default)]
 pub struct Outcome {
-    pub value: Option<Bytes>,
+    /// What to save, if anything. `Some(None)` deletes.
+    pub write: Option<Option<Bytes>>,
+    /// The write becomes one side of a conflict.
+    pub joins: bool,
+    /// It is of the value that the branch shows, which is only a guess there. So it is saved, and changes nothing.
+    pub restates: bool,
     pub was_present: bool,
-    pub is_changed: bool,
-    pub is_in_conflict: bool,
-    /// The file edited what other work has changed since its export.
-    pub clashes: bool,
-    /// Such work was kept.
+    /// The stored record differs from the row by work that was kept.
     pub is_stale: bool,
-    /// A later export showed that work, so the file may be that export with the old value typed back.
-    pub is_doubtful: bool,
-    /// The row has a value that its key had earlier, and no export of this replica accounts for that.
-    pub goes_back: bool,
-    /// It overwrites a record whose earlier values are not all known here.
-    pub is_unchecked: bool,
-    /// The file's own edit, with the position of the baseline that it was made on.
-    pub own_edit: Option<(usize, Option<Bytes>)>,
+    /// The file lacks the key because its export had no place for it.
+    pub is_spared: bool,
+    pub doubt: Option<Doubt>,
+    /// A new receipt for the key.
+    pub receipt: Option<(ExportId, Receipt)>,
+    pub respelt: Vec<Respelt>,
     /// It is a stored record whose id a spreadsheet would respell.
     pub has_respellable_id: bool,
     /// The stored key of which this new one may be a respelling.
     pub respelt_from: Option<Bytes>,
+    /// It was judged without the key's history, which could change it.
+    pub needs_past: bool,
+}
+
+/// What a row was made from.
+enum Base<'a> {
+    /// The caller says that it replaces whatever is stored.
+    Stored,
+    /// What an export showed, which is nothing for a row that was added to it.
+    Shown(ExportId, &'a Origin, Option<Bytes>),
+    /// A key that the file lacks, and could not have had.
+    Spared,
+    Unproven(Doubt),
 }
 
 pub struct Judge<'a> {
     pub session: &'a Session,
     pub version: Version,
+    pub guesses: Guesses,
     pub overlay: Option<&'a Overlay>,
-    /// The likeliest first.
-    pub origins: &'a [Origin],
-    pub name: Option<&'a str>,
+    pub capacity: &'a Capacity,
+    pub origins: &'a Origins,
+    pub if_stale: IfStale,
+    pub resolves: bool,
+    /// The file marks provisional values, so a row that repeats one does not choose it.
+    pub has_marks: bool,
     pub is_edition: bool,
     pub shape: Shape,
 }
 
+/// A key's history, with the commits in it that wrote the key.
+pub type History<'a> = Option<(&'a Past, &'a [CommitId])>;
+
 impl Judge<'_> {
-    pub fn judge(&mut self, batch: &[Row]) -> Result<Vec<Outcome>> {
-        if let Some(overlay) = self.overlay {
-            for shape in in_parts(batch, |part| self.survey(part, overlay))? {
-                self.shape.join(shape);
+    pub fn outcome(&self, row: &Row, state: &State, history: History) -> Result<Outcome> {
+        let (key, current) = (&row.edit.key, state.value());
+        let mut outcome = Outcome { was_present: current.is_some(), ..Outcome::default() };
+        match self.base(row, current, history)? {
+            Base::Spared => (outcome.is_spared, outcome.was_present) = (current.is_some(), false),
+            Base::Stored => {
+                self.overwrite(row, state, &mut outcome)?;
+                self.restate(key, state, &mut outcome)?;
+            }
+            Base::Unproven(doubt) => {
+                self.overwrite(row, state, &mut outcome)?;
+                outcome.doubt = outcome.write.as_ref().map(|_| doubt);
+                outcome.needs_past = doubt == Doubt::UnknownRecord;
+                if self.if_stale == IfStale::Merge && outcome.write.take().is_some() {
+                    outcome.is_stale = true;
+                } else {
+                    let export =
+                        self.origin_of(row).or(self.first_origin()).filter(|(_, it)| it.is_of_this_fleet);
+                    outcome.receipt = export.map(|(id, _)| (id, Receipt::of_unknown_edits()));
+                }
+            }
+            Base::Shown(id, origin, base) => {
+                self.merge(row, state, (id, origin, base), history, &mut outcome)?
             }
         }
-        let judge_part = |part: &[Row]| {
-            let values = self.version.contents.get_many_unloaded(self.session, &keys_of(part))?;
-            let current =
-                values.into_iter().map(|value| value.map(|value| value.load(self.session)).transpose());
-            part.iter().zip(current).map(|(row, current)| self.outcome(row, current?, None)).collect()
-        };
-        Ok(in_parts::<Vec<_>>(batch, judge_part)?.into_iter().flatten().collect())
+        outcome.write.take_if(|side| outcome.joins && state.holds(side));
+        if let Some(overlay) = self.overlay.filter(|_| row.is_in_file) {
+            outcome.has_respellable_id = current.is_some() && is_respellable_id(key);
+            let is_added = current.is_none() && outcome.write.is_some() && self.stamp_of(row).is_none();
+            if is_added && !self.version.contents.is_empty() {
+                outcome.respelt_from =
+                    respelt_ids::source_of(self.session, self.version.contents, key, overlay)?;
+            }
+        }
+        Ok(outcome)
     }
 
-    /// Stored values are looked up twice, since a batch of them may not fit in memory.
-    fn survey(&self, rows: &[Row], overlay: &Overlay) -> Result<Shape> {
-        let (mut shape, mut first_edited, contents) = (Shape::default(), None, self.version.contents);
-        for Row { edit, .. } in rows.iter().filter(|row| row.is_in_file) {
-            let stored = contents.get(self.session, &edit.key)?;
-            if stored != edit.value {
-                // The record that was exported may be the last of its kind.
-                let origin = self.origin_of(&edit.key).map(|at| &self.origins[at].baseline);
-                let exported = origin.map(|it| it.get(self.session, &edit.key)).transpose()?.flatten();
-                stored.iter().chain(&exported).dedup().for_each(|value| shape.add(value));
-                first_edited.get_or_insert(&edit.key);
+    fn stamp_of(&self, row: &Row) -> Option<Stamp> {
+        row.marks.stamp.filter(|stamp| stamp.is_for(&row.edit.key))
+    }
+
+    pub fn origin_of(&self, row: &Row) -> Option<(ExportId, &Origin)> {
+        let export = self.stamp_of(row)?.export;
+        Some((export, self.origins.get(&export)?))
+    }
+
+    /// It stands for the file in rows that have no stamp.
+    fn first_origin(&self) -> Option<(ExportId, &Origin)> {
+        self.origins.first_key_value().map(|(id, origin)| (*id, origin))
+    }
+
+    fn base(&self, row: &Row, current: Option<&Bytes>, history: History) -> Result<Base<'_>> {
+        let key = &row.edit.key;
+        if !row.is_in_file {
+            return self.base_of_lacking(key, current);
+        }
+        let Some((stamp, (id, origin))) = self.stamp_of(row).zip(self.origin_of(row)) else {
+            return Ok(match self.first_origin() {
+                _ if row.marks.stamp.is_none() && *self.capacity == Capacity::Anything => Base::Stored,
+                Some((id, origin)) if current.is_none() => Base::Shown(id, origin, None),
+                None if current.is_none() => Base::Stored,
+                _ => Base::Unproven(Doubt::NoStamp),
+            });
+        };
+        let is_base = |value: &Bytes| stamp.is_of(value);
+        if current.is_some_and(is_base) || (current.is_none() && !origin.is_of_this_fleet) {
+            return Ok(if origin.is_of_this_fleet {
+                Base::Shown(id, origin, current.cloned())
+            } else {
+                Base::Stored
+            });
+        }
+        let shown = origin.shown.as_ref().map(|shown| shown.get(self.session, key)).transpose()?;
+        let mut base = shown.flatten().filter(is_base);
+        for write in history.iter().flat_map(|(past, writers)| past.writes(self.session, key, writers)) {
+            if base.is_some() {
+                break;
+            }
+            base = write?.iter().flat_map(State::values).flatten().find(|value| is_base(value)).cloned();
+        }
+        Ok(base.map_or(Base::Unproven(Doubt::UnknownRecord), |base| Base::Shown(id, origin, Some(base))))
+    }
+
+    /// A file may delete a key only if each of its exports that covers the key showed the same for it.
+    fn base_of_lacking(&self, key: &[u8], current: Option<&Bytes>) -> Result<Base<'_>> {
+        let fits = |capacity: &Capacity| current.is_none_or(|value| capacity.holds(key, value));
+        if self.origins.is_empty() {
+            return Ok(match self.capacity {
+                Capacity::Anything => Base::Stored,
+                capacity if fits(capacity) => Base::Unproven(Doubt::NoStamp),
+                _ => Base::Spared,
+            });
+        }
+        let mut base = Base::Spared;
+        for (&id, origin) in self.origins.iter().filter(|(_, origin)| fits(&origin.capacity)) {
+            let Some(shown) = &origin.shown else { return Ok(Base::Unproven(Doubt::UnknownExport)) };
+            if !shown.range().contains(key) && self.if_stale == IfStale::Overwrite {
+                return Ok(Base::Stored);
+            }
+            // A row may have been added outside the range, and then taken out again.
+            let is_covered = shown.range().contains(key);
+            if !is_covered && origin.receipts.get(self.session, key)?.is_empty() {
+                continue;
+            }
+            let value =
+                shown.get(self.session, key)?.filter(|value| is_covered && origin.capacity.holds(key, value));
+            match &base {
+                Base::Shown(.., other) if *other != value => return Ok(Base::Unproven(Doubt::UnknownExport)),
+                Base::Shown(..) => {}
+                _ => base = Base::Shown(id, origin, value),
             }
         }
-        let Some(key) = first_edited else { return Ok(shape) };
-        let at = || Bound::Excluded(key.clone());
+        Ok(base)
+    }
+
+    fn lay(&self, row: &Row, over: Option<&Bytes>, outcome: &mut Outcome) -> Result<Option<Bytes>> {
+        let Some((overlay, record)) = self.overlay.zip(row.edit.value.as_ref()) else {
+            return Ok(row.edit.value.clone());
+        };
+        let mut adjacent = Shape::default();
+        if over.is_none() && self.shape.has_systems() {
+            self.learn_around(&row.edit.key, 1, overlay, &mut adjacent)?;
+        }
+        let laid = overlay.lay(
+            &row.edit.key,
+            (record, &row.marks),
+            over,
+            [&self.shape, &adjacent],
+            self.is_edition,
+        )?;
+        outcome.respelt = laid.respelt;
+        Ok(Some(laid.value))
+    }
+
+    /// Learns from `count` records on each side of `key`.
+    pub fn learn_around(
+        &self,
+        key: &Bytes,
+        count: usize,
+        overlay: &Overlay,
+        shape: &mut Shape,
+    ) -> Result<()> {
+        let (contents, at) = (self.version.contents, || Bound::Excluded(key.clone()));
         let after = contents.range(self.session, KeyRange { start: at(), end: Bound::Unbounded });
         let before = contents.range(self.session, KeyRange { start: Bound::Unbounded, end: at() });
         let mut bytes = 0;
-        for entry in before.rev().take(NEIGHBOURS).interleave(after.take(NEIGHBOURS)) {
-            let (_, value) = entry?;
-            shape.add_neighbour(&value, overlay);
+        for (seen, entry) in before.rev().take(count).interleave(after.take(count)).enumerate() {
+            let (key, value) = entry?;
+            shape.add_neighbour(&key, &value, overlay);
             bytes += value.len();
-            if bytes > NEIGHBOURS_BYTES {
+            if bytes > NEIGHBOURS_BYTES && seen > 0 {
                 break;
             }
         }
-        Ok(shape)
+        Ok(())
     }
 
-    fn origin_of(&self, key: &[u8]) -> Option<usize> {
-        self.origins.iter().position(|origin| origin.baseline.range().contains(key))
+    /// Takes all that differs from the stored record for an edit.
+    fn overwrite(&self, row: &Row, state: &State, outcome: &mut Outcome) -> Result<()> {
+        let value = self.lay(row, state.value(), outcome)?;
+        let chooses_provisional = state.is_conflict() && self.resolves && row.is_in_file && !self.has_marks;
+        outcome.write = (value.as_ref() != state.value() || chooses_provisional).then_some(value);
+        outcome.joins = state.is_conflict() && !self.resolves;
+        Ok(())
     }
 
-    /// With `earlier`, the row is taken for an edit of that value, whatever the origins show.
-    pub fn outcome(
+    /// Saves only what the row changes of its base.
+    fn merge(
         &self,
-        Row { edit, .. }: &Row,
-        current: Option<Bytes>,
-        earlier: Option<Option<Bytes>>,
-    ) -> Result<Outcome> {
-        let (key, by_field) = (&edit.key, self.overlay.is_some());
-        let origin = self.origin_of(key).filter(|_| earlier.is_none());
-        let base = match origin {
-            Some(at) => self.origins[at].baseline.get(self.session, key)?,
-            None => earlier.unwrap_or_else(|| current.clone()),
-        };
-        let edited = match self.overlay.zip(edit.value.as_ref()) {
-            Some((overlay, row)) => Some(overlay.lay(
-                key,
-                row,
-                base.as_ref().or(current.as_ref()),
-                &self.shape,
-                self.is_edition,
-            )?),
-            None => edit.value.clone(),
-        };
-        let Merged { value, clashes } = merge(base.as_ref(), edited.as_ref(), current.as_ref(), by_field);
-        let is_stale = base != current && value != edited;
-        let mut is_doubtful = false;
-        for rival in
-            origin.filter(|_| is_stale).into_iter().flat_map(|at| self.rivals(&self.origins[at], key))
+        row: &Row,
+        state: &State,
+        (id, origin, base): (ExportId, &Origin, Option<Bytes>),
+        history: History,
+        outcome: &mut Outcome,
+    ) -> Result<()> {
+        let (key, current) = (&row.edit.key, state.value());
+        let edited = self.lay(row, base.as_ref(), outcome)?;
+        let edits = Edits { base: base.as_ref(), edited: edited.as_ref(), overlay: self.overlay };
+        let received = origin.receipts.get(self.session, key)?;
+        let mut earlier = received.clone();
+        if edited != base
+            && edited.as_ref() != current
+            && origin.is_of_this_fleet
+            && !origin.receipts.was_undone(self.session, key)?
         {
-            let shown = rival.get(self.session, key)?;
-            is_doubtful |= shown != base
-                && merge(base.as_ref(), edited.as_ref(), shown.as_ref(), by_field).value != edited;
+            outcome.needs_past = self.if_stale != IfStale::Overwrite;
+            if let Some((past, writers)) = history {
+                for write in past.writes(self.session, key, writers) {
+                    let [old, new] = write?.map(|state| state.values().cloned().collect_vec());
+                    edits.suspect([&old, &new], past.may_be_older, &mut earlier);
+                }
+            }
         }
-        let is_new = by_field && base.is_none() && current.is_none() && !self.version.contents.is_empty();
-        let conflicts = self.version.conflicts;
-        Ok(Outcome {
-            was_present: current.is_some(),
-            is_changed: value != current,
-            is_in_conflict: !conflicts.is_empty() && conflicts.get_unloaded(self.session, key)?.is_some(),
-            clashes,
-            is_stale,
-            is_doubtful,
-            goes_back: false,
-            is_unchecked: false,
-            own_edit: origin.filter(|_| edited != base).map(|at| (at, edited)),
-            has_respellable_id: by_field && current.is_some() && is_respellable_id(key),
-            respelt_from: if is_new {
-                respelt_ids::source_of(self.session, self.version.contents, key)?
-            } else {
-                None
-            },
-            value,
-        })
+        let leaves_doubts = self.if_stale == IfStale::Merge;
+        let sifted = edits.sift(current, &earlier, !leaves_doubts, state.is_conflict());
+        outcome.receipt =
+            (sifted.receipt != received && origin.is_of_this_fleet).then(|| (id, sifted.receipt.clone()));
+        if self.if_stale == IfStale::Overwrite {
+            self.overwrite(row, state, outcome)?;
+            return self.restate(key, state, outcome);
+        }
+        outcome.doubt = sifted.is_doubtful.then_some(Doubt::ImportedBefore);
+        let by_field = self.overlay.is_some();
+        let Merged { mut value, clashes } =
+            merge(sifted.base.as_ref(), sifted.edited.as_ref(), current, by_field);
+        let mut writes = value.as_ref() != current;
+        outcome.joins = clashes || state.is_conflict();
+        if state.is_conflict() && self.resolves {
+            let has_seen = self
+                .stamp_of(row)
+                .and_then(|stamp| stamp.sides)
+                .is_some_and(|shown| is_shown(shown, state, &edited));
+            if has_seen && (edited != base || !self.has_marks) {
+                (value, writes, outcome.joins, outcome.doubt) = (edited.clone(), true, false, None);
+            } else if edited != base {
+                value = merge(base.as_ref(), edited.as_ref(), current, by_field).value;
+                (writes, outcome.joins, outcome.doubt) = (!leaves_doubts, false, Some(Doubt::UnseenSides));
+            }
+        }
+        outcome.is_stale = if writes { value.as_ref() } else { current } != edited.as_ref();
+        outcome.write = writes.then_some(value);
+        if edited != base && sifted.receipt != received && !sifted.is_doubtful {
+            self.restate(key, state, outcome)?;
+        }
+        Ok(())
     }
 
-    /// The later baselines that the file could have come from as well, going by its name and its likeness.
-    fn rivals(&self, origin: &Origin, key: &[u8]) -> impl Iterator<Item = &Baseline> {
-        let is_named = |origin: &Origin| self.name.is_some() && origin.baseline.name.as_deref() == self.name;
-        let is_rival = move |other: &&Origin| {
-            let is_as_likely = !is_named(origin) && other.is_like_the_file >= origin.is_like_the_file;
-            other.baseline.number > origin.baseline.number
-                && other.baseline.range().contains(key)
-                && (is_named(other) || (other.baseline.import.is_none() && is_as_likely))
-        };
-        self.origins.iter().filter(is_rival).map(|other| &other.baseline)
+    /// For a row that is meant, even if the branch shows its value already.
+    fn restate(&self, key: &[u8], state: &State, outcome: &mut Outcome) -> Result<()> {
+        if outcome.write.is_none() && !state.is_conflict() && self.guesses.contains(key)? {
+            (outcome.write, outcome.restates, outcome.joins) = (Some(state.value().cloned()), true, false);
+        }
+        Ok(())
     }
+}
+
+/// Whether a conflict has just the sides that an export showed, apart from the row's `own`.
+fn is_shown(shown: SidesDigest, state: &State, own: &Option<Bytes>) -> bool {
+    shown == digest_of_sides(state.values())
+        || shown == digest_of_sides(state.values().filter(|side| *side != own))
 }

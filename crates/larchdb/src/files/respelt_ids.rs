@@ -15,8 +15,13 @@ use crate::{Error, Result};
 const MOST_REMEMBERED: usize = 1 << 20;
 
 /// The stored key that a spreadsheet would have turned into the new `key`.
-pub fn source_of(session: &Session, contents: Tree, key: &[u8]) -> Result<Option<Bytes>> {
-    fit::respelt_from(key, |start| {
+pub fn source_of(
+    session: &Session,
+    contents: Tree,
+    key: &[u8],
+    overlay: &fit::Overlay,
+) -> Result<Option<Bytes>> {
+    fit::respelt_from(key, overlay.has_key_parts(), |start| {
         let rest = KeyRange { start: Bound::Included(Bytes::copy_from_slice(start)), end: Bound::Unbounded };
         Ok(contents.range(session, rest).next().transpose()?.map(|(key, _)| key))
     })

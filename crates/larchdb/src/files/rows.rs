@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_formats::Marks;
 use larch_tree::Edit;
 use rayon::prelude::*;
 
@@ -17,6 +18,7 @@ pub const EXAMPLES: usize = 10;
 /// One key of an import.
 pub struct Row {
     pub edit: Edit,
+    pub marks: Marks,
     /// If not, the key is one that the file lacks, in a range that it replaces.
     pub is_in_file: bool,
 }
@@ -44,12 +46,29 @@ pub fn keys_of(rows: &[Row]) -> Vec<Bytes> {
     rows.iter().map(|row| row.edit.key.clone()).collect()
 }
 
-/// The first few of `count` keys, for a message.
-pub fn some_of(keys: &[Bytes], count: u64) -> String {
-    let named =
-        keys.iter().take(EXAMPLES).map(|key| format!("{:?}", String::from_utf8_lossy(key))).join(", ");
-    match count.saturating_sub(keys.len().min(EXAMPLES) as u64) {
-        0 => named,
-        more => format!("{named} and {more} more"),
+/// How many keys a report names.
+pub const NAMED_KEYS: usize = 1000;
+
+/// Some keys: how many, and the first of them.
+#[derive(Default)]
+pub struct Keys {
+    pub count: u64,
+    pub first: Vec<Bytes>,
+}
+
+impl Keys {
+    pub fn add(&mut self, key: &[u8]) {
+        self.count += 1;
+        self.first.extend((self.first.len() < NAMED_KEYS).then(|| Bytes::copy_from_slice(key)));
+    }
+
+    /// The first few, for a message. `None` if there are none.
+    pub fn named(&self) -> Option<String> {
+        let mut named =
+            self.first.iter().take(EXAMPLES).map(|key| format!("{:?}", String::from_utf8_lossy(key)));
+        (self.count > 0).then(|| match self.count.saturating_sub(EXAMPLES as u64) {
+            0 => named.join(", "),
+            more => format!("{} and {more} more", named.join(", ")),
+        })
     }
 }

@@ -1,10 +1,12 @@
 //! A range of one version, as the writers of files read it.
 
+use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::{Entry, Source};
-use larch_tree::KeyRange;
+use larch_formats::{Entry, SidesDigest, Source, short_hash};
+use larch_tree::{Hash, KeyRange};
 
 use crate::Snapshot;
+use crate::encoding::encode;
 
 /// A range of one version, which all cores can read at once through [`larch_formats::fold_parts`].
 pub struct Selection<'a> {
@@ -36,7 +38,13 @@ impl Source for Selection<'_> {
         self.has_conflicts
     }
 
-    fn is_in_conflict(&self, key: &[u8]) -> larch_tree::Result<bool> {
-        Ok(self.snapshot.version().conflicts.get_unloaded(self.snapshot.nodes(), key)?.is_some())
+    fn sides(&self, key: &[u8]) -> larch_tree::Result<Option<SidesDigest>> {
+        let (version, nodes) = (self.snapshot.version(), self.snapshot.nodes());
+        let Some(entry) = version.conflicts.get(nodes, key)? else { return Ok(None) };
+        Ok(Some(digest_of_sides(version.conflict(nodes, &entry)?.values())))
     }
+}
+
+pub(super) fn digest_of_sides<'a>(sides: impl Iterator<Item = &'a Option<Bytes>>) -> SidesDigest {
+    short_hash(&encode(&sides.map(|side| side.as_deref().map(Hash::of)).collect_vec()))
 }

@@ -5,15 +5,15 @@ use std::path::Path;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::Sorter;
+use larch_formats::fit::Respelt;
+use larch_formats::{ExportId, Sorter};
 use larch_tree::Edit;
 
-use super::baseline::Baseline;
-use super::outcome::Outcome;
-use super::recognise::MOST_RETYPED;
+use super::outcome::{Doubt, Outcome};
 use super::respelt_ids::RespeltIds;
-use super::rows::{EXAMPLES, Row, some_of};
-use super::{Counts, IfStale, ImportOptions, NAMED_KEYS};
+use super::rows::{EXAMPLES, Keys, Row};
+use super::{Counts, IfStale, ImportOptions};
+use crate::encoding::encode;
 use crate::{Error, Result};
 
 /// An edit, and whether it joins what its key holds or replaces it.
@@ -21,52 +21,45 @@ type Write = (Edit, bool);
 
 pub struct Tally<'a> {
     spill_dir: &'a Path,
-    pub resolves: bool,
-    /// The file marks provisional values, so a row that repeats one does not choose it.
-    pub has_marks: bool,
+    options: &'a ImportOptions,
     pub rows: u64,
     pub counts: Counts,
-    pub joined: Vec<Bytes>,
+    pub joined: Keys,
+    pub doubted: Keys,
+    pub respelt: Vec<Respelt>,
     pub notes: Vec<String>,
-    /// The file's edits, by the baseline that they were made on.
-    pub own_edits: BTreeMap<usize, Sorter>,
+    pub receipts: BTreeMap<ExportId, Sorter>,
     first_key: Option<Bytes>,
     last_key: Vec<u8>,
     /// How many keys go only because the file lacks them.
     lacking: u64,
-    stale: Vec<Bytes>,
-    doubtful: Vec<Bytes>,
-    /// How many rows go back to an earlier value, and the first few.
-    going_back: (u64, Vec<Bytes>),
-    /// The same for rows that may do so.
-    unchecked: (u64, Vec<Bytes>),
+    stale: Keys,
+    spared: Keys,
+    /// The records whose malformed geometry the file drops or closes.
+    repaired: Keys,
+    doubts: BTreeMap<Doubt, Keys>,
     ids: RespeltIds,
 }
 
-fn remember(keys: &mut Vec<Bytes>, key: &[u8], most: usize) {
-    if keys.len() < most {
-        keys.push(Bytes::copy_from_slice(key));
-    }
-}
-
 impl<'a> Tally<'a> {
-    pub fn new(spill_dir: &'a Path, notes: Vec<String>) -> Tally<'a> {
+    pub fn new(spill_dir: &'a Path, options: &'a ImportOptions, notes: Vec<String>) -> Tally<'a> {
         Tally {
             spill_dir,
-            resolves: false,
-            has_marks: false,
+            options,
             rows: 0,
             counts: Counts::default(),
-            joined: Vec::new(),
+            joined: Keys::default(),
+            doubted: Keys::default(),
+            respelt: Vec::new(),
             notes,
-            own_edits: BTreeMap::new(),
+            receipts: BTreeMap::new(),
             first_key: None,
             last_key: Vec::new(),
             lacking: 0,
-            stale: Vec::new(),
-            doubtful: Vec::new(),
-            going_back: Default::default(),
-            unchecked: Default::default(),
+            stale: Keys::default(),
+            spared: Keys::default(),
+            repaired: Keys::default(),
+            doubts: BTreeMap::new(),
             ids: RespeltIds::default(),
         }
     }
@@ -91,7 +84,7 @@ impl<'a> Tally<'a> {
 
     pub fn add(
         &mut self,
-        Row { edit: Edit { key, .. }, is_in_file }: Row,
+        Row { edit: Edit { key, .. }, is_in_file, .. }: Row,
         outcome: Outcome,
     ) -> Result<Option<Write>> {
         if is_in_file {
@@ -103,129 +96,133 @@ impl<'a> Tally<'a> {
         if let Some(source) = outcome.respelt_from {
             self.ids.suspect(&key, source)?;
         }
-        if outcome.is_stale {
-            self.counts.stale += 1;
-            remember(&mut self.stale, &key, EXAMPLES);
+        let lists = [
+            (outcome.is_stale, &mut self.stale),
+            (outcome.is_spared, &mut self.spared),
+            (outcome.respelt.iter().any(|cell| cell.is_repair), &mut self.repaired),
+            (outcome.joins && outcome.write.is_some(), &mut self.joined),
+        ];
+        lists.into_iter().filter(|(applies, _)| *applies).for_each(|(_, keys)| keys.add(&key));
+        if let Some(doubt) = outcome.doubt.filter(|_| self.options.if_stale != IfStale::Overwrite) {
+            self.doubted.add(&key);
+            self.doubts.entry(doubt).or_default().add(&key);
         }
-        if outcome.is_doubtful {
-            remember(&mut self.doubtful, &key, MOST_RETYPED as usize + 1);
+        self.counts.respelt += outcome.respelt.len() as u64;
+        let room = if self.options.list_respelt { usize::MAX } else { EXAMPLES - self.respelt.len() };
+        self.respelt.extend(outcome.respelt.into_iter().take(room));
+        if let Some((export, receipt)) = outcome.receipt {
+            let sorter = self.receipts.entry(export).or_insert_with(|| Sorter::new(self.spill_dir));
+            sorter.push(Edit::put(key.clone(), encode(&receipt)))?;
         }
-        for (applies, (count, keys)) in
-            [(outcome.goes_back, &mut self.going_back), (outcome.is_unchecked, &mut self.unchecked)]
-        {
-            if applies {
-                *count += 1;
-                remember(keys, &key, EXAMPLES);
-            }
-        }
-        if let Some((at, value)) = outcome.own_edit {
-            let sorter = self.own_edits.entry(at).or_insert_with(|| Sorter::new(self.spill_dir));
-            sorter.push(Edit { key: key.clone(), value })?;
-        }
-        let settles = outcome.is_in_conflict && self.resolves;
-        let chooses_provisional = settles && is_in_file && !self.has_marks && !outcome.is_stale;
-        if !outcome.is_changed && !chooses_provisional {
+        let Some(value) = outcome.write.clone().filter(|_| !outcome.restates) else {
             self.counts.unchanged += u64::from(is_in_file || outcome.was_present);
-            return Ok(None);
-        }
-        *match (outcome.was_present, &outcome.value) {
+            return Ok(outcome.write.map(|value| (Edit { key, value }, false)));
+        };
+        *match (outcome.was_present, &value) {
             (_, None) => &mut self.counts.deleted,
             (false, _) => &mut self.counts.added,
             (true, _) => &mut self.counts.changed,
         } += 1;
         self.lacking += u64::from(!is_in_file);
-        let joins = !settles && (outcome.is_in_conflict || outcome.clashes);
-        if joins {
-            self.counts.joined += 1;
-            remember(&mut self.joined, &key, NAMED_KEYS);
-        }
-        Ok(Some((Edit { key, value: outcome.value }, joins)))
+        Ok(Some((Edit { key, value }, outcome.joins)))
     }
 
-    /// The file cannot be compared with an export whose old values have been let go. `baselines` are newest first.
-    pub fn note_lost(&mut self, baselines: &[Baseline], name: Option<&str>) -> Result<()> {
-        let namesake = baselines.iter().find(|baseline| name.is_some() && baseline.name.as_deref() == name);
-        if namesake.is_some_and(|baseline| baseline.is_lost) {
-            return Err(Error::Invalid(
-                "so much has changed since a file of this name was exported that its edits can no longer be told \
-                 from its old values. Export again, or save all that it has with --overwrite"
-                    .into(),
-            ));
-        }
-        if baselines.first().is_some_and(|newest| newest.is_lost) {
-            let note = "too much has changed since the last export to compare this file with it, so all that differs counts as an edit";
-            self.notes.push(note.into());
-        }
-        Ok(())
-    }
-
-    /// `covered` is how many keys the range that is replaced had.
-    pub fn conclude(&mut self, options: &ImportOptions, covered: Option<u64>) -> Result<()> {
+    /// `covered` is how many keys the range that is replaced had, and `absent` the fields that the file lacks.
+    pub fn conclude(&mut self, covered: Option<u64>, absent: &[&str], has_stamps: bool) -> Result<()> {
         self.ids.check()?;
-        let doubtful = self.doubtful.len() as u64;
-        if options.if_stale == IfStale::MergeIfSure && (1..=MOST_RETYPED).contains(&doubtful) {
-            return Err(Error::Invalid(format!(
-                "the file could come from either of two exports: it has the older one's values for {}. If it is \
-                 the older, keep the later work with --keep-newer. If the old values are meant, add --overwrite",
-                some_of(&self.doubtful, doubtful)
-            )));
+        (self.counts.stale, self.counts.joined, self.counts.doubted) =
+            (self.stale.count, self.joined.count, self.doubted.count);
+        let absent = (!absent.is_empty())
+            .then(|| absent.iter().take(2 * EXAMPLES).map(|name| format!("{name:?}")).join(", "));
+        if self.options.if_stale == IfStale::MergeIfSure && self.doubted.count > 0 {
+            self.refuse(self.doubts_explained(absent.as_deref(), has_stamps))?;
         }
-        self.refuse_foreign(options)?;
-        if let Some(covered) = covered.filter(|covered| self.lacking > (covered / 2).max(1) && !options.force)
+        let covered = covered.map(|covered| covered - self.spared.count);
+        if let Some(covered) =
+            covered.filter(|covered| self.lacking > (covered / 2).max(1) && !self.options.force)
         {
-            let problem = format!(
+            self.refuse(format!(
                 "replacing would delete {} of {covered} keys. If the file is only a part of the data, name its \
                  range with --prefix, --from or --to. If they should go, add --force",
                 self.lacking
-            );
-            self.refuse(problem, options)?;
+            ))?;
         }
-        if self.counts.stale > 0 {
-            self.notes.push(format!(
-                "the file was exported before later work on {}, which is kept. --overwrite puts the file's old values back",
-                some_of(&self.stale, self.counts.stale)
-            ));
-        }
-        if self.counts.joined > 0 {
-            let keys = some_of(&self.joined, self.counts.joined);
-            self.notes.push(format!("the file's edit is one side of a conflict on {keys}"));
-        }
+        let fate =
+            if self.options.is_edition(has_stamps) { "dropped from its records" } else { "left as stored" };
+        let notes = [
+            self.stale.named().map(|keys| format!("the file has other values for {keys}, and the stored work is kept")),
+            self.joined.named().map(|keys| format!("the file's edit is one side of a conflict on {keys}")),
+            self.spared.named().map(|keys| format!("the file had no place for {keys}, so nothing is deleted there")),
+            self.respelt_explained(),
+            self.repaired.named().map(|keys| {
+                format!(
+                    "the malformed geometry of {keys} stays as it is, since programs drop or close such outlines \
+                     unasked. If that was an edit, import those records alone with --exact"
+                )
+            }),
+            absent.map(|names| format!("fields that the file has no column for are {fate}: {names}")),
+        ];
+        self.notes.extend(notes.into_iter().flatten());
         Ok(())
     }
 
-    fn refuse_foreign(&mut self, options: &ImportOptions) -> Result<()> {
-        let problem = match (&self.unchecked, &self.going_back) {
-            // A copy that differs in one record is a file with one edit.
-            ((count @ 2.., keys), _) => format!(
-                "the file may be an old export of another replica, and this one keeps too little history to tell its \
-                 edits from old values. It would overwrite {count} records: {}. Import it where it was exported, or \
-                 on a depot. If all that differs is meant, add --overwrite",
-                some_of(keys, *count)
+    /// Each option that it advises changes just what it names.
+    fn doubts_explained(&self, absent: Option<&str>, has_stamps: bool) -> String {
+        let file = self.options.name.as_deref().unwrap_or("the file");
+        let mut problem = format!(
+            "nothing proves that {file} is meant to change {} of the stored keys",
+            self.doubted.count
+        );
+        for (doubt, keys) in &self.doubts {
+            let cause = match doubt {
+                Doubt::NoStamp => "there is no larch_base stamp to show what was exported for",
+                Doubt::UnknownRecord => {
+                    "this replica cannot find the record that was exported, though the exporting one may, for"
+                }
+                Doubt::UnknownExport => {
+                    "this replica cannot tell what the export showed, though the exporting one may, for"
+                }
+                Doubt::ImportedBefore => {
+                    "this export's edits have been saved before, so the file may take one back, repeat one, or be \
+                     another copy, for"
+                }
+                Doubt::UnseenSides => "the export did not show the sides of the conflict on",
+            };
+            problem += &format!("\n  {cause} {}", keys.named().unwrap_or_default());
+        }
+        problem += "\n--keep-newer leaves those as they are stored and saves the rest. --keep-mine saves the file's side of them too";
+        match absent.filter(|_| self.options.replace.is_some()) {
+            _ if has_stamps => problem,
+            None if self.options.replace.is_none() => problem + ", as does --overwrite",
+            None => problem + ". For a new edition, add --overwrite",
+            Some(names) => format!(
+                "{problem}. For a new edition, add --overwrite, which also drops {names} from every record"
             ),
-            (_, (count @ 1.., keys)) if options.if_stale == IfStale::MergeIfSure => format!(
-                "the file looks like an old export: it would undo later work on {count} of its keys: {}. Keep that \
-                 work and save the file's other edits with --keep-newer. If the old values are meant, add --overwrite",
-                some_of(keys, *count)
-            ),
-            _ => return Ok(()),
+        }
+    }
+
+    fn respelt_explained(&self) -> Option<String> {
+        let example = |cell| format!("\n  {cell}");
+        let rest = match self.counts.respelt > self.respelt.len() as u64 {
+            true => "\n--list-respelt lists them all",
+            false => "",
         };
-        self.refuse(problem, options)
+        let cells = if self.counts.respelt == 1 { "cell was" } else { "cells were" };
+        (self.counts.respelt > 0).then(|| {
+            let examples = String::from_iter(self.respelt.iter().take(EXAMPLES).map(example));
+            format!(
+                "{} {cells} taken for another program's spelling of what is stored:{examples}{rest}",
+                self.counts.respelt
+            )
+        })
     }
 
     /// A dry run goes on, to show what the import would do.
-    fn refuse(&mut self, problem: String, options: &ImportOptions) -> Result<()> {
-        if !options.dry_run {
+    fn refuse(&mut self, problem: String) -> Result<()> {
+        if !self.options.dry_run {
             return Err(Error::Invalid(problem));
         }
         self.notes.push(format!("this import will be refused: {problem}"));
         Ok(())
-    }
-
-    pub fn note_columns(&mut self, absent: Vec<&str>, are_dropped: bool) {
-        if !absent.is_empty() {
-            let fate = if are_dropped { "dropped from its records" } else { "left as stored" };
-            let names = absent.iter().take(2 * EXAMPLES).map(|name| format!("{name:?}")).join(", ");
-            self.notes.push(format!("fields that the file has no column for are {fate}: {names}"));
-        }
     }
 }

@@ -90,6 +90,9 @@ impl Replica {
                     return Err(Error::Exists { kind, name });
                 }
             }
+            if table.name(&name) == tables::BRANCHES.name(&name) {
+                crate::files::start_branch(session, batch, &name, revision)?;
+            }
             table.set(batch, &name, &BranchHead { moves: 0, ..head.clone() });
             Ok(())
         };

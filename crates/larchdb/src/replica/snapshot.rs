@@ -56,6 +56,10 @@ impl Snapshot {
         &self.session
     }
 
+    pub(crate) fn head(&self) -> &BranchHead {
+        &self.head
+    }
+
     pub(crate) fn version(&self) -> Version {
         self.head.working
     }

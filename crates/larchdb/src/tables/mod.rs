@@ -15,7 +15,7 @@ use larch_trust::{Fact, Identity, PublicKey};
 pub(crate) use self::table::plain_record;
 pub use self::table::{Stored, Table};
 use crate::exchange::{apply, joining, no_delta, parcels, sightings, step};
-use crate::files::{baseline, layouts};
+use crate::files::{layouts, receipts, shown};
 use crate::history::{
     BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, Withdrawals,
 };
@@ -169,8 +169,12 @@ schema! {
 
     // Files.
 
-    /// The versions that exports were made from.
-    BASELINES = "baseline/", Hash => baseline::Baseline;
+    /// What each export showed, by its id.
+    EXPORTS = "export/", String => shown::Shown;
+    /// What imports of exports have brought, in order.
+    IMPORTS = "import/", u64 => receipts::Returned;
+    /// What exports showed before their rows had stamps. A collection removes these unread.
+    BASELINES = "baseline/", () => ();
     /// The layouts of imported files.
     LAYOUTS = "layout/", u64 => layouts::Kept;
 }

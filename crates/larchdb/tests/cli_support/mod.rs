@@ -1,6 +1,8 @@
 //! Runs the real `larch` program in a scratch directory.
 #![allow(dead_code, clippy::unwrap_used)]
 
+mod editing;
+
 use std::io::{BufRead, BufReader, Lines};
 use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, ExitStatus, Output, Stdio};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use larchdb::KeyRange;
-use larchdb::files::{ExportOptions, Format, ImportOptions, ReadOptions, read};
+use larchdb::files::{ExportOptions, Format, IfStale, ImportOptions, ReadOptions, read};
 use larchdb::rows::{Row, value_row};
 
 use super::scene::unless_refused;
@@ -35,12 +35,21 @@ fn export_as(scene: &mut Scene, wants_table: bool) -> Checked<bool> {
     let is_table = wants_table && rows.values().any(Value::is_record) && rows.values().all(fits_a_table);
     let (format, name) = format_and_name(scene, is_table);
     let options = ExportOptions { format, range: KeyRange::ALL, name };
-    scene.replica().export(&scene.branch, &options, std::io::sink(), drop)?;
-    scene.notebook().replace_file(File { is_table, saved: rows.clone(), rows });
+    let mut text = Vec::new();
+    scene.replica().export(&scene.branch, &options, &mut text, drop)?;
+    // The stamp is the last word of its row.
+    let stamp = |line: &str| {
+        line.trim_end_matches(['"', '}']).rsplit([',', '"']).next().unwrap_or_default().to_owned()
+    };
+    let exported = KEYS.into_iter().filter(|key| rows[key] != Value::Absent);
+    let stamps =
+        exported.zip(String::from_utf8_lossy(&text).lines().skip(is_table.into()).map(stamp)).collect();
+    scene.notebook().replace_file(File { is_table, stamps, saved: rows.clone(), rows });
     Ok(true)
 }
 
-/// Edits or removes one row of the file, and imports it in place of the whole branch. Only the crew's edits may count.
+/// Edits or removes one row of the file, and imports it in place of the whole branch. Only the crew's edits may count,
+/// apart from JSON Lines rows with no stamp, which are plain writes. The `office` module plays richer files.
 pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let (key, word) = (scene.key(), scene.word(Slot::Value));
     let before = scene.notebook().contents();
@@ -56,17 +65,33 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let (format, name) = format_and_name(scene, file.is_table);
     let how =
         ReadOptions { format: Some(format), key: file.is_table.then(|| "key".into()), ..Default::default() };
-    let rows = read(&text_of(&file)[..], &how, &std::env::temp_dir()).map_err(larchdb::Error::from)?;
-    let options = ImportOptions { replace: Some(KeyRange::ALL), force: true, name, ..Default::default() };
-    let Some(imported) = unless_refused(scene.handle()?.import_with(rows, &options, || Ok(())))? else {
+    let branch = scene.handle()?;
+    let import = |if_stale, dry_run| {
+        let rows = read(&text_of(&file)[..], &how, &std::env::temp_dir())?;
+        let (replace, name) = (Some(KeyRange::ALL), name.clone());
+        let options = ImportOptions { replace, force: true, if_stale, dry_run, name, ..Default::default() };
+        branch.import_with(rows, &options, || Ok(()))
+    };
+    let Some(doubted) = unless_refused(import(IfStale::default(), true))?.map(|tried| tried.doubted) else {
         return Ok(false);
     };
+    // The crew answers a refusal if it knows the answer: it has not touched those rows, or replaces its own values.
+    let doubted = doubted.iter().map(|key| super::scene::known_key(key)).collect_vec();
+    let if_stale = match &doubted[..] {
+        keys if keys.iter().all(|key| file.rows[key] == file.saved[key]) => IfStale::Merge,
+        keys if keys.iter().all(|key| *before[key].last() == file.saved[key]) => IfStale::KeepMine,
+        _ => IfStale::default(),
+    };
+    let Some(imported) = unless_refused(import(if_stale, false))? else { return Ok(false) };
 
     let after = contents_of(&imported.saved)?;
     let mut deeds = Vec::new();
     for key in KEYS {
-        let [old, new] = [&file.saved, &file.rows].map(|rows| Sides::from(rows[key].clone()));
         let (shown, found) = (&before[key], &after[key]);
+        let has_no_stamp =
+            file.stamps.is_empty() || (!file.stamps.contains_key(key) && file.rows[key] != Value::Absent);
+        let old = if !file.is_table && has_no_stamp { shown.last() } else { &file.saved[key] };
+        let [old, new] = [old, &file.rows[key]].map(|value| Sides::from(value.clone()));
         let detail = || format!("a row that went from {old} to {new} took {key} from {shown} to {found}");
         Fault::CameBack.unless(old != new || found == shown, detail)?;
         Fault::FalseConflict.unless(*shown != old || *found == new, detail)?;
@@ -74,11 +99,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         deeds.extend(repeat(&change, shown, found, file.is_table)?);
     }
     let notebook = scene.notebook();
-    // Nothing tells an edit that changes nothing from an older file of this name, if the two are just the same.
-    let is_ambiguous =
-        deeds.is_empty() && file.rows != file.saved && notebook.earlier_files.contains(&file.rows);
-    notebook.file = (!is_ambiguous).then(|| File { saved: file.rows.clone(), ..file.clone() });
-    notebook.earlier_files.push(file.rows.clone());
+    notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
     match &deeds[..] {
         [] if file.saved == file.rows => {}
         [deed]
@@ -102,15 +123,25 @@ fn format_and_name(scene: &Scene, is_table: bool) -> (Format, Option<String>) {
 }
 
 fn text_of(file: &File) -> Vec<u8> {
-    let rows = file.rows.iter().filter_map(|(key, value)| Some((key, value.stored()?)));
     if !file.is_table {
-        let lines = rows.map(|(key, value)| value_row(Row::new().with("key", key), Some(&value)).finish());
-        return lines.collect_vec().join(&b'\n');
+        // A row that is struck out keeps its stamp, and a new one has none.
+        let line = |(key, value): (&&str, &Value)| {
+            let (row, stamp) =
+                (value_row(Row::new().with("key", key), value.stored().as_ref()), file.stamps.get(key));
+            match stamp {
+                Some(stamp) => Some(row.with("larch_base", stamp).finish()),
+                None => (*value != Value::Absent).then(|| row.finish()),
+            }
+        };
+        return file.rows.iter().filter_map(line).collect_vec().join(&b'\n');
     }
+    let rows = file.rows.iter().filter_map(|(key, value)| Some((key, value.stored()?)));
     let lines = rows.map(|(key, record)| {
         let record = String::from_utf8_lossy(&record);
         let (owner, site) = record.split_once(r#"","site":"#).expect("a record has both");
-        format!("{key},{},\"{}\"\n", &owner[owner.len() - 1..], site[..site.len() - 1].replace('"', "\"\""))
+        let (site, stamp) =
+            (site[..site.len() - 1].replace('"', "\"\""), file.stamps.get(key).map_or("", |it| it));
+        format!("{key},{},\"{site}\",{stamp}\n", &owner[owner.len() - 1..])
     });
-    format!("key,owner,site\n{}", lines.format("")).into()
+    format!("key,owner,site,larch_base\n{}", lines.format("")).into()
 }

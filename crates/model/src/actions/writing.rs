@@ -1,6 +1,6 @@
 //! Steps that write values.
 
-use larchdb::files::{IfStale, ImportOptions, ReadOptions, read};
+use larchdb::files::{ImportOptions, ReadOptions, read};
 use larchdb::rows::{Row, value_row};
 use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, Mark, Snapshot, State};
 
@@ -112,15 +112,11 @@ pub fn import(scene: &mut Scene) -> Checked<bool> {
     follow(scene, &saved, &[Deed { key: key.into(), intent: Intent::Put, shown, written: value.into() }])
 }
 
-/// Imports a file of one row. If the replica takes it for an old export, the crew says that the value is meant.
+/// Imports a file of one row. It has no stamp, so it is a plain write.
 pub fn import_row(branch: &Branch, key: &[u8], value: &Value) -> larchdb::Result<Snapshot> {
     let text = value_row(Row::new().bytes("key", key), value.stored().as_ref()).finish();
-    let import = |if_stale, dry_run| {
-        let file = read(&text[..], &ReadOptions::default(), &std::env::temp_dir())?;
-        branch.import_with(file, &ImportOptions { if_stale, dry_run, ..Default::default() }, || Ok(()))
-    };
-    let looks_stale = import(IfStale::Merge, true)?.counts.stale > 0;
-    Ok(import(if looks_stale { IfStale::Overwrite } else { IfStale::default() }, false)?.saved)
+    let file = read(&text[..], &ReadOptions::default(), &std::env::temp_dir())?;
+    Ok(branch.import_with(file, &ImportOptions::default(), || Ok(()))?.saved)
 }
 
 /// Cherry-picks a commit.

@@ -43,7 +43,9 @@ pub fn import(call: &mut Call) -> Outcome {
     let how = ImportOptions {
         replace: ImportOptions::range_to_replace(query.flag("replace"), query.range())?,
         force: query.flag("force"),
-        if_stale: IfStale::from_flags(query.flag("overwrite"), query.flag("keep_newer"))?,
+        if_stale: IfStale::from_flags(query.flag("overwrite"), query.flag("keep_newer"))?
+            .or_flag(query.flag("keep_mine"), IfStale::KeepMine)?,
+        list_respelt: query.flag("list_respelt"),
         dry_run: query.flag("dry_run"),
         name: query.parsed("name"),
     };

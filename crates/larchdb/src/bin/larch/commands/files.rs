@@ -25,7 +25,7 @@ pub struct Import {
     /// 'roads/{TOWN}/{ID}'. The whole record is the value
     #[arg(short, long, value_name = "FIELD")]
     key: Option<String>,
-    /// Delete the keys that the file lacks, in the range of --prefix, --from and --to [default range: all keys]
+    /// Delete the keys that the file lacks and its export showed, in the range of --prefix, --from and --to [default range: all keys]
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
@@ -36,12 +36,19 @@ pub struct Import {
     /// Say what would be added, changed and deleted, and save nothing
     #[arg(long)]
     dry_run: bool,
-    /// Save an old export's old values too, undoing later work [default: save only the file's own edits]
+    /// Save all that differs from the branch: a new edition, or an old export's old values [default: save only
+    /// proven edits]
     #[arg(long)]
     overwrite: bool,
-    /// If the file could come from either of two exports, keep the work between them [default: refuse the file]
+    /// Leave as stored what the file would be refused for, and save its other edits
     #[arg(long, conflicts_with = "overwrite")]
     keep_newer: bool,
+    /// Save the file's side of what it would be refused for, and keep all other later work
+    #[arg(long, conflicts_with_all = ["overwrite", "keep_newer"])]
+    keep_mine: bool,
+    /// List every cell that is taken for another program's spelling of the stored value [default: the first ten]
+    #[arg(long)]
+    list_respelt: bool,
     #[command(flatten)]
     settles: Settles,
     /// Which of the records that share an id to keep [default: refuse the file]
@@ -50,7 +57,7 @@ pub struct Import {
     /// Leave out records that have no id [default: refuse the file]
     #[arg(long)]
     skip_missing: bool,
-    /// What to do with a CSV row whose id is a word such as Total [default: refuse the file]
+    /// What to do with a CSV's row of units, or one whose id is a word such as Total [default: refuse the file]
     #[arg(long, value_parser = PossibleValuesParser::new(["skip", "keep"]).try_map(|word| word.parse::<Totals>()))]
     totals: Option<Totals>,
     /// Store each record just as the file has it, with CSV cells as text [default: lay it over the stored one]
@@ -81,8 +88,10 @@ fn file_name(path: &Path) -> Option<String> {
 impl Import {
     fn how_to_save(&self) -> Result<ImportOptions> {
         let replace = ImportOptions::range_to_replace(self.replace, self.range.keys()?)?;
-        let (if_stale, name) = (IfStale::from_flags(self.overwrite, self.keep_newer)?, file_name(&self.file));
-        Ok(ImportOptions { replace, force: self.force, if_stale, dry_run: self.dry_run, name })
+        let if_stale = IfStale::from_flags(self.overwrite, self.keep_newer)?
+            .or_flag(self.keep_mine, IfStale::KeepMine)?;
+        let Import { force, dry_run, list_respelt, .. } = *self;
+        Ok(ImportOptions { replace, force, if_stale, dry_run, list_respelt, name: file_name(&self.file) })
     }
 }
 
@@ -114,6 +123,11 @@ pub fn import(context: &mut Context, import: Import) -> Result<()> {
     };
 
     imported.notes.iter().for_each(|note| context.out.note(note));
+    if how.list_respelt && !context.out.json {
+        for cell in &imported.respelt {
+            context.out.emit(Row::new, || cell)?;
+        }
+    }
     let mut done = format!(
         "{} {}",
         if how.dry_run { "Would import" } else { "Imported" },
@@ -170,15 +184,16 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
         Some(path) => write_whole(path, |mut file| write(&mut file))
             .with_context(|| format!("{} was not written", path.display()))?,
         None => {
-            context.out.name_source(&snapshot);
-            write(&mut context.out.raw())?
+            let exported = write(&mut context.out.raw())?;
+            context.out.name_source(&exported.from);
+            exported
         }
     };
     if let Some(path) = output {
         let Exported { keys, from, left_out_count, .. } = &exported;
         let row = || {
             let row = Row::new().with("exported", keys).with("left_out", left_out_count);
-            row.text("root", from.root()).text("origin", from.origin())
+            show::source_row(row, from)
         };
         context.out.emit(row, || format!("Exported {} to {}", show::count(*keys, "key"), path.display()))?;
     }

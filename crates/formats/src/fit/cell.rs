@@ -1,0 +1,102 @@
+//! Whether one field of a file's record was edited, only respelt, or could be either.
+
+use super::Overlay;
+use crate::error::excerpt;
+use crate::json::text_of;
+use crate::key::with_line_feeds;
+use crate::spelling::date::{self, Orders};
+use crate::spelling::{self, Kind, number, python, sheet};
+
+/// The lengths in bytes of a text that a shapefile has cut, at a whole letter and with no space at its end.
+const SHAPEFILE_TEXT: std::ops::RangeInclusive<usize> = 251..=254;
+
+pub(super) struct Cell<'a> {
+    pub overlay: &'a Overlay,
+    pub name: &'a str,
+    pub json: &'a str,
+    /// What is stored.
+    pub had: Option<&'a str>,
+    /// It is in a table, or once was.
+    pub untyped: bool,
+    /// It had an apostrophe, so no program has touched it.
+    pub is_guarded: bool,
+    /// Its row was exported with a guard on each cell that needs one.
+    pub had_guards: bool,
+}
+
+impl Cell<'_> {
+    /// Whether a guard makes it text, whatever its `column` holds. A long number has one if it is a key.
+    pub fn is_text(&self, column: Option<&str>) -> bool {
+        let is_numeric_key = self.overlay.key.uses(self.name)
+            && self.had.or(column).and_then(Kind::of) == Some(Kind::Number)
+            && text_of(self.json).is_ok_and(|text| number::is_whole(&text) && !number::is_padded(&text));
+        self.is_guarded && !is_numeric_key
+    }
+
+    /// It fails if the cell could be an edit or a respelling.
+    pub fn is_unedited(&self) -> Result<bool, String> {
+        let had = self.had.unwrap_or("null");
+        if self.json == had {
+            return Ok(true);
+        }
+        let (Ok(cell), Ok(stored)) = (text_of(self.json), text_of(had)) else { return Ok(false) };
+        let is_cut = sheet::is_cut_short(&cell, &stored) && stored.starts_with(&*cell);
+        if self.untyped && (is_cut || with_line_feeds(&cell) == with_line_feeds(&stored)) {
+            return Ok(true);
+        }
+        if self.is_guarded {
+            // A program may have taken the guard off a text that starts with an apostrophe.
+            return Ok(stored.strip_prefix('\'') == Some(&cell));
+        }
+        let is_quoted = Kind::of(self.json) == Some(Kind::Text)
+            && matches!(Kind::of(had), Some(Kind::Number | Kind::Truth));
+        // GDAL turns a whole column into text, and never one value.
+        if is_quoted && !self.untyped && self.overlay.typed_columns.contains(self.name) {
+            return Ok(false);
+        }
+        let is_same = spelling::is_same(self.json, had, self.untyped);
+        let doubt = match is_same {
+            true => self.doubt_of_respelling(&cell, &stored),
+            false => self.doubt_of_edit(&cell, &stored),
+        };
+        let Some(doubt) = doubt else { return Ok(is_same) };
+        let [cell, stored] = [cell, stored].map(|text| excerpt(text.as_bytes()));
+        Err(format!("{:?} is stored as {stored:?}, and the file has {cell:?}. {doubt}", self.name))
+    }
+
+    fn doubt_of_respelling(&self, cell: &str, stored: &str) -> Option<&'static str> {
+        if self.had_guards && self.had.and_then(Kind::of) == Some(Kind::Text) && sheet::needs_guard(stored) {
+            return Some(
+                "The cell has lost its apostrophe, so either a person or a program changed it. Write the text \
+                 that is meant, with an apostrophe before it",
+            );
+        }
+        let assumed = Orders::assumed(cell, stored)?;
+        let mut shown = self.overlay.date_orders.get(self.name.trim()).copied().unwrap_or_default();
+        if shown == Orders::default() {
+            self.overlay.date_orders.values().for_each(|orders| shown.join(*orders));
+        }
+        (shown != assumed).then_some(
+            "The file's other dates do not show that this is the same day, so day and month may have been \
+             swapped. Write dates as in 2007-03-14",
+        )
+    }
+
+    fn doubt_of_edit(&self, cell: &str, stored: &str) -> Option<&'static str> {
+        let is_cut = stored.len() > *SHAPEFILE_TEXT.end() && SHAPEFILE_TEXT.contains(&cell.len());
+        if self.had.and_then(Kind::of) == Some(Kind::Structure) && python::is_abridged(cell) {
+            Some(
+                "NumPy has left out the middle of the list. Drop that column from the file, or write the whole list",
+            )
+        } else if (is_cut && (stored.starts_with(cell) || cell.len() == *SHAPEFILE_TEXT.end()))
+            || date::has_lost_its_time(cell, stored)
+        {
+            Some(
+                "A program may have cut it short, as a shapefile does. Drop that column from the file. If the value \
+                 is meant, import that record alone with --exact",
+            )
+        } else {
+            None
+        }
+    }
+}

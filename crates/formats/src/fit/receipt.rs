@@ -1,0 +1,219 @@
+//! What earlier imports of one export brought for a key, and what that leaves of a row's edits.
+//!
+//! Copies of an export all have its stamps. So once a cell has been imported, another value in it may be a later
+//! state of the same file, or a second copy that never had the edit. The bytes cannot tell.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::Overlay;
+use super::merge::is_equal;
+use crate::json::{Fields, Record};
+use crate::short_hash;
+
+type Digest = [u8; 8];
+
+/// Stands for a value that is not compared by field.
+const WHOLE: Digest = [0; 8];
+
+/// The cells of one key that have been imported, each with its value if it has only had one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipt(BTreeMap<Digest, Option<Digest>>);
+
+impl Receipt {
+    /// For a row whose edits are not known.
+    pub fn of_unknown_edits() -> Receipt {
+        Receipt([(WHOLE, None)].into())
+    }
+
+    /// Whether nothing has been imported.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn note(&mut self, cell: Digest, value: Digest) {
+        self.0
+            .entry(cell)
+            .and_modify(|earlier| *earlier = earlier.filter(|it| *it == value))
+            .or_insert(Some(value));
+    }
+}
+
+/// A row, as what it was made from and what it has become.
+#[derive(Clone, Copy)]
+pub struct Edits<'a> {
+    /// What the export showed.
+    pub base: Option<&'a Bytes>,
+    /// That, with the row laid over it.
+    pub edited: Option<&'a Bytes>,
+    /// With none, values are compared whole.
+    pub overlay: Option<&'a Overlay>,
+}
+
+/// A row without the edits that have been imported already, ready to [merge](super::merge).
+pub struct Sifted {
+    /// What the edits that are left were made from.
+    pub base: Option<Bytes>,
+    /// What they make of it.
+    pub edited: Option<Bytes>,
+    /// Whether some cell may or may not be meant to replace what is stored.
+    pub is_doubtful: bool,
+    /// The receipt once the row has been imported.
+    pub receipt: Receipt,
+}
+
+/// A field, or one of a feature's own members.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    is_member: bool,
+    name: String,
+}
+
+impl Place {
+    fn all(records: [&Record; 2]) -> Vec<Place> {
+        let place =
+            |is_member| move |name: &std::borrow::Cow<str>| Place { is_member, name: name.to_string() };
+        let of = |record: &Record| {
+            let members = record.members.iter().flat_map(Fields::keys).map(place(true));
+            record.fields.keys().map(place(false)).chain(members).collect_vec()
+        };
+        records.into_iter().flat_map(of).sorted().dedup().collect()
+    }
+
+    fn digest(&self) -> Digest {
+        short_hash(&[&[u8::from(self.is_member)], self.name.as_bytes()].concat())
+    }
+
+    fn get<'r>(&self, record: &'r Record) -> Option<&'r str> {
+        if self.is_member {
+            record.member(&self.name)
+        } else {
+            record.fields.get(&self.name[..]).map(|json| &json[..])
+        }
+    }
+
+    fn set(&self, record: &mut Record, json: Option<&str>) {
+        let fields = if self.is_member { record.members.get_or_insert_default() } else { &mut record.fields };
+        match json {
+            Some(json) => fields.insert(self.name.clone().into(), json.to_owned().into()),
+            None => fields.remove(&self.name[..]),
+        };
+    }
+}
+
+fn digest_of(value: Option<&[u8]>) -> Digest {
+    value.map_or(WHOLE, short_hash)
+}
+
+/// Whether the exported, the file's and the stored values all differ, from one another and from what was `imported`.
+/// That is a conflict whichever copy the file is.
+fn is_clash(imported: Option<Digest>, values: [Option<&[u8]>; 3]) -> bool {
+    imported.is_some_and(|imported| values.map(digest_of).into_iter().chain([imported]).all_unique())
+}
+
+fn is_same(a: Option<&str>, b: Option<&str>) -> bool {
+    is_equal(a.unwrap_or("null"), b.unwrap_or("null"))
+}
+
+impl<'a> Edits<'a> {
+    fn records(&self) -> Option<(Record<'a>, Record<'a>)> {
+        self.overlay?;
+        let (base, edited) = (Record::parse(self.base?)?, Record::parse(self.edited?)?);
+        (base.members.is_some() == edited.members.is_some()).then_some((base, edited))
+    }
+
+    /// Notes the edits that a write from `old` to `new` made too, as an import on another replica would have. Each
+    /// has the sides of its key. If the write may be `older` than the export, it must have started from the base.
+    pub fn suspect(&self, [old, new]: [&[Option<Bytes>]; 2], may_be_older: bool, receipt: &mut Receipt) {
+        let mut check = |cell: Digest, has: &dyn Fn(&Option<Bytes>, bool) -> bool| {
+            let any = |sides: &[Option<Bytes>], is_edited| sides.iter().any(|side| has(side, is_edited));
+            if any(new, true) && !any(old, true) && (!may_be_older || any(old, false)) {
+                receipt.0.entry(cell).or_insert(None);
+            }
+        };
+        let Some((base, edited)) = self.records() else {
+            let whole = |side: &Option<Bytes>, is_edited| {
+                side.as_ref() == if is_edited { self.edited } else { self.base }
+            };
+            return if self.base != self.edited {
+                check(WHOLE, &whole)
+            };
+        };
+        for place in Place::all([&base, &edited]).into_iter().filter(|it| it.get(&base) != it.get(&edited)) {
+            check(place.digest(), &|side, is_edited| {
+                let side = side.as_ref().and_then(|side| Record::parse(side));
+                side.is_some_and(|side| {
+                    is_same(place.get(&side), place.get(if is_edited { &edited } else { &base }))
+                })
+            });
+        }
+    }
+
+    /// Takes out what has been imported before. A doubtful cell is left as it is stored, unless the file `wins`.
+    /// An edit that has been imported and is now as it was exported may have been lost, unless it `is_a_side`.
+    pub fn sift(&self, current: Option<&Bytes>, earlier: &Receipt, wins: bool, is_a_side: bool) -> Sifted {
+        let (base, edited) = (self.base.cloned(), self.edited.cloned());
+        let mut sifted = Sifted { base, edited, is_doubtful: false, receipt: earlier.clone() };
+        if earlier.is_empty() && self.base == self.edited {
+            return sifted;
+        }
+        let Some((base, edited)) = self.records().filter(|_| !earlier.0.contains_key(&WHOLE)) else {
+            let value = digest_of(self.edited.map(|value| &value[..]));
+            sifted.receipt.note(WHOLE, value);
+            let imported = earlier.0.get(&WHOLE).filter(|_| earlier.0.len() == 1).copied().flatten();
+            let values = [self.base, self.edited, current].map(|value| value.map(|value| &value[..]));
+            if !earlier.is_empty() && self.edited != current && !is_clash(imported, values) {
+                let is_repeat = earlier.0 == [(WHOLE, Some(value))].into();
+                sifted.is_doubtful = !is_repeat || (current == self.base && !is_a_side);
+                match sifted.is_doubtful && wins {
+                    true => sifted.base = current.cloned(),
+                    false => sifted.edited = self.base.cloned(),
+                }
+            }
+            return sifted;
+        };
+        let stored = current.and_then(|value| Record::parse(value));
+        let (mut new_base, mut new_edited, mut revives) = (base.clone(), edited.clone(), false);
+        let mut places = Place::all([&base, &edited]);
+        // The field that an earlier import added is in neither.
+        places.extend(stored.iter().flat_map(|stored| Place::all([stored, stored])));
+        for place in places.into_iter().sorted().dedup() {
+            let (was, new, now) =
+                (place.get(&base), place.get(&edited), stored.as_ref().map(|it| place.get(it)));
+            let (imported, value) = (earlier.0.get(&place.digest()), digest_of(new.map(str::as_bytes)));
+            let is_in_file = self.overlay.is_some_and(|overlay| overlay.has_column(&place.name));
+            if new == was && (imported.is_none() || !is_in_file) {
+                continue;
+            }
+            sifted.receipt.note(place.digest(), value);
+            let Some(imported) = imported.filter(|_| !now.is_some_and(|now| is_same(new, now))) else {
+                continue;
+            };
+            if now.is_some_and(|now| is_clash(*imported, [was, new, now].map(|json| json.map(str::as_bytes))))
+            {
+                continue;
+            }
+            let is_doubtful =
+                *imported != Some(value) || (now.is_some_and(|now| is_same(now, was)) && !is_a_side);
+            sifted.is_doubtful |= is_doubtful;
+            match now {
+                Some(now) if is_doubtful && wins => place.set(&mut new_base, now),
+                None if is_doubtful && wins => revives = true,
+                _ => place.set(&mut new_edited, was),
+            }
+        }
+        let is_like = |a: &Record, b: &Record| a.fields == b.fields && a.members == b.members;
+        if revives {
+            sifted.base = current.cloned();
+        } else if is_like(&new_base, &new_edited) {
+            sifted.edited = self.base.cloned();
+        } else if !is_like(&new_base, &base) || !is_like(&new_edited, &edited) {
+            [sifted.base, sifted.edited] =
+                [new_base, new_edited].map(|record| Some(record.into_json().into()));
+        }
+        sifted
+    }
+}

@@ -1,0 +1,71 @@
+//! What an export adds to its rows. An import reads it, and never stores it.
+
+use larch_tree::Edit;
+
+use crate::stamp::{STAMP, Stamp};
+
+/// The column or property in which an export says that a value is provisional.
+pub(crate) const PROVISIONAL: &str = "larch_conflict";
+/// The property in which a GeoJSON export gives keys that no other property holds.
+pub(crate) const KEY: &str = "larch_key";
+/// A shapefile keeps so many letters of a name.
+pub(crate) const SHAPEFILE_NAME: usize = 10;
+/// As many as a table can have.
+const MAX_FIELDS: usize = 1 << 16;
+
+/// The mark that a column holds, however a program has spelt its name.
+pub(crate) fn mark_named(name: &str) -> Option<&'static str> {
+    [STAMP, PROVISIONAL, KEY].into_iter().find(|mark| {
+        name.eq_ignore_ascii_case(mark) || name.eq_ignore_ascii_case(&mark[..mark.len().min(SHAPEFILE_NAME)])
+    })
+}
+
+/// An edit as a file has it.
+#[derive(Clone, Debug)]
+pub struct Row {
+    /// Its key and value.
+    pub edit: Edit,
+    /// What it has besides.
+    pub marks: Marks,
+}
+
+/// The marks of one row.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Marks {
+    /// Its stamp, which may have been copied from another row.
+    pub stamp: Option<Stamp>,
+    /// A bit for each field that had a guard, in order of name.
+    guarded: Vec<u8>,
+}
+
+impl Marks {
+    pub(crate) fn with(stamp: Option<Stamp>) -> Marks {
+        Marks { stamp, guarded: Vec::new() }
+    }
+
+    pub(crate) fn note_guard(&mut self, field: usize) {
+        if field < MAX_FIELDS {
+            self.guarded.resize(self.guarded.len().max(field / 8 + 1), 0);
+            self.guarded[field / 8] |= 1 << (field % 8);
+        }
+    }
+
+    pub(crate) fn is_guarded(&self, field: usize) -> bool {
+        self.guarded.get(field / 8).is_some_and(|bits| bits >> (field % 8) & 1 == 1)
+    }
+
+    /// Empty if there are none.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        if *self == Marks::default() {
+            return Vec::new();
+        }
+        let stamp = self.stamp.map(|stamp| stamp.to_string()).unwrap_or_default();
+        [&[stamp.len() as u8], stamp.as_bytes(), &self.guarded].concat()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Marks {
+        let Some((&length, rest)) = bytes.split_first() else { return Marks::default() };
+        let (stamp, guarded) = rest.split_at(length.into());
+        Marks { stamp: Stamp::parse(stamp), guarded: guarded.into() }
+    }
+}

@@ -1,0 +1,118 @@
+//! What an exported row carries, so that an import can prove which record the row was made from.
+
+use std::fmt;
+
+use larch_tree::Hash;
+
+use crate::Format;
+
+/// The column, property or member that holds a stamp. A shapefile keeps ten letters of a name.
+pub const STAMP: &str = "larch_base";
+
+/// Stamps are written in these for the digits 0 to 15, so that no program takes one for a number, a date or a word.
+const DIGITS: &[u8; 16] = b"bcdfghjkmnpqrstv";
+const FORMATS: [(u8, Format); 4] =
+    [(b'j', Format::JsonLines), (b'c', Format::Csv), (b'g', Format::GeoJson), (b's', Format::GeoJsonLines)];
+
+/// Names one export.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ExportId {
+    /// What it was written as. The file may have been converted since.
+    pub format: Format,
+    /// A digest of the fleet.
+    pub fleet: [u8; 2],
+    /// A digest of the version and the range.
+    pub view: [u8; 4],
+    /// Tells exports of one view apart.
+    pub turn: [u8; 2],
+}
+
+/// A digest of the sides of a conflict.
+pub type SidesDigest = [u8; 4];
+
+/// Which export a row is from, and digests of what it showed there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The export.
+    pub export: ExportId,
+    key: [u8; 2],
+    value: [u8; 6],
+    /// Present if the key was in conflict.
+    pub sides: Option<SidesDigest>,
+}
+
+/// The start of the hash of `bytes`.
+pub fn short_hash<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    let hash = Hash::of(bytes).0;
+    std::array::from_fn(|at| hash[at])
+}
+
+impl Stamp {
+    pub(crate) fn new(export: ExportId, key: &[u8], value: &[u8], sides: Option<SidesDigest>) -> Stamp {
+        Stamp { export, key: short_hash(key), value: short_hash(value), sides }
+    }
+
+    /// False for a row that was copied from another, or whose id has changed.
+    pub fn is_for(&self, key: &[u8]) -> bool {
+        self.key == short_hash(key)
+    }
+
+    /// Whether the export showed this value.
+    pub fn is_of(&self, value: &[u8]) -> bool {
+        self.value == short_hash(value)
+    }
+
+    /// The stamp in a cell, which is blank in a row that was added.
+    pub(crate) fn in_cell(cell: &str) -> Result<Option<Stamp>, String> {
+        let damaged = || {
+            format!(
+                "{STAMP} has been changed to {:?}. Put back what was exported, or empty it if the record is new",
+                crate::error::excerpt(cell.as_bytes())
+            )
+        };
+        let text = cell.trim().as_bytes();
+        (!text.is_empty()).then(|| Stamp::parse(text).ok_or_else(damaged)).transpose()
+    }
+
+    /// The first stamp in the start of a file, in any format.
+    pub(crate) fn first_in(head: &[u8]) -> Option<Stamp> {
+        head.split(|byte| !byte.is_ascii_alphabetic()).find_map(Stamp::parse)
+    }
+
+    pub(crate) fn parse(text: &[u8]) -> Option<Stamp> {
+        let (letter, digits) = text.split_first().filter(|(_, digits)| matches!(digits.len(), 32 | 40))?;
+        let (_, format) = FORMATS.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(letter))?;
+        let mut bytes = [0; 20];
+        for (at, digit) in digits.iter().enumerate() {
+            let value = DIGITS.iter().position(|known| known.eq_ignore_ascii_case(digit))?;
+            bytes[at / 2] = bytes[at / 2] << 4 | value as u8;
+        }
+        let (&fleet, rest) = bytes.split_first_chunk()?;
+        let (&view, rest) = rest.split_first_chunk()?;
+        let (&turn, rest) = rest.split_first_chunk()?;
+        let (&key, rest) = rest.split_first_chunk()?;
+        let (&value, rest) = rest.split_first_chunk()?;
+        let sides = rest.first_chunk().copied().filter(|_| digits.len() == 40);
+        Some(Stamp { export: ExportId { format, fleet, view, turn }, key, value, sides })
+    }
+}
+
+fn write_digits(out: &mut fmt::Formatter, parts: &[&[u8]]) -> fmt::Result {
+    let digits = parts.iter().copied().flatten().flat_map(|byte| [byte >> 4, byte & 15]);
+    out.write_str(&String::from_iter(digits.map(|digit| char::from(DIGITS[usize::from(digit)]))))
+}
+
+impl fmt::Display for ExportId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let (letter, _) = FORMATS.into_iter().find(|(_, format)| *format == self.format).ok_or(fmt::Error)?;
+        write!(out, "{}", char::from(letter))?;
+        write_digits(out, &[&self.fleet, &self.view, &self.turn])
+    }
+}
+
+impl fmt::Display for Stamp {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.export.fmt(out)?;
+        write_digits(out, &[&self.key, &self.value, self.sides.as_slice().as_flattened()])
+    }
+}

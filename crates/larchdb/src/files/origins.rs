@@ -1,0 +1,78 @@
+//! The exports that a file's stamps name, and what this replica knows of each.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_formats::{Capacity, ExportId, short_hash};
+use larch_store::Session;
+use larch_tree::KeyRange;
+
+use super::receipts::Receipts;
+use super::shown::{Shown, view_of};
+use crate::history::{BranchHead, tables};
+use crate::{Branch, Replica, Result};
+
+pub type Origins = BTreeMap<ExportId, Origin>;
+
+pub struct Origin {
+    pub shown: Option<Shown>,
+    /// This replica made it, and so knows which commits came after it.
+    pub is_own: bool,
+    /// A key that is absent here may have been deleted since. That cannot be so for another fleet's export.
+    pub is_of_this_fleet: bool,
+    pub capacity: Capacity,
+    pub receipts: Receipts,
+}
+
+/// The [`ExportId::fleet`] of this replica's exports.
+pub fn fleet_of(replica: &Replica) -> [u8; 2] {
+    short_hash(&replica.fleet().0)
+}
+
+/// `exports` has a key that each one showed.
+pub fn find(
+    branch: &Branch,
+    (session, head): (&Session, &BranchHead),
+    (exports, capacity): (&BTreeMap<ExportId, Bytes>, &Capacity),
+    replaced: Option<&KeyRange>,
+) -> Result<Origins> {
+    let origin = |(&id, key): (&ExportId, &Bytes)| {
+        let own = Shown::find(session, id, branch.name())?;
+        let is_own = own.is_some();
+        let shown = if is_own { own } else { among_versions(session, head, id, replaced)? };
+        let example = match &shown {
+            Some(shown) => shown.get(session, key)?,
+            None => head.working.contents.get(session, key)?,
+        };
+        let origin = Origin {
+            shown,
+            is_own,
+            is_of_this_fleet: id.fleet == fleet_of(&branch.replica),
+            capacity: capacity.as_exported(id.format, example.as_deref()),
+            receipts: Receipts::find(session, id, branch.name())?,
+        };
+        Ok((id, origin))
+    };
+    exports.iter().map(origin).collect()
+}
+
+/// Another replica's export is known here if it was of a version that is kept, and of all keys or those `replaced`.
+fn among_versions(
+    session: &Session,
+    head: &BranchHead,
+    id: ExportId,
+    replaced: Option<&KeyRange>,
+) -> Result<Option<Shown>> {
+    let own = [head.working, head.sealed, head.mainline.version].map(Ok);
+    let retained = tables::RETAINED.all(session).map_ok(|(_, it)| it.mainline.version);
+    for version in own.into_iter().chain(retained) {
+        let contents = version?.contents;
+        if let Some(range) =
+            replaced.into_iter().chain([&KeyRange::ALL]).find(|range| view_of(contents, range) == id.view)
+        {
+            return Ok(Some(Shown::of(contents, range.clone())));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,215 @@
+//! What each export showed.
+//!
+//! That is a version, with overrides for some keys. It starts as the exported version and costs nothing. Each
+//! collection moves it on to the branch's present version, and puts the old values of the keys that differ among the
+//! overrides. So it never keeps a whole old version. Losing one costs refusals, and never a wrong edit.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_formats::{ExportId, short_hash};
+use larch_store::{Batch, Session};
+use larch_tree::{Edit, KeyRange, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::encode;
+use crate::history::{BranchHead, CommitId, Ledger, Stored, tables};
+use crate::replica::{Replica, commit_if_any};
+use crate::streams::join;
+use crate::tables::{BASELINES, EXPORTS};
+use crate::{Error, Result};
+
+const MOST_EXPORTS: usize = 1000;
+/// A commit that is not noted counts as later than the export, which can only cost a refusal.
+const MOST_PENDING: usize = 256;
+/// All exports together keep the old values of one key in so many, or of `LEAST_ALLOWANCE` keys if that is more.
+const KEYS_PER_OVERRIDE: u64 = 64;
+const LEAST_ALLOWANCE: u64 = 250_000;
+/// The override for a key that the export did not have.
+const ABSENT: &[u8] = b"\0\xfflarch: absent\xff\0";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Shown {
+    /// Later ones have higher numbers.
+    number: u64,
+    /// The local branch that was exported. Its work is not an earlier state of any other.
+    branch: Option<String>,
+    range: (Bound<Bytes>, Bound<Bytes>),
+    /// The newest commits that the version held beyond its ledger.
+    pending: BTreeSet<CommitId>,
+    #[serde(skip)]
+    ledger: Tree,
+    #[serde(skip)]
+    version: Tree,
+    #[serde(skip)]
+    overrides: Tree,
+}
+
+impl Stored for Shown {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        vec![&mut self.ledger, &mut self.version, &mut self.overrides]
+    }
+}
+
+/// The [`ExportId::view`] of a range of these contents.
+pub fn view_of(contents: Tree, range: &KeyRange) -> [u8; 4] {
+    short_hash(&encode(&(contents.hash(), &range.start, &range.end)))
+}
+
+impl Shown {
+    /// Of a range of some contents, with nothing known of the commits that made them.
+    pub fn of(version: Tree, KeyRange { start, end }: KeyRange) -> Shown {
+        let (ledger, overrides) = Default::default();
+        Shown {
+            number: 0,
+            branch: None,
+            range: (start, end),
+            pending: BTreeSet::new(),
+            ledger,
+            version,
+            overrides,
+        }
+    }
+
+    pub fn find(session: &Session, id: ExportId, branch: &str) -> Result<Option<Shown>> {
+        let found = EXPORTS.get(session, &id.to_string())?;
+        Ok(found.filter(|shown| shown.branch.as_ref().is_none_or(|own| own == branch)))
+    }
+
+    pub fn next_number(session: &Session) -> Result<u64> {
+        Ok(newest_first(session)?.first().map_or(0, |(_, newest)| newest.number + 1))
+    }
+
+    /// Notes an export of `head`, which is a local `branch` if one is named. `source` holds it, and `session` is newer.
+    pub fn store(
+        (source, session): (&Session, &Session),
+        id: ExportId,
+        head: &BranchHead,
+        branch: Option<String>,
+        range: KeyRange,
+    ) -> Result<()> {
+        let (id, mut batch) = (id.to_string(), Batch::default());
+        let mut shown =
+            Shown { number: Shown::next_number(session)?, branch, ..Shown::of(head.working.contents, range) };
+        match EXPORTS.get(session, &id)? {
+            // Nothing tells the two files apart, so what came after the first counts as later than both.
+            Some(first) => {
+                shown.branch = shown.branch.filter(|own| first.branch.as_ref() == Some(own));
+                (shown.ledger, shown.pending) = (first.ledger, first.pending);
+            }
+            None => {
+                shown.ledger = head.mainline.ledger.0;
+                shown.pending = head.pending(source, &[])?.into_iter().rev().take(MOST_PENDING).collect();
+            }
+        }
+        newest_first(session)?
+            .iter()
+            .skip(MOST_EXPORTS - 1)
+            .for_each(|(id, _)| EXPORTS.remove(&mut batch, id));
+        EXPORTS.set(&mut batch, &id, &shown);
+        Ok(source.commit(batch)?)
+    }
+
+    pub fn range(&self) -> KeyRange {
+        KeyRange { start: self.range.0.clone(), end: self.range.1.clone() }
+    }
+
+    /// The commits of `head` that the export did not have.
+    pub fn commits_since<'a>(
+        &'a self,
+        session: &'a Session,
+        head: &BranchHead,
+    ) -> Result<impl Iterator<Item = Result<CommitId>> + use<'a>> {
+        let merged = head.mainline.ledger.gained_since(session, Ledger(self.ledger)).map_ok(|(id, _)| id);
+        let all = head.pending(session, &[])?.into_iter().map(Ok).chain(merged);
+        Ok(all.filter_ok(|id| !self.pending.contains(id)))
+    }
+
+    /// Whether the export had all the commits of `ledger`.
+    pub fn covers(&self, session: &Session, ledger: Ledger) -> Result<bool> {
+        Ledger(self.ledger).covers(session, ledger)
+    }
+
+    /// The value that the version had for a key in the range.
+    pub fn get(&self, session: &Session, key: &[u8]) -> Result<Option<Bytes>> {
+        Ok(match self.overrides.get(session, key)? {
+            Some(value) => Some(value).filter(|value| value != ABSENT),
+            None => self.version.get(session, key)?,
+        })
+    }
+
+    /// The keys of `range` that the version had and `contents` lacks, in order.
+    pub fn keys_gone_from<'a>(
+        &'a self,
+        session: &'a Session,
+        contents: Tree,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<Bytes>> + 'a {
+        let changed = self.version.diff(session, contents, range.clone()).map_ok(|it| it.key);
+        let overridden = self.overrides.range(session, range).map_ok(|(key, _)| key);
+        let is_gone = move |key: &Bytes| -> Result<bool> {
+            let is_absent = self.range().contains(key) && contents.get_unloaded(session, key)?.is_none();
+            Ok(is_absent && self.get(session, key)?.is_some())
+        };
+        join(changed, overridden, Ord::cmp)
+            .map(move |pair| {
+                let key = pair?.into_left();
+                Ok(is_gone(&key)?.then_some(key))
+            })
+            .flatten_ok()
+    }
+
+    /// The same, resting on `version`. `None` if that takes more than `allowance` overrides.
+    fn moved_to(self, session: &Session, version: Tree, allowance: u64) -> Result<Option<Shown>> {
+        let differences = self.version.diff(session, version, self.range()).map(|difference| {
+            let larch_tree::Difference { key, old, .. } = difference?;
+            let is_new = self.overrides.get_unloaded(session, &key)?.is_none();
+            Ok(is_new.then(|| Edit::put(key, old.unwrap_or(ABSENT.into()))))
+        });
+        let room = allowance.saturating_sub(self.overrides.len()) as usize + 1;
+        let overrides =
+            self.overrides.apply(session, differences.filter_map(|edit| edit.transpose()).take(room))?;
+        Ok((overrides.len() <= allowance).then_some(Shown { version, overrides, ..self }))
+    }
+}
+
+fn newest_first(session: &Session) -> Result<Vec<(String, Shown)>> {
+    let mut all: Vec<_> = EXPORTS.all(session).try_collect()?;
+    all.sort_by_key(|(_, shown)| Reverse(shown.number));
+    Ok(all)
+}
+
+/// Moves every export on to its branch's present version, so that a collection can free the older ones.
+pub fn trim(replica: &Replica) -> Result<()> {
+    let (session, mut batch, mut kept) = (replica.session()?, Batch::default(), 0);
+    for record in session.scan(&BASELINES.name(&())) {
+        batch.remove(record?.0);
+    }
+    for (id, shown) in newest_first(&session)? {
+        let branch = shown.branch.clone().unwrap_or_else(|| replica.default_branch().into());
+        let version = tables::BRANCHES.get(&session, &branch)?.map(|head| head.working.contents);
+        let before = shown.version;
+        let allowance =
+            |version: Tree| (version.len() / KEYS_PER_OVERRIDE).max(LEAST_ALLOWANCE).saturating_sub(kept);
+        let moved = match version.map(|version| shown.moved_to(&session, version, allowance(version))) {
+            Some(Err(error)) if error.is_on_this_disk() => None,
+            moved => moved.transpose()?.flatten(),
+        };
+        kept += moved.as_ref().map_or(0, |moved| moved.overrides.len());
+        if moved.as_ref().is_none_or(|moved| moved.version != before) {
+            EXPORTS.expect_unchanged(&mut batch, &session, &id)?;
+            match moved {
+                Some(moved) => EXPORTS.set(&mut batch, &id, &moved),
+                None => EXPORTS.remove(&mut batch, &id),
+            }
+        }
+    }
+    match commit_if_any(&session, batch) {
+        // An export came between, and the next collection will try again.
+        Err(Error::Store(larch_store::Error::Changed { .. })) => Ok(()),
+        done => done,
+    }
+}
