@@ -18,6 +18,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("the clone in {} is unfinished; run the same clone again to resume it", .0.display())]
     UnfinishedClone(PathBuf),
+    #[error("{} belongs to another user; run this as that user: sudo -u '#{owner}' ...", .dir.display())]
+    OtherOwner { dir: PathBuf, owner: u32 },
     #[error("the branch has changed since {expected}, and its root is {found}; read it again and retry")]
     HeadMoved { expected: Hash, found: Hash },
     #[error("the data is not as the condition expects; read it again and retry")]
@@ -143,7 +145,7 @@ impl Error {
                 | Refusal::NameTaken { .. }
                 | Refusal::InvitationDamaged,
             ) => ErrorKind::Invalid,
-            Error::Refused(_) | Error::Paused => ErrorKind::Refused,
+            Error::Refused(_) | Error::Paused | Error::OtherOwner { .. } => ErrorKind::Refused,
             Error::Peer(_) | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
             | Error::Malformed(_)

@@ -18,3 +18,26 @@ fn only_the_transactions_own_branch_is_refused() -> larchdb::Result<()> {
     assert_eq!(main.put("c", "1")?.len(), 2);
     Ok(())
 }
+
+#[test]
+fn however_the_path_of_a_second_handle_is_spelt() -> larchdb::Result<()> {
+    let dir = tempfile::tempdir()?;
+    let main = Replica::init(dir.path().join("depot"), "depot-1")?.branch("main")?;
+    std::os::unix::fs::symlink("depot", dir.path().join("link"))?;
+    for path in ["link", "depot/../depot"] {
+        let again = Replica::open(dir.path().join(path))?.branch("main")?;
+        let refused = main.transaction(|_| again.put("k", "v").map(drop));
+        assert_eq!(refused.err().map(|error| error.kind()), Some(ErrorKind::Invalid));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guard_cannot_wait_for_its_own_save() -> larchdb::Result<()> {
+    let dir = tempfile::tempdir()?;
+    let main = Replica::init(dir.path().join("depot"), "depot-1")?.branch("main")?;
+    let again = main.clone();
+    let refused = main.provided(move |_| again.put("a", "1").map(|_| true)).put("b", "1");
+    assert_eq!(refused.err().map(|error| error.kind()), Some(ErrorKind::Invalid));
+    Ok(())
+}

@@ -6,7 +6,10 @@ mod cli_support;
 mod http_support;
 mod support;
 
-use cli_support::Scratch;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use cli_support::{Running, Scratch};
 use http_support::Served;
 use larchdb::{Choice, Error, ErrorKind, KeyRange, Proof, Replica, Settings, Snapshot, Update};
 use rand::{Rng, SeedableRng};
@@ -101,6 +104,48 @@ fn a_command_that_stopped_in_the_middle_of_a_move_gets_all_of_it_again() {
         assert_eq!(since(line["cursor"].as_str().unwrap()).until(|_| true)["key"], next);
     }
     larch.fails(12, &format!("watch --since {}", "0".repeat(64)), "expired");
+}
+
+#[test]
+fn a_move_outside_the_range_brings_no_new_cursor_to_the_middle_of_the_next() {
+    let larch = Scratch::with_depot();
+    let main = Replica::open(larch.path("depot")).unwrap().branch("main").unwrap();
+    let (notes, stderr) = std::io::pipe().unwrap();
+    let mut command = larch.command("watch --json --prefix s/");
+    command.stderr(stderr);
+    let mut watch = Running::of(command);
+    let mut told = BufReader::new(notes).lines().filter(|line| line.as_ref().unwrap().contains("cursor"));
+    let mut cursors_of_a_move = |value: &'static str| {
+        main.save(["s/1", "s/2"].map(|key| larchdb::Edit::put(key, value))).unwrap();
+        [(); 2].map(|()| watch.until(|_| true)["cursor"].clone())
+    };
+    told.next().unwrap().unwrap();
+    let [_, first] = cursors_of_a_move("a");
+    main.put("other", "1").unwrap();
+    told.next().unwrap().unwrap();
+    let [midway, second] = cursors_of_a_move("b");
+    assert!(midway == first && second != first);
+}
+
+#[test]
+fn half_a_move_never_names_a_branch_as_its_cursor() {
+    let larch = Scratch::with_depot();
+    for line in ["branch old", "put a 1", "put b 2"] {
+        larch.ok(line);
+    }
+    let half = larch.start("watch --json --since old").until(|_| true);
+    larch.ok("-b old merge main");
+    larch.ok("put c 3");
+    let mut resumed = larch.start(&format!("watch --json --since {}", half["cursor"].as_str().unwrap()));
+    assert_eq!(resumed.until(|_| true)["key"], "a");
+}
+
+#[test]
+fn a_watch_ends_with_its_reader() {
+    let larch = Scratch::with_depot();
+    let mut watch = larch.command("watch").stdout(Stdio::piped()).spawn().unwrap();
+    drop(watch.stdout.take());
+    assert!(watch.wait().unwrap().success());
 }
 
 #[test]

@@ -193,6 +193,7 @@ fn open_or_create(
     invitation: &Invitation,
     seed: Option<&Path>,
 ) -> Result<Store> {
+    crate::replica::require_owner(dir)?;
     let disk = environment.disk.clone();
     Ok(match (Store::open(disk.clone(), dir), seed) {
         (Err(larch_store::Error::NotAStore(_)), None) => Store::create(disk, dir)?,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use larch_tree::{Hash, KeyRange};
 
+use super::locks::InTransaction;
 use super::{Branch, HeadEdit, Snapshot};
 use crate::history::Version;
 use crate::{Error, Result};
@@ -75,10 +76,12 @@ impl Branch {
     pub(super) fn check_expected(&self, edit: &mut HeadEdit) -> Result<()> {
         let Terms { expected, condition, resolves } = &self.terms;
         let now = Snapshot::new(edit.session.clone(), edit.head.clone());
-        if let Some(condition) = condition
-            && !condition(&now)?
-        {
-            return Err(Error::Unmet);
+        if let Some(condition) = condition {
+            // It is the caller's code under the branch's lock, as a transaction is.
+            let _inside = InTransaction::enter(&self.replica, &self.name);
+            if !condition(&now)? {
+                return Err(Error::Unmet);
+            }
         }
         edit.resolves = *resolves;
         edit.expects_root = *expected == Some(now.root());

@@ -1,13 +1,12 @@
 //! A replica's locks, which exclude threads and processes alike, and the order in which they are taken.
 
 use std::cell::RefCell;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use larch_store::{Guard, Session, Store};
 use parking_lot::Mutex;
 
-use super::Replica;
+use super::{FolderId, Replica};
 use crate::{Error, Result};
 
 /// Every lock, in order. A thread waits for one only if all that it holds come earlier, which debug builds check.
@@ -109,7 +108,7 @@ impl Lock<'_> {
 thread_local! {
     static HELD: Held = Held::default();
     /// The replica and branch of each transaction that this thread is inside, innermost last.
-    static INSIDE: RefCell<Vec<(PathBuf, String)>> = const { RefCell::new(Vec::new()) };
+    static INSIDE: RefCell<Vec<(FolderId, String)>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Marks this thread as inside a transaction until it is dropped, after a panic too.
@@ -117,7 +116,7 @@ pub struct InTransaction;
 
 impl InTransaction {
     pub fn enter(replica: &Replica, branch: &str) -> InTransaction {
-        INSIDE.with_borrow_mut(|all| all.push((replica.0.dir.clone(), branch.into())));
+        INSIDE.with_borrow_mut(|all| all.push((replica.folder_id().clone(), branch.into())));
         InTransaction
     }
 }
@@ -170,7 +169,10 @@ impl Replica {
 
     fn transactions_of_this_thread(&self) -> Vec<String> {
         INSIDE.with_borrow(|all| {
-            all.iter().filter(|(dir, _)| *dir == self.0.dir).map(|(_, branch)| branch.clone()).collect()
+            all.iter()
+                .filter(|(folder, _)| folder == self.folder_id())
+                .map(|(_, branch)| branch.clone())
+                .collect()
         })
     }
 }

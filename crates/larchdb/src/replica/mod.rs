@@ -4,6 +4,7 @@ pub(crate) mod arrivals;
 mod branch;
 pub(crate) mod copies;
 mod cursor;
+mod folder;
 mod group;
 mod guard;
 mod head_edit;
@@ -43,6 +44,8 @@ pub use arrivals::Arrival;
 pub use branch::{Branch, Choice};
 pub(crate) use copies::CopyCheck;
 pub use cursor::{Cursor, Lent};
+pub use folder::FolderId;
+pub(crate) use folder::require_owner;
 pub(crate) use head_edit::HeadEdit;
 pub use key_history::{KeyHistory, KeyWrite, Writes};
 pub(crate) use known_depots::KnownDepots;
@@ -90,6 +93,7 @@ pub struct Replica(Arc<Shared>);
 struct Shared {
     /// Absolute, since files are opened in it for as long as the process runs, wherever that moves to.
     dir: PathBuf,
+    folder: FolderId,
     environment: Environment,
     store: Store,
     /// As it was at opening. Its name, role and fleet cannot change.
@@ -120,7 +124,7 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Opens the replica in `dir`, whether or not it is being served.
+    /// Opens the replica in `dir`, whether or not it is being served. Only the user who owns its files may.
     pub fn open(dir: impl AsRef<Path>) -> Result<Replica> {
         Replica::open_in(Environment::default(), &absolute(dir)?)
     }
@@ -140,6 +144,7 @@ impl Replica {
     }
 
     fn open_sized(environment: Environment, dir: &Path, options: Options) -> Result<Replica> {
+        require_owner(dir)?;
         let store = migrated(Store::open_with(environment.disk.clone(), dir, options)?)?;
         let identity =
             IDENTITY.get(&store.session()?, &())?.ok_or_else(|| Error::UnfinishedClone(dir.into()))?;
@@ -157,6 +162,7 @@ impl Replica {
         let roster = members::RosterCache::new(identity.certificate.fleet());
         Replica(Arc::new(Shared {
             dir: dir.into(),
+            folder: FolderId::of(dir),
             environment,
             store,
             identity,
@@ -194,6 +200,11 @@ impl Replica {
     /// The directory that holds the replica.
     pub fn dir(&self) -> &Path {
         &self.0.dir
+    }
+
+    /// Tells whether two handles are of one replica.
+    pub fn folder_id(&self) -> &FolderId {
+        &self.0.folder
     }
 
     /// The branch whose commits go to mainline: `main` on a depot, `crew/NAME` on a van.

@@ -37,6 +37,7 @@ impl Replica {
     /// Makes the replica in `dir` open again after it has lost the file `head`, or the end of its log.
     /// Nothing may have it open. If commits were lost, it is then like one restored from an older copy.
     pub fn salvage(dir: impl AsRef<Path>) -> Result<Salvaged> {
+        super::require_owner(dir.as_ref())?;
         Replica::salvage_in(Environment::default(), &absolute(dir)?)
     }
 

@@ -1,13 +1,11 @@
 //! What every command starts from.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use larchdb::{Branch, ErrorKind, Replica, Role, Snapshot};
+use larchdb::{Branch, Replica, Role, Snapshot};
 
 use crate::Global;
-use crate::exit::failure;
 use crate::options::{Expect, Revision};
 use crate::output::Output;
 
@@ -28,20 +26,15 @@ impl Context {
         dir.unwrap_or_else(|| self.dir().into())
     }
 
-    fn dir(&self) -> &Path {
+    pub fn dir(&self) -> &Path {
         self.dir.as_deref().unwrap_or(Path::new("."))
-    }
-
-    /// The replica's directory, once it is known to be this user's.
-    pub fn owned_dir(&self) -> Result<&Path> {
-        check_owner(self.dir()).map(|()| self.dir())
     }
 
     pub fn replica(&mut self) -> Result<Replica> {
         match &self.replica {
             Some(replica) => Ok(replica.clone()),
             None => {
-                let replica = Replica::open(self.owned_dir()?)?;
+                let replica = Replica::open(self.dir())?;
                 if replica.role() == Role::Van {
                     crate::memory::return_pages_sooner();
                 }
@@ -73,19 +66,5 @@ impl Context {
     /// The version to read.
     pub fn snapshot(&mut self, revision: &Revision) -> Result<Snapshot> {
         Ok(self.replica()?.snapshot(&self.revision_name(revision)?)?)
-    }
-}
-
-/// Files are private to whoever makes them, so one command run as root could lock the service out of its replica.
-fn check_owner(dir: &Path) -> Result<()> {
-    match dir.join("head").metadata().or_else(|_| dir.join("segments").metadata()).map(|about| about.uid()) {
-        Ok(owner) if owner != rustix::process::geteuid().as_raw() => Err(failure(
-            ErrorKind::Refused,
-            format!(
-                "{} belongs to another user; run this as that user: sudo -u '#{owner}' larch ...",
-                dir.display()
-            ),
-        )),
-        _ => Ok(()),
     }
 }

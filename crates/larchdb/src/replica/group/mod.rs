@@ -5,12 +5,13 @@ mod rounds;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::panic::resume_unwind;
 use std::sync::{Arc, mpsc};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rounds::Rewriters;
 pub use rounds::Save;
+use rounds::{Outcome, Rewriters};
 
 use super::{Branch, HeadEdit, Snapshot};
 use crate::{Error, Result};
@@ -25,7 +26,7 @@ enum Word {
     Lead,
     /// The save may have to make a commit, which a group cannot.
     SaveAlone(Save),
-    Done(Box<Result<Snapshot>>),
+    Done(Box<Outcome>),
 }
 
 #[derive(Default)]
@@ -54,7 +55,7 @@ impl SaveQueues {
             match words.recv().expect("the thread that was saving for this one panicked") {
                 Word::Lead => self.lead(&branch),
                 Word::SaveAlone(save) => return save_alone(save),
-                Word::Done(outcome) => return *outcome,
+                Word::Done(outcome) => return outcome.unwrap_or_else(|panic| resume_unwind(panic)),
             }
         }
     }
@@ -83,8 +84,10 @@ impl SaveQueues {
         drop(leading);
         let outcomes = appended.and_then(|(appended, outcomes)| Ok(appended.wait().map(|()| outcomes)?));
         let outcomes = outcomes.unwrap_or_else(|error| match callers.len() {
-            1 => vec![Err(error)],
-            count => std::iter::repeat_n(Arc::new(error), count).map(|it| Err(Error::Shared(it))).collect(),
+            1 => vec![Ok(Err(error))],
+            count => {
+                std::iter::repeat_n(Arc::new(error), count).map(|it| Ok(Err(Error::Shared(it)))).collect()
+            }
         });
         for (caller, outcome) in callers.into_iter().zip_eq(outcomes) {
             caller.send(Word::Done(Box::new(outcome))).ok();

@@ -4,6 +4,7 @@
 //! version that they all get holds the writes of each.
 
 use std::collections::HashSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::OnceLock;
 
 use larch_tree::{Edit, Tree};
@@ -19,6 +20,9 @@ const MOST_KEY_BYTES: usize = 64 << 10;
 const FEWEST_TO_SHARE: usize = 8;
 const FEWEST_BYTES_TO_SHARE: usize = 256 << 10;
 const MOST_THREADS: usize = 4;
+
+/// How a save ended, or the panic of its guard, which is for its own caller alone.
+pub type Outcome = std::thread::Result<Result<Snapshot>>;
 
 /// What one caller asks for.
 pub struct Save {
@@ -38,7 +42,7 @@ pub struct Rewriters(OnceLock<ThreadPool>);
 
 impl Rewriters {
     /// Gives each save's outcome. One that fails leaves the others alone.
-    pub fn apply(&self, edit: &mut HeadEdit, saves: &[Save]) -> Vec<Result<Snapshot>> {
+    pub fn apply(&self, edit: &mut HeadEdit, saves: &[Save]) -> Vec<Outcome> {
         let mut outcomes = Vec::with_capacity(saves.len());
         // A guard is most likely to hold before the other saves are made.
         let (mut rest, guarded): (Vec<_>, Vec<_>) =
@@ -48,11 +52,9 @@ impl Rewriters {
             let round = take_round(&mut rest);
             // If they fail together, each is tried alone to find out whose fault that is.
             let shared = (round.len() > 1).then(|| self.apply_round(edit, &round).ok()).flatten();
-            outcomes.extend(
-                round
-                    .into_iter()
-                    .map(|(at, save)| (at, shared.clone().map_or_else(|| apply_alone(edit, save), Ok))),
-            );
+            outcomes.extend(round.into_iter().map(|(at, save)| {
+                (at, shared.clone().map_or_else(|| apply_alone(edit, save), |it| Ok(Ok(it))))
+            }));
         }
         outcomes.sort_by_cached_key(|(at, _)| *at);
         outcomes.into_iter().map(|(_, outcome)| outcome).collect()
@@ -119,8 +121,9 @@ fn take_round<'a>(rest: &mut Vec<(usize, &'a Save)>) -> Vec<(usize, &'a Save)> {
     rest.extract_if(.., joins).collect()
 }
 
-fn apply_alone(edit: &mut HeadEdit, save: &Save) -> Result<Snapshot> {
-    save.branch.check_expected(edit)?;
-    edit.write(save.sorted.iter().cloned().map(Ok))?;
-    Ok(Snapshot::new(edit.session.clone(), edit.head.clone()))
+fn apply_alone(edit: &mut HeadEdit, save: &Save) -> Outcome {
+    // A guard only reads a snapshot, so its panic leaves the edit sound.
+    let checked = catch_unwind(AssertUnwindSafe(|| save.branch.check_expected(edit)))?;
+    let written = checked.and_then(|()| edit.write(save.sorted.iter().cloned().map(Ok)));
+    Ok(written.map(|()| Snapshot::new(edit.session.clone(), edit.head.clone())))
 }

@@ -25,7 +25,7 @@ fn together(saves: &[Save]) -> Vec<Result<Snapshot>> {
     let mut edit = HeadEdit::begin(&saves[0].branch.replica, "survey").unwrap();
     let outcomes = Rewriters::default().apply(&mut edit, saves);
     edit.finish().unwrap();
-    outcomes
+    outcomes.into_iter().map(|outcome| outcome.unwrap()).collect()
 }
 
 fn shown(version: &Snapshot) -> String {
@@ -61,6 +61,18 @@ fn a_bad_save_fails_alone_and_a_guard_sees_no_save_of_its_group() {
     assert_eq!(shown(outcomes[2].as_ref().unwrap()), "a=theirs b=1");
     let after = branch.snapshot().unwrap();
     assert_eq!((shown(&after).as_str(), after.conflict_count()), ("a=theirs b=1 c=1", 1));
+}
+
+#[test]
+fn a_guard_that_panics_fails_only_its_own_save() {
+    let (_dir, branch) = branch();
+    let faulty = branch.provided(|_| panic!("a bug in one caller's guard"));
+    let mut edit = HeadEdit::begin(&branch.replica, "survey").unwrap();
+    let outcomes = Rewriters::default().apply(&mut edit, &[save(&branch, "a=1"), save(&faulty, "b=1")]);
+    edit.finish().unwrap();
+    assert!(matches!(outcomes[..], [Ok(Ok(_)), Err(_)]));
+    assert!(std::thread::spawn(move || faulty.put("b", "2")).join().is_err());
+    assert_eq!(shown(&branch.put("c", "1").unwrap()), "a=1 b=0 c=1");
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::options::{Range, Revision};
 use crate::output::show::{self, Change};
 use crate::output::{OneLine, Output, Row, to_stderr};
 
+const CHECK_READER_EVERY: Duration = Duration::from_millis(100);
+
 #[derive(Args)]
 pub struct Listing {
     #[command(flatten)]
@@ -170,21 +172,28 @@ pub fn watch(context: &mut Context, Watch { revision, since, listing }: Watch) -
         Some(since) => replica.watch_since(&name, since)?,
         None => replica.watch(&name)?,
     };
-    let (out, mut cursor) = (&mut context.out, since.unwrap_or_else(|| watch.position().watch_cursor()));
+    // A name would resume from whatever it named by then.
+    let fixed = since.filter(|since| since.starts_with(&watch.position().stamp().to_string()));
+    let (out, mut last_printed) =
+        (&mut context.out, fixed.unwrap_or_else(|| watch.position().watch_cursor()));
     out.note(format_args!("watching {name} from root {}", watch.position().root()));
-    tell_cursor(out, &cursor);
+    tell_cursor(out, &last_printed);
     loop {
-        let Some(Changed { old, new }) = watch.wait(Duration::MAX)? else { continue };
-        let before = std::mem::replace(&mut cursor, new.watch_cursor());
-        let root = new.root().to_string();
-        // Only a move's last line has its cursor, so a reader that stops midway gets the whole move again.
-        let start =
-            |is_last| Row::new().with("root", &root).with("cursor", if is_last { &cursor } else { &before });
+        out.check_reader()?;
+        let Some(Changed { old, new }) = watch.wait(CHECK_READER_EVERY)? else { continue };
+        let (cursor, root) = (new.watch_cursor(), new.root().to_string());
+        // Only a move's last line has a cursor that is new on standard output, so a reader knows where the move
+        // ends, and one that stops midway gets the whole move again.
+        let start = |is_last| {
+            Row::new().with("root", &root).with("cursor", if is_last { &cursor } else { &last_printed })
+        };
         let guesses = new.guesses()?;
         let has_lines =
             listing.print(out, start, old.diff(&new, range.clone()), |key| guesses.contains(key))?;
         out.flush()?;
-        if !(out.json && has_lines) {
+        if out.json && has_lines {
+            last_printed = cursor;
+        } else {
             tell_cursor(out, &cursor);
         }
     }

@@ -152,7 +152,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
 }
 
 pub fn salvage(context: &mut Context) -> Result<()> {
-    let Salvaged { rebuilt_head, lost_commits, damaged_log } = Replica::salvage(context.owned_dir()?)?;
+    let Salvaged { rebuilt_head, lost_commits, damaged_log } = Replica::salvage(context.dir())?;
     let copy = damaged_log.map(|path| path.display().to_string());
     let row = || {
         Row::new()
