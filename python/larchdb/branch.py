@@ -10,7 +10,7 @@ from ._mapping import Entries, Writable, pairs, updates
 from .errors import InvalidError
 from .records import Data, Imported
 from .snapshot import Snapshot, Version
-from .transaction import Transaction, refuse_in_transaction, transact
+from .transaction import Transaction
 from .watch import Watch
 
 
@@ -35,7 +35,7 @@ class Branch(Version, Writable):
         return self._branch.has(key)
 
     def _writer(self, resolve: bool = False) -> _native.Branch:
-        refuse_in_transaction(self._path)
+        self._replica.refuse_in_transaction()
         return self._branch.resolving() if resolve else self._branch
 
     def _atomically(self) -> AbstractContextManager[Transaction]:
@@ -111,7 +111,8 @@ class Branch(Version, Writable):
         choices = (overwrite, keep_newer, keep_mine)
         saving = (replace, (prefix, start, stop), force, dry_run, list_respelt, choices)
         options = (key, saving, keep, skip_missing, format, encoding, totals, as_text)
-        read, counts, (joined_keys, doubted_keys), cells = self._writer(resolve).import_file(path, *options)
+        report = self._writer(resolve).import_file(os.fspath(path), *options)
+        read, counts, (joined_keys, doubted_keys), cells = report
         added, changed, deleted, unchanged, stale, joined, doubted, respelt = counts
         edits = (added, changed, deleted, unchanged, stale, joined)
         return Imported(*read, *edits, joined_keys, doubted, doubted_keys, respelt, cells)
@@ -128,7 +129,10 @@ class Branch(Version, Writable):
 
         Its writes are one save when the block ends, and none if it raises.
         """
-        return transact(self._replica, self._writer(resolve), self._path)
+        replica = self._replica
+        return self._writer(resolve).transaction(
+            lambda start, writes: Transaction(Snapshot(replica, start), writes)
+        )
 
     def resolve(
         self,
@@ -176,6 +180,6 @@ class Branch(Version, Writable):
 def revision_name(replica: _native.Replica, revision: str | Branch) -> str:
     if not isinstance(revision, Branch):
         return revision
-    if revision._replica is not replica:
+    if not replica.is_same(revision._replica):
         raise InvalidError(f"{revision.name} is a branch of another replica; sync to bring its work here")
     return revision.name

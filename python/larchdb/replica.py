@@ -4,7 +4,6 @@ import math
 import os
 import time
 from collections.abc import Iterator, Sequence
-from itertools import chain
 from pathlib import Path
 from typing import Literal, TypeAlias
 
@@ -27,11 +26,15 @@ from .records import (
 )
 from .server import Server
 from .snapshot import Snapshot
-from .transaction import refuse_in_transaction
 from .watch import Watch
 from .writes import Writes
 
 StrPath: TypeAlias = str | os.PathLike[str]
+
+
+def _text(path: StrPath | None) -> str | None:
+    """Native code takes paths as text, so that it runs no `__fspath__`."""
+    return None if path is None else os.fspath(path)
 
 
 def init(path: StrPath, name: str = "depot-1", *, recovery_key: StrPath | None = None) -> "Replica":
@@ -41,13 +44,13 @@ def init(path: StrPath, name: str = "depot-1", *, recovery_key: StrPath | None =
     Keep it on no server.
     """
     path = Path(path).resolve()
-    return Replica(_native.Replica.init(path, name, recovery_key), path)
+    return Replica(_native.Replica.init(str(path), name, _text(recovery_key)), path)
 
 
 def open(path: StrPath) -> "Replica":
     """Opens the replica in `path`, whether or not it is being served."""
     path = Path(path).resolve()
-    return Replica(_native.Replica.open(path), path)
+    return Replica(_native.Replica.open(str(path)), path)
 
 
 def salvage(path: StrPath) -> bool:
@@ -55,7 +58,7 @@ def salvage(path: StrPath) -> bool:
 
     Nothing may have it open. Returns whether its latest saves were lost.
     """
-    return _native.Replica.salvage(Path(path).resolve())
+    return _native.Replica.salvage(str(Path(path).resolve()))
 
 
 def clone(address: str, path: StrPath, invitation: str, *, seed: StrPath | None = None) -> "Replica":
@@ -64,7 +67,7 @@ def clone(address: str, path: StrPath, invitation: str, *, seed: StrPath | None 
     `seed` is a local replica or bundle to take most of the data from. A failed clone resumes if run again.
     """
     path = Path(path).resolve()
-    return Replica(_native.Replica.clone(address, path, invitation, seed), path)
+    return Replica(_native.Replica.clone(address, str(path), invitation, _text(seed)), path)
 
 
 class Replica:
@@ -82,7 +85,7 @@ class Replica:
         return f"<Replica {self.name} in {self.path}>"
 
     def _writer(self) -> _native.Replica:
-        refuse_in_transaction(self.path)
+        self._replica.refuse_in_transaction()
         return self._replica
 
     def _name(self, revision: str | Branch | None) -> str:
@@ -126,13 +129,13 @@ class Replica:
         self, commit: str, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
     ) -> Iterator[Change]:
         """What a commit did, ascending."""
-        return chain.from_iterable(self._replica.changes(commit, (prefix, start, stop)))
+        return self._replica.changes(commit, (prefix, start, stop))
 
     def marks(
         self, commit: str, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
     ) -> Iterator[Mark]:
         """The keys whose writes a commit withdrew, or whose conflicts it joined, ascending."""
-        return chain.from_iterable(self._replica.marks(commit, (prefix, start, stop)))
+        return self._replica.marks(commit, (prefix, start, stop))
 
     def watch(self, branch: str | Branch | None = None, since: str | None = None) -> Watch:
         """Follows a branch from where it stands, or from a cursor or stamp. A van may watch `main`."""
@@ -160,7 +163,7 @@ class Replica:
 
     def create_recovery_key(self, file: StrPath, *, replace: bool = False) -> str:
         """On a depot, writes a new recovery key to `file`, trusts it, and returns its public half."""
-        return self._writer().create_recovery_key(file, replace)
+        return self._writer().create_recovery_key(os.fspath(file), replace)
 
     def trust_recovery_key(self, key: str, *, replace: bool = False) -> None:
         """Heeds the recovery key with this public half. Vans follow once every depot has done this."""

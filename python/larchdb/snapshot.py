@@ -2,7 +2,6 @@
 
 from abc import abstractmethod
 from collections.abc import Iterator
-from itertools import chain
 
 from . import _native
 from ._mapping import Ordered
@@ -100,7 +99,7 @@ class Version(Ordered):
         self, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
     ) -> Iterator[Conflict]:
         """The open conflicts, ascending."""
-        return chain.from_iterable(self._now().conflicts((prefix, start, stop)))
+        return self._now().conflicts((prefix, start, stop))
 
     def diff(
         self,
@@ -111,13 +110,13 @@ class Version(Ordered):
         stop: Data | None = None,
     ) -> Iterator[Change]:
         """The keys that differ in `new`, a version of the same replica, ascending."""
-        if new._replica is not self._replica:
+        if not self._replica.is_same(new._replica):
             raise InvalidError("both versions must come from one replica; sync, then compare them there")
-        return chain.from_iterable(self._now().diff(new._now(), (prefix, start, stop)))
+        return self._now().diff(new._now(), (prefix, start, stop))
 
     def log(self, *, after: str | None = None) -> Iterator[Commit]:
         """The commits in this version, newest first by when mainline took them, or those `after` one."""
-        return chain.from_iterable(self._now().log(after))
+        return self._now().log(after)
 
     def writes(self, key: Data, *, after: str | None = None) -> Writes:
         """The same as `history`, but read as it is needed, so that it may have any length."""

@@ -1,48 +1,15 @@
 """Several reads and writes as one save."""
 
 import heapq
-import threading
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from operator import itemgetter
-from pathlib import Path
 
-from . import _native
 from ._mapping import Entries, Writable, updates
 from ._native import to_bytes
 from .errors import InvalidError
 from .records import Data
 from .snapshot import Snapshot
-
-_open: set[tuple[int, Path]] = set()
-"""The threads that are in a transaction, each with the directory of its replica."""
-
-
-def refuse_in_transaction(path: Path) -> None:
-    """A write from inside a transaction could wait for ever for the lock that its own thread holds."""
-    if _open and (threading.get_ident(), path) in _open:
-        raise InvalidError(
-            "this thread is in a transaction on the replica; write through it, or after it ends"
-        )
-
-
-@contextmanager
-def transact(replica: _native.Replica, branch: _native.Branch, path: Path) -> Iterator["Transaction"]:
-    refuse_in_transaction(path)
-    lock, start = branch.begin()
-    writes: dict[bytes, bytes | None] = {}
-    transaction = Transaction(Snapshot(replica, start), writes)
-    holder = threading.get_ident(), path
-    try:
-        _open.add(holder)
-        yield transaction
-    except BaseException:
-        writes.clear()
-        raise
-    finally:
-        _open.discard(holder)
-        transaction._has_ended = True
-        lock.finish(writes.items())
 
 
 class Transaction(Writable):

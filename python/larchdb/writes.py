@@ -1,7 +1,6 @@
 """A key's history, read as it is needed."""
 
-from collections.abc import Iterable, Iterator
-from itertools import chain
+from collections.abc import Iterator
 
 from . import _native
 from .records import Write
@@ -10,8 +9,8 @@ from .records import Write
 class Writes(Iterator[Write]):
     """The writes to one key, newest first."""
 
-    def __init__(self, chunks: Iterable[Iterable[Write]], unsearched: _native.Unsearched) -> None:
-        self._writes = chain.from_iterable(chunks)
+    def __init__(self, writes: Iterator[Write], unsearched: _native.Unsearched) -> None:
+        self._writes = writes
         self._unsearched = unsearched
 
     def __next__(self) -> Write:

@@ -1,4 +1,4 @@
-"""Ctrl-C and fork, each in a process of its own."""
+"""Ctrl-C, fork and exit, each in a process of its own."""
 
 import subprocess
 import sys
@@ -42,6 +42,27 @@ db.gc()
 print(len(list(items)), db.verify().damaged)
 """
 
+# The daemon wants the GIL back once the exit is under way, while it is inside a native call.
+EXITING = """
+import threading, time
+inside, exiting = threading.Event(), threading.Event()
+def wait(*_):
+    inside.set()
+    exiting.wait()
+def readings():
+    yield "k", "v"
+    wait()
+class Last:
+    def __del__(self, wake=exiting.set, sleep=time.sleep):
+        wake()
+        sleep(0.2)
+main["before"] = "1"
+larchdb.records.Commit.__new__ = wait
+sys.modules["last"] = Last()
+threading.Thread(target=lambda: {work}, daemon=True).start()
+inside.wait()
+"""
+
 
 @contextmanager
 def running(depot: Replica, script: str) -> Iterator[subprocess.Popen[str]]:
@@ -62,6 +83,7 @@ def running(depot: Replica, script: str) -> Iterator[subprocess.Popen[str]]:
         "main.clear()",
         "main.pop('before')",
         "db.sync('127.0.0.1:%d' % silent.getsockname()[1])",
+        "next(db.writes_from('127.0.0.1:%d' % silent.getsockname()[1], 'k'))",
     ],
 )
 def test_ctrl_c_ends_a_wait_and_its_save_never_lands(depot: Replica, main: Branch, wait: str) -> None:
@@ -78,3 +100,10 @@ def test_ctrl_c_ends_a_wait_and_its_save_never_lands(depot: Replica, main: Branc
 def test_a_forked_child_is_refused_and_leaves_its_parent_alone(depot: Replica) -> None:
     with running(depot, FORKED) as process:
         assert process.communicate(timeout=60)[0].split() == ["refused"] * 5 + ["20000", "0"]
+
+
+@pytest.mark.parametrize("work", ["main.update(readings())", "main.commit() and list(main.log())"])
+def test_python_exits_cleanly_under_a_daemon_thread(depot: Replica, main: Branch, work: str) -> None:
+    with running(depot, EXITING.format(work=work)) as process:
+        assert process.wait(timeout=60) == 0
+    assert list(main) == [b"before"]

@@ -50,10 +50,10 @@ pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE};
 pub use larch_trust::{FleetId, Invitation, PublicKey, RecoveryKey, Refusal, Role, without_secrets};
 pub use proof::{Proof, Proven};
 pub use replica::{
-    Ahead, Arrival, Barred, Branch, Changed, Choice, CommitView, Conflict, Cursor, FolderId, Goal, Holder,
-    Integrated, KeyHistory, KeyWrite, Lent, LinkRate, LinkSettings, LocalWork, LogEntry, Member, Membership,
-    Origin, Overnight, Recovered, Remaining, Replica, Settings, Snapshot, Status, Transaction, Transfers,
-    Verified, Wait, Waiting, Watch, Whereabouts, Writes,
+    Ahead, Arrival, Barred, Branch, Changed, Choice, CommitView, Comparison, Conflict, Cursor, FolderId,
+    Goal, Holder, Integrated, KeyHistory, KeyWrite, Lent, LinkRate, LinkSettings, LocalWork, LogEntry,
+    Member, Membership, Origin, Overnight, Recovered, Remaining, Replica, Settings, Snapshot, Status,
+    Transaction, Transfers, Verified, Wait, Waiting, Watch, Whereabouts, Writes,
 };
 
 // Tests that need private parts, to forge what a peer sends. They share the other tests' fleet.

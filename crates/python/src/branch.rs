@@ -8,8 +8,10 @@ use larch_formats::{Format, Keep, ReadOptions, Sorter};
 use larchdb::files::{Counts, IfStale, ImportOptions};
 use larchdb::{Choice, Edit};
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 
 use crate::arguments::{Data, Keys, parse, to_edit};
+use crate::calling::{call, call_named};
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
 use crate::records::Record;
@@ -31,6 +33,7 @@ pub struct Branch {
     pub branch: Unforked<larchdb::Branch>,
     /// Where a large sort spills.
     pub dir: PathBuf,
+    pub folder: larchdb::FolderId,
 }
 
 #[derive(FromPyObject)]
@@ -48,6 +51,10 @@ impl Read for Abandonable<'_> {
 }
 
 impl Branch {
+    fn on_terms(&self, branch: larchdb::Branch) -> Branch {
+        Branch { branch: Unforked::new(branch), dir: self.dir.clone(), folder: self.folder.clone() }
+    }
+
     fn change(
         &self,
         py: Python,
@@ -61,14 +68,11 @@ impl Branch {
 #[pymethods]
 impl Branch {
     fn expecting(&self, stamp: &str) -> Result<Branch> {
-        Ok(Branch {
-            branch: Unforked::new(self.branch.get()?.expecting(parse(stamp)?)),
-            dir: self.dir.clone(),
-        })
+        Ok(self.on_terms(self.branch.get()?.expecting(parse(stamp)?)))
     }
 
     fn resolving(&self) -> Result<Branch> {
-        Ok(Branch { branch: Unforked::new(self.branch.get()?.resolving()), dir: self.dir.clone() })
+        Ok(self.on_terms(self.branch.get()?.resolving()))
     }
 
     fn get<'py>(&self, py: Python<'py>, key: Data) -> Result<Bound<'py, PyAny>> {
@@ -92,10 +96,15 @@ impl Branch {
     }
 
     fn save(&self, py: Python, edits: Bound<PyAny>, deletes: bool, replace: bool) -> Result<Snapshot> {
-        let (branch, mut edits) = (self.branch.get()?.clone(), edits.try_iter()?);
+        let branch = self.branch.get()?.clone();
+        let edits = call_named(py, ("builtins", "iter"), (edits,))?;
+        let (next, end) = (py.import("builtins")?.getattr("next")?, PyList::empty(py));
+        // The caller's generator runs in this call.
+        let pairs = std::iter::repeat_with(|| call(&next, (&edits, &end)));
+        let mut pairs = pairs.take_while(|pair| !pair.as_ref().is_ok_and(|pair| pair.is(&end)));
         let mut sorter = Sorter::new(&self.dir);
         for number in 0.. {
-            let chunk = edits.by_ref().take(EDITS_BETWEEN_PAUSES).map(|pair| to_edit(&pair?, deletes));
+            let chunk = pairs.by_ref().take(EDITS_BETWEEN_PAUSES).map(|pair| to_edit(&pair?, deletes));
             let chunk: Vec<Edit> = chunk.collect::<PyResult<_>>()?;
             let is_last = chunk.len() < EDITS_BETWEEN_PAUSES;
             // As in `put`.
@@ -164,8 +173,8 @@ impl Branch {
         })
     }
 
-    fn begin(&self, py: Python) -> Result<(Transaction, Snapshot)> {
-        Transaction::begin(py, self.branch.get()?.clone())
+    fn transaction(&self, wrap: Py<PyAny>) -> Result<Transaction> {
+        Ok(Transaction::new(self.branch.get()?.clone(), self.folder.clone(), wrap))
     }
 
     fn resolve(&self, py: Python, keys: Keys, chosen: Option<Chosen>) -> Result<u64> {

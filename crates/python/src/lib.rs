@@ -3,9 +3,11 @@
 
 mod arguments;
 mod branch;
+mod calling;
 mod errors;
 mod fork;
 mod marks;
+mod owners;
 mod records;
 mod replica;
 mod scan;

@@ -4,6 +4,7 @@ use larchdb::{Bytes, Mark};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
+use crate::calling::call_named;
 use crate::records::{Made, Record};
 use crate::stream::Item;
 
@@ -11,7 +12,7 @@ impl Record for (Bytes, Mark) {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
         let (key, mark) = self;
         let commits = PyTuple::new(py, mark.targets().iter().map(ToString::to_string))?;
-        py.import("larchdb.records")?.call_method1("Mark", (key.to_python(py)?, mark.name(), commits))
+        call_named(py, ("larchdb.records", "Mark"), (key.to_python(py)?, mark.name(), commits))
     }
 }
 

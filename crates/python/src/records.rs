@@ -19,7 +19,7 @@ pub trait Record {
 macro_rules! record {
     ($py:ident, $class:ident($($field:expr),* $(,)?)) => {{
         static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-        CLASS.import($py, "larchdb.records", stringify!($class))?.call1(pyo3::types::PyTuple::new($py, [$(pyo3::IntoPyObjectExt::into_bound_py_any($field, $py)?),*])?)
+        crate::calling::call(CLASS.import($py, "larchdb.records", stringify!($class))?, pyo3::types::PyTuple::new($py, [$(pyo3::IntoPyObjectExt::into_bound_py_any($field, $py)?),*])?)
     }};
 }
 

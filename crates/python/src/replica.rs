@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 
 use crate::arguments::{Data, Keys, parse};
 use crate::branch::Branch;
+use crate::calling::call_named;
 use crate::errors::{Result, invalid};
 use crate::fork::{Unforked, watch_for_forks};
 use crate::records::Record;
@@ -102,13 +103,22 @@ impl Replica {
         ))
     }
 
+    fn is_same(&self, other: &Replica) -> Result<bool> {
+        Ok(self.0.get()?.folder_id() == other.0.get()?.folder_id())
+    }
+
+    fn refuse_in_transaction(&self) -> Result<()> {
+        crate::owners::refuse_in_transaction(self.0.get()?.folder_id())
+    }
+
     fn snapshot(&self, py: Python, revision: &str) -> Result<Snapshot> {
         Ok(self.read(py, |replica| replica.snapshot(revision))?.into())
     }
 
     fn branch(&self, py: Python, name: &str) -> Result<Branch> {
         self.read(py, |replica| {
-            Ok(Branch { branch: Unforked::new(replica.branch(name)?), dir: replica.dir().into() })
+            let (dir, folder) = (replica.dir().into(), replica.folder_id().clone());
+            Ok(Branch { branch: Unforked::new(replica.branch(name)?), dir, folder })
         })
     }
 
@@ -191,7 +201,7 @@ impl Replica {
         let larchdb::Recovered { depots, reinstated, still_revoked } = self.run(py, move |replica| {
             replica.recover(&key, &Vec::from_iter(reinstate.iter().map(String::as_str)))
         })?;
-        Ok(py.import("larchdb.records")?.call_method1("Recovered", (depots, reinstated, still_revoked))?)
+        Ok(call_named(py, ("larchdb.records", "Recovered"), (depots, reinstated, still_revoked))?)
     }
 
     fn accept(&self, py: Python, commits: Vec<String>) -> Result<usize> {
@@ -210,7 +220,7 @@ impl Replica {
         let barred = it.barred.into_iter().map(|it| (it.id.to_string(), it.author));
         let barred = std::collections::BTreeMap::from_iter(barred);
         let fields = (it.shut_out, it.doubts_clock, key, it.recovery_key_file, barred, it.warnings);
-        Ok(py.import("larchdb.records")?.call_method1("Membership", fields)?)
+        Ok(call_named(py, ("larchdb.records", "Membership"), fields)?)
     }
 
     fn members<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
@@ -227,8 +237,7 @@ impl Replica {
 
     fn writes_from(&self, address: &str, key: Data) -> Result<(Stream, Unsearched)> {
         let (writes, unsearched) = (self.0.get()?.writes_from(address, key.0)?, Unsearched::default());
-        let stream =
-            Stream::new((), |()| Ok(unsearched.clone().following(writes, PeerWrites::commits_not_here)))?;
+        let stream = Stream::fetched(unsearched.clone().following(writes, PeerWrites::commits_not_here))?;
         Ok((stream, unsearched))
     }
 
@@ -295,10 +304,9 @@ impl Watch {
         Ok(py.detach(|| watch.lock().position().clone()).into())
     }
 
-    fn wait_briefly(&self, py: Python, seconds: f64) -> Result<Option<(Snapshot, Snapshot)>> {
+    fn wait_briefly(&self, py: Python, seconds: f64) -> Result<()> {
         let (watch, timeout) = (self.0.get()?, briefly(seconds)?);
-        let changed = py.detach(|| watch.lock().wait(timeout))?;
-        Ok(changed.map(|changed| (changed.old.into(), changed.new.into())))
+        Ok(py.detach(|| watch.lock().wait(timeout).map(drop))?)
     }
 }
 

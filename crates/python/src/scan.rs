@@ -107,7 +107,8 @@ impl Scan {
         this
     }
 
-    fn __next__<'py>(&self, py: Python<'py>) -> Result<Option<Bound<'py, PyAny>>> {
-        self.0.step(|reading| reading.next(py))
+    /// Takes a reference of its own, as another thread may drop the caller's while the GIL is released.
+    fn __next__(this: Bound<'_, Self>) -> Result<Option<Bound<'_, PyAny>>> {
+        this.get().0.step(|reading| reading.next(this.py()))
     }
 }

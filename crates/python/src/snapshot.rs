@@ -4,6 +4,7 @@ use larchdb::Proof;
 use pyo3::prelude::*;
 
 use crate::arguments::{Data, Keys, parse};
+use crate::calling::call_named;
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
 use crate::records::Record;
@@ -106,8 +107,8 @@ impl Snapshot {
     }
 
     fn diff(&self, new: &Snapshot, keys: Keys) -> Result<Stream> {
-        let versions = (self.0.get()?.clone(), new.0.get()?.clone());
-        Stream::new(versions, |(old, new)| Ok(Box::new(old.diff(new, keys.0))))
+        let versions = larchdb::Comparison { old: self.0.get()?.clone(), new: new.0.get()?.clone() };
+        Stream::new(versions, |versions| Ok(Box::new(versions.updates(keys.0))))
     }
 
     fn log(&self, after: Option<&str>) -> Result<Stream> {
@@ -141,9 +142,5 @@ pub fn check_proof<'py>(py: Python<'py>, proof: &[u8], root: &str, key: Data) ->
     let root = parse(root)?;
     let proven = py.detach(|| Proof::from_bytes(proof)?.verdict(root, &key.0)).map_err(invalid)?;
     let value = proven.value.to_python(py)?;
-    Ok(if proven.in_conflict {
-        py.import("larchdb.records")?.call_method1("Conflicted", (value,))?
-    } else {
-        value
-    })
+    Ok(if proven.in_conflict { call_named(py, ("larchdb.records", "Conflicted"), (value,))? } else { value })
 }

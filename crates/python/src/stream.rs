@@ -1,16 +1,18 @@
-//! A Rust iterator as a Python iterator of chunks, each read with the GIL released.
+//! A Rust iterator as a Python iterator. It is read in chunks, each with the GIL released.
 
 use std::any::Any;
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 
 use larchdb::{Bytes, Conflict, KeyWrite, LogEntry, State, Update};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-use crate::errors::Result;
+use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
 use crate::records::{Made, Record};
+use crate::waiting::receive;
 
 /// How much to read at once. It doubles, so that taking a few items reads few.
 #[derive(Clone, Copy)]
@@ -36,21 +38,35 @@ impl ChunkSize {
 }
 
 /// An iterator's state, which is dropped at its end so that it no longer keeps its version on disk.
-pub struct Ending<S>(Unforked<Mutex<Option<S>>>);
+pub struct Ending<S>(Unforked<Mutex<Stage<S>>>);
+
+enum Stage<S> {
+    Reading(S),
+    Ended,
+    Failed,
+}
 
 impl<S> Ending<S> {
     pub fn new(state: S) -> Ending<S> {
-        Ending(Unforked::new(Mutex::new(Some(state))))
+        Ending(Unforked::new(Mutex::new(Stage::Reading(state))))
     }
 
-    /// An error ends it too, as it would a generator.
+    /// After an error it goes on failing, since to end would pass off a part as the whole.
     #[inline]
     pub fn step<T>(&self, next: impl FnOnce(&mut S) -> Result<Option<T>>) -> Result<Option<T>> {
-        let busy = || crate::errors::invalid("another thread is reading from this iterator");
-        let mut state = self.0.get()?.try_lock().ok_or_else(busy)?;
-        let outcome = state.as_mut().map_or(Ok(None), next);
-        if !matches!(outcome, Ok(Some(_))) {
-            *state = None;
+        let busy = || invalid("another thread is reading from this iterator");
+        let mut stage = self.0.get()?.try_lock().ok_or_else(busy)?;
+        let outcome = match &mut *stage {
+            Stage::Reading(state) => next(state),
+            Stage::Ended => return Ok(None),
+            Stage::Failed => {
+                return Err(invalid("an exception cut this iterator short; read again from the start"));
+            }
+        };
+        match outcome {
+            Ok(Some(_)) => {}
+            Ok(None) => *stage = Stage::Ended,
+            Err(_) => *stage = Stage::Failed,
         }
         outcome
     }
@@ -112,33 +128,44 @@ impl Unsearched {
 
 pub type Items<'a, T> = Box<dyn Iterator<Item = larchdb::Result<T>> + Send + 'a>;
 
-trait Chunks: Send {
-    fn next_chunk<'py>(&mut self, py: Python<'py>) -> Result<Option<Made<'py>>>;
+trait Source: Send {
+    fn next<'py>(&mut self, py: Python<'py>) -> Result<Option<Made<'py>>>;
 }
 
 struct Chunked<'a, T> {
     items: std::iter::Fuse<Items<'a, T>>,
     size: ChunkSize,
+    chunk: VecDeque<T>,
 }
 
-impl<T: Item> Chunks for Chunked<'_, T> {
-    fn next_chunk<'py>(&mut self, py: Python<'py>) -> Result<Option<Made<'py>>> {
-        let chunk = py.detach(|| {
-            let (mut chunk, mut bytes) = (Vec::with_capacity(self.size.items()), 0);
-            while self.size.has_room(chunk.len(), bytes)
-                && let Some(item) = self.items.next().transpose()?
-            {
-                bytes += item.bytes();
-                chunk.push(item);
-            }
-            Ok::<_, larchdb::Error>(chunk)
-        })?;
-        self.size.grow();
-        Ok((!chunk.is_empty()).then(|| chunk.to_python(py)))
+impl<T: Item> Source for Chunked<'_, T> {
+    fn next<'py>(&mut self, py: Python<'py>) -> Result<Option<Made<'py>>> {
+        if self.chunk.is_empty() {
+            // `list(items)` may run no Python code, so nothing else would notice Ctrl-C.
+            py.check_signals()?;
+            py.detach(|| {
+                let mut bytes = 0;
+                while self.size.has_room(self.chunk.len(), bytes)
+                    && let Some(item) = self.items.next().transpose()?
+                {
+                    bytes += item.bytes();
+                    self.chunk.push_back(item);
+                }
+                Ok::<_, larchdb::Error>(())
+            })?;
+            self.size.grow();
+        }
+        Ok(self.chunk.pop_front().map(|item| item.to_python(py)))
     }
 }
 
-type Reader<'a> = Box<dyn Chunks + 'a>;
+impl<T: Item> Source for mpsc::Receiver<larchdb::Result<T>> {
+    fn next<'py>(&mut self, py: Python<'py>) -> Result<Option<Made<'py>>> {
+        Ok(receive(py, self)?.transpose()?.map(|item| item.to_python(py)))
+    }
+}
+
+type Reader<'a> = Box<dyn Source + 'a>;
 
 self_cell::self_cell!(
     struct Reading {
@@ -159,9 +186,17 @@ impl Stream {
     ) -> Result<Stream> {
         let reading = Reading::try_new(Box::new(source), |source| {
             let items = read(source.downcast_ref().expect("it was boxed just above"))?.fuse();
-            larchdb::Result::<Reader>::Ok(Box::new(Chunked { items, size: ChunkSize::FIRST }))
+            let chunked = Chunked { items, size: ChunkSize::FIRST, chunk: VecDeque::new() };
+            larchdb::Result::<Reader>::Ok(Box::new(chunked))
         })?;
         Ok(Stream(Ending::new(reading)))
+    }
+
+    /// Items that come from a peer. A thread of its own waits for them, so that Ctrl-C can end the wait.
+    pub fn fetched<T: Item>(mut items: Items<'static, T>) -> Result<Stream> {
+        let (send, fetched) = mpsc::sync_channel(1);
+        std::thread::Builder::new().spawn(move || _ = items.try_for_each(|item| send.send(item)))?;
+        Ok(Stream(Ending::new(Reading::new(Box::new(()), |_| Box::new(fetched)))))
     }
 }
 
@@ -171,10 +206,11 @@ impl Stream {
         this
     }
 
-    fn __next__<'py>(&self, py: Python<'py>) -> Result<Option<Bound<'py, PyAny>>> {
-        // `list(items)` runs no Python code, so nothing else would notice Ctrl-C.
-        py.check_signals()?;
-        self.0
-            .step(|reading| Ok(reading.with_dependent_mut(|_, chunks| chunks.next_chunk(py))?.transpose()?))
+    /// Takes a reference of its own, as another thread may drop the caller's while the GIL is released.
+    fn __next__(this: Bound<'_, Self>) -> Result<Option<Bound<'_, PyAny>>> {
+        let py = this.py();
+        this.get()
+            .0
+            .step(|reading| Ok(reading.with_dependent_mut(|_, source| source.next(py))?.transpose()?))
     }
 }

@@ -1,34 +1,61 @@
 //! A `with` block as a transaction. Rust's takes a closure, so a helper thread waits inside that
 //! closure, holding the branch's lock, until the block ends.
+//!
+//! Entering and leaving are native, because Python runs no signal handler between those calls and the block.
 
 use std::sync::mpsc;
 
 use larchdb::Edit;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 
 use crate::arguments::to_edit;
+use crate::calling::call;
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
+use crate::owners::Owner;
 use crate::snapshot::Snapshot;
 use crate::waiting::{Job, panicked, receive};
 
 struct Open {
     /// Dropping this gives the transaction up.
-    writes: mpsc::Sender<Vec<Edit>>,
+    to_save: mpsc::Sender<Vec<Edit>>,
     job: Job<larchdb::Snapshot>,
+    owner: Owner,
+    /// What the block sees, and where that keeps its writes.
+    entries: Py<PyAny>,
+    writes: Py<PyDict>,
 }
 
-#[pyclass(frozen, module = "larchdb._native")]
-pub struct Transaction(Unforked<Mutex<Option<Open>>>);
+#[pyclass(frozen, generic, module = "larchdb._native")]
+pub struct Transaction {
+    /// Taken on entering.
+    branch: Unforked<Mutex<Option<(larchdb::Branch, larchdb::FolderId)>>>,
+    /// Makes what the block sees from the first version and a dict for the writes.
+    wrap: Py<PyAny>,
+    open: Unforked<Mutex<Option<Open>>>,
+}
 
 impl Transaction {
-    pub fn begin(py: Python, branch: larchdb::Branch) -> Result<(Transaction, Snapshot)> {
-        let ((begun, mut start), (writes, written)) = (mpsc::channel(), mpsc::channel::<Vec<Edit>>());
+    pub fn new(branch: larchdb::Branch, folder: larchdb::FolderId, wrap: Py<PyAny>) -> Transaction {
+        let branch = Unforked::new(Mutex::new(Some((branch, folder))));
+        Transaction { branch, wrap, open: Unforked::new(Mutex::default()) }
+    }
+}
+
+#[pymethods]
+impl Transaction {
+    fn __enter__<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        let unused = self.branch.get()?.lock().take();
+        let (branch, folder) = unused.ok_or_else(|| invalid("a transaction can be entered only once"))?;
+        // A signal handler may run during the wait, by when the helper may have the lock.
+        let owner = Owner::claim(py, folder)?;
+        let ((begun, mut start), (to_save, saved)) = (mpsc::channel(), mpsc::channel::<Vec<Edit>>());
         let job = Job::start(move || {
             Ok(branch.transaction(|transaction| {
                 _ = begun.send(transaction.start().clone());
-                for Edit { key, value } in written.recv().unwrap_or_default() {
+                for Edit { key, value } in saved.recv().unwrap_or_default() {
                     match value {
                         Some(value) => transaction.put(key, value),
                         None => transaction.delete(key),
@@ -37,21 +64,25 @@ impl Transaction {
                 Ok::<_, larchdb::Error>(())
             })?)
         })?;
-        match receive(py, &mut start)? {
-            Some(start) => {
-                Ok((Transaction(Unforked::new(Mutex::new(Some(Open { writes, job })))), start.into()))
-            }
-            None => job.finish(py).and(Err(panicked().into())),
-        }
+        let Some(start) = receive(py, &mut start)? else { return job.finish(py).and(Err(panicked().into())) };
+        let writes = PyDict::new(py);
+        let entries = call(self.wrap.bind(py), (Snapshot::from(start), &writes))?;
+        let open = Open { to_save, job, owner, entries: entries.clone().unbind(), writes: writes.unbind() };
+        *self.open.get()?.lock() = Some(open);
+        Ok(entries)
     }
-}
 
-#[pymethods]
-impl Transaction {
-    fn finish(&self, py: Python, edits: Bound<PyAny>) -> Result<()> {
-        let open = self.0.get()?.lock().take();
-        let Open { writes, job } = open.ok_or_else(|| invalid("the transaction has ended"))?;
-        _ = writes.send(edits.try_iter()?.map(|pair| to_edit(&pair?, true)).collect::<PyResult<_>>()?);
+    fn __exit__(&self, raised: Bound<PyAny>, _value: Bound<PyAny>, _traceback: Bound<PyAny>) -> Result<()> {
+        let (py, open) = (raised.py(), self.open.get()?.lock().take());
+        let Open { to_save, job, owner, entries, writes } =
+            open.ok_or_else(|| invalid("the transaction is not open"))?;
+        entries.setattr(py, "_has_ended", true)?;
+        if raised.is_none() {
+            let edits = writes.bind(py).items().into_iter().map(|pair| to_edit(&pair, true));
+            _ = to_save.send(edits.collect::<PyResult<_>>()?);
+        }
+        // The helper now frees the lock by itself, so a signal handler may wait for it.
+        drop((to_save, owner));
         job.finish(py).map(drop)
     }
 }

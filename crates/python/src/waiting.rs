@@ -11,6 +11,7 @@ use std::time::Duration;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
+use crate::calling::call_named;
 use crate::errors::Result;
 use crate::fork::Unforked;
 
@@ -89,9 +90,12 @@ pub fn is_main_thread(py: Python) -> PyResult<bool> {
     if let Some(known) = IS_MAIN.with(|known| known.get().copied()) {
         return Ok(known);
     }
-    let threading = py.import("threading")?;
-    let main = threading.call_method0("main_thread")?.getattr("ident")?;
-    let is_main = main.eq(threading.call_method0("get_ident")?)?;
+    let main = call_named(py, ("threading", "main_thread"), ())?;
+    let is_main = call_named(py, ("builtins", "getattr"), (main, "ident"))?.eq(call_named(
+        py,
+        ("threading", "get_ident"),
+        (),
+    )?)?;
     Ok(IS_MAIN.with(|known| *known.get_or_init(|| is_main)))
 }
 

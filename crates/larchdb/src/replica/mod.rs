@@ -2,6 +2,7 @@
 
 pub(crate) mod arrivals;
 mod branch;
+mod comparison;
 pub(crate) mod copies;
 mod cursor;
 mod folder;
@@ -42,6 +43,7 @@ use std::sync::atomic::AtomicBool;
 
 pub use arrivals::Arrival;
 pub use branch::{Branch, Choice};
+pub use comparison::Comparison;
 pub(crate) use copies::CopyCheck;
 pub use cursor::{Cursor, Lent};
 pub use folder::FolderId;
