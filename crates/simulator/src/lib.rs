@@ -10,6 +10,7 @@ mod copy_lessons;
 mod crew;
 #[cfg(test)]
 mod deadlines;
+mod episodes;
 mod errands;
 mod faults;
 mod jobs;

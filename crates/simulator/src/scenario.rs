@@ -8,6 +8,7 @@ use larchdb::{Edit, Goal, Role};
 use tokio::time::sleep;
 
 use crate::crew::Task;
+use crate::episodes::Episode;
 use crate::faults::Fault;
 use crate::machine::Machine;
 use crate::violation::Problem;
@@ -76,6 +77,7 @@ pub struct Plan {
     pub switches_fields: bool,
     pub carries_bundles: bool,
     pub slow_jobs_in_sixteen: u64,
+    pub episode: Option<Episode>,
     pub actions: u64,
     pub longest_gap_ms: u64,
     pub tasks: Vec<Task>,
@@ -104,6 +106,7 @@ impl Plan {
             switches_fields: merges_fields && random.below(3) == 0,
             carries_bundles: random.below(3) == 0,
             slow_jobs_in_sixteen: random.pick(&[0, 1, 2, 6]),
+            episode: None,
             actions: 20 + random.below(60),
             longest_gap_ms: random.pick(&[300, 2000, 2000, 6000]),
             tasks: [vec![Task::Save; 4], some(random, &TASKS, 3)].concat(),
@@ -115,7 +118,13 @@ impl Plan {
         {
             plan.faults.extend([Fault::Twin; 3]);
         }
-        plan
+        let mut lot = random.clone().fork(1);
+        plan.beginning_with((lot.below(16) == 0).then(|| lot.pick(&Episode::ALL)))
+    }
+
+    pub fn beginning_with(self, episode: Option<Episode>) -> Plan {
+        let imported_keys = if episode == Some(Episode::FirstNight) { 0 } else { self.imported_keys };
+        Plan { episode, imported_keys, ..self }
     }
 }
 
@@ -143,6 +152,10 @@ pub async fn stage(plan: Plan, random: Random, act: impl AsyncFnOnce(&Shared)) {
             break;
         }
         sleep(Duration::from_millis(300)).await;
+    }
+    let episode = world.borrow().plan.episode;
+    if let Some(episode) = episode {
+        episode.play(&world).await;
     }
     world.borrow_mut().has_faults = true;
     act(&world).await;

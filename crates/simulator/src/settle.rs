@@ -30,7 +30,7 @@ pub async fn settle(world: &Shared) {
     // A save whose fsync failed may take effect with the next write, which can be well into the quiet.
     while !trace::has_failed() {
         converge(world, healed, &mut owed).await;
-        go_quiet(world).await;
+        go_quiet(world, &mut owed).await;
         if world.borrow_mut().look(&mut owed).is_none() {
             return world.borrow_mut().check_end(&owed);
         }
@@ -52,7 +52,8 @@ async fn converge(world: &Shared, healed: Instant, owed: &mut BTreeSet<CommitId>
     trace::note("phase: the fleet has settled", "");
 }
 
-async fn go_quiet(world: &Shared) {
+/// A fleet may turn out to be unsettled again, as when word of a revocation has only now reached its member.
+async fn go_quiet(world: &Shared, owed: &mut BTreeSet<CommitId>) {
     let mut detail = String::new();
     for _ in 0..QUIET_ATTEMPTS {
         let (before, carried) = world.borrow().activity();
@@ -67,7 +68,9 @@ async fn go_quiet(world: &Shared) {
         detail =
             format!("the fleet keeps working: {events} events, {operations} disk operations, {bytes} bytes");
     }
-    trace::violate(Violation { check: Check::GoesQuiet, detail });
+    if world.borrow_mut().look(owed).is_none() {
+        trace::violate(Violation { check: Check::GoesQuiet, detail });
+    }
 }
 
 impl World {

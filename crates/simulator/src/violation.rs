@@ -25,6 +25,8 @@ pub enum Check {
     BundlesDeliver,
     /// A key that a replica knows to be revoked has no power there, unless a ruling names it.
     RevokedStayOut,
+    /// With nothing broken, neither an empty fleet, a small disk nor a user's lock stops work from arriving.
+    NightsEnd,
     /// Once the faults end, everyone reaches one mainline that holds all surviving work.
     Converges,
     /// After that nothing is written, sent or retried, and no task ever spins.

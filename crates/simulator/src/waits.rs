@@ -42,6 +42,8 @@ impl World {
         let (world, started) = (self.shared(), Instant::now());
         self.spawn_on(index, async move {
             while started.elapsed() < TIMEOUT {
+                // A job may have moved the branch since the machine's last turn.
+                world.borrow_mut().end_turn(index, "waiting");
                 let looked = driver.look(&world.borrow(), index);
                 if world.borrow().judge(index, looked) != Some(false) {
                     return;

@@ -1,17 +1,21 @@
 //! Keeping a mainline for a peer that is about to fetch its trees, whatever the settings would drop.
 
+use std::collections::BTreeMap;
+
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
+use parking_lot::Mutex;
 
 use super::Exchange;
 use super::step::Step;
-use crate::history::{Retained, Stored, tables};
+use crate::history::{CommitId, HeldCommit, Retained, Stored, tables};
 use crate::replica::{commit_if_any, held};
 use crate::tables::{HEAD, LENT};
 use crate::{Error, Replica, Result};
 
 /// In seconds. It need only last until the largest tree's transfer starts, which has a pin of its own.
 const LENT_FOR: u64 = 600;
+const MOST_LENT_ROOTS: usize = 1 << 16;
 
 impl Exchange {
     pub fn lend_head(&self, is_for_ledger: bool) -> Result<(Step, [Hash; 4])> {
@@ -45,6 +49,26 @@ pub fn end_loans(replica: &Replica) -> Result<()> {
         }
     }
     commit_if_any(&session, batch)
+}
+
+/// The commits that peers have been told to fetch as trees, by the roots of those. Lending one writes nothing.
+#[derive(Default)]
+pub struct LentCommits(Mutex<BTreeMap<Hash, CommitId>>);
+
+impl LentCommits {
+    pub fn lend(&self, held: &HeldCommit) {
+        let mut lent = self.0.lock();
+        // A peer that finds a tree gone asks for its commit again, and resumes.
+        if lent.len() > MOST_LENT_ROOTS {
+            lent.clear();
+        }
+        lent.extend(held.clone().trees().into_iter().map(|tree| (tree.hash(), held.id)));
+    }
+
+    pub fn find_tree(&self, session: &Session, root: Hash) -> Option<Tree> {
+        let id = *self.0.lock().get(&root)?;
+        held(session, id).ok()?.trees().into_iter().map(|tree| *tree).find(|tree| tree.hash() == root)
+    }
 }
 
 /// The trees that peers may fetch whole: ledgers, retained mainlines, and the changes of bulk commits.

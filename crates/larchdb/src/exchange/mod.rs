@@ -21,13 +21,16 @@ pub mod parcels;
 mod publish;
 pub mod receipt;
 pub mod references;
+pub mod room;
 pub mod route;
 pub mod safekeeping;
 mod scrub;
 mod sealing;
 pub mod sections;
+pub mod setbacks;
 pub mod sightings;
 pub mod step;
+pub mod uploads;
 
 use larch_transfer::Shelf;
 use parking_lot::Mutex;

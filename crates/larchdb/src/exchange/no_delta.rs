@@ -26,6 +26,10 @@ pub enum NoDelta {
     TooFarBack,
     /// The depot has no steps from here, and failed to rebuild this replica's mainline.
     NotRebuilt,
+    /// Every step that the peer has could not be applied here.
+    StepFailed,
+    /// This disk has room for the new data, but not for the delta as well.
+    NoRoom,
 }
 
 impl NoDelta {
@@ -37,6 +41,8 @@ impl NoDelta {
             NoDelta::LacksCommits => "lacks_commits",
             NoDelta::TooFarBack => "too_far_back",
             NoDelta::NotRebuilt => "not_rebuilt",
+            NoDelta::StepFailed => "step_failed",
+            NoDelta::NoRoom => "no_room",
         }
     }
 }
@@ -55,6 +61,8 @@ impl fmt::Display for NoDelta {
             NoDelta::NotRebuilt => {
                 "the depot had no deltas from this replica's mainline, and could not rebuild it"
             }
+            NoDelta::StepFailed => "the peer's deltas could not be applied here",
+            NoDelta::NoRoom => "this disk had no room for the delta beside the new data",
         })
     }
 }

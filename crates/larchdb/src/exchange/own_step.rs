@@ -39,7 +39,9 @@ impl Exchange {
             return Ok(false);
         }
         // Encoding gives the depot's own bytes, so the step can still be relayed.
-        let parcel = head.claim.parcel.filter(|_| branch.mainline.id() == head.claim.from);
+        let room = self.replica.room_for_a_parcel()?;
+        let parcel =
+            head.claim.parcel.filter(|it| branch.mainline.id() == head.claim.from && it.bytes <= room);
         let encoded = parcel.map(|_| self.encode_step(&session, branch.mainline, new, head.claim.edits));
         let has_parcel = encoded.transpose()?.is_some_and(|parcel| Some(parcel) == head.claim.parcel);
         self.arrive(branch.mainline, new, head, has_parcel).map(|()| true)

@@ -35,7 +35,7 @@ use crate::{Error, Result};
 const EDITS: u8 = 1;
 
 impl Exchange {
-    /// The commit's change as a parcel, which is encoded once however many ask.
+    /// The commit's change as a parcel, which is encoded once however many ask. It is given up before it fills the disk.
     pub fn pack_commit(&self, session: &Session, held: &HeldCommit, base: Base) -> Result<Parcel> {
         if let Some(parcel) = self.packed(session, held.id, base)? {
             return Ok(parcel);
@@ -47,8 +47,12 @@ impl Exchange {
             }
             // However large a commit is, it may have a thin link to cross.
             let edits = held.commit.summary.edits.min(LARGEST_STEP);
-            let parcel =
-                self.shelf.put(sections::blocks(session, edits, self.sections(session, held, base)?))?;
+            let mut room = Some(self.replica.room_for_a_parcel()?);
+            let blocks = sections::blocks(session, edits, self.sections(session, held, base)?).map(|block| {
+                room = room.and_then(|room| room.checked_sub(block.as_ref().map_or(0, |it| it.len() as u64)));
+                room.map_or(Err(larch_store::Error::Full.into()), |_| block)
+            });
+            let parcel = self.shelf.put(blocks)?;
             let mut batch = Batch::default();
             let made = self.replica.now();
             note_packed(&mut batch, held.id, base, parcel, made);

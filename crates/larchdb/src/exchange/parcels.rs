@@ -4,14 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use larch_store::{Batch, Usage};
+use larch_store::{Batch, Session, Usage};
 use larch_transfer::{Parcel, Shelf};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
+use super::apply::forget_partial_step;
 use crate::history::{plain_record, tables};
 use crate::replica::{commit_if_any, days};
-use crate::tables::{HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS};
+use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, UPLOADS};
 use crate::{Replica, Result};
 
 plain_record!(Packed);
@@ -19,6 +20,9 @@ plain_record!(Packed);
 /// A transfer on a thin link must outlast any setting, in seconds.
 const LEAST_LIFETIME: u64 = 6 * 3600;
 const STRAY_DAYS: u32 = 3;
+/// A disk with less than this share of the replica free is full, and every download gives way.
+const FULL_SHARE: u64 = 64;
+const NEVER_FULL: u64 = 128 << 20;
 const LEAST_ALLOWANCE: u64 = 16 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -32,12 +36,15 @@ pub fn open_shelf(replica: &Replica) -> Result<Shelf> {
     Ok(Shelf::open(replica.environment().disk.clone(), &replica.dir().join("parcels"))?)
 }
 
+fn named_parcels(session: &Session) -> Result<BTreeSet<Parcel>> {
+    let steps = STEPS.all(session).map_ok(|(_, kept)| kept.step).chain(HEAD.get(session, &()).transpose());
+    let packed = PACKED.all(session).map_ok(|(_, packed)| packed.parcel);
+    steps.filter_map_ok(|step| step.claim.parcel).chain(packed).try_collect()
+}
+
 /// Reads every parcel that a record names, and returns those that were damaged.
 pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<Hash>> {
-    let session = replica.session()?;
-    let steps = STEPS.all(&session).map_ok(|(_, kept)| kept.step).chain(HEAD.get(&session, &()).transpose());
-    let packed = PACKED.all(&session).map_ok(|(_, packed)| packed.parcel);
-    let parcels: BTreeSet<_> = steps.filter_map_ok(|step| step.claim.parcel).chain(packed).try_collect()?;
+    let parcels = named_parcels(&replica.session()?)?;
     if parcels.is_empty() || replica.store().is_read_only() {
         return Ok(Vec::new());
     }
@@ -79,9 +86,19 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
             dropped.extend(parcel.map(|parcel| parcel.id));
         }
     }
+    let mut uploads = BTreeSet::new();
+    for item in UPLOADS.all(&session) {
+        let (name, upload) = item?;
+        if tables::INBOX.has(&session, &upload.id)? {
+            uploads.insert(upload.base.record_of(upload.id));
+        } else if upload.begun.abs_diff(now) > days(STRAY_DAYS) {
+            UPLOADS.remove(&mut batch, &name);
+        }
+    }
     for item in PACKED.all(&session) {
         let (id, packed) = item?;
-        let is_wanted = packed.made >= recently || tables::INBOX.has(&session, &id)?;
+        let is_wanted =
+            packed.made >= recently || uploads.contains(&id) || tables::INBOX.has(&session, &id)?;
         if is_wanted && used + packed.parcel.bytes < room {
             used += packed.parcel.bytes;
             kept.insert(packed.parcel.id);
@@ -91,11 +108,20 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         }
     }
 
-    let mut strays = BTreeSet::new();
-    for (id, bytes) in shelved.into_iter().filter(|(id, _)| !kept.contains(id)) {
+    // The rest are downloads. A step that is under way was let in for the room that it needs, and others have a share.
+    let downloads =
+        shelved.into_iter().filter(|(id, _)| !kept.contains(id)).sorted_by_key(|(_, bytes)| *bytes);
+    let downloaded: u64 = downloads.as_slice().iter().map(|(_, bytes)| bytes).sum();
+    let is_full = usage.free_bytes < ((usage.disk_bytes + downloaded) / FULL_SHARE).min(NEVER_FULL);
+    let applying = APPLYING.get(&session, &())?.and_then(|step| step.claim.parcel);
+    let (mut strays, mut used) = (BTreeSet::new(), 0);
+    for (id, bytes) in downloads {
         let has_grown = STRAY_BYTES.get(&session, &id)? != Some(bytes);
         let idle_since = STRAYS.get(&session, &id)?.filter(|_| !has_grown);
-        if dropped.contains(&id) || idle_since.is_some_and(|since| since.abs_diff(now) > days(STRAY_DAYS)) {
+        let is_under_way = has_grown || applying.is_some_and(|parcel| parcel.id == id);
+        used += if is_under_way { 0 } else { bytes };
+        let is_stale = idle_since.is_some_and(|since| since.abs_diff(now) > days(STRAY_DAYS));
+        if dropped.contains(&id) || is_stale || is_full || !is_under_way && used > room {
             shelf.remove(id)?;
         } else if strays.insert(id) && idle_since.is_none() {
             STRAYS.set(&mut batch, &id, &now);
@@ -107,6 +133,27 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         STRAY_BYTES.remove(&mut batch, id);
     }
     commit_if_any(&session, batch)?;
+    if is_full {
+        forget_partial_trees(replica)?;
+    }
     super::loans::end_loans(replica)?;
     Ok(larch_transfer::expire_pins(replica.store(), now)?)
+}
+
+/// Drops all that unfinished downloads have brought. A collection then frees their trees.
+pub fn give_up_downloads(replica: &Replica) -> Result<()> {
+    let shelf = open_shelf(replica)?;
+    let named = named_parcels(&replica.session()?)?;
+    let is_download = |id: &Hash| named.iter().all(|parcel| parcel.id != *id);
+    shelf.list()?.into_iter().map(|(id, _)| id).filter(is_download).try_for_each(|id| shelf.remove(id))?;
+    forget_partial_trees(replica)
+}
+
+fn forget_partial_trees(replica: &Replica) -> Result<()> {
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    if APPLYING.has(&session, &())? {
+        forget_partial_step(&mut batch);
+    }
+    commit_if_any(&session, batch)?;
+    Ok(larch_transfer::forget_fetches(replica.store())?)
 }

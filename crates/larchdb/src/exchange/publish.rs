@@ -55,8 +55,17 @@ impl Exchange {
         let is_founding = |base: &Mainline| base.ledger.len() == 0 && to.version.contents.len() > SMALL_COPY;
         let base = retained(&session, from)?.filter(|base| from != to.id() && !is_founding(base));
         let edits = base.map_or(Ok(0), |base| base.ledger.edits_until(&session, to.ledger))?;
-        let step = self.make_step(&session, &mut batch, base, from, to, edits)?;
-        let step = self.cheapest_after_losses(&session, &mut batch, step, base, to)?;
+        let step = match self.make_step(&session, &mut batch, base, from, to, edits) {
+            // Vans then ask for a direct step, or compare trees. Damage is mended instead, as it would stop those too.
+            Err(error) if !error.is_on_this_disk() && !error.is_failing_disk() => {
+                tracing::warn!(%error, "a step cannot be encoded, so its mainline is published without a delta");
+                self.make_step(&session, &mut batch, None, from, to, edits)?
+            }
+            made => made?,
+        };
+        let cheapest = self.cheapest_after_losses(&session, &mut batch, step, base, to);
+        let step =
+            cheapest.inspect_err(|error| tracing::warn!(%error, "no cheaper step is made")).unwrap_or(step);
         HEAD.expect_unchanged(&mut batch, &session, &())?;
         HEAD.set(&mut batch, &(), &step);
         Ok(session.commit(batch)?)

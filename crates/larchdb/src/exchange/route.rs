@@ -9,6 +9,7 @@ use larch_tree::Hash;
 
 use super::Exchange;
 pub use super::own_step::OwnWork;
+use super::room::Room;
 use super::step::{Step, steps_from};
 use crate::Result;
 use crate::history::{MainlineId, tables};
@@ -33,6 +34,9 @@ pub struct Holdings {
     pub arrived: BTreeMap<Hash, u64>,
     /// Its own commits, if it has just sent much.
     pub own_work: Option<OwnWork>,
+    pub room: Option<Room>,
+    /// The names of steps that it could not apply. After any, it is given only plain ones.
+    pub failed: Vec<Hash>,
 }
 
 /// Steps that join up.
@@ -43,6 +47,8 @@ pub struct Route {
     pub steps: Vec<Step>,
     /// What is left to download.
     pub bytes: u64,
+    /// Whether the van has room for every step, however its edits lie.
+    pub surely_fits: bool,
 }
 
 impl Route {
@@ -97,6 +103,7 @@ impl Exchange {
     }
 
     /// Dijkstra's search, from all the starts at once. Of equal routes, the one from the newest start wins.
+    /// Room comes before bytes: if every route has a step that may not fit, the one that lacks the least wins.
     fn cheapest_route(
         &self,
         session: &Session,
@@ -105,11 +112,12 @@ impl Exchange {
         allowed: Steps,
     ) -> Result<Option<Route>> {
         let roster = self.replica.roster(session)?;
+        let allowed = if holdings.failed.is_empty() { allowed } else { Steps::Plain };
         let starts = holdings.starts.iter().enumerate();
         let mut waiting: BTreeMap<_, Option<(MainlineId, Step)>> =
-            starts.map(|(rank, &id)| ((0u64, rank, id), None)).collect();
+            starts.map(|(rank, &id)| ((0u64, 0u64, rank, id), None)).collect();
         let mut reached_by = BTreeMap::new();
-        while let Some(((bytes, rank, at), last)) = waiting.pop_first() {
+        while let Some(((lack, bytes, rank, at), last)) = waiting.pop_first() {
             if reached_by.contains_key(&at) {
                 continue;
             }
@@ -118,7 +126,13 @@ impl Exchange {
             if at == to {
                 let mut steps = way_back().map(|(_, step)| step).collect_vec();
                 steps.reverse();
-                return Ok(Some(Route { start: holdings.starts[rank], allowed, steps, bytes }));
+                return Ok(Some(Route {
+                    start: holdings.starts[rank],
+                    allowed,
+                    steps,
+                    bytes,
+                    surely_fits: lack == 0,
+                }));
             }
             let held = || {
                 let own = holdings.own_work.iter().flat_map(OwnWork::names);
@@ -126,14 +140,18 @@ impl Exchange {
             };
             let is_open = |step: &Step| {
                 step.still_counts(&roster)
+                    && (holdings.failed.is_empty() || !holdings.failed.contains(&step.claim.name()))
                     && step.claim.is_open(at, held().take_while(|_| allowed == Steps::All))
             };
             for step in steps_from(session, at)?.into_iter().filter(is_open) {
                 if let Some(parcel) = step.claim.parcel.filter(|parcel| self.shelf.has(*parcel)) {
-                    let left =
-                        parcel.bytes.saturating_sub(holdings.arrived.get(&parcel.id).copied().unwrap_or(0));
+                    let arrived = holdings.arrived.get(&parcel.id).copied();
+                    let left = parcel.bytes.saturating_sub(arrived.unwrap_or(0));
+                    // A step that has begun has some of its room already.
+                    let room = holdings.room.filter(|_| arrived.is_none());
+                    let lack = lack.max(room.map_or(0, |room| room.lack_for(&step.claim)));
                     waiting.insert(
-                        (bytes.saturating_add(left + STEP_OVERHEAD), rank, step.claim.to),
+                        (lack, bytes.saturating_add(left + STEP_OVERHEAD), rank, step.claim.to),
                         Some((at, step)),
                     );
                 }

@@ -16,7 +16,7 @@ impl Replica {
         let Some(copy_bytes) = self.weight_of_saves()?.map(|weight| weight + weight / 4) else {
             return Ok(());
         };
-        let has_room = || Ok::<_, crate::Error>(copy_bytes < self.store().usage()?.free_bytes);
+        let has_room = || Ok::<_, crate::Error>(copy_bytes < self.free_bytes()?);
         // A try that failed has left its copy behind.
         if !has_room()?
             && let Err(error) = self.gc()

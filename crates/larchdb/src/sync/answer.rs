@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::Node;
 use super::message::Request;
 use super::peer::Peer;
+use super::receive::Form;
 use crate::encoding::encode;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
 use crate::{Error, Result};
@@ -12,8 +13,14 @@ use crate::{Error, Result};
 impl Node {
     pub(super) async fn answer(&self, peer: &Peer, request: Request) -> Result<Bytes> {
         Ok(match request {
-            Request::Commit { id, whole, again } => {
-                let package = self.package(peer, id, whole, again).await?;
+            Request::Commit { id, whole, again, as_trees, was_cut } => {
+                let form = match (as_trees, whole, again) {
+                    (true, ..) => Form::Trees,
+                    (_, true, _) => Form::Whole,
+                    (.., true) => Form::PatchedAgain,
+                    _ => Form::Patched,
+                };
+                let package = self.package(peer, id, form, was_cut).await?;
                 package.iter().for_each(|package| self.push_commit(peer, id, &package.cargo));
                 encode(&package)
             }
@@ -23,10 +30,11 @@ impl Node {
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(move |node| node.package_for_safekeeping(id, around)).await?)
             }
-            Request::Route { from, arrived, own_work } => {
+            Request::Route { from, arrived, own_work, room, mut failed } => {
                 let starts = from.into_iter().take(MOST_HOLDINGS).collect();
                 let arrived = arrived.into_iter().take(MOST_HOLDINGS).collect();
-                encode(&self.directions(peer, Holdings { starts, arrived, own_work }).await?)
+                failed.truncate(MOST_HOLDINGS);
+                encode(&self.directions(peer, Holdings { starts, arrived, own_work, room, failed }).await?)
             }
             Request::Plan { from } => {
                 peer.certificate.require_depot()?;

@@ -31,7 +31,9 @@ pub enum Way {
 impl Node {
     /// Checked steps, at least one, from `last` or from a mainline that is here. `last` is where the queued steps end.
     pub(super) async fn route_from(&self, peer: &Peer, last: Option<MainlineId>) -> Result<Way> {
-        let own_work = match self.least_own_work().filter(|_| peer.is_depot()) {
+        let setbacks = self.setbacks();
+        let room = setbacks.room_for_steps(self.room().await?);
+        let own_work = match self.least_own_work().filter(|_| peer.is_depot() && setbacks.failed.is_empty()) {
             None => None,
             Some(least) => self.work(move |node| node.own_work(&node.replica.session()?, least)).await?,
         };
@@ -46,7 +48,10 @@ impl Node {
             join_up(steps) && [start].into_iter().chain(ends()).zip(steps).all(is_open)
         };
         let announced = peer.state().announced_route(start);
-        if let Some(steps) = announced.filter(|steps| own_work.is_none() && are_open(steps)) {
+        let is_safe = |step: &Step| room.lack_for(&step.claim) == 0 && !setbacks.has_failed(&step.claim);
+        if let Some(steps) =
+            announced.filter(|it| own_work.is_none() && are_open(it) && it.iter().all(is_safe))
+        {
             return Ok(Way::Steps(steps));
         }
         self.until(None, |_| (self.unapplied.lock().len() < STEPS_IN_A_PAGE).then_some(())).await;
@@ -58,7 +63,13 @@ impl Node {
         let (held, likeliest, arrived) = listing.await?;
         let starts = last.into_iter().chain(held).chain(likeliest.clone()).unique_by(|id| id.0).collect_vec();
         let ask_from = async |from| {
-            let request = Request::Route { from, arrived: arrived.clone(), own_work: own_work.clone() };
+            let request = Request::Route {
+                from,
+                arrived: arrived.clone(),
+                own_work: own_work.clone(),
+                room: Some(room),
+                failed: setbacks.failed.clone(),
+            };
             ask::<Directions>(&peer.caller, &request).await
         };
         // A few starts nearly always serve, so the rest are listed only if they do not.
@@ -74,8 +85,10 @@ impl Node {
         let may_fork =
             directions.reason() == NoDelta::LacksCommits || !peer.is_depot() && !self.depots().is_empty();
         let steps = match directions.into_steps() {
-            Ok(steps) => steps,
-            Err(reason) => return Ok(Way::None(reason)),
+            // A peer of an earlier build takes no notice of what has failed.
+            Ok(steps) if !steps.iter().any(|step| setbacks.has_failed(&step.claim)) => steps,
+            Err(reason) if setbacks.failed.is_empty() => return Ok(Way::None(reason)),
+            _ => return Ok(Way::None(NoDelta::StepFailed)),
         };
         let Some(&from) = starts.iter().find(|id| steps[0].claim.starts_at(**id)).filter(|_| join_up(&steps))
         else {

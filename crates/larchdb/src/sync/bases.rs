@@ -11,7 +11,8 @@ use super::message::{Request, ask};
 use super::peer::Peer;
 use crate::Result;
 use crate::exchange::offers::MOST_ASKED;
-use crate::exchange::packing::{is_tiny, restored_from};
+use crate::exchange::packing::{Base, is_tiny, restored_from};
+use crate::exchange::uploads::earlier_base;
 use crate::history::{CommitId, MainlineId, tables};
 
 const MOST_REMEMBERED: usize = 256;
@@ -23,13 +24,15 @@ type Answer = Arc<OnceCell<Vec<MainlineId>>>;
 pub struct HeldByPeer(Mutex<BTreeMap<Vec<MainlineId>, Answer>>);
 
 impl Node {
-    /// Those that `peer` holds of the mainline that the commit was made on, one that it restores, ours, and its own.
+    /// Those that `peer` holds of the mainline that the commit was made on, one that it restores, one that its upload
+    /// began on, ours, and its own.
     pub(super) async fn mainlines_of(
         &self,
         peer: &Peer,
         id: CommitId,
         is_stale: bool,
     ) -> Result<Vec<MainlineId>> {
+        let name = peer.name().to_owned();
         let reading = self.work(move |node| -> Result<_> {
             let session = node.replica.session()?;
             let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
@@ -38,20 +41,25 @@ impl Node {
                 held.ledger.len(),
                 is_tiny(&session, &held),
                 restored_from(&session, &held)?,
+                earlier_base(&session, id, &name)?,
             )))
         });
-        let Some((made_on, length, is_tiny, restored)) = reading.await? else { return Ok(Vec::new()) };
+        let Some((made_on, length, is_tiny, restored, earlier)) = reading.await? else {
+            return Ok(Vec::new());
+        };
+        let begun_on = if let Some(Base::Other(id)) = earlier { Some(id) } else { None };
         let (reported, among) = (
             peer.state().mainline(),
-            Vec::from_iter([made_on, self.view().mainline].into_iter().chain(restored)),
+            Vec::from_iter([made_on, self.view().mainline].into_iter().chain(restored).chain(begun_on)),
         );
         // Depots move in step, so one still has the mainline that it has just passed.
         let has_passed = self.replica.is_depot() && peer.is_depot() && peer.state().commits() > length;
         // A clone does not report its mainline until it is finished.
         let is_there = reported == made_on && (peer.state().head.is_some() || self.view().commits == 0);
-        if !is_stale && (is_tiny || is_there && restored.is_none()) {
+        let is_plain = restored.is_none() && begun_on.is_none();
+        if !is_stale && (is_tiny || is_there && is_plain) {
             return Ok(vec![reported]);
-        } else if !is_stale && has_passed && restored.is_none() {
+        } else if !is_stale && has_passed && is_plain {
             return Ok(vec![made_on, reported]);
         }
         let answer = {

@@ -27,8 +27,8 @@ pub struct BranchTurns {
     waiting_since: Arc<Mutex<Option<Instant>>>,
 }
 
-/// The branch's lock, and the place at the head of the node's queue.
-type Turn = (Locked, tokio::sync::OwnedMutexGuard<()>);
+/// The place at the head of the node's queue.
+type First = tokio::sync::OwnedMutexGuard<()>;
 
 /// Marks the node as waiting for as long as it lives.
 struct Waiting(Arc<Mutex<Option<Instant>>>);
@@ -40,6 +40,11 @@ impl Drop for Waiting {
 }
 
 impl BranchTurns {
+    fn begin_waiting(&self) -> Waiting {
+        *self.waiting_since.lock() = Some(Instant::now());
+        Waiting(self.waiting_since.clone())
+    }
+
     fn waited(&self) -> Duration {
         self.waiting_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
@@ -61,8 +66,28 @@ impl Node {
         &self,
         job: impl FnOnce(&Node, &Locked) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let turn = self.branch_turn().await?;
-        self.write(move |node| job(node, &{ turn }.0)).await
+        let mut first = self.branch_turns.queue.clone().lock_owned().await;
+        let (mut job, mut waiting) = (job, None);
+        loop {
+            // The lock is taken and freed within the job, so that no task holds it while it waits for its own turn.
+            let tried = self.write(move |node| {
+                match Lock::Branch(node.replica.default_branch()).try_take(node.replica.store())? {
+                    Some(locked) => job(node, &locked).map(Ok),
+                    None => Ok(Err((job, first))),
+                }
+            });
+            (job, first) = match tried.await? {
+                Ok(done) => return Ok(done),
+                Err(not_begun) => not_begun,
+            };
+            let since = waiting.take().unwrap_or_else(|| self.branch_turns.begin_waiting());
+            if !larch_net::works_in_place() {
+                let turn = self.wait_on_a_thread(since, first).await?;
+                return self.write(move |node| job(node, &{ turn }.0)).await;
+            }
+            waiting = Some(since);
+            sleep(LOOK_EVERY).await;
+        }
     }
 
     /// Merges mainline into the default branch. If it has saves, that takes `may_seal`.
@@ -72,30 +97,15 @@ impl Node {
 
     /// The same where a peer waits. False if a user holds the branch, which is then left to `tend_branch`.
     pub(super) async fn update_branch_unless_held(&self, may_seal: bool) -> Result<bool> {
-        let turn = tokio::select! { biased;
-            turn = self.branch_turn() => turn?,
-            () = self.branch_turns.until_out_of_reach() => return Ok(false),
-        };
-        self.write(move |node| node.update_branch_under(&{ turn }.0, may_seal)).await.map(|()| true)
+        tokio::select! { biased;
+            updated = self.update_branch(may_seal) => updated.map(|()| true),
+            () = self.branch_turns.until_out_of_reach() => Ok(false),
+        }
     }
 
-    async fn branch_turn(&self) -> Result<Turn> {
-        let first = self.branch_turns.queue.clone().lock_owned().await;
-        let try_lock =
-            || self.work(|node| Lock::Branch(node.replica.default_branch()).try_take(node.replica.store()));
-        if let Some(locked) = try_lock().await? {
-            return Ok((locked, first));
-        }
-        let waiting = Waiting(self.branch_turns.waiting_since.clone());
-        *waiting.0.lock() = Some(Instant::now());
-        while larch_net::works_in_place() {
-            sleep(LOOK_EVERY).await;
-            if let Some(locked) = try_lock().await? {
-                return Ok((locked, first));
-            }
-        }
-        // Only a thread that waits is sure of a turn beside a busy writer. It keeps the head of the queue even if
-        // its caller goes away, so there is never a second.
+    /// Only a thread that waits is sure of a turn beside a busy writer. It keeps the head of the queue even if its
+    /// caller goes away, so there is never a second.
+    async fn wait_on_a_thread(&self, waiting: Waiting, first: First) -> Result<(Locked, First)> {
         let (replica, (send, taken)) = (self.replica.clone(), oneshot::channel());
         std::thread::Builder::new().name("branch lock".into()).spawn(move || {
             let locked = replica.lock(Lock::Branch(replica.default_branch()));

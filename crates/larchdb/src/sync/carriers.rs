@@ -97,7 +97,7 @@ impl Route {
         let is_carrier = |van: &&Neighbour| self.carriers.iter().any(|name| name == van.name);
         let is_reached = own.distance < UNREACHED;
         let on_way = Vec::from_iter(
-            vans.iter().filter(is_carrier).filter(|van| is_reached && van.distance <= own.distance),
+            vans.iter().filter(is_carrier).filter(|van| is_reached && van.distance < own.distance),
         );
         let unused = vans.iter().filter(|van| !is_carrier(van) && van.name != author);
         // Among equals each van has its own favourite, or a whole yard would choose the same one.
@@ -202,6 +202,15 @@ mod tests {
             carriers = run(it, now, 20, "a", &[("b", 4), ("c", 2)]);
         }
         assert_eq!(carriers, "bc");
+    }
+
+    /// That van may be trusting this one in turn.
+    #[test]
+    fn a_carrier_that_is_no_nearer_a_depot_is_not_trusted() {
+        let (it, now) = (&mut Carriers::default(), &mut Instant::now());
+        assert_eq!(run(it, now, 6, "a", &[("b", 1)]), "b");
+        it.note_taken("b", &[ID]);
+        assert_eq!(run(it, now, 61, "a", &[("b", 2), ("c", 1)]), "bc");
     }
 
     #[test]

@@ -69,6 +69,8 @@ impl Attempt {
     /// Mainline moves all night, so a route is weighed again only once it has grown by a quarter.
     fn stands_for(&self, head: Option<MainlineId>, stored: Option<&Route>) -> bool {
         match (self.outcome, stored) {
+            // A few more bytes may take back what the van had no room for.
+            (Ok(_), Some(route)) if !route.surely_fits => self.head == head,
             (Ok(bytes), Some(route)) => route.bytes <= bytes.saturating_add(bytes / 4),
             (Ok(_), None) => false,
             (Err(_), _) => self.head == head,
@@ -100,7 +102,12 @@ impl Node {
             for start in self.direct_starts(van, &holdings, stored.as_ref(), own.is_some()).await? {
                 match self.try_direct(van, &holdings, start, own, stored.as_ref()).await {
                     Ok(outcome) => why_none = why_none.max(outcome.err().unwrap_or(why_none)),
-                    Err(error) if matches!(start, Start::Retained(_)) && stored.is_none() => {
+                    // A repair will mend this, and the van then gets its delta.
+                    Err(error)
+                        if error.is_on_this_disk()
+                            && stored.is_none()
+                            && matches!(start, Start::Retained(_)) =>
+                    {
                         return Err(error);
                     }
                     Err(error) => {

@@ -15,9 +15,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Node;
 use super::announce::DEPOT_GRACE;
 use super::ask_the_way::Way;
+use super::fitting::Tried;
 use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
 use crate::exchange::no_delta::{NoDelta, TreeComparisons};
+use crate::exchange::room::Room;
+use crate::exchange::setbacks::Shortage;
 use crate::exchange::step::{Claim, Step};
 use crate::history::{Ledger, Mainline};
 use crate::replica::current;
@@ -29,6 +32,8 @@ pub const STEPS_AHEAD: usize = 48;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 type Queue = mpsc::Sender<(Step, Parcel, Fetch)>;
+/// A try that failed, with the room that it began with.
+type Failed = (Error, Tried, Room);
 
 /// The queue's downloads end with it, however that happens.
 struct Emptied<'a>(&'a Node);
@@ -43,26 +48,38 @@ impl Drop for Emptied<'_> {
 impl Node {
     /// Downloads steps while it applies earlier ones. Returns when it must start again from what is stored.
     pub(super) async fn follow(&self) -> Result<()> {
-        let (queue, mut queued): (Queue, _) = mpsc::channel(STEPS_AHEAD);
-        let _emptied = Emptied(self);
-        let applying = async {
-            let mut reached = None;
-            while let Some((step, parcel, fetch)) = queued.recv().await {
-                // A collection may drop any other mainline, such as the one where another depot's chain starts.
-                if reached.into_iter().chain([self.view().mainline]).any(|id| step.claim.starts_at(id)) {
-                    self.make_room_for(step.claim.edits).await;
-                }
-                self.download_and_apply(step, parcel, fetch).await?;
-                reached = Some(step.claim.to);
-                self.unapplied.lock().pop_front();
-                self.wake();
-            }
-            Ok(())
+        let (queue, queued): (Queue, _) = mpsc::channel(STEPS_AHEAD);
+        let emptied = Emptied(self);
+        let failed = tokio::select! { biased;
+            failed = self.apply_steps(queued) => failed?,
+            failed = self.queue_steps(queue) => failed?,
         };
-        tokio::select! { biased; ended = applying => ended, ended = self.queue_steps(queue) => ended }
+        drop(emptied);
+        let Some((error, tried, room)) = failed else { return Ok(()) };
+        self.learn_from(error, tried, room).await
     }
 
-    async fn queue_steps(&self, queue: Queue) -> Result<()> {
+    async fn apply_steps(&self, mut queued: mpsc::Receiver<(Step, Parcel, Fetch)>) -> Result<Option<Failed>> {
+        let mut reached = None;
+        while let Some((step, parcel, fetch)) = queued.recv().await {
+            let mut room = self.room().await?;
+            // A collection may drop any other mainline, such as the one where another depot's chain starts.
+            if reached.into_iter().chain([self.view().mainline]).any(|id| step.claim.starts_at(id))
+                && self.make_room(room.most_for(&step.claim), room.free).await
+            {
+                room = self.room().await?;
+            }
+            if let Err(error) = self.download_and_apply(step, parcel, fetch).await {
+                return Ok(Some((error, Tried::Step(step.claim), room)));
+            }
+            reached = Some(step.claim.to);
+            self.unapplied.lock().pop_front();
+            self.wake();
+        }
+        Ok(None)
+    }
+
+    async fn queue_steps(&self, queue: Queue) -> Result<Option<Failed>> {
         let unapplied = &self.unapplied;
         loop {
             let source = self.until(None, |view| {
@@ -75,7 +92,9 @@ impl Node {
                     peer = peer.name(),
                     "a step is taken from a van that is still downloading it"
                 );
-                self.enqueue(&queue, &peer, head).await;
+                if self.enqueue(&queue, &peer, head).await?.is_some() {
+                    self.update_peer(&peer, |state| state.coming.clear());
+                }
                 continue;
             }
             let view = self.view();
@@ -98,36 +117,65 @@ impl Node {
                 steps => steps.inspect_err(|_| self.give_up_on(&peer, head))?,
             };
             let starts_elsewhere = |steps: &[Step]| last.is_some_and(|last| !steps[0].claim.starts_at(last));
-            match steps {
-                Way::NotYet => self.give_up_on(&peer, head),
-                Way::None(_) if !peer.is_depot() && !self.is_last_resort(&peer).await => {
-                    self.give_up_on(&peer, head)
+            let no_delta = match steps {
+                Way::None(reason) => Some(reason),
+                Way::Steps(steps) if !starts_elsewhere(&steps) => {
+                    self.enqueue_all(&queue, &peer, steps).await?
                 }
-                Way::None(reason) if last.is_none() => {
-                    let fetching = self.fetch_mainline(&peer, head, reason);
-                    return self.unless_outdone(&peer, head, fetching).await.unwrap_or(Ok(()));
+                Way::Steps(_) if peer.is_depot() => return Ok(None),
+                Way::Steps(_) | Way::NotYet => {
+                    self.give_up_on(&peer, head);
+                    None
                 }
+            };
+            let Some(reason) = no_delta else { continue };
+            let room = self.room().await?;
+            // A one-off sync is asked for, so it tries any mainline but the one that did not fit.
+            let is_worth_a_try = |it: &Shortage| {
+                let is_new = self.is_brief && it.trees != Some(head.claim.to);
+                Shortage { trees: it.trees.filter(|_| !is_new), ..*it }.may_trees_fit()
+            };
+            if let Some(shortage) = self.setbacks().shortage_in(room).filter(|it| !is_worth_a_try(it)) {
+                self.say_what_is_needed(shortage)?;
+                self.give_up_on(&peer, head);
+            } else if !peer.is_depot() && !self.is_last_resort(&peer).await {
+                self.give_up_on(&peer, head);
+            } else if unapplied.lock().is_empty() && (last.is_none() || reason == NoDelta::NoRoom) {
+                let fetched =
+                    self.unless_outdone(&peer, head, self.fetch_mainline(&peer, head, reason)).await;
+                return Ok(fetched
+                    .and_then(Result::err)
+                    .map(|error| (error, Tried::Trees(head.claim.to), room)));
+            } else {
                 // The steps in hand cost a fifth of what comparing trees would for the same edits.
-                Way::None(_) => self.until(None, |_| unapplied.lock().is_empty().then_some(())).await,
-                Way::Steps(steps) if starts_elsewhere(&steps) && peer.is_depot() => return Ok(()),
-                Way::Steps(steps) if starts_elsewhere(&steps) => self.give_up_on(&peer, head),
-                Way::Steps(steps) => {
-                    for step in steps {
-                        self.enqueue(&queue, &peer, step).await;
-                    }
-                }
+                self.until(None, |_| unapplied.lock().is_empty().then_some(())).await;
             }
         }
     }
 
-    async fn enqueue(&self, queue: &Queue, holder: &Peer, step: Step) {
-        if let Some((parcel, room)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
+    /// Stops at a step that does not fit.
+    async fn enqueue_all(&self, queue: &Queue, holder: &Peer, steps: Vec<Step>) -> Result<Option<NoDelta>> {
+        for (position, step) in steps.into_iter().enumerate() {
+            if self.enqueue(queue, holder, step).await?.is_some() {
+                // Once earlier steps have been applied, the way on is asked for again, with the room that is left.
+                return Ok((position == 0).then_some(NoDelta::NoRoom));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn enqueue(&self, queue: &Queue, holder: &Peer, step: Step) -> Result<Option<Shortage>> {
+        if let Some(shortage) = self.admit(step.claim).await? {
+            return Ok(Some(shortage));
+        }
+        if let Some((parcel, place)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
             let Claim { from, to, .. } = step.claim;
             tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
-            room.send((step, parcel, self.swarm.fetch(parcel, holder.name())));
+            place.send((step, parcel, self.swarm.fetch(parcel, holder.name())));
             self.unapplied.lock().push_back(step);
             self.wake();
         }
+        Ok(None)
     }
 
     /// The peer with the furthest mainline that this van has neither reached nor queued.

@@ -1,6 +1,7 @@
 //! Whether a serving replica is doing its job.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -40,7 +41,7 @@ pub struct Health {
     pub failures: Vec<TaskFailures>,
     /// Damaged nodes that have been found and not yet mended.
     pub damaged_nodes: usize,
-    /// Whether the disk is full, or nearly.
+    /// Whether the disk is full, or nearly, or has no room for the next mainline.
     pub is_disk_full: bool,
     /// Whether commits cannot merge, because they were built on others that no depot in reach has.
     pub has_stuck_work: bool,
@@ -101,14 +102,13 @@ const PEERS_WORK: [&str; 3] = ["admitting a peer", "fetching a commit", "compari
 impl Node {
     /// Whether the disk would be full, or nearly, with `bytes` more on it.
     pub(super) fn lacks_room_for(&self, bytes: u64) -> Result<bool> {
-        let free_bytes = self.replica.environment().disk.free_bytes(self.replica.dir())?;
-        Ok(free_bytes < LEAST_FREE_BYTES.saturating_add(bytes))
+        Ok(self.replica.free_bytes()? < LEAST_FREE_BYTES.saturating_add(bytes))
     }
 
     /// How this node is faring. It is cheap enough to ask often.
     pub fn health(&self) -> Result<Health> {
         self.replica.store().check_in_place()?;
-        let is_disk_full = self.lacks_room_for(0)?;
+        let is_disk_full = self.lacks_room_for(0)? || self.is_short_of_room.load(Relaxed);
         let has_stuck_work = self.has_stuck_work()?;
         let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
         let has_dispute = self.replica.is_depot() && self.view().roster.disputed().next().is_some();

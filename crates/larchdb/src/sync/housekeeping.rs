@@ -95,21 +95,24 @@ impl Node {
 
     /// Collects now if a step of `edits` might not fit. Steps can fill a disk faster than a collection beside them frees it.
     pub(super) async fn make_room_for(&self, edits: u64) {
-        let needed = edits.saturating_mul(BYTES_PER_EDIT);
-        if needed < LEAST_GARBAGE {
-            return;
+        self.make_room(edits.saturating_mul(BYTES_PER_EDIT), u64::MAX).await;
+    }
+
+    /// The same for so many bytes, where about `free` are. Says whether it collected.
+    pub(super) async fn make_room(&self, needed: u64, free: u64) -> bool {
+        if needed < LEAST_GARBAGE.min(free) {
+            return false;
         }
         let collecting = self.work(move |node| {
-            if node.lacks_room_for(needed)? {
-                tracing::debug!(edits, "a step may not fit on the disk, so it is collected first");
+            let lacks_room = node.lacks_room_for(needed)?;
+            if lacks_room {
+                tracing::debug!(needed, "a step may not fit on the disk, so it is collected first");
                 node.replica.gc()?;
             }
-            Ok(())
+            Ok(lacks_room)
         });
         // The step may well fit, and damage that stops a collection may lie where no step reads.
-        if let Err(error) = collecting.await {
-            self.report_failure("making room", &error);
-        }
+        collecting.await.inspect_err(|error| self.report_failure("making room", error)).unwrap_or(false)
     }
 
     fn collect_if_due(&self, last: Last, is_overdue: bool, load: Load) -> Result<Last> {

@@ -21,6 +21,7 @@ use super::step::Step;
 use crate::encoding::{decode, encode};
 use crate::exchange::packing::Base;
 use crate::exchange::receipt::Question;
+use crate::exchange::room::Room;
 use crate::exchange::route::OwnWork;
 use crate::exchange::safekeeping::Around;
 use crate::history::{Commit, CommitId, MainlineId};
@@ -58,7 +59,9 @@ pub type Ability = &'static str;
 pub const SAFEKEEPING: Ability = "safekeeping";
 /// Understands [`News::your_head`].
 pub const HEADS_BY_NAME: Ability = "heads";
-pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME];
+/// Gives and takes any commit as [`Cargo::Trees`], and not only a bulk one.
+pub const COMMITS_AS_TREES: Ability = "trees";
+pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES];
 
 tagged! {
     pub struct Hello {
@@ -128,10 +131,16 @@ tagged! {
         /// Redeems an invitation, in place of a `Hello`. Answer: `Result<Welcome, Refusal>`.
         1 => Join { 1 => secret: [u8; 32] },
         /// Answer: `Option<Package>`. Unless `whole`, the change may be patched. `again` says that the last
-        /// answer's base was not here.
-        2 => Commit { 1 => id: CommitId, 2 => whole: bool, 3 => again: bool },
-        /// Answer: `Directions`. `arrived` is how much the asker has of each delta that it has not applied.
-        3 => Route { 1 => from: Vec<MainlineId>, 2 => arrived: Vec<(Hash, u64)>, 3 => own_work: Option<OwnWork> },
+        /// answer's base was not here, `as_trees` that it could not be decoded, and `was_cut` that it never came.
+        2 => Commit {
+            1 => id: CommitId, 2 => whole: bool, 3 => again: bool, 50 => as_trees: bool, 51 => was_cut: bool
+        },
+        /// Answer: `Directions`. `arrived` is how much the asker has of each delta that it has not applied, and
+        /// `failed` names the steps that it could not apply.
+        3 => Route {
+            1 => from: Vec<MainlineId>, 2 => arrived: Vec<(Hash, u64)>, 3 => own_work: Option<OwnWork>,
+            50 => room: Option<Room>, 51 => failed: Vec<Hash>
+        },
         /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
         4 => Plan { 1 => from: MainlineId },
         /// Answer: `(Step, [Hash; 4])`, the answerer's head and the roots of its mainline, which it keeps for a while

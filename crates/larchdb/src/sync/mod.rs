@@ -25,6 +25,7 @@ pub(crate) mod directions;
 mod errands;
 mod event;
 mod failover;
+mod fitting;
 mod follow;
 mod greeting;
 mod head_start;

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{join_all, pending};
 use futures::{FutureExt, future::BoxFuture};
+use larch_store::Session;
 use larch_transfer::{Swarm, TreeServer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -24,13 +25,17 @@ use super::health::Troubles;
 use super::message::Intent;
 use super::missing::Search;
 use super::pacing::Pacing;
+use super::packing::Requests;
 use super::peer::{Failure, Peer, PeerState, PeerStatus};
 use super::sightings::Sightings;
 use super::step::Step;
 use super::view::View;
 use super::{Event, Observer};
-use crate::exchange::{Exchange, loans};
+use crate::exchange::Exchange;
+use crate::exchange::loans::{self, LentCommits};
+use crate::exchange::setbacks::Setbacks;
 use crate::history::CommitId;
+use crate::tables::SETBACKS;
 use crate::{Error, Goal, Replica, Result};
 
 /// Other processes write to the replica too, and only polling shows it.
@@ -52,6 +57,8 @@ pub struct Shared {
     pub(super) is_brief: bool,
     pub(super) swarm: Swarm,
     pub(super) trees: TreeServer,
+    pub(super) lent_commits: Arc<LentCommits>,
+    pub(super) requests: Requests,
     pub(super) peers: Mutex<Vec<Arc<Peer>>>,
     /// Commits that are being fetched, and from whom, so that no second one is asked.
     pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
@@ -63,6 +70,9 @@ pub struct Shared {
     pub(super) pacing: Mutex<Pacing>,
     /// The steps that this van is downloading or applying, in order.
     pub(super) unapplied: Mutex<VecDeque<Step>>,
+    pub(super) setbacks: Mutex<Setbacks>,
+    /// Whether this van has said that the next mainline does not fit, and has not moved on since.
+    pub(super) is_short_of_room: AtomicBool,
     pub(super) attempts: Attempts,
     /// Counts failures of the node's own tasks, with the last.
     pub(super) failure: Mutex<(u64, Option<Failure>)>,
@@ -115,10 +125,17 @@ impl Node {
     fn build(exchange: Exchange, observer: Observer, is_brief: bool) -> Result<Node> {
         let replica = &exchange.replica;
         let seed = (replica.environment().random)().first_chunk().copied().unwrap_or_default();
+        let lent_commits = Arc::<LentCommits>::default();
+        let lent = lent_commits.clone();
+        let find_tree = move |session: &Session, root| {
+            lent.find_tree(session, root).or_else(|| loans::find_tree(session, root))
+        };
         Ok(Node(Arc::new(Shared {
             is_brief,
             swarm: Swarm::new(exchange.shelf.clone(), u64::from_le_bytes(seed)),
-            trees: TreeServer::new(replica.store().clone(), Arc::new(loans::find_tree)),
+            trees: TreeServer::new(replica.store().clone(), Arc::new(find_tree)),
+            lent_commits,
+            requests: Requests::default(),
             peers: Mutex::default(),
             claims: Mutex::default(),
             carriers: Mutex::default(),
@@ -127,6 +144,8 @@ impl Node {
             intents: Mutex::default(),
             pacing: Mutex::new(Pacing::new()),
             unapplied: Mutex::default(),
+            setbacks: Mutex::new(SETBACKS.get(&replica.session()?, &())?.unwrap_or_default()),
+            is_short_of_room: AtomicBool::new(false),
             attempts: Attempts::new(),
             failure: Mutex::default(),
             troubles: Mutex::default(),
@@ -239,6 +258,7 @@ impl Node {
             self.peers().iter().for_each(|peer| self.apply_link_settings(peer));
         }
         if new.mainline != old.mainline {
+            self.is_short_of_room.store(false, Relaxed);
             self.report_mainline(&new);
         }
         if let Some(branch) = new.branch.filter(|it| old.branch.is_none_or(|old| old.mainline != it.mainline))

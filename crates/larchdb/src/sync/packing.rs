@@ -6,10 +6,13 @@ use std::convert::Infallible;
 use itertools::Itertools;
 use larch_store::Session;
 use larch_transfer::Parcel;
+use larch_trust::PublicKey;
+use parking_lot::Mutex;
 
 use super::Node;
-use super::message::{Cargo, Package};
+use super::message::{COMMITS_AS_TREES, Cargo, Package};
 use super::peer::Peer;
+use super::receive::Form;
 use super::view::View;
 use crate::Result;
 use crate::exchange::packing::{Base, is_tiny, restored_from};
@@ -18,27 +21,81 @@ use crate::replica::held;
 
 /// A parcel up to this size comes with its commit, which saves two round trips. A cut resends it whole.
 const LARGEST_INLINE: u64 = 32 << 10;
+/// Once that may have happened, only one this small does.
+const LARGEST_INLINE_AGAIN: u64 = 1 << 10;
+const MOST_REMEMBERED: usize = 1 << 16;
+
+/// The commits that have lately been asked for, of a peer or by it. Either end may be the one that outlives a cut.
+#[derive(Default)]
+pub struct Requests(Mutex<BTreeSet<(PublicKey, CommitId)>>);
+
+impl Requests {
+    /// Notes a request, and says whether it was made before.
+    pub fn is_repeated(&self, peer: &Peer, id: CommitId) -> bool {
+        let mut all = self.0.lock();
+        if all.len() >= MOST_REMEMBERED {
+            all.clear();
+        }
+        !all.insert((peer.certificate.key(), id))
+    }
+}
 
 impl Node {
     pub(super) async fn package(
         &self,
         peer: &Peer,
         id: CommitId,
-        whole: bool,
-        again: bool,
+        form: Form,
+        was_cut: bool,
     ) -> Result<Option<Package>> {
-        let theirs = if whole { Vec::new() } else { self.mainlines_of(peer, id, again).await? };
+        let is_patched = matches!(form, Form::Patched | Form::PatchedAgain);
+        let theirs = if is_patched {
+            self.mainlines_of(peer, id, form == Form::PatchedAgain).await?
+        } else {
+            Vec::new()
+        };
         // What a depot asks for is nearly always encoded already, and its vans may be waiting for it.
         let _turn = self.coders.turn(0, || peer.is_depot()).await;
-        let is_sought = peer.state().sought.contains(&id);
+        let (is_sought, takes_trees) = (peer.state().sought.contains(&id), peer.can(COMMITS_AS_TREES));
+        let is_repeated = self.requests.is_repeated(peer, id) || was_cut;
+        let (name, largest_inline) =
+            (peer.name().to_owned(), if is_repeated { LARGEST_INLINE_AGAIN } else { LARGEST_INLINE });
         self.work(move |node| {
-            let session = node.replica.session_for_sending(|it| *it == id)?;
+            let session =
+                node.replica.despite_full_disk(|| node.replica.session_for_sending(|it| *it == id))?;
             let Some(held) = node.commit_to_give(&session, id, is_sought)? else { return Ok(None) };
-            let cargo = if is_first_load(&held) || held.commit.bulk && whole {
+            let encode = || {
+                let base = if is_patched {
+                    node.base_for_peer(&session, &held, &name, &theirs)?
+                } else {
+                    Base::Nothing
+                };
+                let parcel = node.pack_commit(&session, &held, base)?;
+                if parcel.bytes <= largest_inline {
+                    return node.cargo_of(parcel, Some(base));
+                }
+                node.note_upload(&session, id, &name, base)?;
+                Ok(Cargo::Parcel { base: Some(base), parcel })
+            };
+            let as_trees = || {
+                node.lent_commits.lend(&held);
                 Cargo::Trees(held.change.roots())
+            };
+            let cargo = if is_first_load(&held) || held.commit.bulk && !is_patched || form == Form::Trees {
+                as_trees()
             } else {
-                let base = if whole { Base::Nothing } else { node.choose_base(&session, &held, &theirs)? };
-                node.cargo(&session, &held, base)?
+                match node.replica.despite_full_disk(encode) {
+                    // Trees are sent straight from the store, with no room and no encoder of changes.
+                    Err(error)
+                        if (takes_trees || held.commit.bulk)
+                            && !error.is_on_this_disk()
+                            && !error.is_failing_disk() =>
+                    {
+                        tracing::debug!(?id, %error, "a commit cannot be packed, so it goes as trees");
+                        as_trees()
+                    }
+                    encoded => encoded?,
+                }
             };
             Ok(Some(Package::of(held, cargo)))
         })

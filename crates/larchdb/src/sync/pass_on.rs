@@ -34,10 +34,12 @@ impl Node {
     /// With no depot in reach: a step that another van is downloading, and that follows on from what is queued here.
     pub(super) fn next_coming(&self, view: &View) -> Option<(Arc<Peer>, Step)> {
         let from = self.unapplied.lock().back().map_or(view.mainline, |step| step.claim.to);
+        let setbacks = self.setbacks();
         let follows_on = |step: &&Step| {
             step.claim.is_open(from, view.reached.iter().copied())
                 && !view.reached.contains(&step.claim.to)
                 && step.still_counts(&view.roster)
+                && !setbacks.has_failed(&step.claim)
         };
         let offer = |van: Arc<Peer>| {
             let step = *van.state().coming.iter().find(follows_on)?;

@@ -11,7 +11,6 @@ use tokio::time::sleep;
 
 use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::peer::Peer;
-use super::receive::Form;
 use super::{Event, Node};
 use crate::history::{Commit, CommitId, Version};
 use crate::replica::inbox;
@@ -91,13 +90,7 @@ impl Node {
             return Ok(());
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
-        for form in [Form::Patched, Form::PatchedAgain, Form::Whole] {
-            if self.fetch_commit(peer, id, form).await? {
-                return Ok(());
-            }
-            tracing::debug!(?id, "a commit's base is not here, so it is asked for again");
-        }
-        Err(Error::Malformed("answer: it is patched, though a whole change was asked for".into()))
+        self.fetch_in_any_form(peer, id).await
     }
 
     /// A van carries a barred commit that a depot seeks, since the depot's operator may have accepted it.

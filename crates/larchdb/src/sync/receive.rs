@@ -5,11 +5,11 @@ use larch_transfer::Parcel;
 use larch_tree::{Hash, Tree};
 
 use super::Node;
-use super::message::{Cargo, Package, Request, ask};
+use super::message::{COMMITS_AS_TREES, Cargo, Package, Request, ask};
 use super::peer::Peer;
 use crate::exchange::packing::Base;
 use crate::exchange::packing::replaced::guess_replaced;
-use crate::exchange::packing::{HeadStart, keep_commit, unpack_from, unpack_rest};
+use crate::exchange::packing::{HeadStart, Rebuilt, keep_commit, unpack_from, unpack_rest};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::Reader;
 use crate::history::{Change, CommitId, HeldCommit, Mainline, Version};
@@ -24,6 +24,8 @@ pub enum Form {
     /// The same, after the peer chose one that is gone.
     PatchedAgain,
     Whole,
+    /// Its stored trees, which takes neither the encoder of changes nor room on the peer's disk.
+    Trees,
     ForSafekeeping(Option<Around>),
 }
 
@@ -34,12 +36,36 @@ struct Arriving {
 }
 
 impl Node {
+    /// Asks for ever plainer forms, until one can be used.
+    pub(super) async fn fetch_in_any_form(&self, peer: &Peer, id: CommitId) -> Result<()> {
+        let mut undecodable = None;
+        let last = peer.can(COMMITS_AS_TREES).then_some(Form::Trees);
+        for form in [Form::Patched, Form::PatchedAgain, Form::Whole].into_iter().chain(last) {
+            if form == Form::PatchedAgain && undecodable.is_some() {
+                continue;
+            }
+            match self.fetch_commit(peer, id, form).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => tracing::debug!(?id, "a commit's base is not here, so it is asked for again"),
+                Err(error @ (Error::Malformed(_) | Error::Delta(_))) => {
+                    undecodable = undecodable.or(Some(error))
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let is_patched =
+            || Error::Malformed("answer: it is patched, though a whole change was asked for".into());
+        Err(undecodable.unwrap_or_else(is_patched))
+    }
+
     /// False if the change came patched against a version that is not here.
     pub(super) async fn fetch_commit(&self, peer: &Peer, id: CommitId, form: Form) -> Result<bool> {
         let (request, around) = match form {
             Form::ForSafekeeping(around) => (Request::Safekeep { id, around }, around),
             form => {
-                (Request::Commit { id, whole: form == Form::Whole, again: form == Form::PatchedAgain }, None)
+                let (again, as_trees) = (form == Form::PatchedAgain, form == Form::Trees);
+                let (whole, was_cut) = (form == Form::Whole || as_trees, self.requests.is_repeated(peer, id));
+                (Request::Commit { id, whole, again, as_trees, was_cut }, None)
             }
         };
         let package: Option<Package> = ask(&peer.caller, &request).await?;
@@ -121,25 +147,32 @@ impl Node {
         self.fetch_version(peer, roots, guess, &mut arriving.sessions).await
     }
 
-    /// A first load has no history to be patched against, so its trees are compared with mainline's.
+    /// A bulk change has whole versions, which are compared with mainline's. Any other has only its own keys.
     async fn take_trees(&self, peer: &Peer, arriving: Arriving, roots: [[Hash; 3]; 2]) -> Result<()> {
         let Arriving { mut held, mut sessions } = arriving;
-        if !held.commit.bulk || Change::digest(&roots) != held.commit.change {
+        if Change::digest(&roots) != held.commit.change {
             return Err(Error::Malformed(format!("commit {}: its trees do not match it", held.id.short())));
         }
         if roots[0] != Version::default().roots() {
-            tracing::warn!(id = ?held.id, peer = peer.name(), "a commit comes by comparing trees, since no base was found");
+            tracing::warn!(id = ?held.id, peer = peer.name(), "a commit comes by comparing trees, since no delta could be used");
         }
         if let Some(root) = held.commit.marks {
             held.marks = self.fetch_tree(peer, root, Tree::EMPTY, &mut sessions).await?;
         }
-        let mine = current(&sessions[0])?.mainline.version;
+        let mine =
+            if held.commit.bulk { current(&sessions[0])?.mainline.version } else { Version::default() };
         let before = self.fetch_version(peer, roots[0], mine, &mut sessions).await?;
         let nearest = if before.is_empty() { mine } else { before };
         let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
         self.write(move |_| {
-            (held.change, held.marks) =
-                held.commit.check_bulk_change(&sessions[0], Change { before, after }, held.marks)?;
+            let (session, change) = (&sessions[0], Change { before, after });
+            (held.change, held.marks) = if held.commit.bulk {
+                held.commit.check_bulk_change(session, change, held.marks)?
+            } else {
+                let mut rebuilt = Rebuilt::default();
+                rebuilt.add(session, &held.commit, change.updates(session))?;
+                rebuilt.check(&held.commit, held.marks)?
+            };
             keep_commit(&sessions[0], &held, None)
         })
         .await

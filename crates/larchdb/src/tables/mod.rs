@@ -14,7 +14,7 @@ use larch_trust::{Fact, Identity, PublicKey};
 
 pub(crate) use self::table::plain_record;
 pub use self::table::{Stored, Table};
-use crate::exchange::{apply, joining, no_delta, parcels, sightings, step};
+use crate::exchange::{apply, joining, no_delta, parcels, setbacks, sightings, step, uploads};
 use crate::files::{layouts, receipts, shown};
 use crate::history::{
     BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, Withdrawals,
@@ -139,6 +139,10 @@ schema! {
     APPLYING = "applying", () => apply::Applying;
     /// The blend that the partly applied step has made of its two versions, if it has two.
     BLEND = "blend", () => Retained;
+    /// What has failed to take a van on from its mainline.
+    SETBACKS = "setbacks", () => setbacks::Setbacks;
+    /// By a digest of the commit and the peer's name.
+    UPLOADS = "upload/", Hash => uploads::Upload;
     /// Changes that are encoded already, so that each is encoded once however many peers ask.
     PACKED = "packed/", CommitId => parcels::Packed;
     /// Since when a parcel that no record names has not grown. It may be a download that will resume.

@@ -106,10 +106,19 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("notice paused", encode(&Notice::Paused)),
         (
             "request route with what has arrived",
-            encode(&Request::Route { from: vec![from], arrived: vec![(parcel.id, 300)], own_work }),
+            encode(&Request::Route {
+                from: vec![from],
+                arrived: vec![(parcel.id, 300)],
+                own_work,
+                room: None,
+                failed: Vec::new(),
+            }),
         ),
         ("request history after a commit", encode(&Request::History { key: key(1).into(), after: Some(id) })),
-        ("request commit again", encode(&Request::Commit { id, whole: false, again: true })),
+        (
+            "request commit again",
+            encode(&Request::Commit { id, whole: false, again: true, as_trees: false, was_cut: false }),
+        ),
         ("request safekeep", encode(&Request::Safekeep { id, around })),
         ("request receipt", encode(&Request::Receipt { question: question.clone(), hops: 3 })),
         ("answer receipt", receipt(Finding::HasAll { mainline: to, commits: 300 })),
@@ -134,10 +143,19 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("notice news", encode(&Notice::News(Box::new(news)))),
         ("notice renewed", encode(&Notice::Renewed(certificate.clone()))),
         ("request join", encode(&Request::Join { secret: [4; 32] })),
-        ("request commit", encode(&Request::Commit { id, whole: true, again: false })),
+        (
+            "request commit",
+            encode(&Request::Commit { id, whole: true, again: false, as_trees: false, was_cut: false }),
+        ),
         (
             "request route",
-            encode(&Request::Route { from: vec![from, to], arrived: Vec::new(), own_work: None }),
+            encode(&Request::Route {
+                from: vec![from, to],
+                arrived: Vec::new(),
+                own_work: None,
+                room: None,
+                failed: Vec::new(),
+            }),
         ),
         ("request plan", encode(&Request::Plan { from })),
         ("request roots", encode(&Request::Roots { is_for_ledger: true })),

@@ -18,3 +18,4 @@ mod steps_apply_as_they_arrive;
 #[path = "../../tests/support/mod.rs"]
 mod support;
 mod unknown_rules_wait;
+mod what_failed_is_not_tried_again;

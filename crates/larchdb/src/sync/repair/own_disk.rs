@@ -24,6 +24,11 @@ impl Error {
             error => matches!(error, Error::Store(larch_store::Error::Full)),
         }
     }
+
+    /// Whether an operation of the disk failed, which the same work may get past next time.
+    pub(crate) fn is_failing_disk(&self) -> bool {
+        self.kind() == crate::ErrorKind::Disk && !self.is_full_disk()
+    }
 }
 
 fn is_own_fault(error: &Error) -> bool {
@@ -105,25 +110,18 @@ impl Node {
         .await
     }
 
-    /// Answers a peer, on a full disk too, and notes any failure that is this disk's.
+    /// Answers a peer, and notes any failure that is this disk's.
     pub(in crate::sync) async fn answer_despite_disk(
         &self,
         peer: &Peer,
         request: &[u8],
     ) -> Result<bytes::Bytes, String> {
-        let decode = || crate::encoding::decode::<Request>(request);
-        let attempt = async || self.answer(peer, decode()?).await;
-        let mut answer = attempt().await;
-        let is_for_commit = || matches!(decode(), Ok(Request::Commit { .. }));
-        if answer.as_ref().is_err_and(Error::is_full_disk)
-            && is_for_commit()
-            && let Ok(_room) = self.work(|node| node.replica.store().borrow_reserve()).await
-        {
-            answer = attempt().await;
-        }
+        let request = crate::encoding::decode::<Request>(request).map_err(|error| error.to_string())?;
+        let is_for_commit = matches!(request, Request::Commit { .. });
+        let answer = self.answer(peer, request).await;
         answer.map_err(|error| {
             let reason = error.to_string();
-            if is_own_fault(&error) && is_for_commit() {
+            if is_own_fault(&error) && is_for_commit {
                 self.note_failure("sending a commit", error);
             }
             reason

@@ -1,0 +1,48 @@
+//! What a step takes of a van's disk.
+
+use serde::{Deserialize, Serialize};
+
+use super::step::Claim;
+use crate::replica::BYTES_PER_EDIT;
+use crate::{Replica, Result};
+
+/// A van's disk, in bytes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Room {
+    pub free: u64,
+    /// What the store takes. No step rewrites more than that.
+    pub stored: u64,
+}
+
+impl Room {
+    pub fn of(replica: &Replica) -> Result<Room> {
+        let usage = replica.store().usage()?;
+        Ok(Room { free: usage.free_bytes, stored: usage.disk_bytes })
+    }
+
+    /// A step's delta, and the new data that it stands for, which is no smaller.
+    pub fn least_for(step: &Claim) -> u64 {
+        step.parcel.map_or(0, |parcel| parcel.bytes).saturating_mul(2)
+    }
+
+    /// With the leaves that it rewrites, if its edits are scattered. Edits that lie together take far less.
+    pub fn most_for(self, step: &Claim) -> u64 {
+        Room::least_for(step).saturating_add(step.edits.saturating_mul(BYTES_PER_EDIT).min(self.stored))
+    }
+
+    /// By how much the step might not fit.
+    pub fn lack_for(self, step: &Claim) -> u64 {
+        self.most_for(step).saturating_sub(self.free)
+    }
+}
+
+impl Replica {
+    pub(crate) fn free_bytes(&self) -> Result<u64> {
+        Ok(self.environment().disk.free_bytes(self.dir())?)
+    }
+
+    /// The largest parcel worth making. A collection would drop one that took more of the disk.
+    pub(crate) fn room_for_a_parcel(&self) -> Result<u64> {
+        Ok(self.free_bytes()? / 3)
+    }
+}

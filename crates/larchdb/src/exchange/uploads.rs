@@ -1,0 +1,68 @@
+//! Sending a commit against the same base each time, so that a cut upload resumes although mainline moves.
+
+use larch_store::{Batch, Session};
+use larch_tree::Hash;
+use serde::{Deserialize, Serialize};
+
+use super::Exchange;
+use super::packing::{Base, restored_from};
+use crate::Result;
+use crate::history::{CommitId, HeldCommit, MainlineId, plain_record};
+use crate::replica::retained;
+use crate::tables::UPLOADS;
+
+plain_record!(Upload);
+
+/// The base that a peer was last given for a commit, where that was a matter of choice.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Upload {
+    pub id: CommitId,
+    pub base: Base,
+    pub begun: u64,
+}
+
+fn name(id: CommitId, peer: &str) -> Hash {
+    crate::encoding::digest("larch upload", &(id, peer))
+}
+
+pub fn earlier_base(session: &Session, id: CommitId, peer: &str) -> Result<Option<Base>> {
+    Ok(UPLOADS.get(session, &name(id, peer))?.map(|upload| upload.base))
+}
+
+impl Exchange {
+    /// Like [`choose_base`](Exchange::choose_base), but keeps to an earlier choice. Once either end has dropped that
+    /// mainline, it takes no other that may go the same way.
+    pub fn base_for_peer(
+        &self,
+        session: &Session,
+        held: &HeldCommit,
+        peer: &str,
+        theirs: &[MainlineId],
+    ) -> Result<Base> {
+        match earlier_base(session, held.id, peer)? {
+            None => self.choose_base(session, held, theirs),
+            Some(base @ Base::Other(id))
+                if theirs.contains(&id)
+                    && (retained(session, id)?.is_some()
+                        || self.packed(session, held.id, base)?.is_some()) =>
+            {
+                Ok(base)
+            }
+            Some(_) => {
+                let restored = restored_from(session, held)?.filter(|id| theirs.contains(id));
+                self.choose_base(session, held, restored.as_slice())
+            }
+        }
+    }
+
+    pub fn note_upload(&self, session: &Session, id: CommitId, peer: &str, base: Base) -> Result<()> {
+        if matches!(base, Base::MadeOn | Base::Restoring { .. })
+            || earlier_base(session, id, peer)? == Some(base)
+        {
+            return Ok(());
+        }
+        let mut batch = Batch::default();
+        UPLOADS.set(&mut batch, &name(id, peer), &Upload { id, base, begun: self.replica.now() });
+        Ok(session.commit(batch)?)
+    }
+}

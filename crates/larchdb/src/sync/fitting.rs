@@ -1,0 +1,157 @@
+//! Keeping a van's downloads within its disk, and learning from those that fail.
+
+use std::io::{self, ErrorKind::StorageFull};
+use std::sync::atomic::Ordering::Relaxed;
+
+use larch_store::Batch;
+
+use super::Node;
+use crate::exchange::parcels::give_up_downloads;
+use crate::exchange::room::Room;
+use crate::exchange::setbacks::{Setbacks, Shortage};
+use crate::exchange::step::Claim;
+use crate::history::MainlineId;
+use crate::tables::SETBACKS;
+use crate::{Error, ErrorKind, Result};
+
+/// A way to a later mainline that a van has tried.
+#[derive(Clone, Copy)]
+pub enum Tried {
+    Step(Claim),
+    Trees(MainlineId),
+}
+
+impl Node {
+    pub(super) fn setbacks(&self) -> Setbacks {
+        self.setbacks.lock().at(self.view().mainline, self.replica.now())
+    }
+
+    /// Stored too, if the disk lets it be, so that the next one-off sync carries on from here.
+    fn note_setback(&self, change: impl FnOnce(&mut Setbacks)) {
+        let mut setbacks = self.setbacks();
+        change(&mut setbacks);
+        let setbacks = setbacks.renewed(self.view().mainline, self.replica.now());
+        *self.setbacks.lock() = setbacks.clone();
+        let store = || -> Result<()> {
+            let mut batch = Batch::default();
+            SETBACKS.set(&mut batch, &(), &setbacks);
+            Ok(self.replica.session()?.commit(batch)?)
+        };
+        if let Err(error) = store() {
+            tracing::debug!(%error, "a setback is not stored");
+        }
+    }
+
+    pub(super) async fn room(&self) -> Result<Room> {
+        self.work(|node| Room::of(&node.replica)).await
+    }
+
+    /// Waits until the step may be downloaded: it is the next to be applied, or all that is queued is a small part of
+    /// the room. Gives the shortage if it cannot fit.
+    pub(super) async fn admit(&self, step: Claim) -> Result<Option<Shortage>> {
+        let bytes = |step: &Claim| step.parcel.map_or(0, |parcel| parcel.bytes);
+        loop {
+            let queued = Vec::from_iter(self.unapplied.lock().iter().map(|step| step.claim));
+            let room = self.room().await?;
+            let known = self.setbacks().shortage_in(room).filter(|it| it.rules_out(&step));
+            let all = queued.iter().chain([&step]).map(bytes).fold(0, u64::saturating_add);
+            if known.is_none() && all <= room.free / 4 {
+                return Ok(None);
+            } else if queued.is_empty() {
+                return if known.is_some() {
+                    Ok(known)
+                } else {
+                    self.work(move |node| node.admit_large(step)).await
+                };
+            }
+            self.until(None, |_| (self.unapplied.lock().len() < queued.len()).then_some(())).await;
+        }
+    }
+
+    fn admit_large(&self, step: Claim) -> Result<Option<Shortage>> {
+        // One that has begun has some of its room already.
+        let has_begun = self.shelf.list()?.iter().any(|(id, _)| step.parcel.is_some_and(|it| it.id == *id));
+        let may_fit = || Ok::<_, Error>(has_begun || Room::least_for(&step) <= self.replica.free_bytes()?);
+        // A collection may drop any other mainline.
+        if !may_fit()? && step.starts_at(self.view().mainline) {
+            self.replica.despite_full_disk(|| give_up_downloads(&self.replica))?;
+            self.replica.gc()?;
+        }
+        if may_fit()? {
+            return Ok(None);
+        }
+        let shortage = self.shortage_after(Tried::Step(step), Room::of(&self.replica)?);
+        self.note_setback(|setbacks| setbacks.shortage = Some(shortage));
+        Ok(Some(shortage))
+    }
+
+    fn shortage_after(&self, tried: Tried, room: Room) -> Shortage {
+        let earlier = self.setbacks().shortage_in(room).unwrap_or(Shortage { room, step: None, trees: None });
+        match tried {
+            Tried::Step(step) => Shortage { room, step: Some(step), ..earlier },
+            Tried::Trees(to) => Shortage { room, trees: Some(to), ..earlier },
+        }
+    }
+
+    /// Succeeds if the next try will be different. `before` is the room that this one began with.
+    pub(super) async fn learn_from(&self, error: Error, tried: Tried, before: Room) -> Result<()> {
+        // A clone has no crew to make room for, and resumes once it has been given more.
+        if error.is_full_disk() && self.view().branch.is_some() {
+            let has_learned = self.write(move |node| node.take_room_back(tried, before)).await;
+            return if has_learned.unwrap_or(false) { Ok(()) } else { Err(error) };
+        }
+        // A collection has taken the delta to make room, so it is fetched again.
+        if matches!(error, Error::Transfer(larch_transfer::Error::NoSuchParcel(_))) {
+            return Ok(());
+        }
+        let is_steps_fault = match error.kind() {
+            ErrorKind::NotFound | ErrorKind::Invalid => true,
+            ErrorKind::Damaged => !error.is_on_this_disk(),
+            _ => matches!(error, Error::Transfer(larch_transfer::Error::MalformedParcel(_))),
+        };
+        let (Tried::Step(step), true) = (tried, is_steps_fault) else { return Err(error) };
+        tracing::debug!(to = ?step.to, %error, "a step has failed, so a plainer way is asked for");
+        self.work(move |node| node.note_setback(|setbacks| setbacks.failed.push(step.name()))).await;
+        // A collection here may drop what a step starts from, and that is nothing to report.
+        if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
+    }
+
+    /// Frees what a download has taken of a full disk. False if something else had filled it, and has gone.
+    fn take_room_back(&self, tried: Tried, before: Room) -> Result<bool> {
+        let used = || {
+            let parcels: u64 = self.shelf.list()?.iter().map(|(_, bytes)| bytes).sum();
+            Ok::<_, Error>(Room::of(&self.replica)?.stored + parcels)
+        };
+        let used_when_full = used()?;
+        // Old versions give way only while the disk is full, so they go first.
+        self.replica.despite_full_disk(|| self.replica.drop_old_history(false))?;
+        self.replica.despite_full_disk(|| give_up_downloads(&self.replica))?;
+        self.replica.gc()?;
+        let room = Room::of(&self.replica)?;
+        if used_when_full.saturating_sub(used()?) < room.free / 2 {
+            return Ok(false);
+        }
+        // If the collection freed more than the try took, that shortage is already over, but only the first time.
+        let is_first = self.setbacks().shortage.is_none();
+        let room = if is_first { Room { free: room.free.min(before.free), ..room } } else { room };
+        tracing::debug!(room.free, "a download did not fit, and is given up");
+        let shortage = self.shortage_after(tried, room);
+        self.note_setback(|setbacks| setbacks.shortage = Some(shortage));
+        Ok(true)
+    }
+
+    /// Fails a one-off sync. A server says it once, and is unhealthy until it moves on.
+    pub(super) fn say_what_is_needed(&self, shortage: Shortage) -> Result<()> {
+        let [needed, free] = [shortage.needed().div_ceil(1 << 20), shortage.room.free >> 20];
+        let text =
+            format!("the next mainline needs about {needed} MiB free on this disk, which has {free} MiB");
+        let error = Error::Io(io::Error::new(StorageFull, text));
+        if self.is_brief {
+            return Err(error);
+        }
+        if !self.is_short_of_room.swap(true, Relaxed) {
+            self.report_failure("following mainline", &error);
+        }
+        Ok(())
+    }
+}
