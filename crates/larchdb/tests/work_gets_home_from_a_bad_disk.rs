@@ -9,6 +9,7 @@ use std::sync::Arc;
 use larch_store::{Access, Disk, MemoryDisk, OsDisk, Store};
 use larchdb::bundle::Scope;
 use larchdb::{Edit, Environment, Error, ErrorKind, Replica};
+use support::damage::is_named;
 use support::*;
 
 const EDITS: usize = 500;
@@ -78,17 +79,21 @@ fn send(fleet: &Fleet, van: &Replica, by_bundle: bool) -> larchdb::Result<()> {
 }
 
 /// Spoils one byte after another of what only the van has, and gives what each sending said and left out.
-fn for_each_spoilt_byte(prepare: impl Fn(&Replica), check: impl Fn(larchdb::Result<()>, Vec<String>)) {
-    for round in 0..24 {
+fn for_each_spoilt_byte(
+    rounds: u64,
+    prepare: impl Fn(&Replica),
+    check: impl Fn(larchdb::Result<()>, Vec<String>),
+) {
+    for round in 0..rounds {
         let fleet = Fleet::with_keys(4000);
         let (disk, own) = van_after_a_day(&fleet, "van-1", &prepare);
         let largest = own.iter().max_by_key(|path| disk.file_len(path).unwrap()).unwrap();
-        let offset = disk.file_len(largest).unwrap() * round / 25;
+        let offset = disk.file_len(largest).unwrap() * round * 24 / (25 * rounds);
         if round % 3 == 0 { disk.spoil(largest, offset) } else { disk.flip(largest, offset) }.unwrap();
-        // Nothing can stand in for the catalog of records.
-        let damaged =
-            Store::open(Arc::new(disk.clone()), Path::new("/van")).unwrap().verify().unwrap().damaged;
-        if damaged.iter().any(|damage| damage.record.is_empty()) {
+        // One wrong byte would be corrected by its checksum.
+        disk.flip(largest, offset + 1).unwrap();
+        let store = Store::open(Arc::new(disk.copy()), Path::new("/van")).unwrap();
+        if store.session().unwrap().scan(b"").any(|record| record.is_err()) {
             continue;
         }
         let van = open(&disk);
@@ -116,7 +121,7 @@ fn save_a_thousand_times(van: &Replica) {
 #[test]
 fn rot_in_saves_or_their_commit_costs_nothing_while_undo_has_them() {
     for prepare in [|_: &Replica| (), commit] {
-        for_each_spoilt_byte(prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
+        for_each_spoilt_byte(24, prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
     }
 }
 
@@ -126,21 +131,14 @@ fn rot_in_a_commit_costs_nothing_while_the_branch_has_its_values() {
         commit(van);
         save_a_thousand_times(van);
     };
-    for_each_spoilt_byte(prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
-}
-
-/// Whether one of the ranges in the text of [`Error::EditsLost`] holds the key.
-fn is_named(ranges: &str, key: &str) -> bool {
-    ranges.split(", and to ").any(|range| {
-        let bound = |word: &str| range.split_once(word)?.1.split('"').next();
-        bound("after \"") < Some(key) && bound("up to \"").is_none_or(|last| key <= last)
-    })
+    for_each_spoilt_byte(24, prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
 }
 
 #[test]
 fn rot_in_the_only_copy_costs_a_range_which_is_named() {
     let losses = std::cell::Cell::new(0);
-    for_each_spoilt_byte(save_a_thousand_times, |sent, missing| {
+    // Most of these bytes are in the two copies of the catalog.
+    for_each_spoilt_byte(48, save_a_thousand_times, |sent, missing| {
         let Err(Error::EditsLost(named)) = sent else {
             return assert_eq!((sent.unwrap(), missing), ((), vec![]));
         };
@@ -153,7 +151,7 @@ fn rot_in_the_only_copy_costs_a_range_which_is_named() {
 /// One to three bytes anywhere in what only the van has. Its day also deletes keys, the last ones among them.
 #[test]
 fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
-    let rounds = std::env::var("ROT_ROUNDS").map_or(60, |rounds| rounds.parse().unwrap());
+    let rounds = std::env::var("ROT_ROUNDS").map_or(120, |rounds| rounds.parse().unwrap());
     for commits_half in [false, true] {
         let depot_disk = MemoryDisk::new();
         let depot = in_memory(&depot_disk);
@@ -176,8 +174,9 @@ fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
                 let (path, at) = random.pick(&bytes);
                 if random.below(3) == 0 { disk.spoil(path, at) } else { disk.flip(path, at) }.unwrap();
             }
+            // Nothing can stand in for both copies of the catalog.
             let store = Store::open(Arc::new(disk.clone()), Path::new("/van")).unwrap();
-            if store.verify().unwrap().damaged.iter().any(|damage| damage.record.is_empty()) {
+            if store.session().unwrap().scan(b"").any(|record| record.is_err()) {
                 continue;
             }
             let (van, depot, mut bundle) = (open(&disk), in_memory(&depot_disk.copy()), Vec::new());

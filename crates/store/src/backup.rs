@@ -18,7 +18,7 @@ impl Store {
         let (session, log) = (self.session()?, &self.core.log);
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
             let (mut walk, mut left_out) = (Walk::marking(&self.core), Batch::default());
-            walk.mark(&[session.catalog().fold.tree])?;
+            walk.mark(&session.catalog().fold.trees())?;
             for item in session.scan(&[]) {
                 let (name, record) = item?;
                 if is_set_aside(&name) { left_out.remove(name) } else { walk.mark(&record.trees)? }

@@ -8,6 +8,7 @@ use larch_tree::{Edit, KeyRange, Nodes, Tree};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
+use crate::error::unless_unreadable;
 use crate::record::weight;
 use crate::{Batch, Error, Options, Record, Result};
 
@@ -19,6 +20,48 @@ const MAX_RECENT: usize = 512;
 pub(crate) struct Fold {
     pub sequence: u64,
     pub tree: Tree,
+    /// The same tree in other places, since no peer could mend it. Empty in a store whose last fold made none.
+    #[serde(skip)]
+    pub twin: Tree,
+}
+
+impl Fold {
+    pub fn trees(&self) -> [Tree; 2] {
+        [self.tree, self.twin]
+    }
+
+    /// Reads the tree, or else its twin.
+    fn read<T>(&self, read: impl Fn(Tree) -> larch_tree::Result<T>) -> Result<T> {
+        match read(self.tree).map_err(Error::from) {
+            Err(error) if error.is_unreadable() && self.twin == self.tree => Ok(read(self.twin)?),
+            outcome => outcome,
+        }
+    }
+
+    /// The entries in `range`. Wherever one copy cannot be read, it goes on in the other.
+    fn range<'a>(
+        self,
+        nodes: &'a dyn Nodes,
+        mut range: KeyRange,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes)>> + Send + use<'a> {
+        let (mut entries, mut other) = (self.tree.range(nodes, range.clone()), self.twin);
+        let (mut current, mut may_switch) = (self.tree, self.twin == self.tree);
+        std::iter::from_fn(move || {
+            loop {
+                match entries.next()?.map_err(Error::from) {
+                    Ok((name, value)) => {
+                        (range.start, may_switch) = (Bound::Excluded(name.clone()), other == current);
+                        return Some(Ok((name, value)));
+                    }
+                    Err(error) if error.is_unreadable() && std::mem::take(&mut may_switch) => {
+                        std::mem::swap(&mut current, &mut other);
+                        entries = current.range(nodes, range.clone());
+                    }
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+        })
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -99,19 +142,39 @@ impl Catalog {
         self.recent.size() > MAX_RECENT || self.recent_bytes > options.log_bytes as usize / 16
     }
 
-    /// Writes the tree that holds the recent changes too.
+    /// Writes the tree that holds the recent changes too, and its twin.
     pub fn folded(&self, nodes: &dyn Nodes) -> Result<Fold> {
-        let edits = self.recent.iter().map(|(name, change)| {
-            let value = change.record.as_ref().map(postcard::to_stdvec).transpose().map_err(Error::from)?;
+        let encode = |name: &Bytes, record: Option<&Record>| {
+            let value = record.map(postcard::to_stdvec).transpose().map_err(Error::from)?;
             Ok(Edit { key: name.clone(), value: value.map(Bytes::from) })
-        });
-        Ok(Fold { sequence: self.sequence, tree: self.fold.tree.apply(nodes, edits)? })
+        };
+        let updated = |old: Tree| {
+            let edits = self.recent.iter().map(|(name, change)| encode(name, change.record.as_ref()));
+            let apply = || unless_unreadable(old.apply(nodes, edits).map_err(Error::from));
+            if let Some(new) = (old == self.fold.tree).then(apply).transpose()?.flatten() {
+                return Ok(new);
+            }
+            let all = self.scan(nodes, b"", b"").map(|item| {
+                let (name, record) = item?;
+                encode(&name, Some(&record))
+            });
+            Ok::<_, Error>(Tree::EMPTY.apply(nodes, all)?)
+        };
+        let tree = updated(self.fold.tree)?;
+        let twin = match updated(self.fold.twin) {
+            // Folding is how a log comes to an end, which a full disk needs.
+            Err(Error::Full) => Tree::EMPTY,
+            twin => twin?,
+        };
+        Ok(Fold { sequence: self.sequence, tree, twin })
     }
 
     pub fn get(&self, nodes: &dyn Nodes, name: &[u8]) -> Result<Option<Record>> {
         match self.recent.get(name) {
             Some(change) => Ok(change.record.clone()),
-            None => self.fold.tree.get(nodes, name)?.map(|value| self.decode(&value)).transpose(),
+            None => {
+                self.fold.read(|tree| tree.get(nodes, name))?.map(|value| self.decode(&value)).transpose()
+            }
         }
     }
 
@@ -124,7 +187,7 @@ impl Catalog {
     ) -> impl Iterator<Item = Result<(Bytes, Record)>> + Send + use<'a> {
         let start = Bytes::copy_from_slice(start.max(prefix));
         let range = KeyRange { start: Bound::Included(start.clone()), ..KeyRange::prefix(prefix) };
-        let older = self.fold.tree.range(nodes, range.clone());
+        let older = self.fold.range(nodes, range.clone());
         let recent = self.recent.range(start..).take_while(move |(name, _)| range.contains(name));
         let merged = older.merge_join_by(recent, |older, (recent, _)| match older {
             Ok((name, _)) => name.cmp(recent),
@@ -132,7 +195,7 @@ impl Catalog {
         });
         merged.filter_map(|pair| match pair {
             EitherOrBoth::Left(Ok((name, value))) => Some(self.decode(&value).map(|record| (name, record))),
-            EitherOrBoth::Left(Err(error)) => Some(Err(error.into())),
+            EitherOrBoth::Left(Err(error)) => Some(Err(error)),
             EitherOrBoth::Right((name, change)) | EitherOrBoth::Both(_, (name, change)) => {
                 change.record.clone().map(|record| Ok((name.clone(), record)))
             }

@@ -1,6 +1,7 @@
 //! Reading a snapshot, writing nodes, and committing.
 
 mod commit;
+mod scratch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ pub use commit::Appended;
 use itertools::Itertools;
 use larch_tree::{Found, Link, Node, Nodes, Place, Tree};
 use parking_lot::Mutex;
+pub(crate) use scratch::{SCRATCH, is_in_memory};
 
 use crate::catalog::Catalog;
 use crate::nodes::map_batch;
@@ -43,6 +45,8 @@ struct State {
     uncommitted: AtomicU64,
     /// Records may be secret, and only bulk segments are ever shared with another store.
     is_folding: bool,
+    /// In a session for reading, the nodes that it has made.
+    in_memory: Option<Mutex<Vec<Place>>>,
 }
 
 impl Session {
@@ -70,7 +74,18 @@ impl Session {
     ) -> Session {
         core.forget_replaced();
         let (written, uncommitted) = Default::default();
-        Session(Arc::new(State { core, catalog, snapshot, written, uncommitted, is_folding }), patience)
+        Session(
+            Arc::new(State { core, catalog, snapshot, written, uncommitted, is_folding, in_memory: None }),
+            patience,
+        )
+    }
+
+    pub(crate) fn begin_reading(core: Arc<Core>) -> Result<Session> {
+        let mut session = Session::begin(core)?;
+        if let Some(state) = Arc::get_mut(&mut session.0) {
+            state.in_memory = Some(Mutex::default());
+        }
+        Ok(session)
     }
 
     /// This session, for reads that fail sooner than wait for the disk or read a batch of nodes.
@@ -122,6 +137,12 @@ impl Session {
         nodes: &[Arc<Node>],
         lowest_cached: u8,
     ) -> larch_tree::Result<Vec<Place>> {
+        if let Some(own) = &self.0.in_memory
+            && let Some(places) = SCRATCH.keep(nodes)
+        {
+            own.lock().extend(&places);
+            return Ok(places);
+        }
         let mut places = Vec::with_capacity(nodes.len());
         for batch in nodes.chunks(WRITE_BATCH) {
             places.extend(self.write_batch(batch, lowest_cached)?);
@@ -131,6 +152,7 @@ impl Session {
 
     fn write_batch(&self, nodes: &[Arc<Node>], lowest_cached: u8) -> Result<Vec<Place>> {
         let State { core, snapshot, written, uncommitted, is_folding, .. } = &*self.0;
+        let nodes: Vec<_> = nodes.iter().map(|node| self.with_stored_children(node)).try_collect()?;
         let groups: Vec<_> = nodes.chunks(ENCODE_GROUP).collect();
         let encoded = map_batch(&groups, |group| Entry::encode_all(group));
         let entries: Vec<Entry> = encoded.into_iter().flatten_ok().try_collect()?;

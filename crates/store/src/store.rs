@@ -67,6 +67,12 @@ impl Store {
         Session::begin(self.core.clone())
     }
 
+    /// As [`Store::session`], for trees that are made only to be read. They stay in memory while they are small, so
+    /// they need no room and no right to write. One that is committed after all is written then.
+    pub fn session_for_reading(&self) -> Result<Session> {
+        Session::begin_reading(self.core.clone())
+    }
+
     /// As [`Store::session`] and then [`Session::at_once`], unless that would have to wait or to read the log.
     pub fn session_at_once(&self) -> Option<Session> {
         Session::begin_at_once(self.core.clone())

@@ -47,6 +47,13 @@ impl Marks {
         word.is_some_and(|word| word & (1 << (ordinal % 64)) != 0)
     }
 
+    fn remove(&mut self, place: Place) {
+        let (segment, ordinal) = split(place);
+        if let Some(word) = self.0.get_mut(&segment).and_then(|ordinals| ordinals.0.get_mut(ordinal / 64)) {
+            *word &= !(1 << (ordinal % 64));
+        }
+    }
+
     /// Returns whether the place is new.
     fn insert(&mut self, place: Place) -> bool {
         let (segment, ordinal) = split(place);
@@ -166,6 +173,13 @@ impl<'a> Walk<'a> {
         Ok(damaged)
     }
 
+    /// Unmarks a node of `tree` and those above it, so that the next tree to reach it finds it too.
+    pub fn forget_way_to(&mut self, tree: Tree, node: &Reached) -> Result<()> {
+        let way = self.core.way_down(tree, &node.path())?;
+        way.iter().for_each(|link| self.marks.remove(link.place));
+        Ok(())
+    }
+
     fn start_from(&mut self, tree: Tree) {
         if let Some(link) =
             tree.root().filter(|link| self.reach(link.place) && must_read(self.inspects, link))
@@ -206,6 +220,18 @@ impl<'a> Walk<'a> {
             (self.gauge)(self.reached);
         }
         Ok(())
+    }
+}
+
+impl Core {
+    /// The links from the root of `tree` along `path`, of which the last is not read.
+    pub fn way_down(&self, tree: Tree, path: &[u32]) -> Result<Vec<Link>> {
+        let mut way = Vec::from_iter(tree.root());
+        for &index in path {
+            let parent = way.last().map(|link| self.load(link)).transpose()?;
+            way.extend(parent.and_then(|parent| parent.children().nth(index as usize)));
+        }
+        Ok(way)
     }
 }
 

@@ -34,6 +34,7 @@ impl Exchange {
         if tips.iter().any(|tip| edit.head.tips.contains(tip)) {
             edit.stop_undo()?;
         }
+        edit.withdraw_replaced()?;
         edit.finish().map(drop)
     }
 

@@ -47,7 +47,8 @@ pub struct Exchange {
 
 impl Exchange {
     pub(crate) fn open(replica: &Replica) -> Result<Exchange> {
-        replica.notice_copy_once()?;
+        // Whatever writes looks again, and damage must not keep out the link that could mend it.
+        crate::replica::rescue::unless_damaged(replica.notice_copy_once())?;
         let shelf = parcels::open_shelf(replica)?;
         Ok(Exchange {
             replica: replica.clone(),

@@ -10,6 +10,7 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
+use super::rescue::unless_damaged;
 use super::{HeadEdit, Replica, current, held, undo};
 use crate::encoding::digest;
 use crate::history::{BranchHead, CommitId, Summary, plain_record, tables};
@@ -43,6 +44,12 @@ impl CopyCheck {
 
     pub fn of(session: &Session, head: &BranchHead) -> Result<CopyCheck> {
         Ok(CopyCheck { life: life(session)?, height: head.mainline.ledger.next_height(session, &head.tips)? })
+    }
+
+    /// With a damaged ledger it asks what no commit can answer. Nothing can be sealed until that is mended.
+    pub fn despite_damage(session: &Session, head: &BranchHead) -> Result<CopyCheck> {
+        let unanswerable = CopyCheck { life: life(session)?, height: u32::MAX };
+        Ok(unless_damaged(CopyCheck::of(session, head))?.unwrap_or(unanswerable))
     }
 
     /// A commit that shows `author` to be a copy.
@@ -107,9 +114,9 @@ impl Replica {
         let home =
             tables::BRANCHES.get(&session, &self.default_branch().into())?.filter(BranchHead::has_saves);
         let twin =
-            home.map(|home| CopyCheck::of(&session, &home)?.answer(&session, self.name())).transpose()?;
-        if twin.flatten().is_some()
-            || LIFE.get(&session, &())?.and_then(|life| life.place) != Some(self.place()?)
+            || home.map(|home| CopyCheck::of(&session, &home)?.answer(&session, self.name())).transpose();
+        if LIFE.get(&session, &())?.and_then(|life| life.place) != Some(self.place()?)
+            || twin()?.flatten().is_some()
         {
             self.notice_copy()?;
         }
@@ -137,13 +144,15 @@ impl Replica {
         };
         let (place, stored) = (Some(self.place()?), LIFE.get(&session, &())?);
         let mut life = stored.clone().unwrap_or(Life { id: 0, place });
-        let strangers = self.commits_made_elsewhere(&session, &home, life.id)?;
+        // A replica in a new place must know that it is a copy, even if its ledger is damaged.
+        let strangers = (life.place == place).then(|| self.commits_made_elsewhere(&session, &home, life.id));
+        let strangers = strangers.transpose()?.unwrap_or_default();
         if life.place != place || !strangers.is_empty() {
             tracing::warn!(
                 "this replica is a copy; any saves that it had not committed may become conflicts"
             );
             // The default branch has sealed since the two parted, if it has passed all that the other made on it.
-            let height = CopyCheck::of(&session, &home)?.height;
+            let height = CopyCheck::despite_damage(&session, &home)?.height;
             let is_passed =
                 |(id, made): &(CommitId, Summary)| id.height < height && made.branch == self.default_branch();
             let spares_home = life.place == place && strangers.iter().all(is_passed);

@@ -117,9 +117,19 @@ impl Replica {
     pub fn init_in(environment: Environment, dir: &Path, name: &str) -> Result<Replica> {
         let key = SecretKey::from_seed((environment.random)());
         let identity = Identity::found(name, key, (environment.clock)())?;
-        let store = migrated(Store::create(environment.disk.clone(), dir)?)?;
-        let replica = Replica::assemble(environment, dir, store, identity);
+        let exists = || Error::Store(larch_store::Error::Exists(dir.into()));
+        let store = match Store::create(environment.disk.clone(), dir) {
+            // An earlier `init` may have been cut short. A store that has anything else is left as it is.
+            Err(larch_store::Error::Exists(_)) => {
+                require_blank(&Store::open_as_seed(environment.disk.clone(), dir)?.session()?, exists)?;
+                Store::open(environment.disk.clone(), dir)?
+            }
+            created => created?,
+        };
+        let replica = Replica::assemble(environment, dir, migrated(store)?, identity);
+        let _alone = Lock::Clone.try_take(replica.store())?.ok_or_else(exists)?;
         let (session, mut batch) = (replica.session()?, Batch::default());
+        require_blank(&session, exists)?;
         members::store_first_fact(&mut batch, &replica.0.identity.certificate);
         replica.declare_ready(&session, &mut batch)?;
         session.commit(batch)?;
@@ -263,6 +273,13 @@ impl Replica {
     pub(crate) fn identity(&self, session: &Session) -> Result<Identity> {
         Ok(IDENTITY.get(session, &())?.unwrap_or_else(|| self.0.identity.clone()))
     }
+}
+
+fn require_blank(session: &Session, refusal: impl Fn() -> Error) -> Result<()> {
+    for record in session.scan(b"") {
+        crate::tables::STEPS_DONE.key_in(&record?.0).ok_or_else(&refusal)?;
+    }
+    Ok(())
 }
 
 pub(crate) fn commit_if_any(session: &Session, batch: Batch) -> Result<()> {

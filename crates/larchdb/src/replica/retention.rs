@@ -62,6 +62,7 @@ impl Replica {
         self.drop_mainlines(since(version_days), self.version_allowance(&usage), keeps_evening)?;
         let is_tight = is_full || usage.free_bytes < usage.disk_bytes / 16;
         undo::trim(self, change_days > 0 && !is_tight, since(version_days.min(change_days)))?;
+        self.drop_old_set_aside(is_tight)?;
         crate::files::trim(self)?;
         self.drop_commits(change_days > 0, since(change_days), usage.disk_bytes < SMALL_VAN)?;
         crate::exchange::parcels::drop_old_parcels(self, since(change_days), &usage)

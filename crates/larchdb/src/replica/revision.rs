@@ -24,7 +24,7 @@ impl Replica {
     /// The version that `revision` names: a branch, a tag, a commit such as `17-9f3a`, the id or
     /// root of a retained mainline, or `main@evening`, which is mainline before the last night. Hashes may be cut short.
     pub fn snapshot(&self, revision: &str) -> Result<Snapshot> {
-        let session = self.session()?;
+        let session = self.store().session_for_reading()?;
         let head = Revision::parse(&session, revision)?.into_head(&session)?;
         Ok(Snapshot::new(session, head))
     }

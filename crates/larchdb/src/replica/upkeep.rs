@@ -5,7 +5,8 @@ use std::path::{Path, absolute};
 use larch_store::{Damage, OnProgress, Salvaged, Store};
 use larch_tree::Hash;
 
-use super::{Replica, copies};
+use super::{Replica, copies, rescue};
+use crate::tables::IDENTITY;
 use crate::{Environment, Result};
 
 /// What [`Replica::verify`] found.
@@ -43,6 +44,18 @@ impl Replica {
 
     /// [`salvage`](Replica::salvage), on another disk and clock.
     pub fn salvage_in(environment: Environment, dir: &Path) -> Result<Salvaged> {
-        Ok(Store::salvage(environment.disk, dir, |_| copies::becoming_a_copy())?)
+        let on_loss = |later| {
+            let mut batch = copies::becoming_a_copy();
+            rescue::set_aside::keep_later_heads(later, &mut batch);
+            batch
+        };
+        let salvaged = Store::salvage(environment.disk.clone(), dir, on_loss)?;
+        let store = Store::open(environment.disk.clone(), dir)?;
+        store.mend_catalog()?;
+        if salvaged.lost_commits && IDENTITY.has(&store.session()?, &())? {
+            drop(store);
+            Replica::open_in(environment, dir)?.take_back_set_aside()?;
+        }
+        Ok(salvaged)
     }
 }

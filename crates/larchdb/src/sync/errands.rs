@@ -7,6 +7,7 @@ use larch_net::Link;
 use tokio::time::timeout;
 
 use super::Node;
+use super::conversation::closed;
 use super::peer::Peer;
 use crate::Result;
 
@@ -15,12 +16,20 @@ const FLUSH: Duration = Duration::from_millis(20);
 impl Node {
     /// Mends this replica's damaged nodes from the peer on `link`, gets round those in unsent work, and reports
     /// what is still damaged.
-    pub async fn repair(&self, link: Link) -> Result<Verified> {
-        let left =
-            self.visit(link, async |peer| self.repair_from(peer, self.find_damage().await?).await).await?;
-        if !left.is_empty() {
-            self.rescue(left).await?;
-        }
+    pub async fn repair(&self, mut link: Link) -> Result<Verified> {
+        let caller = link.caller.clone();
+        // The usual talk reads ledgers and commits, and any of those may be what is damaged.
+        let mending = async move {
+            let peer = self.greet(&mut link).await?;
+            let ignoring = async { while link.incoming.recv().await.is_some() {} };
+            tokio::select! { biased;
+                left = async { self.repair_from(&peer, self.find_damage().await?).await } => left,
+                () = ignoring => Err(closed(&peer.caller)),
+            }
+        };
+        let left = mending.await;
+        timeout(FLUSH, caller.finished()).await.ok();
+        self.rescue(left?).await?;
         self.work(|node| node.replica.verify()).await
     }
 

@@ -9,6 +9,7 @@ use larch_trust::Roster;
 
 use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
+use crate::replica::rescue::unless_damaged;
 use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, Tickets, current, held};
 use crate::tables::HEAD;
 use crate::{Replica, Result};
@@ -51,7 +52,8 @@ pub struct BranchView {
 }
 
 impl View {
-    /// Reads the replica, reusing what has not changed since `old`.
+    /// Reads the replica, reusing what has not changed since `old`. Damage to a tree must not make this fail, since
+    /// no link could then be opened to mend it.
     pub fn read(replica: &Replica, old: Option<&View>) -> Result<View> {
         let session = replica.session()?;
         let newest = current(&session)?;
@@ -62,7 +64,7 @@ impl View {
                 .filter(|_| old.is_some_and(|old| old.mainline == newest.mainline.id()));
             if let Some(known) = known {
                 inbox.insert(id, known.clone());
-            } else if !newest.mainline.ledger.has_merged(&session, id)? {
+            } else if unless_damaged(newest.mainline.ledger.has_merged(&session, id))? != Some(true) {
                 let summary = held(&session, id)?.commit.summary;
                 inbox.insert(id, Incoming { author: summary.author.into(), edits: summary.edits });
             }
@@ -81,7 +83,10 @@ impl View {
                 mainline: head.mainline.id(),
                 root: head.working.contents.hash(),
                 moves: head.moves,
-                copy_check: head.has_saves().then(|| CopyCheck::of(&session, &head)).transpose()?,
+                copy_check: head
+                    .has_saves()
+                    .then(|| CopyCheck::despite_damage(&session, &head))
+                    .transpose()?,
             })
         });
         let branch = branch.transpose()?;

@@ -25,9 +25,26 @@ use crate::replica::{
     save_times, undo,
 };
 
+/// What becomes of a record with a damaged tree, once no peer has mended it. Tables that hold no trees need no
+/// policy, since the store keeps the records themselves twice.
+#[derive(PartialEq)]
+enum IfDamaged {
+    /// It stays, and is reported until some peer has the node. This is the default.
+    Fetch,
+    /// What can be read of it is kept, and the rest is made again or set aside: see [`rescue`].
+    Rescue,
+    /// It is removed. The replica makes it again, or does without.
+    Drop,
+}
+
+pub fn is_dropped_if_damaged(record: &[u8]) -> bool {
+    POLICIES.iter().any(|(table, policy)| *policy == IfDamaged::Drop && record.starts_with(table.as_bytes()))
+}
+
 macro_rules! schema {
-    ($($(#[$doc:meta])* $table:ident = $name:literal, $key:ty => $value:ty;)*) => {
+    ($($(#[$doc:meta])* $table:ident = $name:literal, $key:ty => $value:ty $(, $policy:ident)?;)*) => {
         $($(#[$doc])* pub const $table: Table<$key, $value> = Table::new($name);)*
+        const POLICIES: &[(&str, IfDamaged)] = &[$($(($name, IfDamaged::$policy),)?)*];
         #[cfg(test)]
         const NAMES: &[&str] = &[$($name),*];
     };
@@ -37,9 +54,9 @@ schema! {
     // Mainline and commits.
 
     /// The replica's current mainline.
-    MAINLINE = "mainline", () => Retained;
+    MAINLINE = "mainline", () => Retained, Fetch;
     /// Recent mainlines, the current one included.
-    RETAINED = "retained/", MainlineId => Retained;
+    RETAINED = "retained/", MainlineId => Retained, Drop;
     /// The number of the last mainline that was retained.
     LAST_NUMBER = "last-mainline", () => u64;
     /// On a depot: the mainline that followed each one.
@@ -51,39 +68,47 @@ schema! {
     /// Counted from 1, in the order that the mainlines became current here.
     ARRIVALS = "arrival/", u64 => arrivals::Arrival;
     /// The order in which mainline took its commits here.
-    ORDER = "commit-order", () => arrivals::Order;
+    ORDER = "commit-order", () => arrivals::Order, Drop;
     /// Ledgers by root. They outlive their mainlines, because late commits name them.
-    LEDGERS = "ledger/", Hash => KeptLedger;
+    LEDGERS = "ledger/", Hash => KeptLedger, Drop;
     /// The commits whose changes are here.
-    COMMITS = "commit/", CommitId => HeldCommit;
+    COMMITS = "commit/", CommitId => HeldCommit, Rescue;
     /// Held commits whose changes are whole trees.
     BULK = "bulk/", CommitId => ();
     /// Held commits that are bound for mainline and not yet in this replica's.
     INBOX = "inbox/", CommitId => ();
     /// A depot's index of who wrote each key, under the complement of the mainline's number so
     /// that the newest comes first.
-    RUNS = "run/", u64 => Run;
+    RUNS = "run/", u64 => Run, Drop;
 
     // Branches, by name.
 
-    BRANCHES = "branch/", String => BranchHead;
-    TAGS = "tag/", String => BranchHead;
+    BRANCHES = "branch/", String => BranchHead, Rescue;
+    TAGS = "tag/", String => BranchHead, Fetch;
     /// For each branch that has saves which are not yet a commit.
     SAVE_TIMES = "saved/", String => save_times::SaveTimes;
     /// For each branch that has many pending commits. A record that is stale or missing costs only time.
-    FORMER_STATES = "former/", String => FormerStates;
+    FORMER_STATES = "former/", String => FormerStates, Drop;
     /// For each branch that has pending commits. A record that is stale or missing costs only time.
     WITHDRAWALS = "withdrawals/", String => Withdrawals;
     /// Branches whose saves were there when the replica was found to be a copy.
     DOUBTED = "doubted/", String => ();
     /// Where saves were given up to damage, until someone has been told.
     LOST = "lost/", String => rescue::Lost;
+    /// Edits that a rescue could not read.
+    EDITS_ASIDE = "aside/edits/", Hash => rescue::set_aside::Edits;
+    /// Commits that could not be read, and that no branch needs. Here `arrived` is when each was set aside.
+    COMMITS_ASIDE = "aside/commit/", CommitId => HeldCommit;
+    /// Branches as salvage found them after a commit that was lost, until their saves have been taken back.
+    HEADS_ASIDE = "aside/head/", String => BranchHead;
+    /// This replica's commits that a rescue has turned back into saves.
+    REPLACED = "replaced/", CommitId => rescue::Replaced, Drop;
     /// Each branch's moves that can be undone.
-    MOVES = "undo/", undo::Place => undo::Move;
+    MOVES = "undo/", undo::Place => undo::Move, Drop;
     /// The commit that holds a move, and the moves below it down to the next entry.
     HELD_BY = "undo-held/", undo::Place => CommitId;
     /// A merge can be undone only while it has a record here. Sending its commits removes that.
-    MERGES = "undo-merge/", undo::Place => undo::merges::Merge;
+    MERGES = "undo-merge/", undo::Place => undo::merges::Merge, Drop;
 
     // This replica.
 
@@ -102,9 +127,9 @@ schema! {
     /// The key of a clone that is under way.
     JOINING = "joining", () => joining::Joining;
     /// A mainline of this fleet for a clone to start from.
-    SEED = "seed", () => joining::Seed;
+    SEED = "seed", () => joining::Seed, Drop;
     /// Contents that no depot vouches for. They only save a clone fetching the keys that mainline has too.
-    LIKENESS = "likeness", () => joining::Likeness;
+    LIKENESS = "likeness", () => joining::Likeness, Drop;
     /// A digest of the invitation that a finished clone used.
     JOINED_WITH = "joined-with", () => Hash;
     /// The key that is replacing this replica's.
@@ -136,9 +161,9 @@ schema! {
     /// The stored steps, by their two ends. Format 1 kept one step out of each mainline, and named only its start.
     STEPS = "step/", (MainlineId, Option<MainlineId>) => step::KeptStep;
     /// The one step that is partly applied. Nothing reads its trees until they match the step's signed roots.
-    APPLYING = "applying", () => apply::Applying;
+    APPLYING = "applying", () => apply::Applying, Drop;
     /// The blend that the partly applied step has made of its two versions, if it has two.
-    BLEND = "blend", () => Retained;
+    BLEND = "blend", () => Retained, Drop;
     /// What has failed to take a van on from its mainline.
     SETBACKS = "setbacks", () => setbacks::Setbacks;
     /// By a digest of the commit and the peer's name.
@@ -150,13 +175,13 @@ schema! {
     /// How much of it was here then.
     STRAY_BYTES = "stray-bytes/", Hash => u64;
     /// Versions that peers are comparing trees with. Here `arrived` is when each was last asked for.
-    LENT = "lent/", MainlineId => Retained;
+    LENT = "lent/", MainlineId => Retained, Drop;
     /// The times that a van has had to compare trees for want of a delta.
     COMPARISONS = "tree-comparisons", () => no_delta::TreeComparisons;
     /// On a van: the newest ledger known to be on two depots, or on the only one.
-    MIRRORED = "mirrored", () => KeptLedger;
+    MIRRORED = "mirrored", () => KeptLedger, Drop;
     /// The ledger up to which a van has asked for the depots' own commits, to keep them safe.
-    ASKED_UP_TO = "safekept", () => KeptLedger;
+    ASKED_UP_TO = "safekept", () => KeptLedger, Drop;
 
     // Links.
 
@@ -174,11 +199,11 @@ schema! {
     // Files.
 
     /// What each export showed, by its id.
-    EXPORTS = "export/", String => shown::Shown;
+    EXPORTS = "export/", String => shown::Shown, Drop;
     /// What imports of exports have brought, in order.
-    IMPORTS = "import/", u64 => receipts::Returned;
+    IMPORTS = "import/", u64 => receipts::Returned, Drop;
     /// What exports showed before their rows had stamps. A collection removes these unread.
-    BASELINES = "baseline/", () => ();
+    BASELINES = "baseline/", () => (), Drop;
     /// The layouts of imported files.
     LAYOUTS = "layout/", u64 => layouts::Kept;
 }

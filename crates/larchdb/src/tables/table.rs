@@ -86,6 +86,11 @@ impl<K: Key, V: Stored> Table<K, V> {
         [self.0.as_bytes(), &key.to_name()].concat()
     }
 
+    /// The key of the record of that name, if it is in this table.
+    pub fn key_in(&self, name: &[u8]) -> Option<K> {
+        K::from_name(name.strip_prefix(self.0.as_bytes())?)
+    }
+
     pub fn get(&self, session: &Session, key: &K) -> Result<Option<V>> {
         session.get(&self.name(key))?.map(from_record).transpose()
     }

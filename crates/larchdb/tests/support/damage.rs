@@ -1,4 +1,5 @@
 //! Rot in a replica that is not open.
+#![allow(dead_code)]
 
 use std::path::Path;
 
@@ -13,4 +14,12 @@ pub fn damage_nodes(replica: &Path) {
     // A run of bytes also takes out the boundaries between nodes.
     bytes[100_000..103_000].fill(0x55);
     std::fs::write(largest, bytes).unwrap();
+}
+
+/// Whether one of the ranges in the text of `Error::EditsLost` holds the key.
+pub fn is_named(ranges: &str, key: &str) -> bool {
+    ranges.split(", and to ").any(|range| {
+        let bound = |word: &str| range.split_once(word)?.1.split('"').next();
+        bound("after \"") < Some(key) && bound("up to \"").is_none_or(|last| key <= last)
+    })
 }

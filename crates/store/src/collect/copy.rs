@@ -1,5 +1,7 @@
 //! Copying a segment's live nodes, for collection, backups and seeding.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
 
 use crate::Result;
@@ -11,6 +13,7 @@ use crate::segment::{Entry, Rewrite, SegmentId};
 use crate::store::Core;
 use crate::walk::Ordinals;
 
+const SECTOR: u32 = 4096;
 const COPIES_PER_READ: usize = 256;
 /// How many such reads a copy at full haste has under way.
 const READS_AT_ONCE: usize = 16;
@@ -32,7 +35,7 @@ struct Copied {
     is_intact: bool,
 }
 
-/// Writes segment `id` in `to`, with only the `live` nodes that it has in `from`, in the order of their ordinals.
+/// Writes segment `id` in `to`, with only the `live` nodes that it has in `from`, mostly in the order of their ordinals.
 /// Bytes are copied as they are, so damage stays detectable. Returns whether they were all intact.
 pub(crate) fn copy_live(
     from: &Core,
@@ -43,14 +46,26 @@ pub(crate) fn copy_live(
 ) -> Result<bool> {
     let (mut rewrite, mut is_intact) = (Rewrite::begin(to, id)?, true);
     rewrite.is_gentle = haste == Haste::Gentle;
+    let (mut ends, mut twins) = (HashMap::new(), Vec::new());
     let ordinals = live.iter().collect_vec();
     let reads = ordinals.chunks(COPIES_PER_READ).collect_vec();
     for reads in reads.chunks(if haste == Haste::Full { READS_AT_ONCE } else { 1 }) {
         for entry in map_batch(reads, |ordinals| read(from, id, ordinals)).into_iter().flatten_ok() {
             let entry = entry?;
             is_intact &= entry.is_intact;
+            if id.is_log() && ends.contains_key(&entry.fingerprint) {
+                twins.push(entry);
+                continue;
+            }
             rewrite.put(entry.ordinal, entry.fingerprint, &entry.stored)?;
+            ends.extend(id.is_log().then(|| (entry.fingerprint, rewrite.size())));
         }
+    }
+    // With the dead nodes between them gone, one bad sector could take both copies of a part of the catalog.
+    for entry in twins {
+        let apart = (ends[&entry.fingerprint] + SECTOR).saturating_sub(rewrite.size());
+        rewrite.append(&vec![0; apart as usize])?;
+        rewrite.put(entry.ordinal, entry.fingerprint, &entry.stored)?;
     }
     rewrite.finish(0).map(|()| is_intact)
 }

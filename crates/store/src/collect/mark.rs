@@ -53,7 +53,7 @@ impl Roots {
         walk.gauge = gauge;
         // A session may begin in the current log at any time, so all of it counts, whatever the pins say.
         let current = History::read(directory, self.end.at(0), self.end)?;
-        walk.mark(&[current.first.fold.tree])?;
+        walk.mark(&current.first.fold.trees())?;
         for found in current.first.scan(nodes, b"", b"") {
             let (name, record) = found?;
             walk.mark_record(&name, &record)?;
@@ -80,7 +80,7 @@ fn mark_differences(
     marked: &Catalog,
     catalog: &Catalog,
 ) -> Result<()> {
-    walk.mark(&[catalog.fold.tree])?;
+    walk.mark(&catalog.fold.trees())?;
     for name in marked.differences(nodes, catalog) {
         let name = name?;
         walk.mark_record(&name, &catalog.get(nodes, &name)?.unwrap_or_default())?;
@@ -90,7 +90,7 @@ fn mark_differences(
 
 fn mark_updates(walk: &mut Walk, history: &History) -> Result<()> {
     for update in &history.updates {
-        walk.mark(&[update.fold.unwrap_or_default().tree])?;
+        walk.mark(&update.fold.unwrap_or_default().trees())?;
         for (name, change) in &update.changes {
             change.record.iter().try_for_each(|record| walk.mark_record(name, record))?;
         }

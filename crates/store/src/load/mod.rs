@@ -13,6 +13,7 @@ use crate::directory::read_range;
 use crate::disk::DirectReader;
 use crate::repair::find_unread;
 use crate::segment::{Entry, Row, Segment, split};
+use crate::session::{SCRATCH, is_in_memory};
 use crate::store::Core;
 use crate::{DiskFile, Error, Result};
 
@@ -165,6 +166,9 @@ impl Core {
     }
 
     pub fn load(&self, link: &Link) -> Result<Node> {
+        if let Some(node) = SCRATCH.get(link.place) {
+            return Ok(Node::clone(&node));
+        }
         let attempt = || Entry::decode(&self.stored(link.place)?, link);
         match attempt() {
             // Another process may have mended the segment since this one opened it.
@@ -207,6 +211,9 @@ impl Core {
     }
 
     fn holder(&self, place: Place) -> Result<Holder> {
+        if is_in_memory(place) {
+            return Err(std::io::Error::other("the node was never stored, and its session has ended").into());
+        }
         let (id, ordinal) = split(place);
         if let Some(segment) = self.segments.if_open(id) {
             return Ok(Holder::Sealed(segment));

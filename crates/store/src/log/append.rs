@@ -172,7 +172,7 @@ pub(super) fn commit_frame(
     next_segment: u64,
     update: Update,
 ) -> Result<Vec<u8>> {
-    let body = postcard::to_stdvec(&Commit { next_segment, update })?;
+    let body = Commit { next_segment, update }.encode()?;
     let mut bytes = Vec::with_capacity(HEADER + body.len());
     cursor.write(&mut bytes, Kind::Commit, durable, |out| out.extend(body));
     Ok(bytes)

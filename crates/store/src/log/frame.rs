@@ -56,6 +56,22 @@ pub(super) struct Commit {
     pub update: Update,
 }
 
+impl Commit {
+    /// A fold's twin follows the rest, where a release that knows of none passes over it.
+    pub fn encode(&self) -> postcard::Result<Vec<u8>> {
+        let twin = self.update.fold.map(|fold| fold.twin).filter(|twin| !twin.is_empty());
+        twin.iter().try_fold(postcard::to_stdvec(self)?, |body, twin| postcard::to_extend(twin, body))
+    }
+
+    pub fn decode(body: &[u8]) -> postcard::Result<Commit> {
+        let (mut commit, rest): (Commit, _) = postcard::take_from_bytes(body)?;
+        if let Some(fold) = commit.update.fold.as_mut().filter(|_| !rest.is_empty()) {
+            fold.twin = postcard::from_bytes(rest)?;
+        }
+        Ok(commit)
+    }
+}
+
 pub(super) struct Header {
     pub kind: Kind,
     pub len: usize,

@@ -22,7 +22,7 @@ impl History {
         let (mut history, mut reached) = (History::default(), 0);
         for frame in Cursor::start(end.log).frames(&bytes, end.offset) {
             if frame.kind == Kind::Commit {
-                let Commit { update, .. } = postcard::from_bytes(frame.body).map_err(|_| corrupt())?;
+                let Commit { update, .. } = Commit::decode(frame.body).map_err(|_| corrupt())?;
                 if reached == 0 || frame.after.at <= oldest {
                     history.first.apply(update);
                 } else {

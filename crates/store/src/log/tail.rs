@@ -66,7 +66,7 @@ impl Tail {
                     self.rows.push(Row { offset, len, fingerprint: u64::from_le_bytes(*fingerprint) });
                 }
                 Kind::Commit => {
-                    let Ok(commit) = postcard::from_bytes(frame.body) else { return };
+                    let Ok(commit) = Commit::decode(frame.body) else { return };
                     self.commit(commit, end, durable);
                 }
                 Kind::Mark => {}

@@ -1,6 +1,6 @@
 //! Putting a node back at its place. Its parents do not change, so no tree or record does.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use larch_tree::{Link, Node, Place};
@@ -30,6 +30,15 @@ impl Store {
 
     /// As [`Store::mend`], but rewrites each segment once for thousands of nodes.
     pub fn mend_many<'a>(&self, repairs: impl IntoIterator<Item = (&'a Damage, Bytes)>) -> Result<()> {
+        self.mend_apart_from(&HashSet::new(), repairs)
+    }
+
+    /// The same, where no mended node may take a child at one of the `shunned` places.
+    pub(super) fn mend_apart_from<'a>(
+        &self,
+        shunned: &HashSet<u64>,
+        repairs: impl IntoIterator<Item = (&'a Damage, Bytes)>,
+    ) -> Result<()> {
         let mut nodes = Vec::new();
         for (damage, canonical) in repairs {
             let node = Node::from_canonical(canonical)?;
@@ -38,11 +47,12 @@ impl Store {
         }
         let _rewriting = self.core.rewrite_lock.lock()?;
         self.core.log.appender()?.seal()?;
-        nodes.chunks(MEND_BATCH).try_for_each(|batch| self.mend_batch(batch))
+        nodes.chunks(MEND_BATCH).try_for_each(|batch| self.mend_batch(batch, shunned))
     }
 
-    fn mend_batch(&self, nodes: &[(Place, Node)]) -> Result<()> {
-        let children = self.place_children(nodes.iter().flat_map(|(_, node)| node.children()).collect())?;
+    fn mend_batch(&self, nodes: &[(Place, Node)], shunned: &HashSet<u64>) -> Result<()> {
+        let children =
+            self.place_children(nodes.iter().flat_map(|(_, node)| node.children()).collect(), shunned)?;
         let mut segments: BTreeMap<SegmentId, Vec<(Place, Entry)>> = BTreeMap::new();
         for (place, node) in nodes {
             let places: Vec<Place> =
@@ -66,7 +76,7 @@ impl Store {
     }
 
     /// Looks the children up in the footers. One that is in none gets an empty place, to be mended in turn.
-    fn place_children(&self, children: Vec<Link>) -> Result<HashMap<u64, Place>> {
+    fn place_children(&self, children: Vec<Link>, shunned: &HashSet<u64>) -> Result<HashMap<u64, Place>> {
         let log = &self.core.log;
         let mut missing: BTreeMap<u64, Link> =
             children.into_iter().map(|link| (fingerprint(link.hash), link)).collect();
@@ -79,7 +89,7 @@ impl Store {
             let rows =
                 unless_unreadable(Segment::open(&log.directory, id).and_then(|segment| segment.rows()))?;
             for (ordinal, row) in rows.iter().flatten().enumerate() {
-                if missing.remove(&row.fingerprint).is_some() {
+                if !shunned.contains(&id.place(ordinal).0) && missing.remove(&row.fingerprint).is_some() {
                     found.insert(row.fingerprint, id.place(ordinal));
                 }
             }

@@ -4,6 +4,7 @@ mod mend;
 mod scrub;
 mod unread;
 mod verify;
+mod within;
 
 use bytes::Bytes;
 use larch_tree::{Link, Tree};
@@ -11,6 +12,8 @@ use larch_tree::{Link, Tree};
 pub use scrub::Scrub;
 pub(crate) use unread::{find_unread, remove_unread};
 pub use verify::Verified;
+
+use crate::walk::Reached;
 
 /// A node that cannot be read, and how to name it to a peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,4 +26,10 @@ pub struct Damage {
     pub path: Vec<u32>,
     /// The name of a record that holds the tree. Empty for the catalog of records, which no peer has.
     pub record: Bytes,
+}
+
+impl Damage {
+    fn at(node: &Reached, root: Tree, record: Bytes) -> Damage {
+        Damage { link: node.link, root, path: node.path(), record }
+    }
 }

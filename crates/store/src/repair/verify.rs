@@ -1,11 +1,13 @@
 //! Checking every node that the records reach.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
-use larch_tree::Tree;
+use larch_tree::{Link, Tree};
 
 use super::Damage;
 use crate::record::is_set_aside;
-use crate::walk::{Inspects, Reached, Walk};
+use crate::walk::{Inspects, Walk};
 use crate::{OnProgress, Result, Stage, Store};
 
 /// What [`Store::verify`] found.
@@ -32,6 +34,34 @@ impl Store {
         self.inspect(&|_| true, on_progress)
     }
 
+    /// The names that `is_spare` picks, of records which reach a `damaged` node that no other record needs.
+    pub fn spare_records_with(
+        &self,
+        damaged: &[Damage],
+        is_spare: impl Fn(&[u8]) -> bool,
+    ) -> Result<Vec<Bytes>> {
+        let (session, places) =
+            (self.session()?, HashSet::<u64>::from_iter(damaged.iter().map(|it| it.link.place.0)));
+        let inspects = |link: &Link| places.contains(&link.place.0);
+        let (mut walk, mut names) = (Walk::inspecting(&self.core, &inspects), Vec::new());
+        for wants_spare in [false, true] {
+            for found in session.scan(b"") {
+                let (name, record) = found?;
+                if is_set_aside(&name) || is_spare(&name) != wants_spare {
+                    continue;
+                }
+                for tree in record.trees {
+                    for node in walk.find_damage(tree)?.iter().filter(|_| wants_spare) {
+                        walk.forget_way_to(tree, node)?;
+                        names.push(name.clone());
+                    }
+                }
+            }
+        }
+        names.dedup();
+        Ok(names)
+    }
+
     /// Checks the nodes that `inspects` picks, and those on the way to them.
     pub(super) fn inspect(&self, inspects: Inspects, on_progress: OnProgress) -> Result<Verified> {
         let session = self.session()?;
@@ -42,14 +72,12 @@ impl Store {
         walk.gauge = &gauge;
         let mut visit = |record: &Bytes, trees: &[Tree], damaged: &mut Vec<Damage>| -> Result<()> {
             for &root in trees {
-                let name =
-                    |it: Reached| Damage { link: it.link, root, path: it.path(), record: record.clone() };
-                damaged.extend(walk.find_damage(root)?.into_iter().map(name));
+                damaged.extend(walk.find_damage(root)?.iter().map(|it| Damage::at(it, root, record.clone())));
             }
             Ok(())
         };
         let (mut damaged, mut set_aside, mut last) = (Vec::new(), Vec::new(), Vec::new());
-        visit(&Bytes::new(), &[session.catalog().fold.tree], &mut damaged)?;
+        visit(&Bytes::new(), &session.catalog().fold.trees(), &mut damaged)?;
         let is_catalog_sound = damaged.is_empty();
         for found in session.scan(b"") {
             match found {

@@ -35,6 +35,10 @@ impl<'a> Rewrite<'a> {
         })
     }
 
+    pub fn size(&self) -> u32 {
+        self.written + self.buffer.len() as u32
+    }
+
     /// Appends bytes, and returns their offset.
     pub fn append(&mut self, bytes: &[u8]) -> Result<u32> {
         if self.buffer.len() >= SYNC_BYTES {
@@ -46,7 +50,7 @@ impl<'a> Rewrite<'a> {
                 self.file.start_sync(start.into(), (self.written - start).into());
             }
         }
-        let offset = self.written + self.buffer.len() as u32;
+        let offset = self.size();
         self.buffer.extend_from_slice(bytes);
         Ok(offset)
     }

@@ -29,11 +29,13 @@ impl Session {
     }
 
     /// The first step of [`commit`](Session::commit). The caller can let go of its locks before the second.
-    pub fn append(&self, batch: Batch) -> Result<Appended> {
+    pub fn append(&self, mut batch: Batch) -> Result<Appended> {
         let core = &self.0.core;
         let append = || {
             batch.check_limits()?;
             core.log.check_directory_in_place()?;
+            let records = batch.changes.values_mut().flatten();
+            records.flat_map(|record| &mut record.trees).try_for_each(|tree| self.store_tree(tree))?;
             self.prepare(batch.trees().copied())?;
             let appender = core.log.appender()?;
             let outcome = match appender.newest().admit(&OnThisThread(core), batch) {

@@ -205,3 +205,18 @@ fn a_backup_of_a_damaged_leaf_leaves_nothing() {
     disk.flip(&bulk, 100).unwrap();
     assert_sound(&store.back_up(copy).unwrap());
 }
+
+#[test]
+fn a_value_that_is_saved_over_a_damaged_one_is_readable_or_refused() {
+    let (disk, store) = new_store();
+    let photo: Vec<u8> = entries(0..300, 1).into_values().flatten().collect();
+    let with_end = |end: &[u8]| Contents::from([("photo".into(), [&photo[..], end].concat().into())]);
+    save(&store, "head", &with_end(b"")).unwrap();
+    store.collect().unwrap();
+    let largest = segments(&disk).into_iter().max_by_key(|path| disk.file_len(path).unwrap()).unwrap();
+    disk.flip(&largest, 9000).unwrap();
+    assert!(load(&store, "head").is_err());
+    assert!(save(&store, "head", &with_end(b"")).unwrap_err().is_damage());
+    save(&store, "head", &with_end(b"one more line")).unwrap();
+    assert_eq!(load(&store, "head").unwrap(), with_end(b"one more line"));
+}

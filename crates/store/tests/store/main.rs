@@ -26,4 +26,5 @@ mod rotation_is_spread_and_safe;
 mod script;
 mod small_commits_are_cheap;
 mod support;
+mod the_catalog_has_a_twin;
 mod undurable_commits_are_invisible;

@@ -42,3 +42,23 @@ fn what_it_is_shown_survives_a_power_cut() {
     let looks = Vec::from_iter(checked.try_iter());
     assert!(looks.len() >= 3 && looks.iter().all(|(shown, kept)| shown <= kept), "{looks:?}");
 }
+
+#[test]
+fn a_tree_that_is_made_for_reading_is_written_only_if_it_is_committed() {
+    let (disk, store) = new_store();
+    let base = save(&store, "head", &entries(0..3000, 0)).unwrap();
+    let (edits, mut expected) = (entries((0..3000).step_by(50), 1), entries(0..3000, 0));
+    expected.extend(edits.clone());
+    let (session, before) = (store.session_for_reading().unwrap(), disk.operations());
+    let tree = write(&session, base, &edits).unwrap();
+    assert_eq!(read(&session, tree).unwrap(), expected);
+    assert_eq!(disk.operations(), before);
+
+    let writer = store.session().unwrap();
+    set(&writer, "same", holding(tree)).unwrap();
+    set(&writer, "edited", holding(write(&writer, tree, &entries([1], 0)).unwrap())).unwrap();
+    disk.crash(0);
+    for name in ["same", "edited"] {
+        assert_eq!(load(&open(&disk).unwrap(), name).unwrap(), expected);
+    }
+}

@@ -1,6 +1,7 @@
 //! Writing a large value as a tree of content-defined pieces, so that a small edit to it writes little.
 
 use std::collections::HashMap;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 
@@ -45,15 +46,25 @@ pub(super) fn write_all(
     }
     threads.flat_map(edits, VALUES_PER_TASK, |edits| {
         let old = old_parts(tree, nodes, &Vec::from_iter(edits.iter().map(|edit| edit.key.clone())))?;
-        let existing = |node: &Node| old.get(&node.hash()).copied();
+        // A piece that cannot be read is written afresh, and so is all above it.
+        let damage = OnceLock::new();
+        let sound_piece = |node: &Node| {
+            let place = *old.get(&node.hash())?;
+            nodes.read(&node.link(place)).map_err(|error| damage.set(error)).ok().map(|_| place)
+        };
         // Most values are one piece or two, so the pieces of many are written together.
         let values = Vec::from_iter(edits.iter().flat_map(|edit| &edit.value).map(|value| pieces(value)));
         let mut links =
-            save(nodes, threads, &values.concat(), |piece| Draft::piece(piece), existing)?.into_iter();
-        let tops = values
-            .iter()
-            .map(|own| join(nodes, links.by_ref().take(own.len()).collect(), &existing, threads));
-        tops.map(|link| Ok(Child::new(&link?, false))).collect()
+            save(nodes, threads, &values.concat(), |piece| Draft::piece(piece), sound_piece)?.into_iter();
+        let mut damage = damage.into_inner();
+        let is_sound = damage.is_none();
+        let existing = |node: &Node| old.get(&node.hash()).copied().filter(|_| is_sound);
+        let tops = values.iter().map(|own| {
+            let top = join(nodes, links.by_ref().take(own.len()).collect(), &existing, threads)?;
+            // The very same value would count as no change, and the damaged copy would stay.
+            damage.take_if(|_| old.contains_key(&top.hash)).map_or(Ok(Child::new(&top, false)), Err)
+        });
+        tops.collect()
     })
 }
 

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 pub use merges::{bar_merges, commits_of_earlier_heads};
-pub use saves::{is_record_of, saves_in};
+pub use saves::saves_in;
 use serde::{Deserialize, Serialize};
 pub use shared::save_shared;
 pub use trim::trim;

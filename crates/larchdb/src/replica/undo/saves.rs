@@ -29,11 +29,3 @@ pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Re
     }
     Ok(saves)
 }
-
-/// Whether the store's record of that name is one of the branch's moves.
-pub fn is_record_of(record: &[u8], branch: &str) -> bool {
-    let tables: [&[u8]; 2] = [b"undo/", b"undo-merge/"];
-    tables
-        .iter()
-        .any(|table| record.strip_prefix(*table).is_some_and(|rest| rest.starts_with(&prefix(branch))))
-}

@@ -9,12 +9,17 @@ use tokio::time::{Instant, timeout};
 
 use super::Node;
 use super::peer::{Failure, Peer};
+use crate::replica::rescue::unless_damaged;
 use crate::{Error, Result};
 
 const SCRUB_EVERY: Duration = Duration::from_secs(60);
 /// A replica small enough to be scrubbed at one go need not be every minute.
 const REST_AFTER_PASS: Duration = Duration::from_secs(3600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+
+fn in_use(damaged: &[Damage]) -> usize {
+    damaged.iter().filter(|damage| !damage.record.starts_with(larch_store::SET_ASIDE.as_bytes())).count()
+}
 
 impl Node {
     pub(super) async fn scrub_and_repair(&self) -> Result<()> {
@@ -37,10 +42,10 @@ impl Node {
             };
             rest = if has_finished && damaged.is_empty() { REST_AFTER_PASS } else { SCRUB_EVERY };
             let started = Instant::now();
-            self.troubles.lock().damaged_nodes = damaged.len();
-            if !damaged.is_empty() {
+            self.troubles.lock().damaged_nodes = in_use(&damaged);
+            if in_use(&damaged) > 0 {
                 let found =
-                    Error::Malformed(format!("data on this disk: {} nodes are damaged", damaged.len()));
+                    Error::Malformed(format!("data on this disk: {} nodes are damaged", in_use(&damaged)));
                 self.report_failure("scrubbing", &found);
                 for peer in self.peers() {
                     damaged = self.repair_from(&peer, damaged).await?;
@@ -49,30 +54,44 @@ impl Node {
                     damaged = self.rescue(damaged).await?;
                     self.replica.lost_edits()?.inspect(|lost| self.report_failure("scrubbing", lost));
                 }
-                self.troubles.lock().damaged_nodes = damaged.len();
-                rest = if damaged.is_empty() { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };
+                self.troubles.lock().damaged_nodes = in_use(&damaged);
+                rest = if in_use(&damaged) == 0 { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };
             }
+            self.write(|node| node.replica.take_back_set_aside()).await?;
             // Work that keeps failing must not keep the disk busy with checks.
             tokio::time::sleep_until(started + Duration::from_secs(1)).await;
         }
     }
 
-    /// Gets round the damage that is in unsent work, which no peer can mend, and returns the rest.
-    pub(super) async fn rescue(&self, damaged: Vec<Damage>) -> Result<Vec<Damage>> {
+    /// Deals with the damage that no peer has mended, the least costly way first, and returns the rest.
+    pub(super) async fn rescue(&self, mut damaged: Vec<Damage>) -> Result<Vec<Damage>> {
+        while !damaged.is_empty() {
+            let batch = damaged.clone();
+            if self.work(move |node| node.replica.store().mend_from_within(&batch)).await? == 0 {
+                break;
+            }
+            damaged = self.find_damage().await?;
+        }
         let before = self.replica.store().sequence()?;
         let rescue = move |node: &Node| {
-            match node.replica.rescue() {
-                Err(error) if error.is_on_this_disk() => {}
-                rescued => rescued?,
+            if damaged.is_empty() {
+                return node.replica.take_back_set_aside().map(|()| damaged);
             }
-            node.replica.forget_damaged_undo(&damaged).map(|()| damaged)
+            unless_damaged(node.replica.rescue())?;
+            unless_damaged(node.replica.drop_damaged_spares(&damaged)).map(|_| damaged)
         };
         let damaged = self.write(rescue).await?;
-        if self.replica.store().sequence()? == before { Ok(damaged) } else { self.find_damage().await }
+        if damaged.is_empty() || self.replica.store().sequence()? == before {
+            Ok(damaged)
+        } else {
+            self.find_damage().await
+        }
     }
 
+    /// It includes the damage to what is set aside, which a peer may mend too.
     pub(super) async fn find_damage(&self) -> Result<Vec<Damage>> {
-        Ok(self.work(|node| node.replica.store().verify()).await?.damaged)
+        let verified = self.work(|node| node.replica.store().verify()).await?;
+        Ok([verified.damaged, verified.set_aside].concat())
     }
 
     /// Returns the damage that is left. A damaged node hides any below it, so this goes round until nothing more mends.

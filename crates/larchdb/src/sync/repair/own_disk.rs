@@ -7,6 +7,7 @@ use std::time::Duration;
 use larch_net::Link;
 use larch_trust::Refusal;
 
+use crate::replica::rescue::Losses;
 use crate::sync::message::{Request, Settled, ask};
 use crate::sync::peer::{Failure, Peer};
 use crate::sync::{Node, Observer, Synced};
@@ -43,10 +44,15 @@ impl Replica {
             })
         };
         let is_damaged = |outcome: &Result<Synced>| outcome.as_ref().is_err_and(Error::is_on_this_disk);
+        match self.take_back_set_aside() {
+            // What is on the branch can still be delivered.
+            Err(error) if error.is_full_disk() => {}
+            taken => taken?,
+        }
         let mut outcome = exchange();
-        // A rescue reads only the unsent work. A repair reads the whole replica, so it comes last.
+        // A rescue reads only the unsent work. A repair reads the whole replica, but comes before anything is given up.
         if is_damaged(&outcome) {
-            outcome = self.rescue().and_then(|()| exchange());
+            outcome = self.rescue_with(Losses::None).and_then(|()| exchange());
         }
         if is_damaged(&outcome) {
             outcome = self.repair(address).and_then(|_| exchange());

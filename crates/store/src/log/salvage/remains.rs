@@ -81,9 +81,7 @@ impl Remains {
     fn take(&mut self, kind: Kind, body: &[u8]) -> Result<bool> {
         match kind {
             Kind::Node => Ok(self.take_node(body).is_some()),
-            Kind::Commit => {
-                postcard::from_bytes(body).map_or(Ok(false), |it| self.take_commit(it).map(|()| true))
-            }
+            Kind::Commit => Commit::decode(body).map_or(Ok(false), |it| self.take_commit(it).map(|()| true)),
             Kind::Mark => Ok(true),
         }
     }

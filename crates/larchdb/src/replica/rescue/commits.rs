@@ -1,0 +1,216 @@
+//! Commits whose changes cannot be read.
+//!
+//! One that cannot be made again is turned back into saves. But it may have left this replica already, and a crew's
+//! later corrections would then not replace it. So it is remembered, and withdrawn if it ever turns up.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::{Edit, KeyRange, Tree};
+use serde::{Deserialize, Serialize};
+
+use super::ranges::{Gap, around, unreadable};
+use super::{Losses, unless_damaged, updates_in, with_updates};
+use crate::history::{
+    BranchHead, Change, CommitId, HeldCommit, Mark, State, Stored, Update, Version, tables,
+};
+use crate::replica::{HeadEdit, Lock, commit_if_any, held, retained, undo};
+use crate::streams::batches;
+use crate::tables::{COMMITS_ASIDE, REPLACED};
+use crate::{Replica, Result};
+
+/// The keys on which saves have taken a commit's place. It need not have written them all.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Replaced {
+    #[serde(skip)]
+    pub(super) keys: Tree,
+}
+
+impl Stored for Replaced {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        vec![&mut self.keys]
+    }
+}
+
+impl Replica {
+    /// Makes this replica's damaged changes again. Those that it holds for others are set aside, to be fetched anew.
+    pub(super) fn rebuild_commits(&self, losses: Losses) -> Result<()> {
+        let _commits = self.lock(Lock::Commits)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let pending = pending_on_others(&session, "")?;
+        for id in pending.iter().copied().chain(tables::INBOX.keys(&session)?).unique() {
+            let held = held(&session, id)?;
+            if held.commit.bulk || is_readable(&session, &held)? {
+                continue;
+            }
+            if let Some(change) = rebuilt(&session, &held)? {
+                tables::COMMITS.set(&mut batch, &id, &HeldCommit { change, ..held });
+            } else if losses == Losses::Allowed && !pending.contains(&id) {
+                self.set_commit_aside(&mut batch, held);
+            }
+        }
+        commit_if_any(&session, batch)
+    }
+
+    pub(super) fn set_commit_aside(&self, batch: &mut Batch, held: HeldCommit) {
+        drop_commit(batch, &held, false);
+        COMMITS_ASIDE.set(batch, &held.id.clone(), &HeldCommit { arrived: self.now(), ..held });
+    }
+}
+
+impl HeadEdit<'_> {
+    /// Withdraws each commit that a rescue has replaced with saves, and that has reached the branch all the same.
+    pub(crate) fn withdraw_replaced(&mut self) -> Result<()> {
+        let (session, mut arrived) = (self.session.clone(), Vec::new());
+        for item in REPLACED.all(&session) {
+            let (id, replaced) = item?;
+            if self.head.mainline.ledger.has_merged(&session, id)? || self.pending()?.contains(&id) {
+                arrived.push((id, replaced.keys));
+            }
+        }
+        for (id, keys) in arrived {
+            let marked =
+                keys.range(&session, KeyRange::ALL).map_ok(|(key, _)| (key, Mark::Withdraw(vec![id])));
+            let marks = marked.process_results(|marked| Mark::add(&session, Tree::EMPTY, marked))??;
+            if !marks.is_empty() {
+                self.seal("")?;
+                let message = format!("Withdraw {}, which was saved again after damage", id.short());
+                self.commit_marked(&message, Vec::new(), marks)?;
+                undo::forget_after_seal(self)?;
+            }
+            REPLACED.remove(&mut self.batch, &id);
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn is_readable(session: &Session, held: &HeldCommit) -> Result<bool> {
+    let read = || {
+        held.change.updates(session).try_for_each(|update| update.map(drop))?;
+        Ok(held.marks.range(session, KeyRange::ALL).try_for_each(|mark| mark.map(drop))?)
+    };
+    Ok(unless_damaged(read())?.is_some())
+}
+
+/// The commit's change, from the undo log or from its branch. Its hash shows whether either is right.
+fn rebuilt(session: &Session, held: &HeldCommit) -> Result<Option<Change>> {
+    let from_undo =
+        || net_change(session, &undo::saves_in(session, &held.commit.summary.branch, Some(held.id))?);
+    let is_right = |change: &Change| *change == held.change;
+    let change = match unless_damaged(from_undo())?.filter(is_right) {
+        None => unless_damaged(from_branch(session, held))?.flatten().filter(is_right),
+        found => found,
+    };
+    let is_sound = |change| is_readable(session, &HeldCommit { change, ..held.clone() });
+    Ok(change.map(is_sound).transpose()?.and_then(|is_sound| change.filter(|_| is_sound)))
+}
+
+/// The difference between the version that the commit was made on, and its branch without the later commits.
+fn from_branch(session: &Session, commit: &HeldCommit) -> Result<Option<Change>> {
+    let head = tables::BRANCHES.get(session, &commit.commit.summary.branch)?;
+    let Some((head, mainline)) = head.zip(retained(session, commit.commit.mainline)?) else {
+        return Ok(None);
+    };
+    let pending = head.pending(session, &[])?;
+    if head.mainline != mainline || !pending.contains(&commit.id) {
+        return Ok(None);
+    }
+    let before = BranchHead::at(mainline).joined(session, &[], mainline, &commit.commit.parents)?.sealed;
+    let mut after: Version = head.sealed;
+    for &later in pending.iter().rev().take_while(|id| **id != commit.id) {
+        let Change { before, after: made } = held(session, later)?.change;
+        after = with_updates(session, after, Change { before: made, after: before }, KeyRange::ALL)?;
+    }
+    net_change(session, &[Change { before, after }]).map(Some)
+}
+
+/// What `saves` did together, in the form that a commit stores.
+fn net_change(session: &Session, saves: &[Change]) -> Result<Change> {
+    let mut net = Change::default();
+    for batch in saves.iter().flat_map(|save| batches(save.updates(session), Update::weight)) {
+        let mut batch = batch?;
+        let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
+        for (update, earlier) in batch.iter_mut().zip(net.updates_of(session, &keys)?) {
+            if let Some(earlier) = earlier? {
+                update.old = earlier.old;
+            }
+            if update.old == update.new {
+                (update.old, update.new) = (State::Settled(None), State::Settled(None));
+            }
+        }
+        net = net.with(session, &batch)?;
+    }
+    Ok(net)
+}
+
+/// Every key outside `lost` that one of `changes` can be seen to touch.
+pub(super) fn keys_of(
+    session: &Session,
+    changes: impl Iterator<Item = Change>,
+    lost: &[Gap],
+) -> Result<Tree> {
+    let mut keys = Tree::EMPTY;
+    for Change { before, after } in changes {
+        let mut gaps = [lost, &gaps_in(session, Change { before, after })?].concat();
+        gaps.sort();
+        for range in around(&gaps) {
+            let add = || {
+                let updates = updates_in(session, Change { before, after }, range)?;
+                Ok(keys.apply(session, updates.map(|update| Ok(Edit::put(update?.key, ""))))?)
+            };
+            keys = unless_damaged(add())?.unwrap_or(keys);
+        }
+    }
+    Ok(keys)
+}
+
+fn gaps_in(session: &Session, Change { before, after }: Change) -> Result<Vec<Gap>> {
+    let in_version =
+        |(base, version)| Ok(unless_damaged(unreadable(session, base, version))?.unwrap_or_default());
+    [(before, after), (after, before)].into_iter().map(in_version).flatten_ok().collect()
+}
+
+/// Where a key may have been written and put back unseen, because both of those changes are damaged.
+pub(super) fn unknown_keys(session: &Session, spoilt: &[HeldCommit], saves: Change) -> Result<Vec<Gap>> {
+    let mut damaged = Vec::new();
+    for change in spoilt.iter().map(|held| held.change).chain([saves]) {
+        if unless_damaged(change.updates(session).try_for_each(|update| update.map(drop)))?.is_none() {
+            let gaps = gaps_in(session, change)?;
+            damaged.push(if gaps.is_empty() { vec![Gap::default()] } else { gaps });
+        }
+    }
+    damaged.pop();
+    Ok(damaged.concat())
+}
+
+/// The commits that a tag, or any branch but that one, has beyond its mainline.
+pub(super) fn pending_on_others(session: &Session, branch: &str) -> Result<BTreeSet<CommitId>> {
+    let heads =
+        tables::BRANCHES.all(session).filter_ok(|(name, _)| name != branch).chain(tables::TAGS.all(session));
+    heads.map(|item| item?.1.pending(session, &[])).flatten_ok().collect()
+}
+
+/// A branch's pending commits: those that can be sent, and those that are damaged or built on one that is.
+pub(super) fn sort_commits(session: &Session, head: &BranchHead) -> Result<(Vec<CommitId>, Vec<HeldCommit>)> {
+    let (mut sound, mut spoilt) = (Vec::new(), Vec::<HeldCommit>::new());
+    // Ids ascend with height, so parents come first.
+    for id in head.pending(session, &[])? {
+        let held = held(session, id)?;
+        if spoilt.iter().any(|other| held.commit.parents.contains(&other.id)) || !is_readable(session, &held)?
+        {
+            spoilt.push(held);
+        } else {
+            sound.push(id);
+        }
+    }
+    Ok((sound, spoilt))
+}
+
+pub(super) fn drop_commit(batch: &mut Batch, held: &HeldCommit, is_needed: bool) {
+    tables::INBOX.remove(batch, &held.id);
+    if !is_needed {
+        tables::COMMITS.remove(batch, &held.id);
+        tables::BULK.remove(batch, &held.id);
+    }
+}

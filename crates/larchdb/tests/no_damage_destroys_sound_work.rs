@@ -1,0 +1,336 @@
+//! Each node and each frame of a replica is damaged in turn, and each read fails in turn. After the manual's steps
+//! the night ends, and every confirmed edit has arrived or has been named as lost.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use larch_store::{Access, Disk, MemoryDisk};
+use larchdb::bundle::Scope;
+use larchdb::sync::{CloneOptions, clone_over};
+use larchdb::{Bytes, Edit, Environment, Error, Replica, Role};
+use support::damage::is_named;
+use support::*;
+
+const DIR: &str = "/replica";
+type States = BTreeMap<Bytes, Vec<Option<Bytes>>>;
+
+fn on(disk: &MemoryDisk) -> Environment {
+    Environment { disk: Arc::new(disk.clone()), ..Environment::default() }
+}
+
+fn open(disk: &MemoryDisk) -> Replica {
+    Replica::open_in(on(disk), Path::new(DIR)).unwrap()
+}
+
+fn noise(seed: usize, bytes: usize) -> String {
+    let hashes = (0..).map(|part: usize| larchdb::Hash::of(&(seed << 16 | part).to_le_bytes()).to_string());
+    hashes.take(bytes.div_ceil(64)).collect()
+}
+
+/// Replicas that are switched off.
+struct Disks {
+    depot: MemoryDisk,
+    sibling: MemoryDisk,
+    van: MemoryDisk,
+}
+
+impl Disks {
+    /// Two depots and a van, after two nights.
+    fn new() -> Disks {
+        let disks = Disks { depot: MemoryDisk::new(), sibling: MemoryDisk::new(), van: MemoryDisk::new() };
+        let depot = Replica::init_in(on(&disks.depot), Path::new(DIR), "depot-1").unwrap();
+        home(&depot).save((0..300).map(|n| Edit::put(key(n), noise(n, 64)))).unwrap();
+        home(&depot).put("photo", noise(0, 12_000)).unwrap();
+        let served = serve(&depot, &[]);
+        let join = |disk, name, role| {
+            let invitation = depot.invite(name, role).unwrap();
+            let connect = async |key| Ok(larch_net::dial(&served.address, &key).await?);
+            let cloning = clone_over(on(disk), Path::new(DIR), &invitation, CloneOptions::default(), connect);
+            tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap()
+        };
+        let (sibling, van) =
+            (join(&disks.sibling, "depot-2", Role::Depot), join(&disks.van, "van-1", Role::Van));
+        for night in 0..2 {
+            home(&van).put(key(night), "surveyed").unwrap();
+            van.sync(&served.address).unwrap();
+        }
+        sibling.sync(&served.address).unwrap();
+        sibling.integrate().unwrap();
+        disks.copy()
+    }
+
+    /// The van also has commits and saves of several kinds that it has not sent.
+    fn after_a_day() -> Disks {
+        let disks = Disks::new();
+        let (van, edits) = (open(&disks.van), |from: usize| (from..300).step_by(40).map(key));
+        let crew = home(&van);
+        crew.save(edits(5).map(|key| Edit::put(key, "morning"))).unwrap();
+        crew.put("mistake", "oops").unwrap();
+        crew.commit("").unwrap();
+        crew.undo().unwrap();
+        crew.put("photo", noise(0, 12_000) + "retouched").unwrap();
+        crew.commit("").unwrap();
+        crew.save(edits(9).map(Edit::delete)).unwrap();
+        crew.put(key(5), "afternoon").unwrap();
+        disks.copy()
+    }
+
+    fn copy(&self) -> Disks {
+        Disks { depot: self.depot.copy(), sibling: self.sibling.copy(), van: self.van.copy() }
+    }
+
+    fn saved(&self) -> States {
+        states(&home(&open(&self.van.copy())).snapshot().unwrap())
+    }
+}
+
+/// A place inside each frame of each of the replica's logs, with whether that frame is a node.
+fn frames(disk: &MemoryDisk) -> Vec<(PathBuf, u64, bool)> {
+    let mut found = Vec::new();
+    for path in disk.files().into_iter().filter(|path| path.starts_with("/replica/segments")) {
+        let (bytes, mut at) = (disk.read(&path, u64::MAX).unwrap(), 0);
+        while let Some(tagged @ 0x4000_0000..) =
+            bytes.get(at..).and_then(<[u8]>::first_chunk).copied().map(u32::from_le_bytes)
+        {
+            at += 24 + (tagged % (1 << 30)) as usize;
+            found.extend((at <= bytes.len()).then(|| (path.clone(), at as u64 - 9, tagged >> 30 == 1)));
+        }
+    }
+    found
+}
+
+/// No checksum gives this back.
+fn scribble(disk: &MemoryDisk, path: &Path, offset: u64) {
+    disk.open(path, Access::Write).unwrap().write_at(b"scribble", offset).unwrap();
+}
+
+fn open_or_salvage(disk: &MemoryDisk) -> (Replica, bool) {
+    if let Ok(replica) = Replica::open_in(on(disk), Path::new(DIR)) {
+        return (replica, false);
+    }
+    let salvaged = Replica::salvage_in(on(disk), Path::new(DIR)).unwrap();
+    (open(disk), salvaged.lost_commits)
+}
+
+/// Sends the van's day, and gives the keys that it named as lost.
+fn night(van: &Replica, address: &str) -> String {
+    let named = match van.sync(address) {
+        Err(Error::EditsLost(named)) => named,
+        synced => synced.map(|_| String::new()).unwrap(),
+    };
+    van.sync(address).unwrap();
+    named
+}
+
+fn differences(left: &States, right: &States) -> Vec<String> {
+    let keys = left.keys().chain(right.keys()).filter(|key| left.get(*key) != right.get(*key));
+    keys.map(|key| String::from_utf8(key.to_vec()).unwrap()).collect()
+}
+
+fn assert_whole(replica: &Replica, peer: &str) {
+    assert_eq!(replica.repair(peer).unwrap().damaged, []);
+    replica.gc().unwrap();
+    replica.back_up("/backup").unwrap();
+}
+
+#[test]
+fn one_wrong_byte_anywhere_in_a_van_costs_nothing() {
+    let sound = Disks::after_a_day();
+    for (path, offset, _) in frames(&sound.van) {
+        println!("byte {offset} of {path:?}");
+        let disks = sound.copy();
+        disks.van.flip(&path, offset).unwrap();
+        let (depot, (van, has_lost)) = (open(&disks.depot), open_or_salvage(&disks.van));
+        let served = serve(&depot, &[]);
+        assert_eq!((night(&van, &served.address), has_lost), (String::new(), false));
+        assert_eq!(differences(&sound.saved(), &states(&main_of(&depot))), [""; 0]);
+        assert_whole(&van, &served.address);
+    }
+}
+
+#[test]
+fn whatever_a_ruined_node_costs_a_van_is_named() {
+    let (sound, mut losses) = (Disks::after_a_day(), 0);
+    for (path, offset, _) in frames(&sound.van).into_iter().filter(|(.., is_node)| *is_node) {
+        println!("byte {offset} of {path:?}");
+        let disks = sound.copy();
+        scribble(&disks.van, &path, offset);
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        let served = serve(&depot, &[]);
+        let named = night(&van, &served.address);
+        let lost = differences(&sound.saved(), &states(&main_of(&depot)));
+        assert!(lost.iter().all(|key| !named.is_empty() && is_named(&named, key)), "{lost:?} {named}");
+        losses += usize::from(!lost.is_empty());
+        assert_whole(&van, &served.address);
+    }
+    assert!(losses > 0);
+}
+
+#[test]
+fn a_ruined_commit_of_the_log_takes_no_later_save_with_it() {
+    let sound = Disks::after_a_day();
+    let others = Vec::from_iter(frames(&sound.van).into_iter().filter(|(.., is_node)| !is_node));
+    let day = differences(&sound.saved(), &states(&main_of(&open(&sound.depot.copy()))));
+    // The day's commits and their marks, less the last, which nothing follows.
+    for (path, offset, _) in others.into_iter().rev().skip(2).take(14) {
+        println!("byte {offset} of {path:?}");
+        let disks = sound.copy();
+        scribble(&disks.van, &path, offset);
+        let (depot, (van, _)) = (open(&disks.depot), open_or_salvage(&disks.van));
+        let served = serve(&depot, &[]);
+        night(&van, &served.address);
+        let (saved, arrived) = (sound.saved(), states(&main_of(&depot)));
+        let sides = |all: &States, key: &str| all.get(key.as_bytes()).cloned().unwrap_or(vec![None]);
+        for key in &day {
+            assert!(sides(&arrived, key).contains(&sides(&saved, key)[0]), "{key}");
+        }
+        assert_whole(&van, &served.address);
+    }
+}
+
+#[test]
+fn a_depot_with_any_node_ruined_is_mended_by_its_sibling_and_merges_again() {
+    let sound = Disks::after_a_day();
+    for (path, offset, _) in frames(&sound.depot).into_iter().filter(|(.., is_node)| *is_node) {
+        println!("byte {offset} of {path:?}");
+        let disks = sound.copy();
+        scribble(&disks.depot, &path, offset);
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        assert_whole(&depot, &serve(&open(&disks.sibling), &[]).address);
+        assert_eq!(night(&van, &serve(&depot, &[]).address), "");
+        assert_eq!(differences(&sound.saved(), &states(&main_of(&depot))), [""; 0]);
+    }
+}
+
+#[test]
+fn a_serving_van_mends_whatever_its_depot_has() {
+    let sound = Disks::new();
+    home(&open(&sound.van)).put("unsent", "work").unwrap();
+    for (path, offset, _) in frames(&sound.van).into_iter().filter(|(.., is_node)| *is_node) {
+        let disks = sound.copy();
+        scribble(&disks.van, &path, offset);
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        // Only ledgers are read before there is a link.
+        if van.verify().unwrap().damaged.iter().any(|damage| damage.link.count <= 4 && damage.path.is_empty())
+        {
+            println!("byte {offset} of {path:?}");
+            let served = serve(&depot, &[]);
+            let _van = serve(&van, &[&served.address]);
+            eventually("the save is home", || text(&main_of(&depot), "unsent").is_some());
+        }
+    }
+}
+
+fn bundle(van: &Replica, depot: &Replica) -> larchdb::Result<()> {
+    let mut bundle = Vec::new();
+    van.write_bundle(&Scope::Commits, &mut bundle)?;
+    depot.apply_bundle(&bundle[..]).unwrap();
+    depot.integrate().map(drop)
+}
+
+#[test]
+fn reads_that_fail_for_a_while_cost_nothing() {
+    let sound = Disks::after_a_day();
+    for failures in [1, 6, u64::MAX] {
+        for read in 0.. {
+            println!("{failures} failures from read {read}");
+            let disks = sound.copy();
+            let (depot, van, before) = (open(&disks.depot), open(&disks.van), disks.van.reads());
+            disks.van.fail_reads_after(read, failures);
+            assert!(bundle(&van, &depot).is_ok() || failures > 1);
+            let (has_failed, van) = (disks.van.reads() > before + read, open(&disks.van.copy()));
+            bundle(&van, &depot).unwrap();
+            van.report_lost_edits().unwrap();
+            let arrived = states(&main_of(&depot));
+            assert_eq!(differences(&sound.saved(), &arrived), [""; 0]);
+            if !has_failed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn an_edit_that_a_bundle_had_to_leave_out_comes_back_once_it_can_be_read() {
+    let (sound, mut losses) = (Disks::after_a_day(), 0);
+    for (path, offset, _) in frames(&sound.van).into_iter().filter(|(.., is_node)| *is_node) {
+        println!("byte {offset} of {path:?}");
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        // The first commit after a kill reads the whole log.
+        van.tag("any", "main").unwrap();
+        disks.van.spoil(&path, offset).unwrap();
+        losses += usize::from(bundle(&van, &depot).is_ok() && van.report_lost_edits().is_err());
+        disks.van.heal();
+        assert_eq!(night(&van, &serve(&depot, &[]).address), "");
+        assert_eq!(differences(&sound.saved(), &states(&main_of(&depot))), [""; 0]);
+    }
+    assert!(losses > 0);
+}
+
+#[test]
+fn a_correction_outlives_a_damaged_commit_that_had_been_sent() {
+    let sound = Disks::new();
+    let van = open(&sound.van);
+    let before = frames(&sound.van).len();
+    home(&van).put("wrong", "oops").unwrap();
+    home(&van).put("slip", "oops").unwrap();
+    home(&van).put("right", "fine").unwrap();
+    let mut sent = Vec::new();
+    van.write_bundle(&Scope::Commits, &mut sent).unwrap();
+    let day = Vec::from_iter(frames(&sound.van).into_iter().skip(before).filter(|(.., is_node)| *is_node));
+    home(&van).delete("wrong").unwrap();
+    for arrives in [true, false] {
+        // One ruined node is made good from other copies, so it takes two to lose the commit.
+        let pairs = day.iter().tuple_combinations().map(|(one, other)| vec![one, other]);
+        for ruined in pairs.chain([day.iter().collect()]) {
+            println!("{ruined:?}, {arrives}");
+            let disks = sound.copy();
+            ruined.iter().for_each(|(path, offset, _)| scribble(&disks.van, path, *offset));
+            let (depot, van) = (open(&disks.depot), open(&disks.van));
+            bundle(&van, &depot).unwrap();
+            home(&van).delete("slip").unwrap();
+            if arrives {
+                depot.apply_bundle(&sent[..]).unwrap();
+                depot.integrate().unwrap();
+            }
+            let named = night(&van, &serve(&depot, &[]).address);
+            let main = main_of(&depot);
+            for (key, value) in [("wrong", None), ("slip", None), ("right", Some("fine".into()))] {
+                assert!(text(&main, key) == value || !named.is_empty() && is_named(&named, key), "{key}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_init_that_is_cut_short_can_be_run_again() {
+    for operation in 0.. {
+        let disk = MemoryDisk::new();
+        disk.power_off_after(operation);
+        let has_finished = Replica::init_in(on(&disk), Path::new(DIR), "depot-1").is_ok();
+        disk.crash(operation);
+        assert!(Replica::init_in(on(&disk), Path::new(DIR), "depot-1").is_err() || !has_finished);
+        home(&open(&disk)).put("k", "v").unwrap();
+        if has_finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_commit_can_be_read_on_a_disk_that_takes_no_writes() {
+    let disks = Disks::new();
+    let van = open(&disks.van);
+    let commit = commit_edit(&home(&van), Edit::put(key(7), "then"));
+    home(&van).put(key(7), "now").unwrap();
+    let view = open(&disks.van.read_only_view());
+    assert_eq!(text(&view.snapshot(&commit.short()).unwrap(), &key(7)).unwrap(), "then");
+    van.tag("then", &commit.short()).unwrap();
+    assert_eq!(text(&open(&disks.van.copy()).snapshot("then").unwrap(), &key(7)).unwrap(), "then");
+}
