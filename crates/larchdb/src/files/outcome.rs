@@ -98,6 +98,7 @@ impl Judge<'_> {
             Base::Stored => {
                 self.overwrite(row, state, &mut outcome)?;
                 self.restate(key, state, &mut outcome)?;
+                outcome.receipt = self.receipt_of_unknown_edits(row).filter(|_| row.is_in_file);
             }
             Base::Unproven(doubt) => {
                 self.overwrite(row, state, &mut outcome)?;
@@ -106,9 +107,7 @@ impl Judge<'_> {
                 if self.if_stale == IfStale::Merge && outcome.write.take().is_some() {
                     outcome.is_stale = true;
                 } else {
-                    let export =
-                        self.origin_of(row).or(self.first_origin()).filter(|(_, it)| it.is_of_this_fleet);
-                    outcome.receipt = export.map(|(id, _)| (id, Receipt::of_unknown_edits()));
+                    outcome.receipt = self.receipt_of_unknown_edits(row);
                 }
             }
             Base::Shown(id, origin, base) => {
@@ -134,6 +133,11 @@ impl Judge<'_> {
     pub fn origin_of(&self, row: &Row) -> Option<(ExportId, &Origin)> {
         let export = self.stamp_of(row)?.export;
         Some((export, self.origins.get(&export)?))
+    }
+
+    fn receipt_of_unknown_edits(&self, row: &Row) -> Option<(ExportId, Receipt)> {
+        let (id, origin) = self.origin_of(row).or(self.first_origin())?;
+        origin.is_of_this_fleet.then(|| (id, Receipt::of_unknown_edits()))
     }
 
     /// It stands for the file in rows that have no stamp.
