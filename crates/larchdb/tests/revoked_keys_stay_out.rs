@@ -4,6 +4,7 @@
 mod support;
 
 use larchdb::bundle::{Bundle, Scope};
+use larchdb::sync::CloneOptions;
 use larchdb::{Environment, Error, RecoveryKey, Refusal, Replica, Role};
 use support::*;
 
@@ -86,7 +87,7 @@ fn a_van_on_a_thiefs_mainline_says_so_at_its_first_sync_though_it_has_saved_noth
 }
 
 #[test]
-fn depots_that_disagree_about_a_van_both_say_so_and_share_its_work_until_one_revokes_it_again() {
+fn a_van_that_a_retired_depot_revoked_is_out_wherever_that_is_heard_and_is_reported_until_revoked_again() {
     let fleet = Fleet::with_keys(10);
     let (retired, early, van) =
         (fleet.join("d2", Role::Depot), fleet.join("d3", Role::Depot), fleet.van("v1"));
@@ -94,23 +95,122 @@ fn depots_that_disagree_about_a_van_both_say_so_and_share_its_work_until_one_rev
     retired.revoke("v1").unwrap();
     early.apply_bundle(&bundle(&retired, Scope::Commits)[..]).unwrap();
     fleet.depot.revoke("d2").unwrap();
-    home(&van).put(key(1), "disputed").unwrap();
+    home(&van).put(key(1), "before the word came").unwrap();
     fleet.sync(&van);
     fleet.sync(&early);
-    assert_eq!([out(&early), out(&fleet.depot)], [vec!["d2", "v1"], vec!["d2"]]);
+    assert_eq!([out(&early), out(&fleet.depot)], [["d2", "v1"]; 2]);
+    assert!(is_revoked(van.sync(&fleet.served.address)));
     early.integrate().unwrap();
-    assert_eq!(on_main(&early), ["disputed", "value 2"]);
+    assert_eq!(on_main(&early), ["before the word came", "value 2"]);
 
     let complaints = |depot: &Replica| {
         let health = larchdb::sync::Node::brief(depot, std::sync::Arc::new(drop)).unwrap().health().unwrap();
         let warnings = depot.membership().unwrap().warnings;
-        (health.problems().contains(&"disputed"), warnings.iter().any(|it| it.contains("disagree about v1")))
+        (health.problems().contains(&"disputed"), warnings.iter().any(|it| it.contains("v1 is shut out")))
     };
     assert_eq!([&early, &fleet.depot].map(complaints), [(true, true); 2]);
     early.revoke("v1").unwrap();
     fleet.sync(&early);
     assert_eq!([out(&early), out(&fleet.depot)], [["d2", "v1"]; 2]);
     assert_eq!([&early, &fleet.depot].map(complaints), [(false, false); 2]);
+}
+
+#[test]
+fn an_invitation_dies_with_a_revocation_of_its_name_made_anywhere_and_by_any_means() {
+    let fleet = Fleet::with_keys(1);
+    let (by_name, by_key, d2) = (fleet.van("v1"), fleet.van("v2"), fleet.join("d2", Role::Depot));
+    let invite = |van: &Replica| fleet.depot.invite_keeping_old_key(van.name(), Role::Van).unwrap();
+    let invited = [&by_name, &by_key].map(|van| (van, invite(van)));
+    d2.revoke("v1").unwrap();
+    fleet.sync(&d2);
+    let listed = fleet.depot.members().unwrap().into_iter().find(|it| it.name == "v2").unwrap();
+    fleet.depot.revoke(&listed.key).unwrap();
+
+    for (van, invitation) in invited {
+        let refused = van.rekey_from(&fleet.served.address, &invitation);
+        assert!(matches!(refused, Err(Error::Refused(Refusal::InvitationLapsed))));
+        van.rekey_from(&fleet.served.address, &invite(van)).unwrap();
+    }
+}
+
+#[test]
+fn revoking_a_name_covers_a_key_that_it_took_elsewhere_and_not_the_van_that_replaces_it() {
+    for has_heard_of_retirement in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let (van, gossip) = (fleet.van("v1"), fleet.van("gossip"));
+        let (d2, d3) = (fleet.join("d2", Role::Depot), fleet.join("d3", Role::Depot));
+        let (at_d2, at_d3) = (serve(&d2, &[]), serve(&d3, &[]));
+        let invitation = fleet.depot.invite_keeping_old_key("v1", Role::Van).unwrap();
+        let stolen = van.rekey_from(&fleet.served.address, &invitation).unwrap();
+        if has_heard_of_retirement {
+            fleet.sync(&gossip);
+            gossip.sync(&at_d2.address).unwrap();
+        }
+        d2.revoke("v1").unwrap();
+        let (invitation, dir) = (d2.invite("v1", Role::Van).unwrap(), fleet.dir.path().join("new"));
+        let new = Replica::clone_from(&at_d2.address, dir, &invitation, CloneOptions::default()).unwrap();
+
+        // The new van itself brings the word to both of the other depots.
+        new.sync(&at_d3.address).unwrap();
+        fleet.sync(&new);
+        [&d2, &d3].into_iter().for_each(|depot| drop(fleet.sync(depot)));
+        for depot in [&fleet.served, &at_d2, &at_d3] {
+            assert!(is_revoked(stolen.sync(&depot.address)));
+            new.sync(&depot.address).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_seed_from_a_revoked_depot_gives_no_mainline() {
+    let fleet = Fleet::with_keys(10);
+    let thief = fleet.join("d2", Role::Depot);
+    fleet.depot.revoke("d2").unwrap();
+    home(&thief).put(key(1), "thief").unwrap();
+    let file = fleet.dir.path().join("seed");
+    std::fs::write(&file, bundle(&thief, Scope::Whole)).unwrap();
+
+    for (role, kind) in [(Role::Van, "van"), (Role::Depot, "depot")] {
+        for (seed, form) in [(file.clone(), "bundle"), (thief.dir().into(), "directory")] {
+            let name = format!("{kind}-{form}");
+            let (invitation, dir) = (fleet.depot.invite(&name, role).unwrap(), fleet.dir.path().join(name));
+            let options = CloneOptions { seed: Some(seed), observer: None };
+            let new = Replica::clone_from(&fleet.served.address, dir, &invitation, options).unwrap();
+            assert_eq!(on_main(&new), ["value 1", "value 2"]);
+            assert_eq!(fleet.sync(&new).commits_stuck, 0);
+        }
+    }
+}
+
+#[test]
+fn a_new_recovery_keys_ruling_outranks_whatever_the_stolen_one_ruled() {
+    let fleet = Fleet::with_keys(1);
+    let (thief, van) = (fleet.join("d2", Role::Depot), fleet.van("v1"));
+    fleet.sync(&thief);
+    let hurried = Environment { clock: std::sync::Arc::new(|| u64::MAX), ..Environment::default() };
+    let ruling_thief = Replica::open_in(hurried, thief.dir()).unwrap();
+    ruling_thief.revoke("depot-1").unwrap();
+    ruling_thief.recover(&recovery_key(&fleet.depot), &[]).unwrap();
+    van.sync(&serve(&thief, &[]).address).unwrap();
+
+    let trusted = fleet.depot.create_recovery_key(fleet.dir.path().join("second"), true).unwrap();
+    fleet.depot.revoke("d2").unwrap();
+    fleet.depot.recover(&recovery_key(&fleet.depot), &[]).unwrap();
+    van.trust_recovery_key(trusted, true).unwrap();
+    fleet.sync(&van);
+    assert_eq!(out(&van), ["d2"]);
+}
+
+#[test]
+fn a_new_van_heeds_the_ruling_of_a_recovery_key_that_has_been_replaced() {
+    let fleet = Fleet::with_keys(1);
+    let thief = fleet.join("d2", Role::Depot);
+    thief.revoke("depot-1").unwrap();
+    fleet.depot.apply_bundle(&bundle(&thief, Scope::Commits)[..]).unwrap();
+    fleet.depot.revoke("d2").unwrap();
+    fleet.depot.recover(&recovery_key(&fleet.depot), &[]).unwrap();
+    fleet.depot.create_recovery_key(fleet.dir.path().join("second"), true).unwrap();
+    assert_eq!(out(&fleet.van("new")), ["d2"]);
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod governor;
 mod link;
 mod meter;
 mod outbox;
+mod places;
 mod reader;
 mod state;
 mod tcp;
@@ -25,6 +26,7 @@ pub use dial::dial;
 pub use error::{Error, Result};
 pub use link::Link;
 pub use meter::{Flow, Traffic};
+pub use places::{Place, Places};
 pub use tcp::Listener;
 pub use work::{simulate_work, work, works_in_place};
 

@@ -11,15 +11,16 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 use tokio_util::io::InspectWriter;
 
-use crate::{Error, Link, Result};
+use crate::{Error, Link, Place, Places, Result};
 
 /// Covers a few lost packets at a round trip of 600 ms.
 pub const DEADLINE: Duration = Duration::from_secs(20);
-const MAX_HANDSHAKES: usize = 512;
+/// More than a fleet has members, so that only strangers make anybody give way.
+const MAX_HANDSHAKES: usize = 2048;
 /// Room for a whole fleet that dials in the same instant.
 const BACKLOG: i32 = 4096;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
@@ -71,15 +72,25 @@ async fn listen(
     key: Arc<SecretKey>,
     ready: mpsc::Sender<Link>,
 ) {
-    let mut handshakes = JoinSet::new();
+    let (mut handshakes, mut places) = (JoinSet::new(), Places::new(MAX_HANDSHAKES));
     loop {
-        let next = async { (sockets.clone().acquire_owned().await.ok(), socket.accept().await) };
+        let next = async {
+            places.make_room().await;
+            let room = tokio::select! { biased;
+                room = sockets.clone().acquire_owned() => room.ok(),
+                never = async { loop { places.turn_one_out().await; yield_now().await } } => never,
+            };
+            (room, socket.accept().await)
+        };
         tokio::select! {
             biased;
             () = ready.closed() => return,
             Some(_) = handshakes.join_next() => {}
-            (room, accepted) = next, if handshakes.len() < MAX_HANDSHAKES => match accepted {
-                Ok((stream, from)) => _ = handshakes.spawn(greet(stream, room, from, key.clone(), ready.clone())),
+            (room, accepted) = next => match accepted {
+                Ok((stream, from)) => {
+                    let place = places.take(Some(from.ip()));
+                    handshakes.spawn(greet(stream, (room, place), from, key.clone(), ready.clone()));
+                }
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
                     sleep(PAUSE_AFTER_ERROR).await;
@@ -91,7 +102,7 @@ async fn listen(
 
 async fn greet(
     stream: TcpStream,
-    room: Option<OwnedSemaphorePermit>,
+    (room, mut place): (Option<OwnedSemaphorePermit>, Place),
     from: SocketAddr,
     key: Arc<SecretKey>,
     ready: mpsc::Sender<Link>,
@@ -104,10 +115,15 @@ async fn greet(
         let (stream, arrived) = tuned(stream).map_err(Error::Handshake)?;
         Ok::<_, Error>(Link::accept(InspectWriter::new(stream, keep), &key).await?.at(from, arrived))
     };
-    match timeout(DEADLINE, handshake).await {
-        Ok(Ok(link)) => _ = ready.send(link).await,
-        Ok(Err(error)) => tracing::debug!("{from}: {error}"),
-        Err(_) => tracing::debug!("{from} did not finish its handshake"),
+    let hand_over = async {
+        match timeout(DEADLINE, handshake).await {
+            Ok(Ok(link)) => _ = ready.send(link).await,
+            Ok(Err(error)) => tracing::debug!("{from}: {error}"),
+            Err(_) => tracing::debug!("{from} did not finish its handshake"),
+        }
+    };
+    if place.hold_for(hand_over).await.is_none() {
+        tracing::debug!("{from} had not finished its handshake when its place was needed");
     }
 }
 

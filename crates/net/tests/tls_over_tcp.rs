@@ -1,7 +1,7 @@
 //! Real sockets: keys are proven, the handshake is small, and strangers hold up nobody.
 
 use bytes::Bytes;
-use larch_net::{Error, Link, Listener, dial};
+use larch_net::{Error, Link, Listener, Places, dial};
 use larch_trust::SecretKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -45,6 +45,31 @@ async fn plaintext_is_refused_and_idle_sockets_hold_up_nobody() {
     assert!(alert.len() < 16);
     let _van = dial(&address, &key(2)).await.unwrap();
     assert_eq!(listener.accept().await.unwrap().peer, key(2).public());
+}
+
+#[tokio::test]
+async fn silent_callers_that_hold_every_socket_make_way() {
+    let listener = Listener::bind_within("127.0.0.1:0", &key(1), 8).await.unwrap();
+    let address = listener.local_addr().to_string();
+    let mut silent = Vec::new();
+    for _ in 0..20 {
+        silent.push(TcpStream::connect(&address).await.unwrap());
+    }
+    // Left alone they would hold the sockets for two whole deadlines, and a dial has only one.
+    let _van = dial(&address, &key(2)).await.unwrap();
+    assert_eq!(listener.accept().await.unwrap().peer, key(2).public());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_address_with_the_most_places_gives_up_its_oldest() {
+    let mut places = Places::new(3);
+    let mut held = [1, 2, 2].map(|host| places.take(Some([10, 0, 0, host].into())));
+    places.make_room().await;
+    let mut kept = Vec::new();
+    for place in &mut held {
+        kept.push(place.hold_for(tokio::task::yield_now()).await.is_some());
+    }
+    assert_eq!(kept, [true, false, true]);
 }
 
 #[tokio::test]

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::keys::{Digest, digest};
 use crate::{Certificate, FleetId, Identity, Refusal, Signature};
 
+pub(crate) const COMMITS_PER_ADOPTION: usize = 4096;
+/// Earlier builds listed all of a member's commits in one adoption, so longer ones than that are taken, up to 4 MiB.
+const MOST_COMMITS: usize = 1 << 17;
+
 /// Lets the listed commits merge although the key that signed them is revoked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Adoption {
@@ -19,6 +23,15 @@ impl Adoption {
     pub(crate) fn sign(member: &Identity, commits: BTreeSet<Digest>) -> Adoption {
         let signature = member.key.sign(&signed(&member.certificate, &commits));
         Adoption { by: Box::new(member.certificate.clone()), commits, signature }
+    }
+
+    /// Whether it lists any of the commits with these hashes.
+    pub fn lists_any(&self, commits: &BTreeSet<[u8; 32]>) -> bool {
+        !self.commits.is_disjoint(commits)
+    }
+
+    pub(crate) fn is_too_long(&self) -> bool {
+        self.commits.len() > MOST_COMMITS
     }
 
     pub(crate) fn check(&self, fleet: FleetId) -> Result<(), Refusal> {

@@ -14,7 +14,8 @@ const YEAR: u64 = 365 * 24 * 60 * 60;
 pub const LIFETIME: u64 = 5 * YEAR;
 const RENEW_AFTER: u64 = YEAR;
 const MAX_NAME: usize = 64;
-const MAX_ISSUERS: usize = 32;
+/// A depot's new key adds one. A greeting must have room for a certificate with this many.
+const MAX_ISSUERS: usize = 128;
 
 /// What a member may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +55,8 @@ pub(crate) struct Grant {
 
 /// Names a grant or a revocation in the list of those that outlive their signer.
 pub(crate) type Mark = [u8; 16];
+/// A grant, with the key that signed it.
+pub(crate) type Link<'a> = (PublicKey, &'a Grant);
 
 impl Grant {
     /// Covers the name and the terms, so that a thief cannot promote a key that is kept. It leaves out the
@@ -95,16 +98,19 @@ impl Certificate {
         check_name(name)?;
         let founder = issuer.map_or(signer.public(), |issuer| issuer.founder);
         let issuers: Vec<Grant> = issuer.into_iter().flat_map(Certificate::shortest_chain).cloned().collect();
-        if issuers.len() > MAX_ISSUERS {
-            return Err(Refusal::ChainTooLong);
-        }
         let expires = now.saturating_add(LIFETIME);
         let signature = signer.sign(&grant_digest(founder, member_digest(name, &terms, key), expires));
-        Ok(Certificate {
+        let certificate = Certificate {
             founder,
             issuers,
             grant: Grant { name: name.into(), terms, key, expires, signature },
-        })
+        };
+        // A depot must have room left to admit vans and to renew itself.
+        let is_too_deep = certificate.role() == Role::Depot && certificate.depth() > MAX_ISSUERS;
+        if is_too_deep || certificate.issuers.len() > MAX_ISSUERS {
+            return Err(Refusal::ChainTooLong);
+        }
+        Ok(certificate)
     }
 
     /// The member's name.
@@ -200,9 +206,34 @@ impl Certificate {
     }
 
     /// Each grant with the key that signed it, from the founder down.
-    pub(crate) fn chain(&self) -> impl Iterator<Item = (PublicKey, &Grant)> {
+    pub(crate) fn chain(&self) -> impl Iterator<Item = Link<'_>> {
         let signers = std::iter::once(self.founder).chain(self.issuers.iter().map(|issuer| issuer.key));
         signers.zip(self.issuers.iter().chain([&self.grant]))
+    }
+
+    pub(crate) fn links(&self) -> Vec<Link<'_>> {
+        self.chain().collect()
+    }
+
+    /// Whether a depot that `is_out` signed a grant in the chain, and none from that one on `is_kept`.
+    pub(crate) fn rests_on(
+        &self,
+        is_out: impl Fn(PublicKey) -> bool,
+        is_kept: impl Fn(&Mark) -> bool,
+    ) -> bool {
+        let links = self.links();
+        let last = links.iter().rposition(|(signer, _)| is_out(*signer));
+        last.is_some_and(|last| !links[last..].iter().any(|(_, grant)| is_kept(&grant.mark())))
+    }
+
+    /// The key that signed the member's own grant.
+    pub(crate) fn signer(&self) -> PublicKey {
+        self.issuers.last().map_or(self.founder, |issuer| issuer.key)
+    }
+
+    /// How many depots stand between the founder and whomever this member admits, itself included.
+    pub fn depth(&self) -> usize {
+        self.shortest_chain().count()
     }
 
     /// The chain up to the member's first grant, so that renewals do not lengthen what it issues.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Adoption, Certificate, Endorsement, FleetId, Refusal, Revocation, Role, Ruling};
+use crate::{Adoption, Certificate, Endorsement, FleetId, PublicKey, Refusal, Revocation, Role, Ruling};
 
 /// The same on every replica.
 pub type FactId = [u8; 32];
@@ -39,8 +39,24 @@ impl Fact {
         !matches!(self, Fact::Admitted(certificate) if certificate.role() == Role::Van)
     }
 
+    /// The member's key that signed it. A ruling has none.
+    pub fn signer(&self) -> Option<PublicKey> {
+        match self {
+            Fact::Admitted(certificate) => Some(certificate.signer()),
+            Fact::Revoked(revocation) => Some(revocation.by().key()),
+            Fact::Endorsed(endorsement) => Some(endorsement.by.key()),
+            Fact::Adopted(adoption) => Some(adoption.by.key()),
+            Fact::Ruled(_) => None,
+        }
+    }
+
+    /// A van signs adoptions, so without a bound it could make a fact that no message carries.
+    pub(crate) fn is_too_long(&self) -> bool {
+        matches!(self, Fact::Adopted(adoption) if adoption.is_too_long())
+    }
+
     /// The member that was admitted or revoked.
-    pub(crate) fn subject(&self) -> Option<&Certificate> {
+    pub fn subject(&self) -> Option<&Certificate> {
         match self {
             Fact::Admitted(certificate) => Some(certificate),
             Fact::Revoked(revocation) => Some(revocation.who()),

@@ -2,10 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::adoption::COMMITS_PER_ADOPTION;
+use crate::certificate::Mark;
+use crate::keys::{digest, shorten};
 use crate::restriction::Terms;
+use crate::revocation::SPARES_NAMESAKES;
 use crate::{
     Adoption, Certificate, Endorsement, Fact, Invitation, PublicKey, Refusal, Restriction, Revocation, Role,
-    Roster, SecretKey, Signature, check_name,
+    Roster, Ruling, SecretKey, Signature, check_name,
 };
 
 /// Who this replica is.
@@ -56,14 +60,31 @@ impl Identity {
         certificate.require_enforced().map(|()| certificate)
     }
 
-    /// Revokes a member. If that is a depot, the admissions and revocations of its that `roster` knows
-    /// stay good, and no others.
+    /// Revokes a member, and any [heir](Roster::heirs) to its name that `roster` does not know. If it is a depot,
+    /// the admissions and revocations of its that `roster` knows stay good, and no others.
     pub fn revoke(&self, who: &Certificate, roster: &Roster) -> Result<Fact, Refusal> {
+        let namesakes = roster.members().filter(|it| !it.revoked && it.certificate.name() == who.name());
+        self.revoke_keeping(who, roster, namesakes.map(|it| it.certificate.mark()))
+    }
+
+    /// Revokes an heir. The revocation that missed it covers the others, so this one spares its namesakes.
+    pub fn revoke_heir(&self, who: &Certificate, roster: &Roster) -> Result<Fact, Refusal> {
+        self.revoke_keeping(who, roster, [SPARES_NAMESAKES])
+    }
+
+    fn revoke_keeping(
+        &self,
+        who: &Certificate,
+        roster: &Roster,
+        spared: impl IntoIterator<Item = Mark>,
+    ) -> Result<Fact, Refusal> {
         self.certificate.require_depot()?;
         who.check(self.certificate.fleet())?;
         let mut kept = roster.kept_from(who.key());
-        // Without this, revoking a member that a ruling let back in would repeat the very fact that it quashed.
-        kept.extend(roster.ruling().map(|ruling| crate::keys::shorten(ruling.id())));
+        // Without this, revoking a member again could repeat a fact that is known already, or that was quashed.
+        let ruling = roster.ruling().map(Ruling::id).unwrap_or_default();
+        let occasion = digest("larch 2 occasion", &[&ruling, &roster.fact_count().to_le_bytes()]);
+        kept.extend(spared.into_iter().chain([shorten(occasion)]));
         Ok(Fact::Revoked(Revocation::sign(self, who, kept)))
     }
 
@@ -74,8 +95,9 @@ impl Identity {
     }
 
     /// Takes over the commits with these hashes, which this member signed with earlier keys.
-    pub fn adopt(&self, commits: impl IntoIterator<Item = [u8; 32]>) -> Fact {
-        Fact::Adopted(Adoption::sign(self, commits.into_iter().collect()))
+    pub fn adopt(&self, commits: &[[u8; 32]]) -> Vec<Fact> {
+        let adopt = |some: &[[u8; 32]]| Fact::Adopted(Adoption::sign(self, some.iter().copied().collect()));
+        commits.chunks(COMMITS_PER_ADOPTION).map(adopt).collect()
     }
 
     /// Names the fleet's recovery key. Only a depot may.

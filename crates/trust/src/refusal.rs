@@ -42,7 +42,10 @@ pub enum Refusal {
          invitation from a depot (`larch invite {name}`) and run `larch rekey ADDRESS --invite FILE` on {name}"
     )]
     IssuerRevoked { name: String, issuer: String },
-    #[error("too many depots stand between the founder and this certificate; invite from an older depot")]
+    #[error(
+        "too many depots' keys stand between the founder and this certificate; get an invitation from a depot \
+         that has replaced its key less often"
+    )]
     ChainTooLong,
     #[error(
         "the name {name} belongs to another replica; choose another, revoke that one first if it is lost, \
@@ -50,7 +53,7 @@ pub enum Refusal {
     )]
     NameTaken { name: String },
     #[error(
-        "the invitation has lapsed: it is over 30 days old, a replica has joined under its name since, \
+        "the invitation has lapsed: it is over 30 days old, its name has joined or been revoked since, \
          or its depot has been restored from a backup; ask a depot for a new one"
     )]
     InvitationLapsed,

@@ -8,6 +8,9 @@ use crate::certificate::Mark;
 use crate::keys::{Digest, digest, joined};
 use crate::{Certificate, FleetId, Identity, Refusal, Signature};
 
+/// Among the kept, this says that a revocation does not cover other keys with the member's name.
+pub(crate) const SPARES_NAMESAKES: Mark = *b"spares namesakes";
+
 /// Revokes one key.
 ///
 /// A thief can put any date on what he signs, so time cannot separate a depot's honest work from his.
@@ -16,7 +19,7 @@ use crate::{Certificate, FleetId, Identity, Refusal, Signature};
 pub struct Revocation {
     who: Box<Certificate>,
     by: Box<Certificate>,
-    /// The grants and revocations signed by `who` that stay good.
+    /// The grants and revocations signed by `who` that stay good, and the keys with its name that do.
     kept: BTreeSet<Mark>,
     signature: Signature,
 }
@@ -56,13 +59,21 @@ impl Revocation {
         signed(&self.who, &self.by, &self.kept)
     }
 
-    /// Whether it revokes the certificate's key, or a depot in its chain without keeping that depot's grant.
+    /// Whether it revokes the certificate's key, or a depot in its chain without keeping any grant from there on.
     pub fn shuts_out(&self, certificate: &Certificate) -> bool {
         self.who.key() == certificate.key() || self.breaks_chain_of(certificate)
     }
 
     pub(crate) fn breaks_chain_of(&self, certificate: &Certificate) -> bool {
-        certificate.chain().any(|(signer, grant)| signer == self.who.key() && !self.keeps(&grant.mark()))
+        certificate.rests_on(|depot| depot == self.who.key(), |mark| self.keeps(mark))
+    }
+
+    /// Whether `member` is another key with the revoked name, which the revoker had not heard of.
+    pub(crate) fn misses(&self, member: &Certificate) -> bool {
+        member.name() == self.who.name()
+            && !self.is_retirement()
+            && !self.keeps(&SPARES_NAMESAKES)
+            && !self.keeps(&member.mark())
     }
 
     pub(crate) fn keeps(&self, mark: &Mark) -> bool {

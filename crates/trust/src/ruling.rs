@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Mark;
-use crate::keys::{Digest, digest, joined};
-use crate::{Certificate, FleetId, PublicKey, RecoveryKey, Refusal, Signature};
+use crate::keys::{Digest, digest, joined, shorten};
+use crate::{Certificate, FleetId, PublicKey, RecoveryKey, Refusal, Role, Signature};
 
 /// Settles a dispute between depots. Only the latest counts, so each repeats what still holds of the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,13 +22,23 @@ pub(crate) struct Decision {
     pub number: u64,
     /// The keys that are out, even where their revocations have yet to come. What they sign is void unless it is kept.
     pub revoked: BTreeSet<PublicKey>,
-    /// The grants that stay good, and the revocations that count and cannot be answered.
+    /// The grants that stay good, the revocations that are final, and the [shields](Decision::shields).
     pub kept: BTreeSet<Mark>,
     /// The revocations that do not count.
     pub quashed: BTreeSet<Mark>,
 }
 
 impl Decision {
+    pub fn new(fleet: FleetId) -> Decision {
+        Decision {
+            fleet,
+            number: 0,
+            revoked: BTreeSet::new(),
+            kept: BTreeSet::new(),
+            quashed: BTreeSet::new(),
+        }
+    }
+
     pub fn sign(self, recovery: &RecoveryKey) -> Ruling {
         Ruling { key: recovery.public(), signature: recovery.key.sign(&self.signed()), decision: self }
     }
@@ -39,10 +49,35 @@ impl Decision {
         digest("larch 2 ruling", &[&self.fleet.0, &self.number.to_le_bytes(), &revoked, &kept, &quashed])
     }
 
-    /// The key of a revoked depot whose grant in the certificate's chain is not kept.
-    pub fn broken_link(&self, certificate: &Certificate) -> Option<PublicKey> {
-        let mut links = certificate.chain().filter(|(signer, _)| self.revoked.contains(signer));
-        links.find(|(_, grant)| !self.kept.contains(&grant.mark())).map(|(signer, _)| signer)
+    /// Whether it revokes the certificate's key, or a depot in its chain without keeping any grant from there on.
+    pub fn shuts_out(&self, certificate: &Certificate) -> bool {
+        self.revoked.contains(&certificate.key())
+            || certificate.rests_on(|depot| self.revoked.contains(&depot), |mark| self.kept.contains(mark))
+    }
+
+    /// Keeps the members' grants, and shields them.
+    pub fn favour(&mut self, members: &[&Certificate]) {
+        self.kept.insert(self.shield(None));
+        for member in members {
+            self.kept.extend([member.mark(), self.shield(Some(member.key()))]);
+        }
+    }
+
+    /// Whether it favours `member` over `revoker`, so that no revocation between them counts, known or not.
+    pub fn shields(&self, member: &Certificate, revoker: &Certificate) -> bool {
+        // A ruling of 0.2's first builds does not say whom it favours, but that is a depot.
+        let is_favoured = if self.kept.contains(&self.shield(None)) {
+            self.kept.contains(&self.shield(Some(member.key())))
+        } else {
+            member.role() == Role::Depot
+        };
+        is_favoured && self.shuts_out(revoker)
+    }
+
+    /// It covers the number, so a shield lasts only until the next ruling, which may find its member stolen.
+    fn shield(&self, key: Option<PublicKey>) -> Mark {
+        let key = key.as_ref().map_or(&[][..], |key| &key.0);
+        shorten(digest("larch 2 shield", &[&self.number.to_le_bytes(), key]))
     }
 }
 

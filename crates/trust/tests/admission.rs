@@ -71,6 +71,20 @@ fn depots_that_renew_each_other_keep_short_chains() {
 }
 
 #[test]
+fn the_last_key_that_a_depot_may_take_still_admits_and_renews() {
+    let founder = found("depot-1");
+    let next = |old: &Identity| {
+        let key = key(&old.certificate.depth().to_string());
+        let certificate = old.issue("depot-1", Role::Depot, key.public(), NOW).ok()?;
+        Some(Identity { key, certificate })
+    };
+    let last = std::iter::successors(Some(founder.clone()), next).last().unwrap();
+    assert_eq!(last.certificate.depth(), 128);
+    let renewed = Identity { certificate: last.renew(&last.certificate, NOW + 1).unwrap(), ..last };
+    assert_eq!(admit(&roster_of(&[&founder]), &join(&renewed, "van-1", Role::Van)), Ok(()));
+}
+
+#[test]
 fn names_that_could_mislead_are_refused() {
     for name in ["", "-x", "..", "a/b", "a b", "a\n", "é", &"x".repeat(65)] {
         assert!(matches!(Identity::found(name, key("k"), NOW), Err(Refusal::BadName { .. })), "{name:?}");

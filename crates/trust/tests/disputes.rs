@@ -85,7 +85,7 @@ fn two_depots_that_revoke_each_other_are_both_out_whichever_is_senior() {
 }
 
 #[test]
-fn no_revocations_in_any_order_let_anybody_back_in_or_lose_their_order_in_passing() {
+fn no_revocations_let_anybody_back_in_and_their_order_changes_nothing() {
     let fleet = Fleet::new();
     let pairs = ["d1", "d2", "d3"].into_iter().cartesian_product(["d1", "d2", "d3", "v2"]);
     let mut facts =
@@ -94,25 +94,100 @@ fn no_revocations_in_any_order_let_anybody_back_in_or_lose_their_order_in_passin
     facts.push(
         fleet.get("d3").revoke(&fleet.get("d2").certificate, &Roster::new(fleet.known.fleet())).unwrap(),
     );
-    for order in facts.iter().permutations(3) {
-        let roster = fleet.hear(order);
-        let mut newcomer = Roster::new(roster.fleet());
-        roster.facts().for_each(|fact| newcomer.recall(fact.clone()));
-        assert_eq!(fleet.out(&newcomer), fleet.out(&roster));
+    for some in facts.into_iter().combinations(3) {
+        assert_eq!(fleet.in_every_order(&some).len(), 1);
     }
 }
 
 #[test]
-fn a_revocation_outlives_its_depot_though_the_revoker_had_not_heard_of_it() {
+fn a_revocation_outlives_its_depot_though_neither_revoker_nor_ruling_had_heard_of_it() {
     let fleet = Fleet::new();
-    let [of_van, of_depot] = [fleet.revocation("d1", "v1"), fleet.revocation("d2", "d1")];
-    assert_eq!(fleet.out(&fleet.hear([&of_van, &of_depot])), ["d1", "v1"].into());
-    let late = fleet.hear([&of_depot, &of_van]);
-    assert_eq!(fleet.out(&late), ["d1"].into());
+    let of_depot = fleet.revocation("d2", "d1");
+    let ruling = fleet.ruling("d2", &fleet.hear([&of_depot]), &[]);
+    for stolen in ["v1", "d3"] {
+        let facts = [fleet.revocation("d1", stolen), of_depot.clone(), ruling.clone()];
+        let out = fleet.out(&fleet.hear(&facts[..2])).iter().join(" ");
+        assert!(out.contains(stolen));
+        assert_eq!([2, 3].map(|count| fleet.in_every_order(&facts[..count])), [always(&out), always(&out)]);
+        assert_eq!(fleet.hear(&facts).disputed().map(|it| it.who().name()).join(" "), stolen);
+    }
 }
 
 #[test]
-fn replicas_that_may_disagree_all_say_so_until_either_remedy_makes_them_agree() {
+fn reinstating_a_member_that_fell_with_its_depot_leaves_that_depot_out() {
+    let mut fleet = Fleet::new();
+    let unheard = ["named", "other"].map(|name| join(fleet.get("d1"), name, Role::Van));
+    let mut facts = Vec::from_iter(unheard.iter().map(|it| Fact::Admitted(it.certificate.clone())));
+    fleet.members.extend(unheard);
+    facts.push(fleet.revocation("d2", "d1"));
+    facts.push(fleet.ruling("d2", &fleet.hear(&facts), &["named"]));
+    assert_eq!(fleet.in_every_order(&facts), always("d1 other"));
+}
+
+#[test]
+fn a_struck_depots_revocations_count_through_every_step_of_its_recovery() {
+    let fleet = Fleet::new();
+    let mut facts = vec![fleet.revocation("d1", "d3"), fleet.revocation("d3", "v1")];
+    facts.push(fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear(&facts)).unwrap());
+    for reinstated in [&[][..], &["d3"]] {
+        facts.push(fleet.ruling("d2", &fleet.hear(&facts), reinstated));
+    }
+    assert_eq!(fleet.in_every_order(&facts), always("d1 v1"));
+}
+
+#[test]
+fn a_member_stays_in_though_a_key_that_is_out_has_renewed_it() {
+    let mut fleet = Fleet::new();
+    let new_key = Identity {
+        certificate: fleet.get("d1").issue("d1", Role::Depot, key("d1 again").public(), NOW).unwrap(),
+        key: key("d1 again"),
+    };
+    let renewed = new_key.renew(&fleet.get("v1").certificate, NOW + 1).unwrap();
+    let mut facts = [&new_key.certificate, &renewed].map(|it| Fact::Admitted(it.clone())).to_vec();
+    facts.push(fleet.revocation("d2", "d1"));
+    facts.push(fleet.ruling("d2", &fleet.hear(&facts), &[]));
+    fleet.members.iter_mut().find(|it| it.certificate.name() == "v1").unwrap().certificate = renewed;
+    for count in [3, 4] {
+        for order in facts[..count].iter().permutations(count) {
+            let roster = fleet.hear(order);
+            assert!(admit(&roster, fleet.get("v1")).is_ok() && admit(&roster, &new_key).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_new_recovery_key_carries_on_nothing_that_a_thief_ruled_with_the_old_one() {
+    let mut fleet = Fleet::new();
+    let honest = [fleet.revocation("d2", "v1"), fleet.revocation("d2", "d1")];
+    let mut roster = fleet.hear(&honest);
+    roster.learn(fleet.ruling("d1", &roster, &["v1"])).unwrap();
+    assert_eq!(fleet.out(&roster), [].into());
+
+    fleet.recovery = RecoveryKey::new(roster.fleet(), [7; 32]);
+    roster.trust(fleet.recovery.public());
+    roster.learn(fleet.ruling("d2", &roster, &[])).unwrap();
+    assert_eq!(fleet.out(&roster), ["d1", "v1"].into());
+}
+
+#[test]
+fn a_revocation_covers_the_namesakes_that_came_before_it_unknown_to_its_signer() {
+    let fleet = Fleet::new();
+    let newer = fleet.get("d1").issue("v1", Role::Van, key("v1 again").public(), NOW).unwrap();
+    let (admission, unaware) = (Fact::Admitted(newer.clone()), fleet.revocation("d2", "v1"));
+    let informed = fleet.get("d2").revoke(&fleet.get("v1").certificate, &fleet.hear([&admission])).unwrap();
+    let heirs = |first: &Fact, then: &Fact| {
+        fleet.hear([first, then]).heirs(&fleet.hear([first])).into_iter().cloned().collect_vec()
+    };
+    assert_eq!(heirs(&admission, &unaware), [newer]);
+    for (first, then) in
+        [(&unaware, &admission), (&admission, &informed), (&admission, &fleet.get("v1").retire(&fleet.known))]
+    {
+        assert_eq!(heirs(first, then), []);
+    }
+}
+
+#[test]
+fn a_revocation_that_may_be_a_thiefs_is_reported_until_either_remedy_settles_it() {
     let fleet = Fleet::new();
     let disputed = |roster: &Roster| roster.disputed().map(|it| it.who().name()).join(" ");
     for third in ["v1", "d3"] {
@@ -188,10 +263,12 @@ fn a_puppet_is_not_brought_back_by_a_depot_that_renews_it_unawares() {
     let puppet = join(fleet.get("d3"), "puppet", Role::Depot);
     let renewed = fleet.get("d2").renew(&puppet.certificate, NOW + 1).unwrap();
     let facts = [fleet.revocation("d1", "d3"), Fact::Admitted(puppet.certificate.clone())];
-    for order in facts.iter().permutations(2) {
+    let facts = [&facts[..], &[Fact::Admitted(renewed.clone())]].concat();
+    for order in facts.iter().permutations(3) {
         let mut roster = fleet.hear(order);
-        roster.learn(Fact::Admitted(renewed.clone())).unwrap();
         assert!(roster.is_revoked(&puppet.key.public()) && roster.standing(&renewed).is_err());
+        roster.learn(fleet.ruling("d1", &roster, &[])).unwrap();
+        assert!(roster.standing(&renewed).is_err());
     }
 }
 
@@ -271,7 +348,11 @@ fn a_new_key_adopts_only_its_own_members_listed_commits() {
     let (old, new_key) = (fleet.get("v1"), key("v1 again"));
     let certificate = fleet.get("d1").issue("v1", Role::Van, new_key.public(), NOW).unwrap();
     let new = Identity { key: new_key, certificate };
-    let facts = [old.retire(&fleet.known), new.adopt([[1; 32]]), fleet.get("v2").adopt([[2; 32]])];
+    let facts = [
+        old.retire(&fleet.known),
+        new.adopt(&[[1; 32]]).remove(0),
+        fleet.get("v2").adopt(&[[2; 32]]).remove(0),
+    ];
     for order in facts.iter().permutations(3) {
         let mut roster = fleet.hear(order);
         assert_eq!([1, 2].map(|n| roster.check_author(&old.certificate, &[n; 32]).is_ok()), [true, false]);

@@ -1,4 +1,4 @@
-//! Revoking a depot keeps its honest work, and leaves a thief nothing.
+//! Revoking a depot keeps its honest work, and lets a thief bring nobody in.
 
 mod common;
 
@@ -23,7 +23,7 @@ fn a_retired_founder_leaves_its_members_and_its_revocations_in_place() {
 }
 
 #[test]
-fn a_stolen_depot_mints_and_promotes_nobody_and_can_revoke_only_its_revoker() {
+fn a_stolen_depot_mints_and_promotes_nobody_and_its_revocations_are_reported() {
     let founder = found("depot-1");
     let stolen = join(&founder, "depot-2", Role::Depot);
     let van = join(&stolen, "van-1", Role::Van);
@@ -37,9 +37,12 @@ fn a_stolen_depot_mints_and_promotes_nobody_and_can_revoke_only_its_revoker() {
         assert!(matches!(admit(&roster, minted), Err(Refusal::IssuerRevoked { .. })));
         roster.learn(Fact::Admitted(minted.certificate.clone())).unwrap();
     }
-    for (thief, victim) in [&stolen, &puppet].into_iter().cartesian_product([&other, &van, &stolen]) {
-        roster.learn(thief.revoke(&victim.certificate, &thiefs).unwrap()).unwrap();
-    }
     assert_eq!([&founder, &other, &van].map(|it| admit(&roster, it)), [Ok(()), Ok(()), Ok(())]);
     assert_eq!(roster.depots().count(), 2);
+
+    for (thief, victim) in [(&stolen, &other), (&puppet, &van)] {
+        roster.learn(thief.revoke(&victim.certificate, &thiefs).unwrap()).unwrap();
+        assert!(admit(&roster, victim).is_err());
+    }
+    assert_eq!(roster.disputed().map(|it| it.who().name()).collect_vec(), ["depot-3", "van-1"]);
 }

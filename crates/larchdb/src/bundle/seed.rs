@@ -9,6 +9,7 @@ use larch_trust::{Fact, FleetId, Roster};
 use super::header::{Header, Leg};
 use super::stream::Reader;
 use crate::exchange::sections;
+use crate::exchange::step::Step;
 use crate::history::Mainline;
 use crate::{Error, Result};
 
@@ -21,7 +22,7 @@ pub struct Seed {
 impl Seed {
     pub fn open(path: &Path, fleet: FleetId) -> Result<Seed> {
         let (mut header, reader) = Header::open(File::open(path)?)?;
-        // The depot that the clone joins through vouches for the mainline, so the bundle's own rulings will do.
+        // Its step is checked again by what the clone's depot knows, so here the bundle's own rulings will do.
         let mut roster = Roster::new(fleet);
         for fact in &header.facts {
             if let Fact::Ruled(ruling) = fact {
@@ -35,6 +36,11 @@ impl Seed {
             return Err(Error::Invalid(format!("{} holds only changes; {advice}", path.display())));
         }
         Ok(Seed { leg, reader })
+    }
+
+    /// A depot's word for its mainline, unless that is empty.
+    pub fn step(&self) -> Option<Step> {
+        self.leg.as_ref().map(|leg| leg.step)
     }
 
     /// Writes the mainline's trees through `session`.

@@ -7,6 +7,7 @@ use larch_store::Session;
 use larch_tree::Tree;
 use larch_trust::{Certificate, Role};
 
+use super::facts::facts_to_carry;
 use super::header::{Bundle, Header, Leg};
 use super::safekeeping::Safekept;
 use super::stream::Writer;
@@ -99,7 +100,7 @@ impl Replica {
                 .collect(),
             mainline_commits: mine.ledger.len(),
             policy: Policy::read(&session)?,
-            facts: roster.facts().filter(|fact| is_for_depot || fact.for_vans()).cloned().collect(),
+            facts: facts_to_carry(&roster, is_for_depot, commits.iter().map(|held| held.id)),
             renewed: newest.map(|member| member.certificate.clone()),
             commits: commits.len() as u64,
             ledger_base: ledger.hash(),
@@ -130,7 +131,9 @@ impl Replica {
 
     /// No data goes to a replica that would not be let in over a link.
     fn admit_recipient<'a>(&self, bundle: &'a Bundle) -> Result<&'a Certificate> {
-        self.roster(&self.session()?)?.admit(&bundle.certificate, bundle.certificate.key(), None)?;
+        let session = self.session()?;
+        let now = self.time_for_expiry(&self.identity(&session)?.certificate, None);
+        self.roster(&session)?.admit(&bundle.certificate, bundle.certificate.key(), now)?;
         Ok(&bundle.certificate)
     }
 }

@@ -7,10 +7,11 @@ use larch_tree::Tree;
 use larch_trust::{Certificate, Fact, Identity, Invitation, SecretKey};
 use serde::{Deserialize, Serialize};
 
+use super::step::Step;
 use crate::encoding::digest;
 use crate::history::{CommitId, Mainline, Stored, Version, plain_record, tables};
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
-use crate::tables::{HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, STEPS};
+use crate::tables::{HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS};
 use crate::{Environment, Error, Hash, Replica, Result, bundle, names};
 
 plain_record!(Joining, NextKey);
@@ -80,8 +81,9 @@ impl Cloning {
     ) -> Result<Begun> {
         let open_bundle = |path| bundle::Seed::open(path, invitation.fleet);
         let bundle = seed.filter(|it| it.is_file()).map(open_bundle).transpose()?;
-        let store =
-            migrated(open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()))?)?;
+        let (store, mut step) =
+            open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()))?;
+        let store = migrated(store)?;
         let busy = || Error::Invalid(format!("{} is being cloned already", dir.display()));
         let alone = Lock::Clone.try_take(&store)?.ok_or_else(busy)?;
         let (session, mut batch) = (store.session()?, Batch::default());
@@ -95,8 +97,10 @@ impl Cloning {
             && !SEED.has(&session, &())?
             && current(&session)?.mainline == Mainline::default()
         {
+            step = bundle.step();
             SEED.set(&mut batch, &(), &Seed { trees: bundle.unpack(&session)?.trees() });
         }
+        step.iter().for_each(|step| SEED_STEP.set(&mut batch, &(), step));
         let fresh = || Joining { key: SecretKey::from_seed((environment.random)()), certificate: None };
         let joining = JOINING.get(&session, &())?.unwrap_or_else(fresh);
         JOINING.set(&mut batch, &(), &joining);
@@ -119,11 +123,11 @@ impl Cloning {
         self.joining.certificate.clone()
     }
 
-    pub fn admit(&mut self, certificate: &Certificate, recovery: &Recovery) -> Result<()> {
+    pub fn admit(&mut self, certificate: &Certificate, recovery: &Recovery, facts: &[Fact]) -> Result<()> {
         self.joining.certificate = Some(certificate.clone());
         let mut batch = Batch::default();
         JOINING.set(&mut batch, &(), &self.joining);
-        inherit_recovery(&mut batch, recovery);
+        inherit_recovery(&mut batch, recovery, facts);
         Ok(self.store.session()?.commit(batch)?)
     }
 
@@ -187,29 +191,30 @@ pub fn forget_mainline(replica: &Replica) -> Result<()> {
     Ok(session.commit(batch)?)
 }
 
+/// With a seed that it has just taken in, it also gives the step that vouched for that replica's mainline.
 fn open_or_create(
     environment: &Environment,
     dir: &Path,
     invitation: &Invitation,
     seed: Option<&Path>,
-) -> Result<Store> {
+) -> Result<(Store, Option<Step>)> {
     crate::replica::require_owner(dir)?;
     let disk = environment.disk.clone();
     Ok(match (Store::open(disk.clone(), dir), seed) {
-        (Err(larch_store::Error::NotAStore(_)), None) => Store::create(disk, dir)?,
+        (Err(larch_store::Error::NotAStore(_)), None) => (Store::create(disk, dir)?, None),
         (Err(larch_store::Error::NotAStore(_)), Some(seed)) => {
             let session = Store::open_as_seed(disk.clone(), seed)?.session()?;
             let source = IDENTITY.get(&session, &())?.ok_or_else(|| Error::UnfinishedClone(seed.into()))?;
             let mainline = current(&session)?.mainline;
             if source.certificate.fleet() == invitation.fleet && !mainline.version.is_empty() {
-                Store::adopt(disk, seed, dir, &mainline.trees(), &SEED.name(&()))?
+                (Store::adopt(disk, seed, dir, &mainline.trees(), &SEED.name(&()))?, HEAD.get(&session, &())?)
             } else {
                 let main = tables::BRANCHES.get(&session, &names::MAIN.into())?;
                 let contents = main.map_or(mainline.version, |main| main.working).contents;
-                Store::adopt(disk, seed, dir, &[contents], &LIKENESS.name(&()))?
+                (Store::adopt(disk, seed, dir, &[contents], &LIKENESS.name(&()))?, None)
             }
         }
-        (opened, _) => opened?,
+        (opened, _) => (opened?, None),
     })
 }
 
@@ -218,12 +223,20 @@ pub fn likeness(session: &Session) -> Result<Option<Version>> {
     Ok(LIKENESS.get(session, &())?.map(|Likeness { contents }| Version { contents, ..Version::default() }))
 }
 
-/// Makes the seed's trees this replica's mainline.
+/// Makes the seed's trees this replica's mainline, if a depot in good standing signed for them. Otherwise they are
+/// only something to compare with.
 fn plant_seed(replica: &Replica) -> Result<()> {
     let (session, mut batch) = (replica.session()?, Batch::default());
     let Some(Seed { trees }) = SEED.get(&session, &())? else { return Ok(()) };
-    let kept = replica.retain(&session, &mut batch, Mainline::default(), Mainline::from_trees(trees))?;
-    replica.install(&session, &mut batch, &kept)?;
+    let (mainline, roster) = (Mainline::from_trees(trees), replica.roster(&session)?);
+    let is_vouched = |step: Step| step.claim.to == mainline.id() && step.check(&roster).is_ok();
+    if SEED_STEP.get(&session, &())?.is_some_and(is_vouched) {
+        let kept = replica.retain(&session, &mut batch, Mainline::default(), mainline)?;
+        replica.install(&session, &mut batch, &kept)?;
+    } else {
+        LIKENESS.set(&mut batch, &(), &Likeness { contents: mainline.version.contents });
+    }
+    SEED_STEP.remove(&mut batch, &());
     SEED.remove(&mut batch, &());
     Ok(session.commit(batch)?)
 }

@@ -57,6 +57,10 @@ impl Step {
         Step { claim, signer: depot.certificate.key(), signature: depot.sign(SIGNED_AS, &encode(&claim)) }
     }
 
+    pub fn signer(&self) -> PublicKey {
+        self.signer
+    }
+
     /// Stands for the step between two ends that both have it.
     pub fn name(&self) -> larch_tree::Hash {
         digest(SIGNED_AS, self)

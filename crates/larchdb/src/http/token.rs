@@ -1,11 +1,11 @@
 //! The credential: a random token in a private file in the replica.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{ErrorKind, Write};
 
+use crate::replica::members::restoring::TOKEN_FILE as FILE;
 use crate::{Error, Replica, Result};
 
-const FILE: &str = "http-token";
 const FULL: &str = "larch_";
 const READ_ONLY: &str = "larch_read_";
 
@@ -20,8 +20,9 @@ pub(super) enum Access {
 }
 
 impl Token {
-    /// The replica's token, which is made on first use.
+    /// The replica's token, which is made on first use, and again after a restore.
     pub fn load(replica: &Replica) -> Result<Token> {
+        replica.notice_copy_once()?;
         let _turn = replica.store().lock(FILE)?;
         match Token::read(replica) {
             Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound => Token::write(replica),
@@ -31,6 +32,7 @@ impl Token {
 
     /// Replaces the token. A running server refuses the old one from the next request on.
     pub fn rotate(replica: &Replica) -> Result<Token> {
+        replica.notice_copy_once()?;
         let _turn = replica.store().lock(FILE)?;
         Token::write(replica)
     }
@@ -73,8 +75,8 @@ impl Token {
         let mut file = tempfile::NamedTempFile::with_prefix_in(FILE, replica.dir())?;
         writeln!(file, "{}", token.full())?;
         file.as_file().sync_all()?;
-        file.persist(replica.dir().join(FILE)).map_err(|failed| failed.error)?;
-        File::open(replica.dir())?.sync_all()?;
+        let path = replica.dir().join(FILE);
+        larch_store::sync_in_place(&file.persist(&path).map_err(|failed| failed.error)?, &path)?;
         Ok(token)
     }
 }

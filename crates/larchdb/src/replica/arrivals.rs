@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::current;
 use crate::Result;
+use crate::exchange::step::Claim;
 use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, plain_record};
 use crate::tables::{ARRIVALS, ORDER};
 
@@ -115,6 +116,19 @@ impl Order {
     /// Whether [`newest_first`](Order::newest_first) lists the commit.
     pub fn lists(&self, session: &Session, id: CommitId) -> Result<bool> {
         Ok(self.places.get(session, &id.to_bytes())?.is_some() || self.undated.has_merged(session, id)?)
+    }
+
+    /// Whether the mainline that `claim` leads to was ever current here, or is too old to tell.
+    pub fn may_have_had(&self, session: &Session, claim: Claim) -> Result<bool> {
+        if claim.commits <= self.undated.len() {
+            return Ok(true);
+        }
+        for number in (1..=self.arrivals).rev() {
+            if ARRIVALS.get(session, &number)?.is_none_or(|it| it.mainline == claim.to) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The mainline that brought the commit.

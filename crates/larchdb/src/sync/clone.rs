@@ -40,7 +40,7 @@ pub async fn clone_over(
         Some(certificate) => (certificate, Vec::new()),
         None => {
             let Welcome { certificate, facts, recovery } = join(&link, invitation).await?;
-            cloning.admit(&certificate, &recovery)?;
+            cloning.admit(&certificate, &recovery, &facts)?;
             (certificate, facts)
         }
     };

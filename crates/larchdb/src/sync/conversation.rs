@@ -6,6 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use larch_net::{Caller, Incoming, Link};
 use larch_transfer::{PIECES, TREES};
+use larch_trust::Fact;
 
 use super::message::{COMMITS, CONTROL, News, Notice, Request};
 use super::missing::MOST_SOUGHT;
@@ -96,7 +97,7 @@ impl Node {
             Notice::Refused(refusal) => Err(self.hear_refusal(&peer.certificate, refusal).await),
             Notice::Paused => Err(peer_is_paused()),
             Notice::Unknown => Ok(()),
-            Notice::Hello(..) | Notice::Ruling(_) | Notice::Outline(_) => {
+            Notice::Hello(..) | Notice::Ruling(_) | Notice::Outline(_) | Notice::Facts { .. } => {
                 Err(Error::Malformed("message: a second greeting".into()))
             }
         }
@@ -104,7 +105,7 @@ impl Node {
 
     async fn hear_news(&self, peer: &Peer, news: News) -> Result<()> {
         let News {
-            facts,
+            mut facts,
             head,
             has_parcel,
             offers,
@@ -122,6 +123,10 @@ impl Node {
         } = news;
         // If that is forgotten, the van is many steps behind, and will soon tell of another.
         let head = head.or_else(|| peer.told.lock().head_named(your_head?));
+        // After its facts, so that a van which replaces a revoked one is not taken for that one's heir.
+        if self.replica.is_depot() && self.view().roster.member(&peer.certificate.key()).is_none() {
+            facts.push(Fact::Admitted(peer.certificate.clone()));
+        }
         if !facts.is_empty() {
             peer.told.lock().facts.hear(&facts);
             self.write(|node| node.replica.learn(facts)).await?;
@@ -143,6 +148,9 @@ impl Node {
                 false
             }
         });
+        if let Some(own) = head.filter(|head| head.signer() == self.replica.key()) {
+            self.work(move |node| node.replica.notice_lost_step(&own)).await?;
+        }
         self.hear_addresses(peer, addresses).await;
         self.hear_intents(peer, intents);
         self.hear_coming(peer, coming);

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_net::{Caller, Incoming, Link};
-use larch_trust::{Comparison, Fact, PublicKey, Refusal};
+use larch_trust::{Certificate, Comparison, Fact, PublicKey, Refusal, Role};
 use tokio::time::timeout;
 
 use super::conversation::next_known;
-use super::message::{ABILITIES, Hello, Notice, PROTOCOL, Request, Welcome, tell};
+use super::message::{ABILITIES, FACT_PAGES, Hello, Notice, PROTOCOL, Request, Welcome, tell};
 use super::peer::{Peer, Told};
+use super::roster_news::Ruled;
 use super::{Event, Node};
 use crate::encoding::{decode, encode};
 use crate::{Error, Result};
@@ -18,12 +19,30 @@ const GREETING_DEADLINE: Duration = Duration::from_secs(60);
 /// What a stranger may send before it is admitted.
 const GREETING_BYTES: u64 = 64 << 10;
 
+struct Greeted {
+    peer: Arc<Peer>,
+    /// Whether the rosters differ, and both ends can swap facts in pages. Otherwise the first news carries them.
+    has_pages: bool,
+    renewed: Option<Certificate>,
+}
+
 impl Node {
     pub(super) async fn greet(&self, link: &mut Link) -> Result<Arc<Peer>> {
         link.caller.ration(Some(GREETING_BYTES));
         let greeted = timeout(GREETING_DEADLINE, self.exchange_hellos(link)).await;
         let greeted = greeted.unwrap_or_else(|_| Err(Error::Peer("the peer did not say who it is".into())));
-        greeted.inspect_err(|error| self.explain_refusal(&link.caller, error))
+        // This may take long, but only with a member, and every page is progress.
+        let swapped = async {
+            let Greeted { peer, has_pages, renewed } = greeted?;
+            if has_pages {
+                self.swap_facts(link, &peer).await?;
+            }
+            if let Some(renewed) = renewed {
+                tell(&link.caller, &Notice::Renewed(renewed));
+            }
+            Ok(peer)
+        };
+        swapped.await.inspect_err(|error| self.explain_refusal(&link.caller, error))
     }
 
     pub(super) fn explain_refusal(&self, caller: &Caller, error: &Error) {
@@ -33,7 +52,7 @@ impl Node {
         }
     }
 
-    async fn exchange_hellos(&self, link: &mut Link) -> Result<Arc<Peer>> {
+    async fn exchange_hellos(&self, link: &mut Link) -> Result<Greeted> {
         self.refresh().await?;
         let view = self.view();
         if view.links.is_paused {
@@ -43,12 +62,13 @@ impl Node {
         let identity = self.work(|node| node.replica.identity(&node.replica.session()?)).await?;
         let comparisons = [false, true].map(|all| Comparison::new(&view.roster, all));
         let facts = comparisons.each_ref().map(Comparison::outline);
-        let (ruling, clock) = (view.roster.ruling().map(|it| it.rank()), self.replica.now());
+        let (ruled, clock) = (Ruled::of(&view.roster), self.replica.now());
         let copy_check = view.branch.and_then(|branch| branch.copy_check);
         let hello = Hello {
             certificate: identity.certificate.clone(),
             facts,
-            ruling,
+            ruling: ruled.rank,
+            ruling_keys: ruled.keys,
             clock,
             copy_check,
             is_brief: self.is_brief,
@@ -56,11 +76,19 @@ impl Node {
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
 
-        let Hello { certificate, facts: mut their_facts, ruling, clock, copy_check, is_brief, abilities } =
-            self.hear_hello(link).await?;
-        if ruling != view.roster.ruling().map(|it| it.rank()) {
+        let Hello {
+            certificate,
+            facts: mut their_facts,
+            ruling,
+            ruling_keys,
+            clock,
+            copy_check,
+            is_brief,
+            abilities,
+        } = self.hear_hello(link).await?;
+        if ruling != ruled.rank {
             view.roster.authenticate(&certificate, link.peer)?;
-            self.swap_rulings(link, &view.roster, ruling).await?;
+            self.swap_rulings(link, &view.roster, Ruled { rank: ruling, keys: ruling_keys }).await?;
         }
         let now = self.replica.time_for_expiry(&identity.certificate, Some(clock));
         self.view().roster.admit(&certificate, link.peer, now)?;
@@ -73,23 +101,19 @@ impl Node {
         let [for_vans, of_all] = comparisons;
         let ours = (&*view.roster, if both_depots { of_all } else { for_vans });
         let outline = std::mem::take(&mut their_facts[usize::from(both_depots)]);
+        let has_pages = abilities.contains(FACT_PAGES) && outline != ours.1.outline();
         let facts = self.compare_rosters(link, &certificate, ours, outline).await?;
         let theirs = certificate.clone();
         let (renewed, twin) = self
             .write(move |node| {
-                if node.view().roster.member(&theirs.key()).is_none() {
-                    node.replica.learn(vec![Fact::Admitted(theirs.clone())])?;
-                }
                 let session = node.replica.session()?;
                 let twin = copy_check.map(|check| check.answer(&session, theirs.name())).transpose()?;
                 Ok((node.replica.renew(&theirs)?, twin.flatten()))
             })
             .await?;
-        if let Some(renewed) = renewed {
-            tell(&link.caller, &Notice::Renewed(renewed));
-        }
         let told = Told { facts, twin, ..Told::default() };
-        Ok(Arc::new(Peer::new(certificate, link.caller.clone(), is_brief, abilities, told)))
+        let peer = Peer::new(certificate, link.caller.clone(), is_brief, abilities, told);
+        Ok(Greeted { peer: Arc::new(peer), has_pages, renewed })
     }
 
     async fn hear_hello(&self, link: &mut Link) -> Result<Hello> {
@@ -126,7 +150,11 @@ impl Node {
     async fn welcome(&self, secret: [u8; 32], key: PublicKey) -> Result<Result<Welcome, Refusal>> {
         match self.write(move |node| node.replica.redeem(&secret, key)).await {
             Ok(certificate) => {
-                let facts = self.view().roster.facts().filter(|fact| fact.for_vans()).cloned().collect();
+                // These say which depots to believe. The rest have no bound, and follow in pages.
+                let roster = self.view().roster.clone();
+                let of_depots =
+                    roster.facts().filter(|fact| fact.subject().is_some_and(|it| it.role() == Role::Depot));
+                let facts = of_depots.cloned().chain(roster.ruling().cloned().map(Fact::Ruled)).collect();
                 let recovery = self.work(|node| node.replica.recovery()).await?;
                 Ok(Ok(Welcome { certificate, facts, recovery }))
             }

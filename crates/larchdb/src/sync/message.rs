@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::tagged::tagged;
 use super::addresses::Addresses;
+use super::roster_news::RulingKeys;
 use super::step::Step;
 use crate::encoding::{decode, encode};
 use crate::exchange::packing::Base;
@@ -48,6 +49,11 @@ pub enum Notice {
     Outline(Outline),
     /// In place of `Hello`, or as a last word: the sender's links are paused.
     Paused,
+    /// After the outlines, if they differed: each end sends one in turn, until neither has more.
+    Facts {
+        page: Vec<Fact>,
+        has_more: bool,
+    },
     /// One of a later release, which is skipped. New notices go just above this.
     #[serde(other)]
     Unknown,
@@ -61,7 +67,9 @@ pub const SAFEKEEPING: Ability = "safekeeping";
 pub const HEADS_BY_NAME: Ability = "heads";
 /// Gives and takes any commit as [`Cargo::Trees`], and not only a bulk one.
 pub const COMMITS_AS_TREES: Ability = "trees";
-pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES];
+/// Swaps [`Notice::Facts`].
+pub const FACT_PAGES: Ability = "facts";
+pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES, FACT_PAGES];
 
 tagged! {
     pub struct Hello {
@@ -76,6 +84,8 @@ tagged! {
         /// Whether the sender will hang up after one exchange.
         6 => is_brief: bool,
         20 => abilities: BTreeSet<String>,
+        /// Sent with `ruling`, if there is one.
+        60 => ruling_keys: Option<RulingKeys>,
     }
 }
 

@@ -128,6 +128,8 @@ schema! {
     JOINING = "joining", () => joining::Joining;
     /// A mainline of this fleet for a clone to start from.
     SEED = "seed", () => joining::Seed, Drop;
+    /// A depot's word for that mainline.
+    SEED_STEP = "vouched-seed", () => step::Step;
     /// Contents that no depot vouches for. They only save a clone fetching the keys that mainline has too.
     LIKENESS = "likeness", () => joining::Likeness, Drop;
     /// A digest of the invitation that a finished clone used.
@@ -137,7 +139,7 @@ schema! {
 
     // The fleet's members.
 
-    /// Numbered in the order that this replica learned them, which its verdicts rest on.
+    /// Numbered in the order that this replica learned them.
     FACTS = "fact/", u64 => Fact;
     /// By the hash of their secret.
     INVITATIONS = "invitation/", Hash => invitations::Invited;
@@ -149,6 +151,8 @@ schema! {
     TURNED_AWAY = "turned-away", () => membership::TurnedAway;
     /// When a depot found that it had been restored.
     RESTORED = "roster-restored", () => u64;
+    /// When any replica last found that. Meeting another depot does not remove it.
+    WENT_BACK = "went-back", () => u64;
     /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.
     RECOVERY = "recovery", () => recovery::Recovery;
     /// Where this replica wrote that key's secret, so that it can say while the file is still there.

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_trust::{Fact, RecoveryKey, Refusal, Ruling};
+use larch_trust::{Fact, Refusal, Ruling};
 
+use super::protocol_2_keeps_its_bytes::PINNED;
 use super::support::frozen::Thawed;
 use super::support::{key, main_of};
-use crate::encoding::encode;
+use crate::encoding::{decode, encode};
 use crate::exchange::packing::Base;
 use crate::exchange::packing::sections_of;
 use crate::exchange::receipt::Finding;
@@ -42,6 +43,7 @@ pub fn hello(replica: &Replica) -> Hello {
         certificate,
         facts: [vec![(1, [1; 16])], vec![(2, [2; 16])]],
         ruling: None,
+        ruling_keys: None,
         clock: 4,
         copy_check: Some(crate::replica::CopyCheck { life: 3, height: 4 }),
         is_brief: true,
@@ -76,7 +78,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     let package =
         |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo, ledger_length: 3 }));
     let parcel = head.claim.parcel.unwrap();
-    let (ruling, exchange) = (ruling(depot), Exchange::open(van).unwrap());
+    let (ruling, exchange) = (ruling(), Exchange::open(van).unwrap());
     let question = exchange.question(true, false).unwrap();
     let receipt =
         |finding| encode(&Some(Exchange::open(depot).unwrap().sign_receipt(&question, finding).unwrap()));
@@ -86,12 +88,13 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         Fact::Admitted(certificate.clone()),
         own.endorse(ruling.key()).unwrap(),
         Fact::Ruled(ruling.clone()),
-        own.adopt([id.hash.0]),
+        own.adopt(&[id.hash.0]).remove(0),
     ];
     let around = Some(Around(from, to));
     vec![
         ("notice ruling", encode(&Notice::Ruling(ruling))),
         ("notice outline", encode(&Notice::Outline(vec![(1, [1; 16]), (300, [2; 16])]))),
+        ("notice facts", encode(&Notice::Facts { page: Vec::new(), has_more: true })),
         (
             "notice of members",
             encode(&Notice::News(Box::new(News { facts: rarer_facts, ..News::default() }))),
@@ -189,12 +192,12 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     ]
 }
 
-fn ruling(depot: &Replica) -> Ruling {
-    let (session, key) = (depot.session().unwrap(), RecoveryKey::new(depot.fleet(), [5; 32]));
-    let mut roster = (*depot.roster(&session).unwrap()).clone();
-    roster.trust(key.public());
-    let ruled = roster.rule(&key, &depot.identity(&session).unwrap().certificate, &[].into(), 6);
-    let Ok(Fact::Ruled(ruling)) = ruled else { panic!("{ruled:?}") };
+/// The one that was pinned, since which marks a new ruling lists is not part of the protocol.
+fn ruling() -> Ruling {
+    let line = PINNED.lines().find_map(|line| line.strip_prefix("notice ruling: ")).unwrap();
+    let Notice::Ruling(ruling) = decode(&hex::decode(line).unwrap()).unwrap() else {
+        panic!("it is no ruling")
+    };
     ruling
 }
 

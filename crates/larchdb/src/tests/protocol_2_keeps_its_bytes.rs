@@ -11,7 +11,7 @@ use crate::encoding::{decode, encode};
 use crate::sync::message::{Notice, Request};
 
 /// A line for each message: its name, a colon, and its bytes in hex. Add lines, and change none.
-const PINNED: &str = include_str!("../../tests/fixtures/protocol-2/messages.txt");
+pub const PINNED: &str = include_str!("../../tests/fixtures/protocol-2/messages.txt");
 
 fn messages() -> BTreeMap<&'static str, Bytes> {
     // Deltas are pinned in their own crate, and compressed bytes may differ with the version of zstd.

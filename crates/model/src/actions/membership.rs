@@ -15,7 +15,11 @@ pub fn rekey(scene: &mut Scene) -> Checked<bool> {
     if machine.replica.name() == depot.replica.name() {
         return Ok(false);
     }
-    replace_key(scene, |scene| {
+    // A revocation covers a key that took the name at a depot which had not heard of it.
+    let (keys, out) = (&scene.fleet.witness.keys, depot.members(|it| it.revoked)?);
+    let has_heard = |key| depot.has_revoked.contains(key) || out.contains(key) && !keys.spent.contains(key);
+    let is_heir = keys.revoked_as.get(machine.replica.name()).is_some_and(|all| !all.iter().all(has_heard));
+    replace_key(scene, is_heir, |scene| {
         let machines = &scene.fleet.machines;
         (issuer, machines[scene.name].rekey_at(&machines[scene.peer]))
     })
@@ -23,11 +27,12 @@ pub fn rekey(scene: &mut Scene) -> Checked<bool> {
 
 /// A depot takes a new key on its own authority.
 pub fn rotate(scene: &mut Scene) -> Checked<bool> {
-    replace_key(scene, |scene| (scene.machine().key(), scene.replica().rekey().map(drop)))
+    replace_key(scene, false, |scene| (scene.machine().key(), scene.replica().rekey().map(drop)))
 }
 
 fn replace_key(
     scene: &mut Scene,
+    is_heir: bool,
     command: impl FnOnce(&mut Scene) -> (larch_trust::PublicKey, Result<()>),
 ) -> Checked<bool> {
     let (old, known) = (scene.machine().key(), scene.machine().members(|_| true)?);
@@ -39,6 +44,7 @@ fn replace_key(
     if new != old {
         keys.admit(new, issuer);
         keys.spent.insert(old);
+        keys.revoked.extend(is_heir.then_some(new));
         keys.spend_heirs(old, &known.into_iter().chain([new]).collect());
         let machine = scene.machine();
         let unsent = machine.notebooks.values().flat_map(|notebook| &notebook.sight.pending);
@@ -60,7 +66,11 @@ pub fn revoke(scene: &mut Scene) -> Checked<bool> {
     if unless_refused(scene.replica().revoke(&key.to_string()))?.is_none() {
         return Ok(false);
     }
-    scene.fleet.witness.keys.revoked.insert(key);
+    let (machines, keys) = (&scene.fleet.machines, &mut scene.fleet.witness.keys);
+    let name = machines[scene.peer].replica.name();
+    let heirs = machines.values().filter(|it| it.replica.name() == name && !known.contains(&it.key()));
+    keys.revoked.extend(heirs.map(|it| it.key()).chain([key]));
+    keys.revoked_as.entry(name.into()).or_default().insert(key);
     scene.fleet.witness.keys.spend_heirs(key, &known);
     scene.machine().has_revoked.insert(key);
     Ok(true)

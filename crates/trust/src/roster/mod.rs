@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::certificate::Mark;
-use crate::keys::{Digest, shorten};
+use crate::keys::shorten;
 use crate::verdicts::{Marked, Verdicts};
 use crate::{Certificate, Fact, FactId, FleetId, PublicKey, Refusal, Revocation, Role};
 
@@ -19,7 +19,7 @@ pub struct Member<'a> {
     pub revoked: bool,
 }
 
-/// The verified facts of one fleet. Their order matters only to what a revoked depot signed: see [`Roster::standing`].
+/// The verified facts of one fleet. Who is in and who is out does not depend on their order.
 #[derive(Clone, Debug)]
 pub struct Roster {
     fleet: FleetId,
@@ -28,10 +28,8 @@ pub struct Roster {
     places: BTreeMap<FactId, usize>,
     /// The admissions and revocations of each key.
     about: BTreeMap<PublicKey, Vec<usize>>,
-    /// The adoptions of each commit.
-    adopted: BTreeMap<Digest, Vec<usize>>,
-    /// Every key that has signed a known grant.
-    issuers: BTreeSet<PublicKey>,
+    /// The adoptions by each name.
+    adopted: BTreeMap<String, Vec<usize>>,
     revocations: Vec<Marked>,
     recovery_key: Option<PublicKey>,
     verdicts: Verdicts,
@@ -46,7 +44,6 @@ impl Roster {
             places: BTreeMap::new(),
             about: BTreeMap::new(),
             adopted: BTreeMap::new(),
-            issuers: BTreeSet::new(),
             revocations: Vec::new(),
             recovery_key: None,
             verdicts: Verdicts::default(),
@@ -58,10 +55,11 @@ impl Roster {
         self.fleet
     }
 
-    /// Verifies a fact and keeps it. Returns whether it was new. A ruling by a key that is not trusted is dropped.
+    /// Verifies a fact and keeps it. Returns whether it was new. One that is too long to pass on is dropped, and so
+    /// is a ruling by a key that is not trusted.
     pub fn learn(&mut self, fact: Fact) -> Result<bool, Refusal> {
         let is_strangers = matches!(&fact, Fact::Ruled(ruling) if Some(ruling.key) != self.recovery_key);
-        if is_strangers || self.places.contains_key(&fact.id()) {
+        if is_strangers || fact.is_too_long() || self.places.contains_key(&fact.id()) {
             return Ok(false);
         }
         fact.check(self.fleet)?;
@@ -72,37 +70,40 @@ impl Roster {
     /// Takes back the facts that [`Roster::learn`] found new, in the same order, without checking them again.
     pub fn recall(&mut self, fact: Fact) {
         let (id, place, fact) = (fact.id(), self.log.len(), Arc::new(fact));
-        self.places.insert(id, place);
+        self.places.extend((!fact.is_too_long()).then_some((id, place)));
         self.log.push(fact.clone());
         if let Some(subject) = fact.subject() {
             self.about.entry(subject.key()).or_default().push(place);
-            self.issuers.extend(subject.chain().map(|(signer, _)| signer));
-            self.strand([subject.key()]);
         }
+        let mut has_fallen = fact.subject().is_some_and(|subject| self.verdicts.strand(subject));
         match &*fact {
             Fact::Revoked(revocation) => {
                 let marked = Arc::new((shorten(id), revocation.clone()));
                 self.revocations.push(marked.clone());
-                if self.verdicts.weigh(marked).iter().any(|key| self.issuers.contains(key)) {
-                    self.strand_all();
-                }
+                self.verdicts.weigh(marked);
+                has_fallen |= revocation.who().role() == Role::Depot
+                    && self.known().any(|it| revocation.breaks_chain_of(it));
             }
             // Whichever key was trusted when it was learned.
             Fact::Ruled(ruling) => self.heed(ruling.clone()),
-            Fact::Adopted(adoption) => {
-                adoption
-                    .commits
-                    .iter()
-                    .for_each(|commit| self.adopted.entry(*commit).or_default().push(place));
-            }
+            Fact::Adopted(adoption) => self.adopted.entry(adoption.by.name().into()).or_default().push(place),
             Fact::Admitted(_) | Fact::Endorsed(_) => {}
+        }
+        if has_fallen {
+            let known = Vec::from_iter(self.log.iter().filter_map(|fact| fact.subject()));
+            self.verdicts.strand_all(&known);
         }
     }
 
-    /// Every fact, in the order that they were learned. They are passed on in this order, so that a peer hears
-    /// of a depot's revocation before it hears what that depot signed afterwards.
-    pub fn facts(&self) -> impl ExactSizeIterator<Item = &Fact> {
-        self.log.iter().map(|fact| &**fact)
+    /// The facts to pass on, in the order that they were learned. Peers keep that order, so each can tell an
+    /// [heir](Roster::heirs) from a key that was admitted after its name was revoked.
+    pub fn facts(&self) -> impl DoubleEndedIterator<Item = &Fact> {
+        self.facts_after(0)
+    }
+
+    /// Those that were learned after it [held](Roster::fact_count) this many.
+    pub fn facts_after(&self, count: u64) -> impl DoubleEndedIterator<Item = &Fact> {
+        self.log.iter().skip(count as usize).map(|fact| &**fact).filter(|fact| !fact.is_too_long())
     }
 
     /// How many facts it holds.
@@ -143,8 +144,7 @@ impl Roster {
 
     /// Refuses a certificate that a revocation shuts out, its own or an issuer's. Checks no signature.
     ///
-    /// Once refused it stays refused, whatever is learned later, unless that is a ruling. A revocation that is
-    /// learned after its signer's is not heeded, unless it answers that one: then both depots are out.
+    /// Once refused it stays refused, whatever is learned later, unless that is a ruling.
     pub fn standing(&self, certificate: &Certificate) -> Result<(), Refusal> {
         self.verdicts.standing(certificate)
     }
@@ -154,13 +154,14 @@ impl Roster {
         author.require_enforced()?;
         let is_heir = |place: &usize| match &*self.log[*place] {
             Fact::Adopted(it) => {
-                (it.by.name(), it.by.terms()) == (author.name(), author.terms())
+                it.commits.contains(commit)
+                    && it.by.terms() == author.terms()
                     && self.standing(&it.by).is_ok()
             }
             _ => false,
         };
-        let is_adopted = self.adopted.get(commit).is_some_and(|places| places.iter().any(is_heir));
-        if is_adopted { Ok(()) } else { self.standing(author) }
+        let is_adopted = || self.adopted.get(author.name()).is_some_and(|places| places.iter().any(is_heir));
+        self.standing(author).or_else(|refusal| if is_adopted() { Ok(()) } else { Err(refusal) })
     }
 
     /// The revocations that count here.
@@ -168,8 +169,27 @@ impl Roster {
         self.revocations.iter().filter(|it| self.verdicts.is_in_force(it)).map(|it| &it.1)
     }
 
-    /// Revocations on which replicas may disagree, because their signers are out too. Each counts only where it
-    /// came first, or as an answer. A ruling ends that, and so does a revocation by a depot in good standing.
+    /// The keys in good standing that the revocations since `earlier` cover, though they do not name them: those
+    /// that had a revoked member's name already, unknown to its revoker.
+    pub fn heirs(&self, earlier: &Roster) -> Vec<&Certificate> {
+        let news = Vec::from_iter(self.in_force_since(earlier));
+        if news.is_empty() {
+            return Vec::new();
+        }
+        let is_shielded = |heir, by| self.verdicts.decision().is_some_and(|it| it.shields(heir, by));
+        let members = self.members().filter(|it| !it.revoked).map(|it| it.certificate);
+        let members = members.filter(|it| earlier.about.contains_key(&it.key()));
+        members.filter(|heir| news.iter().any(|it| it.misses(heir) && !is_shielded(heir, it.by()))).collect()
+    }
+
+    /// The revocations that count, and that this roster has learned since it was `earlier`.
+    pub fn in_force_since(&self, earlier: &Roster) -> impl Iterator<Item = &Revocation> + use<'_> {
+        let news = self.revocations.iter().skip(earlier.revocations.len());
+        news.filter(|it| self.verdicts.is_in_force(it)).map(|it| &it.1)
+    }
+
+    /// Revocations that may be a thief's, because their signers are out too. They count all the same. A ruling
+    /// settles them, and so does a revocation by a depot in good standing.
     pub fn disputed(&self) -> impl Iterator<Item = &Revocation> {
         self.revocations.iter().filter(|it| self.verdicts.is_disputed(it)).map(|it| &it.1)
     }
@@ -207,7 +227,7 @@ impl Roster {
         if !self.certificates(&key).any(|it| it.role() == Role::Depot) {
             return BTreeSet::new();
         }
-        let grants = self.facts().filter_map(Fact::subject).flat_map(Certificate::chain);
+        let grants = self.known().flat_map(Certificate::chain);
         let grants = grants.filter(|(signer, _)| *signer == key).map(|(_, grant)| grant.mark());
         let members = self.members().filter(|member| !member.revoked).map(|member| member.certificate.mark());
         let revocations =
@@ -219,13 +239,7 @@ impl Roster {
         self.about.get(key).into_iter().flatten().filter_map(|place| self.log[*place].subject())
     }
 
-    fn strand_all(&mut self) {
-        self.strand(Vec::from_iter(self.about.keys().copied()));
-    }
-
-    fn strand(&mut self, keys: impl IntoIterator<Item = PublicKey>) {
-        let mut verdicts = std::mem::take(&mut self.verdicts);
-        keys.into_iter().for_each(|key| verdicts.strand(&Vec::from_iter(self.certificates(&key))));
-        self.verdicts = verdicts;
+    fn known(&self) -> impl Iterator<Item = &Certificate> {
+        self.facts().filter_map(Fact::subject)
     }
 }

@@ -32,8 +32,8 @@ impl Roster {
 
     pub(super) fn heed(&mut self, ruling: Ruling) {
         if self.ruling().is_none_or(|old| old.key != ruling.key || old.rank() < ruling.rank()) {
-            self.verdicts = Verdicts::under(Some(ruling.into()), &self.revocations);
-            self.strand_all();
+            let known = Vec::from_iter(self.known());
+            self.verdicts = Verdicts::under(Some(ruling.into()), &self.revocations, &known);
         }
     }
 
@@ -66,8 +66,8 @@ impl Roster {
         self.about.keys().copied().filter(is_depot)
     }
 
-    /// A ruling in favour of `depot` and the `reinstated`. Their revocations count, and those against them do
-    /// not, nor do those that theirs make void. Every other revocation that counts here becomes final.
+    /// A ruling in favour of `depot` and the `reinstated`. Revocations of those keys are undone, and no key that is
+    /// out can revoke them again. Every other revocation that counts here becomes final.
     pub fn rule(
         &self,
         recovery: &RecoveryKey,
@@ -78,56 +78,34 @@ impl Roster {
         if recovery.fleet != self.fleet || Some(recovery.public()) != self.recovery_key {
             return Err(Refusal::OtherRecoveryKey);
         }
-        let favoured: Vec<_> = reinstated.iter().flat_map(|key| self.certificates(key)).collect();
-        let is_favoured = |key| key == depot.key() || reinstated.contains(&key);
-        let is_spared = |it: &Marked| {
-            let mut certificates = favoured.iter().filter(|other| self.verdicts.check_chain(other).is_err());
-            is_favoured(it.1.who().key())
-                || it.1.shuts_out(depot)
-                || certificates.any(|other| it.1.shuts_out(other))
-        };
-        let mut theirs = Verdicts::default();
-        for it in self.revocations.iter().filter(|it| is_favoured(it.1.by().key()) && !is_spared(it)) {
-            if self.verdicts.is_upheld(it) || !self.verdicts.is_overruled(it) {
-                theirs.enforce(it.clone());
-            }
-        }
-        let (upheld, quashed): (Vec<_>, Vec<_>) = self.revocations.iter().partition(|it| {
-            let stands =
-                self.verdicts.is_upheld(it) || (self.verdicts.is_in_force(it) && !theirs.is_undermined(it));
-            theirs.is_in_force(it) || (stands && !is_spared(it))
-        });
-        let mut after = Verdicts::default();
-        upheld.iter().for_each(|it| after.enforce((*it).clone()));
-        // A key that was replaced stays out, though it retired while a revocation that is now undone was in force.
-        let (retirements, quashed): (Vec<_>, Vec<_>) = quashed.into_iter().partition(|it| {
-            it.1.is_retirement()
-                && !is_spared(it)
-                && !self.verdicts.is_overruled(it)
-                && !after.is_undermined(it)
-        });
-        retirements.iter().for_each(|it| after.enforce((*it).clone()));
-        let upheld = [upheld, retirements].concat();
+        // An earlier key may have been replaced because it was stolen, so nothing that it decided is carried on.
+        let earlier = self.verdicts.ruling.clone().filter(|it| it.key == recovery.public());
+        let mut decision =
+            earlier.as_ref().map_or_else(|| Decision::new(self.fleet), |it| it.decision.clone());
+        let known = Vec::from_iter(self.known().chain([depot]));
+        let before = Verdicts::under(earlier, &self.revocations, &[]);
+        // A thief may have granted a key other terms since, so its first certificate stands for it.
+        let named = reinstated.iter().filter_map(|key| self.certificates(key).next());
+        let favoured = Vec::from_iter(named.chain([depot]));
+        let is_favoured = |key| favoured.iter().any(|it| it.key() == key);
+        let (upheld, quashed): (Vec<&Marked>, Vec<_>) =
+            self.revocations.iter().partition(|it| before.is_in_force(it) && !is_favoured(it.1.who().key()));
 
-        let mut decision = self.verdicts.decision().cloned().unwrap_or_else(|| Decision {
-            fleet: self.fleet,
-            number: 0,
-            revoked: BTreeSet::new(),
-            kept: BTreeSet::new(),
-            quashed: BTreeSet::new(),
-        });
         // The time lets a depot that was restored from before the last ruling still make a later one.
         decision.number = decision.number.saturating_add(1).max(now);
         decision.revoked.retain(|key| !is_favoured(*key));
-        let known = self.facts().filter_map(Fact::subject).chain([depot]);
-        let sound = known.filter(|it| after.check_chain(it).is_ok() && decision.broken_link(it).is_none());
-        let grants: Vec<_> = sound.flat_map(Certificate::chain).map(|(_, grant)| grant.mark()).collect();
-        // An earlier ruling may have left this depot or a named member out only because it had not heard of them.
-        let named =
-            favoured.iter().chain([&depot]).filter(|it| after.check_chain(it).is_ok()).map(|it| it.mark());
-        decision.kept.extend(grants.into_iter().chain(named).chain(upheld.iter().map(|it| it.0)));
         decision.quashed.extend(quashed.iter().map(|it| it.0));
+        decision.kept.extend(upheld.iter().map(|it| it.0));
         decision.kept = &decision.kept - &decision.quashed;
+        decision.favour(&favoured);
+
+        // The keys that it newly rules out are not listed yet, so here their revocations say which grants are sound.
+        let upheld = Vec::from_iter(upheld.into_iter().cloned());
+        let after = Verdicts::under(Some(decision.clone().sign(recovery).into()), &upheld, &known);
+        for links in known.iter().map(|it| it.links()) {
+            let sound = (1..=links.len()).filter(|&end| after.breaks_in(&links[..end]).next().is_none());
+            decision.kept.extend(sound.map(|end| links[end - 1].1.mark()));
+        }
         decision.revoked.extend(upheld.iter().map(|it| it.1.who().key()));
         Ok(Fact::Ruled(decision.sign(recovery)))
     }

@@ -40,8 +40,10 @@ impl Replica {
             return Ok(None);
         }
         let renew = |old: &Certificate| -> Result<_> {
-            let new = old.due_for_renewal(now).then(|| identity.renew(old, now)).transpose()?;
-            self.learn(Vec::from_iter(new.clone().map(Fact::Admitted))).map(|()| new)
+            // A member that this depot cannot renew is good until it expires, and another depot may renew it.
+            let new = old.due_for_renewal(now).then(|| identity.renew(old, now).ok()).flatten();
+            let Some(new) = new else { return Ok(None) };
+            self.add_facts(|_, _, _| Ok(vec![Fact::Admitted(new.clone())])).map(|_| Some(new))
         };
         // A depot that only takes bundles runs no `serve` to do this, and would come to doubt its clock.
         renew(own)?.map_or(Ok(()), |new| self.adopt_certificate(new))?;
@@ -54,8 +56,11 @@ impl Replica {
         let (session, mut batch) = (self.session()?, Batch::default());
         let Some(Identity { key, certificate: old }) = IDENTITY.get(&session, &())? else { return Ok(()) };
         self.roster(&session)?.admit(&certificate, key.public(), None)?;
-        if (certificate.name(), certificate.role(), certificate.restrictions())
-            == (old.name(), old.role(), old.restrictions())
+        // A depot renews itself, and a longer chain would pass to all that it admits.
+        let is_needless = self.is_depot() && certificate.depth() > old.depth() && !self.doubts_clock(&old);
+        if !is_needless
+            && (certificate.name(), certificate.role(), certificate.restrictions())
+                == (old.name(), old.role(), old.restrictions())
             && certificate.expires() > old.expires()
         {
             IDENTITY.set(&mut batch, &(), &Identity { key, certificate });

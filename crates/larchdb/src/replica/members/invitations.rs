@@ -8,13 +8,15 @@ use serde::{Deserialize, Serialize};
 use super::keys_called;
 use crate::encoding::digest;
 use crate::history::plain_record;
-use crate::replica::days;
+use crate::replica::{Lock, days};
 use crate::tables::INVITATIONS;
 use crate::{Replica, Result};
 
 plain_record!(Invited);
 /// An invitation that was mislaid must not let a stranger in for ever.
 const INVITATION_DAYS: u32 = 30;
+/// A time that no clock comes near.
+const LAPSED: u64 = u64::MAX;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Invited {
@@ -49,6 +51,8 @@ impl Replica {
     /// This leaves its old key good, so that those of its commits which other vans still carry can reach mainline.
     pub fn invite_keeping_old_key(&self, name: &str, role: Role) -> Result<Invitation> {
         self.notice_copy_once()?;
+        // A revocation of the name comes wholly before this invitation, or voids it.
+        let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let invitation = self.identity(&session)?.invite(name, role, (self.environment().random)())?;
         if self.members()?.iter().any(|member| member.name == name && member.role != role && !member.revoked)
@@ -65,6 +69,7 @@ impl Replica {
     /// Admits the holder of `key`. Asking again with the same key gives the same answer, so that a
     /// clone that was cut can resume.
     pub(crate) fn redeem(&self, secret: &[u8; 32], key: PublicKey) -> Result<Certificate> {
+        self.notice_copy_once()?;
         let (id, mut issued) = (invitation_name(secret), None);
         self.add_facts(|session, roster, batch| {
             let mut invited = INVITATIONS.get(session, &id)?.ok_or(Refusal::InvitationUnknown)?;
@@ -94,23 +99,12 @@ impl Replica {
     }
 }
 
-/// Makes every unused invitation lapse, by any clock. Its holder is told to ask for a new one.
-pub fn lapse_unused(session: &Session, batch: &mut Batch) -> Result<()> {
+/// Makes the unused invitations whose names are `chosen` lapse, by any clock.
+pub fn lapse_unused(session: &Session, batch: &mut Batch, chosen: impl Fn(&str) -> bool) -> Result<()> {
     for item in INVITATIONS.all(session) {
         let (id, invited) = item?;
-        if invited.redeemed.is_none() {
-            INVITATIONS.set(batch, &id, &Invited { made: u64::MAX, ..invited });
-        }
-    }
-    Ok(())
-}
-
-/// Voids the unused invitations whose names are `chosen`.
-pub fn void_unused(session: &Session, batch: &mut Batch, chosen: impl Fn(&str) -> bool) -> Result<()> {
-    for item in INVITATIONS.all(session) {
-        let (id, invited) = item?;
-        if invited.redeemed.is_none() && chosen(&invited.name) {
-            INVITATIONS.remove(batch, &id);
+        if invited.redeemed.is_none() && invited.made != LAPSED && chosen(&invited.name) {
+            INVITATIONS.set(batch, &id, &Invited { made: LAPSED, ..invited });
         }
     }
     Ok(())

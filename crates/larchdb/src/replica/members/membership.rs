@@ -9,13 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Barred;
 use crate::history::plain_record;
-use crate::replica::{commit_if_any, days};
+use crate::replica::commit_if_any;
 use crate::tables::{KEY_FILE, RESTORED, TURNED_AWAY};
 use crate::{Replica, Result};
 
 plain_record!(TurnedAway);
-/// By then a lone depot has heard from the vans what they know.
-const DOUBT_ROSTER_FOR_DAYS: u32 = 7;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct TurnedAway {
@@ -70,13 +68,10 @@ impl Replica {
                     .into(),
             );
         }
-        let is_recent = |at: u64| self.now().abs_diff(at) < days(DOUBT_ROSTER_FOR_DAYS);
-        if RESTORED.get(&session, &())?.is_some_and(is_recent)
-            || self.is_depot() && self.is_fresh_copy(&session)?
-        {
+        if self.doubts_roster(&session)? {
             warnings.push(
-                "This depot was restored from a copy. Its unused invitations are void, and it may have missed \
-                 revocations and new members. Sync it with another depot, or check `larch members` and revoke again"
+                "This depot was restored from a copy. Its unused invitations and its old token are void, and it may \
+                 have missed revocations and new members. Sync it with another depot, or check `larch members` and revoke again"
                     .into(),
             );
         }
@@ -98,11 +93,9 @@ impl Replica {
         if self.is_depot() {
             warnings.extend(roster.disputed().map(|it| {
                 let (by, who, key) = (it.by().name(), it.who().name(), it.who().key());
-                let here = if roster.is_revoked(&key) { "out" } else { "in" };
                 format!(
-                    "{by} revoked {who}, but is itself revoked, so replicas may disagree about {who}, which is {here} \
-                     here. `larch revoke {key}` shuts it out everywhere, and `larch recover FILE --reinstate {key}` \
-                     lets it in"
+                    "{who} is shut out on the word of {by}, which is itself revoked, so a thief may have said it. \
+                     `larch revoke {key}` confirms it, and `larch recover FILE --reinstate {key}` lets it in"
                 )
             }));
             if roster.recovery_key().is_none() {
@@ -158,14 +151,5 @@ impl Replica {
             RESTORED.remove(&mut batch, &());
         }
         commit_if_any(&session, batch)
-    }
-
-    /// A restored depot cannot know which invitations were used or cancelled since, so it voids them all.
-    pub(crate) fn distrust_restored_state(&self, session: &Session, batch: &mut Batch) -> Result<()> {
-        if self.is_depot() {
-            super::invitations::lapse_unused(session, batch)?;
-            RESTORED.set(batch, &(), &self.now());
-        }
-        Ok(())
     }
 }

@@ -7,7 +7,9 @@ pub(crate) mod membership;
 mod private_files;
 pub(crate) mod recovery;
 mod rekey;
+pub(crate) mod restoring;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use authors::Barred;
@@ -91,30 +93,35 @@ impl Replica {
         Ok(members)
     }
 
-    /// Shuts out every replica with this name or key, and voids this depot's unused invitations for
-    /// the name. That also retires a depot. Work already accepted stays. The word spreads with sync.
+    /// Shuts out the replica with this key, or every one with this name, and voids unused invitations for the name.
+    /// That also retires a depot. Work already accepted stays. The word spreads with sync, and also covers any key
+    /// that has taken the name elsewhere meanwhile.
     pub fn revoke(&self, name_or_key: &str) -> Result<()> {
         self.require_depot()?;
         self.add_facts(|session, roster, batch| {
             let identity = self.identity(session)?;
-            invitations::void_unused(session, batch, |name| name == name_or_key)?;
+            invitations::lapse_unused(session, batch, |name| name == name_or_key)?;
             let named = Vec::from_iter(keys_called(roster, name_or_key));
             if named.is_empty() && batch.is_empty() {
                 return Err(Error::NotFound { kind: "member", name: name_or_key.into() });
             }
             let own = identity.certificate.key();
             let others = named.iter().filter(|key| **key != own).filter_map(|key| roster.member(key));
-            // One that is out only on a revoked depot's word may be in elsewhere.
+            // One that is out only on a revoked depot's word needs a firmer one.
             let is_disputed =
                 |key| !roster.is_revoked(&own) && roster.disputed().any(|it| it.who().key() == key);
-            let standing =
-                Vec::from_iter(others.filter(|it| !it.revoked || is_disputed(it.certificate.key())));
-            if standing.is_empty() && named.contains(&own) {
+            let (mut chosen, out): (Vec<_>, Vec<_>) =
+                others.partition(|it| !it.revoked || is_disputed(it.certificate.key()));
+            if chosen.is_empty() && named.contains(&own) {
                 let advice = "do it at another depot, or replace its key with `larch rekey`";
                 return Err(Error::Invalid(format!("a depot cannot revoke itself; {advice}")));
+            } else if chosen.is_empty() {
+                // The name may have an heir that this depot has not heard of.
+                chosen.extend(out.into_iter().max_by_key(|it| it.certificate.expires()));
             }
-            standing.iter().map(|member| Ok(identity.revoke(member.certificate, roster)?)).collect()
+            chosen.iter().map(|member| Ok(identity.revoke(member.certificate, roster)?)).collect()
         })
+        .map(drop)
     }
 
     pub(crate) fn roster(&self, session: &Session) -> Result<Arc<Roster>> {
@@ -124,36 +131,82 @@ impl Replica {
     /// Verifies and keeps facts from a peer. A van keeps only those that vans need.
     pub(crate) fn learn(&self, mut facts: Vec<Fact>) -> Result<()> {
         facts.retain(|fact| self.is_depot() || fact.for_vans());
-        if facts.is_empty() { Ok(()) } else { self.add_facts(|_, _, _| Ok(facts)) }
+        if facts.is_empty() {
+            return Ok(());
+        }
+        let learn = |session: &Session, roster: &Roster, batch: &mut Batch| {
+            self.notice_lost_facts(session, roster, batch, &facts)?;
+            Ok(facts)
+        };
+        self.add_facts(learn).map(drop)
     }
 
-    fn add_facts(&self, make: impl FnOnce(&Session, &Roster, &mut Batch) -> Result<Vec<Fact>>) -> Result<()> {
+    /// Keeps the facts that `make` gives, with all that follows from them. Returns the roster before and after.
+    fn add_facts(
+        &self,
+        make: impl FnOnce(&Session, &Roster, &mut Batch) -> Result<Vec<Fact>>,
+    ) -> Result<(Arc<Roster>, Arc<Roster>)> {
         let turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
-        let mut roster = self.roster(&session)?;
-        let recovery = Recovery::read(&session, &roster)?;
+        let before = self.roster(&session)?;
+        let recovery = Recovery::read(&session, &before)?;
         if !RECOVERY.has(&session, &())? {
             let mut first = Batch::default();
             RECOVERY.set(&mut first, &(), &recovery);
             session.commit(first)?;
         }
-        let (mut is_endorsed, mut may_bar) = (false, false);
-        for fact in make(&session, &roster, &mut batch)? {
-            let number = roster.fact_count();
-            if Arc::make_mut(&mut roster).learn(fact.clone())? {
-                FACTS.set(&mut batch, &number, &fact);
-                is_endorsed |= matches!(fact, Fact::Endorsed(_));
-                may_bar |= !matches!(fact, Fact::Admitted(_));
-            }
+        let (mut roster, made) = (before.clone(), make(&session, &before, &mut batch)?);
+        keep_new(&mut roster, &mut batch, made)?;
+        if self.is_depot() {
+            let followed = self.follow_revocations(&session, &mut batch, &before, &roster)?;
+            keep_new(&mut roster, &mut batch, followed)?;
         }
+        let news = || roster.facts_after(before.fact_count());
         if let Recovery::Awaited { excused } = recovery
-            && is_endorsed
+            && news().any(|fact| matches!(fact, Fact::Endorsed(_)))
             && let Some(key) = roster.agreed_recovery_key(&excused)
         {
             RECOVERY.set(&mut batch, &(), &Recovery::Trusted(key));
         }
         super::commit_if_any(&session, batch)?;
         drop(turn);
-        if may_bar { self.sift_inbox() } else { Ok(()) }
+        if news().any(|fact| !matches!(fact, Fact::Admitted(it) if !roster.is_revoked(&it.key()))) {
+            self.sift_inbox()?;
+        }
+        Ok((before, roster))
     }
+
+    /// A revocation covers all that its member's name had by then: unused invitations, and keys that the revoker had
+    /// not heard of. Only a depot that had those first can tell, so it signs their revocations itself.
+    fn follow_revocations(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        before: &Roster,
+        after: &Roster,
+    ) -> Result<Vec<Fact>> {
+        let revoked = after.in_force_since(before).filter(|it| !it.is_retirement());
+        let names = BTreeSet::from_iter(revoked.map(|it| it.who().name()));
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
+        invitations::lapse_unused(session, batch, |name| names.contains(name))?;
+        let identity = self.identity(session)?;
+        let heirs = after.heirs(before).into_iter().filter(|heir| heir.key() != identity.certificate.key());
+        let revoke = |heir: &Certificate| {
+            tracing::warn!(name = heir.name(), key = %heir.key(), "revoking a key, since its name was revoked elsewhere");
+            Ok(identity.revoke_heir(heir, after)?)
+        };
+        heirs.map(revoke).collect()
+    }
+}
+
+fn keep_new(roster: &mut Arc<Roster>, batch: &mut Batch, facts: Vec<Fact>) -> Result<()> {
+    for fact in facts {
+        let number = roster.fact_count();
+        if Arc::make_mut(roster).learn(fact.clone())? {
+            FACTS.set(batch, &number, &fact);
+        }
+    }
+    Ok(())
 }

@@ -7,12 +7,12 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf, absolute};
 
 use larch_store::{Batch, Session};
-use larch_trust::{PublicKey, RecoveryKey, Roster};
+use larch_trust::{Fact, PublicKey, RecoveryKey, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::keys_called;
 use crate::history::plain_record;
-use crate::tables::{KEY_FILE, RECOVERY};
+use crate::tables::{FACTS, KEY_FILE, RECOVERY};
 use crate::{Environment, Error, Replica, Result};
 
 plain_record!(Recovery, PathBuf);
@@ -42,7 +42,8 @@ pub struct Recovered {
     pub depots: Vec<String>,
     /// The members that were let back in.
     pub reinstated: Vec<String>,
-    /// The members that stay out only on the word of a depot that is itself out. It may have been the thief's.
+    /// The members that stay out only on the word of a depot that is itself out, which may have been the
+    /// thief's, and any that only an earlier recovery key had let in.
     pub still_revoked: Vec<String>,
 }
 
@@ -85,8 +86,7 @@ impl Replica {
     fn write_recovery_key(&self, mut file: &File, path: &Path) -> Result<PublicKey> {
         let key = RecoveryKey::new(self.fleet(), (self.environment().random)());
         writeln!(file, "{key}")?;
-        file.sync_all()?;
-        File::open(path.parent().unwrap_or(path))?.sync_all()?;
+        larch_store::sync_in_place(file, path)?;
         self.name_recovery_key(key.public(), Some(path)).map(|()| key.public())
     }
 
@@ -106,6 +106,7 @@ impl Replica {
             }
             Ok(Vec::from_iter(self.identity(session)?.endorse(key).ok()))
         })
+        .map(drop)
     }
 
     fn require_no_other_key(&self, new: Option<PublicKey>, replace: bool) -> Result<()> {
@@ -119,19 +120,19 @@ impl Replica {
     }
 
     /// On a depot, settles who is in the fleet, in favour of this depot and of the members to `reinstate`, by name
-    /// or key. Revocations of those are undone. Every other that counts here becomes final, and cannot be answered.
+    /// or key. Revocations of those are undone, and no key that is out can revoke them again. Every other becomes final.
     /// The word spreads with sync, even to replicas that have shut this depot out.
     pub fn recover(&self, key: &RecoveryKey, reinstate: &[&str]) -> Result<Recovered> {
         self.require_depot()?;
-        let before = self.roster(&self.session()?)?;
-        self.add_facts(|session, roster, _| {
+        let (before, after) = self.add_facts(|session, roster, _| {
             let own = self.identity(session)?.certificate;
             let reinstated = reinstate.iter().map(|name| self.key_called(roster, name)).collect::<Result<_>>()?;
             let ruling = roster.rule(key, &own, &reinstated, self.now())?;
             let mut after = roster.clone();
             after.learn(ruling.clone())?;
             after.standing(&own)?;
-            let mut accusers = roster.in_force().filter(|it| it.shuts_out(&own)).map(|it| it.by());
+            let is_out = roster.standing(&own).is_err();
+            let mut accusers = roster.in_force().filter(|it| is_out && it.shuts_out(&own)).map(|it| it.by());
             match accusers.find(|it| after.standing(it).is_ok() && !reinstated.contains(&own.key())) {
                 Some(accuser) => Err(Error::Invalid(format!(
                     "{0} revoked this depot, and would stay in the fleet; if it is stolen, run `larch revoke {0}` \
@@ -142,14 +143,16 @@ impl Replica {
                 None => Ok(vec![ruling]),
             }
         })?;
-        let after = self.roster(&self.session()?)?;
         let reinstated = after.members().filter(|it| !it.revoked && before.is_revoked(&it.certificate.key()));
         let on_their_word =
             after.in_force().filter(|it| !it.is_retirement() && after.standing(it.by()).is_err());
+        let put_out = after.members().filter(|it| it.revoked && !before.is_revoked(&it.certificate.key()));
         Ok(Recovered {
             depots: sorted_names(after.depots()),
             reinstated: sorted_names(reinstated.map(|it| it.certificate)),
-            still_revoked: sorted_names(on_their_word.map(|it| it.who())),
+            still_revoked: sorted_names(
+                on_their_word.map(|it| it.who()).chain(put_out.map(|it| it.certificate)),
+            ),
         })
     }
 
@@ -170,9 +173,13 @@ impl Replica {
     }
 }
 
-/// Keeps what the inviting depot said, in the batch that keeps the new replica's certificate.
-pub fn inherit_recovery(batch: &mut Batch, recovery: &Recovery) {
+/// Keeps what the inviting depot said, in the batch that keeps the new replica's certificate. The ruling among its
+/// `facts` counts whichever key made it, since one stands until the key that replaced its own makes another.
+pub fn inherit_recovery(batch: &mut Batch, recovery: &Recovery, facts: &[Fact]) {
     RECOVERY.set(batch, &(), recovery);
+    if let Some(ruling) = facts.iter().rfind(|fact| matches!(fact, Fact::Ruled(_))) {
+        FACTS.set(batch, &0, ruling);
+    }
 }
 
 fn sorted_names<'a>(members: impl Iterator<Item = &'a larch_trust::Certificate>) -> Vec<String> {

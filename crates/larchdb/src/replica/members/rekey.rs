@@ -50,8 +50,7 @@ impl Replica {
             let mut roster = roster.clone();
             roster.admit(&new.certificate, new.key.public(), None)?;
             roster.learn(admission.clone())?;
-            let unsent = self.own_unsent_commits(session)?;
-            let adoption = (!unsent.is_empty()).then(|| new.adopt(unsent));
+            let adoption = new.adopt(&self.own_unsent_commits(session)?);
             let retirement = roster.standing(&old.certificate).is_ok().then(|| old.retire(&roster));
             IDENTITY.set(batch, &(), &new);
             TURNED_AWAY.remove(batch, &());

@@ -11,10 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larch_net::{Link, Listener, dial};
+use larch_net::{Link, Listener, Places, dial};
 use larch_tree::Hash;
 use larch_trust::{Invitation, SecretKey};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -85,21 +84,24 @@ impl Node {
     }
 
     async fn keep_accepting(self, listener: Listener) -> Infallible {
-        let (mut conversations, strangers) = (JoinSet::new(), Arc::new(Semaphore::new(MOST_STRANGERS)));
+        let (mut conversations, mut strangers) = (JoinSet::new(), Places::new(MOST_STRANGERS));
         let mut turns = Turns::new();
         loop {
-            let next = async { (strangers.clone().acquire_owned().await, listener.accept().await) };
-            let (room, accepted) = tokio::select! { biased;
+            let next = async {
+                strangers.make_room().await;
+                listener.accept().await
+            };
+            let accepted = tokio::select! { biased;
                 () = turns.review(&listener) => continue,
                 next = next => next,
             };
             match accepted {
                 Ok(mut link) => {
                     turns.add(link.caller.clone());
-                    let node = self.clone();
+                    let (node, mut place) = (self.clone(), strangers.take(link.caller.peer_ip()));
                     conversations.spawn(async move {
-                        let peer = node.greet(&mut link).await.ok()?;
-                        drop(room);
+                        let peer = place.hold_for(node.greet(&mut link)).await?.ok()?;
+                        drop(place);
                         Some(node.talk(&peer, link).await)
                     });
                 }

@@ -117,9 +117,17 @@ pub struct Revoke {
 }
 
 pub fn revoke(context: &mut Context, Revoke { member }: Revoke) -> Result<()> {
-    context.replica()?.revoke(&member)?;
-    let text = || format!("Revoked {member}. The other replicas learn of it as they sync");
-    context.out.emit(|| Row::new().with("revoked", &member), text)
+    let replica = context.replica()?;
+    let before = replica.members()?;
+    replica.revoke(&member)?;
+    let out = Vec::from_iter(replica.members()?.into_iter().filter(|it| it.revoked && !before.contains(it)));
+    let keys = Vec::from_iter(out.iter().map(|it| &it.key));
+    let text = || {
+        let lines =
+            out.iter().map(|it| format!("\nNow out: the {} {} with the key {}", it.role, it.name, it.key));
+        format!("Revoked {member}. The other replicas learn of it as they sync{}", String::from_iter(lines))
+    };
+    context.out.emit(|| Row::new().with("revoked", &member).with("keys", &keys), text)
 }
 
 #[derive(Args)]

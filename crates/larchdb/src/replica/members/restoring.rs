@@ -1,0 +1,95 @@
+//! What a replica stops trusting once it finds that it has gone back in time, and the signatures that show it.
+//!
+//! A snapshot that is rolled back in place looks like the original. But whatever a replica signs it stores first, so
+//! anything that it is shown with its own signature, and lacks, is from a time that it has lost.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+
+use larch_store::{Batch, Session};
+use larch_trust::{Fact, Roster};
+
+use super::invitations;
+use crate::exchange::step::Step;
+use crate::replica::arrivals::Order;
+use crate::replica::{Lock, commit_if_any, current, days};
+use crate::tables::{RESTORED, WENT_BACK};
+use crate::{Replica, Result};
+
+/// The file in a replica's directory that has its HTTP token.
+pub const TOKEN_FILE: &str = "http-token";
+/// By then a lone depot has heard from the vans what they know.
+const CATCHES_UP_IN_DAYS: u32 = 7;
+
+impl Replica {
+    /// A restored replica cannot know which invitations were used or cancelled since, nor whether its token was
+    /// replaced, so it voids them all.
+    pub(crate) fn distrust_restored_state(&self, session: &Session, batch: &mut Batch) -> Result<()> {
+        match fs::remove_file(self.dir().join(TOKEN_FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => removed.and_then(|()| File::open(self.dir())?.sync_all())?,
+        }
+        WENT_BACK.set(batch, &(), &self.now());
+        if self.is_depot() {
+            invitations::lapse_unused(session, batch, |_| true)?;
+            RESTORED.set(batch, &(), &self.now());
+        }
+        Ok(())
+    }
+
+    /// Whether this is a restored depot that no other has met since.
+    pub(super) fn doubts_roster(&self, session: &Session) -> Result<bool> {
+        Ok(RESTORED.get(session, &())?.is_some_and(|at| self.is_catching_up(at))
+            || self.is_depot() && self.is_fresh_copy(session)?)
+    }
+
+    fn is_catching_up(&self, restored: u64) -> bool {
+        self.now().abs_diff(restored) < days(CATCHES_UP_IN_DAYS)
+    }
+
+    /// Looks among a peer's `facts` for one that this replica signed and lacks.
+    pub(super) fn notice_lost_facts(
+        &self,
+        session: &Session,
+        roster: &Roster,
+        batch: &mut Batch,
+        facts: &[Fact],
+    ) -> Result<()> {
+        let noticed = WENT_BACK.get(session, &())?;
+        // A restore that is known already explains what was signed before it.
+        let is_explained = |fact: &Fact| match fact {
+            Fact::Admitted(certificate) => noticed.is_some_and(|at| certificate.issued() <= at),
+            _ => noticed.is_some_and(|at| self.is_catching_up(at)),
+        };
+        let mut own = facts.iter().filter(|fact| fact.signer() == Some(self.key()) && !is_explained(fact));
+        if own.any(|fact| roster.clone().learn(fact.clone()) == Ok(true)) {
+            self.note_going_back(session, batch)?;
+        }
+        Ok(())
+    }
+
+    /// Looks whether this depot signed `step`, which has been checked, for a mainline that it knows nothing of.
+    pub(crate) fn notice_lost_step(&self, step: &Step) -> Result<()> {
+        let session = self.session()?;
+        let is_ahead = step.claim.commits > current(&session)?.mainline.ledger.len();
+        let is_lost = step.signer() == self.key()
+            && match WENT_BACK.get(&session, &())? {
+                Some(at) => is_ahead && !self.is_catching_up(at),
+                None => is_ahead || !Order::read(&session)?.may_have_had(&session, step.claim)?,
+            };
+        if !is_lost {
+            return Ok(());
+        }
+        let (_turn, mut batch) = (self.lock(Lock::Members)?, Batch::default());
+        let session = self.session()?;
+        self.note_going_back(&session, &mut batch)?;
+        commit_if_any(&session, batch)
+    }
+
+    fn note_going_back(&self, session: &Session, batch: &mut Batch) -> Result<()> {
+        tracing::warn!(
+            "this replica has lost something that it signed, so it was restored; its token is void"
+        );
+        self.distrust_restored_state(session, batch)
+    }
+}

@@ -1,0 +1,97 @@
+//! A depot's files are put back from a snapshot, and it stops trusting its invitations and its token.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::path::Path;
+use std::process::Command;
+
+use larchdb::http::Token;
+use larchdb::sync::CloneOptions;
+use larchdb::{Error, Refusal, Replica, Role};
+use support::*;
+
+/// Replaces the files and keeps the directories, so that the replica seems to be where it always was.
+fn roll_back(dir: &Path, snapshot: &Path) {
+    assert!(Command::new("find").arg(dir).args(["-type", "f", "-delete"]).status().unwrap().success());
+    copy_dir(&snapshot.join("."), dir);
+}
+
+/// `lose` does something after the snapshot, and gives the van that knows of it.
+fn notices_after(lose: impl FnOnce(&Fleet, Replica) -> Replica) {
+    let fleet = Fleet::with_keys(1);
+    let (van, _other) = (fleet.van("v1"), fleet.van("v2"));
+    let (leaked, token) =
+        (fleet.depot.invite("leaked", Role::Van).unwrap(), Token::load(&fleet.depot).unwrap());
+    let (Fleet { depot, served, dir }, path) = (fleet, van.dir().with_file_name("depot-1"));
+    drop(served);
+    copy_dir(&path, &dir.path().join("snapshot"));
+
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    fleet.depot.revoke("leaked").unwrap();
+    let witness = lose(&fleet, van);
+    let Fleet { depot, served, dir } = fleet;
+    drop((served, depot));
+    roll_back(&path, &dir.path().join("snapshot"));
+
+    let depot = Replica::open(&path).unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    let is_warned = || fleet.depot.membership().unwrap().warnings.iter().any(|it| it.contains("restored"));
+    assert!(!is_warned());
+    fleet.sync(&witness);
+    assert!(is_warned());
+    let stranger = fleet.dir.path().join("stranger");
+    let joined = Replica::clone_from(&fleet.served.address, stranger, &leaked, CloneOptions::default());
+    assert!(matches!(joined, Err(Error::Refused(Refusal::InvitationLapsed))));
+    assert_ne!(Token::load(&fleet.depot).unwrap().full(), token.full());
+    fleet.van("invited-since");
+}
+
+#[test]
+fn by_a_mainline_that_it_signed() {
+    notices_after(|fleet, van| {
+        home(&van).put("day", "work").unwrap();
+        fleet.sync(&van);
+        van
+    });
+}
+
+#[test]
+fn by_a_revocation_that_it_signed() {
+    notices_after(|fleet, van| {
+        fleet.depot.revoke("v2").unwrap();
+        fleet.sync(&van);
+        van
+    });
+}
+
+#[test]
+fn by_a_member_that_it_admitted() {
+    notices_after(|fleet, _| fleet.van("v3"));
+}
+
+#[test]
+fn a_van_that_was_long_away_shows_no_restore() {
+    let fleet = Fleet::with_keys(1);
+    let (away, busy) = (fleet.van("away"), fleet.van("busy"));
+    for day in 0..3 {
+        home(&busy).put("day", day.to_string()).unwrap();
+        fleet.sync(&busy);
+    }
+    let token = Token::load(&fleet.depot).unwrap().full();
+    fleet.sync(&away);
+    assert_eq!(Token::load(&fleet.depot).unwrap().full(), token);
+}
+
+#[test]
+fn a_copy_gets_one_new_token() {
+    let fleet = Fleet::with_keys(1);
+    let (van, copy) = (fleet.van("v1"), fleet.dir.path().join("copy"));
+    let leaked = Token::load(&van).unwrap().full();
+    copy_dir(van.dir(), &copy);
+    let restored = Replica::open(&copy).unwrap();
+    let new = Token::load(&restored).unwrap().full();
+    home(&restored).put("day", "work").unwrap();
+    fleet.sync(&restored);
+    assert!(new != leaked && new == Token::load(&restored).unwrap().full());
+}
