@@ -28,3 +28,7 @@ groups:
       - alert: LarchVanAway
         expr: time() - max by (member) (larch_member_seen_timestamp_seconds{role="van"}) > 3 * 86400
         annotations: { summary: "No depot has seen {{ $labels.member }} for three days" }
+      - alert: LarchWorkUndelivered
+        expr: larch_undelivered_commits > 0 and on (instance) larch_info{role="depot"}
+        for: 12h
+        annotations: { summary: "A van has offered work that has not arrived; the status page says which" }

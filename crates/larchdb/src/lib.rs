@@ -32,12 +32,14 @@ mod history;
 #[cfg(feature = "http")]
 pub mod http;
 mod names;
+mod ports;
 mod proof;
 mod replica;
 pub mod rows;
 mod streams;
 pub mod sync;
 mod tables;
+mod threads;
 
 pub use bytes::Bytes;
 pub use environment::Environment;

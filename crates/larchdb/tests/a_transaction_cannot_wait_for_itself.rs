@@ -41,3 +41,14 @@ fn a_guard_cannot_wait_for_its_own_save() -> larchdb::Result<()> {
     assert_eq!(refused.err().map(|error| error.kind()), Some(ErrorKind::Invalid));
     Ok(())
 }
+
+#[test]
+fn a_second_guard_adds_to_the_first() -> larchdb::Result<()> {
+    let dir = tempfile::tempdir()?;
+    let main = Replica::init(dir.path().join("depot"), "depot-1")?.branch("main")?;
+    for (first, second) in [(false, true), (true, false), (true, true)] {
+        let saved = main.provided(move |_| Ok(first)).provided(move |_| Ok(second)).put("k", "v");
+        assert_eq!(saved.is_ok(), first && second);
+    }
+    Ok(())
+}

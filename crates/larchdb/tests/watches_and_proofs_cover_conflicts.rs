@@ -13,7 +13,7 @@ use cli_support::{Running, Scratch};
 use http_support::Served;
 use larchdb::{Choice, Error, ErrorKind, KeyRange, Proof, Replica, Settings, Snapshot, Update};
 use rand::{Rng, SeedableRng};
-use support::{Fleet, home};
+use support::{Fleet, home, key, serve};
 
 fn updates(old: &Snapshot, new: &Snapshot) -> Vec<Update> {
     old.diff(new, KeyRange::ALL).map(Result::unwrap).collect()
@@ -138,6 +138,33 @@ fn half_a_move_never_names_a_branch_as_its_cursor() {
     larch.ok("put c 3");
     let mut resumed = larch.start(&format!("watch --json --since {}", half["cursor"].as_str().unwrap()));
     assert_eq!(resumed.until(|_| true)["key"], "a");
+}
+
+#[test]
+fn nor_a_tag_which_can_be_made_again() {
+    let larch = Scratch::with_depot();
+    for line in ["tag nightly", "put a 1", "put b 2"] {
+        larch.ok(line);
+    }
+    let half = larch.start("watch --json --since nightly").until(|_| true);
+    for line in ["tag -d nightly", "tag nightly", "put c 3"] {
+        larch.ok(line);
+    }
+    let mut resumed = larch.start(&format!("watch --json --since {}", half["cursor"].as_str().unwrap()));
+    assert_eq!(resumed.until(|_| true)["key"], "a");
+}
+
+#[test]
+fn an_idle_watch_of_another_crew_writes_nothing() {
+    let fleet = Fleet::with_keys(20_000);
+    let (van, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&van).save((0..200).map(|n| larchdb::Edit::put(key(n * 100), "new"))).unwrap();
+    van.sync(&serve(&carrier, &[]).address).unwrap();
+    let mut watch = carrier.watch("crew/van-1").unwrap();
+    watch.poll().unwrap();
+    let before = carrier.status().unwrap().usage.disk_bytes;
+    assert!((0..200).all(|_| watch.poll().unwrap().is_none()));
+    assert!(carrier.status().unwrap().usage.disk_bytes < before + (1 << 20));
 }
 
 #[test]

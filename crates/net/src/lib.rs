@@ -27,7 +27,7 @@ pub use error::{Error, Result};
 pub use link::Link;
 pub use meter::{Flow, Traffic};
 pub use places::{Place, Places};
-pub use tcp::Listener;
+pub use tcp::{BACKLOG, Listener};
 pub use work::{simulate_work, work, works_in_place};
 
 /// The largest message.

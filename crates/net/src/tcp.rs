@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -21,8 +22,8 @@ use crate::{Error, Link, Place, Places, Result};
 pub const DEADLINE: Duration = Duration::from_secs(20);
 /// More than a fleet has members, so that only strangers make anybody give way.
 const MAX_HANDSHAKES: usize = 2048;
-/// Room for a whole fleet that dials in the same instant.
-const BACKLOG: i32 = 4096;
+/// A listener's backlog, with room for a whole fleet that dials in the same instant.
+pub const BACKLOG: u32 = 4096;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 /// Accepts links until it is dropped.
@@ -35,15 +36,20 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address`. Port 0 picks a free port.
     pub async fn bind(address: &str, key: &SecretKey) -> Result<Listener> {
-        Listener::bind_within(address, key, usize::MAX).await
-    }
-
-    /// [`bind`](Listener::bind), with at most so many accepted sockets open. Further callers wait in the kernel.
-    pub async fn bind_within(address: &str, key: &SecretKey, most_sockets: usize) -> Result<Listener> {
         let failed = |cause| Error::Listen { address: address.into(), cause };
         let socket = TcpListener::bind(address).await.map_err(failed)?;
-        SockRef::from(&socket).listen(BACKLOG).map_err(failed)?;
-        let address = socket.local_addr().map_err(failed)?;
+        SockRef::from(&socket).listen(BACKLOG as i32).map_err(failed)?;
+        Listener::on(Box::new(socket), key, usize::MAX)
+    }
+
+    /// Listens on `socket`, with at most so many accepted sockets open. Further callers wait in the kernel.
+    pub fn on(
+        socket: impl Deref<Target = TcpListener> + Send + Sync + 'static,
+        key: &SecretKey,
+        most_sockets: usize,
+    ) -> Result<Listener> {
+        let address =
+            socket.local_addr().map_err(|cause| Error::Listen { address: "a socket".into(), cause })?;
         let (ready, links) = mpsc::channel(1);
         let sockets = Arc::new(Semaphore::new(most_sockets.min(Semaphore::MAX_PERMITS)));
         tokio::spawn(listen(socket, sockets.clone(), Arc::new(key.clone()), ready));
@@ -67,7 +73,7 @@ impl Listener {
 }
 
 async fn listen(
-    socket: TcpListener,
+    socket: impl Deref<Target = TcpListener>,
     sockets: Arc<Semaphore>,
     key: Arc<SecretKey>,
     ready: mpsc::Sender<Link>,

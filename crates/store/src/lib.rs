@@ -51,7 +51,7 @@ mod walk;
 
 pub use collect::Collected;
 pub use disk::{
-    Access, ByteLocks, DirectRead, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, SharedWords,
+    Access, ByteLocks, DirectRead, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, ParentOnly, SharedWords,
     sync_in_place,
 };
 pub use error::{Error, Result, is_bad_sector};

@@ -85,7 +85,7 @@ impl Cloning {
             open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()))?;
         let store = migrated(store)?;
         let busy = || Error::Invalid(format!("{} is being cloned already", dir.display()));
-        let alone = Lock::Clone.try_take(&store)?.ok_or_else(busy)?;
+        let alone = Lock::Clone.take_from_the_dying(&store)?.ok_or_else(busy)?;
         let (session, mut batch) = (store.session()?, Batch::default());
         if let Some(identity) = IDENTITY.get(&session, &())? {
             if JOINED_WITH.get(&session, &())? == Some(digest_of(invitation)) {

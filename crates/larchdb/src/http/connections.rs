@@ -14,6 +14,8 @@ pub const MOST_CONNECTIONS: usize = 1024;
 const DESCRIPTORS_WITH_REACTOR: usize = 5;
 /// A socket, and a file that its request reads.
 const DESCRIPTORS_WITHOUT: usize = 2;
+/// Its own, and one for a stream or a file.
+pub const THREADS_EACH: usize = 2;
 /// The longest that a new connection waits behind a full backlog of silent ones.
 const BACKLOG_TURNS_WITHIN: Duration = Duration::from_secs(1);
 
@@ -48,10 +50,11 @@ pub struct Seat {
 pub struct AtWork(Arc<Seat>);
 
 impl Connections {
-    pub fn within(descriptors: usize) -> Connections {
+    pub fn within(descriptors: usize, threads: usize) -> Connections {
         let have_reactors = descriptors / DESCRIPTORS_WITH_REACTOR >= MOST_CONNECTIONS / 2;
         let each = if have_reactors { DESCRIPTORS_WITH_REACTOR } else { DESCRIPTORS_WITHOUT };
-        Connections { most: MOST_CONNECTIONS.min(descriptors / each), have_reactors, open: Mutex::default() }
+        let most = MOST_CONNECTIONS.min(descriptors / each).min(threads / THREADS_EACH);
+        Connections { most, have_reactors, open: Mutex::default() }
     }
 
     pub fn seat(self: &Arc<Self>) -> Seat {

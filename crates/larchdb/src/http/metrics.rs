@@ -70,6 +70,11 @@ pub fn serve(call: &mut Call) -> Outcome {
         ("mainline_timestamp_seconds", "When mainline last moved here", status.mainline_arrived),
         ("inbox_commits", "Commits here that are not yet in mainline", status.inbox.len() as u64),
         ("waiting_commits", "Commits that cannot merge until others arrive", status.waiting.len() as u64),
+        (
+            "undelivered_commits",
+            "Commits that members have offered, and that have not arrived",
+            overview.undelivered_commits(),
+        ),
         ("uncommitted_edits", "Keys saved since the last commit", status.unsealed_edits),
         ("disk_used_bytes", "The size of the replica's store", status.usage.disk_bytes),
         ("disk_free_bytes", "Room left on its file system", status.usage.free_bytes),

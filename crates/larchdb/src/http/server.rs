@@ -2,26 +2,29 @@
 
 use std::convert::Infallible;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use larch_store::ParentOnly;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::connections::{Connections, MOST_CONNECTIONS, Seat};
+use super::connections::{Connections, MOST_CONNECTIONS, Seat, THREADS_EACH};
 use super::room::Room;
 use super::{TlsFiles, Token, api, dispatch, metrics, upload};
 use crate::sync::{Event, Node};
-use crate::{Error, Result, descriptors};
+use crate::{Error, Result, descriptors, ports, threads};
 
 /// Bounds a request's head, and what a connection buffers each way.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -30,6 +33,10 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(75);
 /// Only then does the allocator take back what their replies used.
 const IDLE_THREADS_END_AFTER: Duration = Duration::from_millis(20);
 const GRACE_AT_STOP: Duration = Duration::from_secs(3);
+/// A client that shuts its sending side still gets its answer. That looks the same as leaving, so it ends these, which
+/// would otherwise keep a place for nobody.
+const ENDLESS: [&str; 2] = ["/v1/watch", "/v1/wait"];
+const LOOK_FOR_CLIENT_EVERY: Duration = Duration::from_millis(100);
 /// Each holds tens of megabytes. Further scans use one core each.
 const MOST_PARALLEL_SCANS: usize = 2;
 
@@ -77,11 +84,11 @@ impl HttpServer {
                  --http-key for HTTPS, or serve on 127.0.0.1 and reach it through `ssh -L` or a TLS proxy"
             )));
         }
+        threads::require(threads::FOR_LINKS)?;
         Token::load(node.replica())?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
-            // Each connection has a thread, and borrows a second for a stream or a file.
-            .max_blocking_threads(2 * MOST_CONNECTIONS)
+            .max_blocking_threads(THREADS_EACH * MOST_CONNECTIONS)
             .thread_keep_alive(IDLE_THREADS_END_AFTER)
             .thread_name("http")
             .enable_all()
@@ -135,17 +142,14 @@ impl Shared {
     }
 }
 
-fn listen(runtime: &Runtime, address: SocketAddr) -> std::io::Result<TcpListener> {
+fn listen(runtime: &Runtime, address: SocketAddr) -> std::io::Result<ParentOnly<TcpListener>> {
     let _inside = runtime.enter();
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(MOST_CONNECTIONS as u32)
+    ports::listen(address, MOST_CONNECTIONS as u32)
 }
 
-async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, shared: Arc<Shared>) {
+async fn accept(listener: ParentOnly<TcpListener>, tls: Option<TlsAcceptor>, shared: Arc<Shared>) {
     let (mut connections, all) =
-        (JoinSet::new(), Arc::new(Connections::within(descriptors::for_one_listener())));
+        (JoinSet::new(), Arc::new(Connections::within(descriptors::for_one_listener(), threads::room() / 2)));
     loop {
         tokio::select! { biased;
             () = shared.stopped() => break,
@@ -187,10 +191,10 @@ fn attend(
     SockRef::from(&stream).set_tcp_user_timeout(Some(PATIENCE))?;
     let (stream, pool) = (stream.into_std()?, shared.pool.clone());
     let serve = async {
-        let stream = TcpStream::from_std(stream)?;
+        let (socket, stream) = (stream.as_raw_fd(), TcpStream::from_std(stream)?);
         match tls {
-            None => converse(stream, shared, &seat).await,
-            Some(tls) => converse(timeout(PATIENCE, tls.accept(stream)).await??, shared, &seat).await,
+            None => converse(stream, socket, shared, &seat).await,
+            Some(tls) => converse(timeout(PATIENCE, tls.accept(stream)).await??, socket, shared, &seat).await,
         }
         Ok(())
     };
@@ -204,8 +208,17 @@ fn attend(
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, shared: Arc<Shared>, seat: &Arc<Seat>) {
-    let service = service_fn(|request| {
+/// `socket` is the descriptor that `stream` owns.
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    socket: RawFd,
+    shared: Arc<Shared>,
+    seat: &Arc<Seat>,
+) {
+    let is_endless = watch::Sender::new(false);
+    let service = service_fn(|request: hyper::Request<_>| {
+        let is_this_endless = ENDLESS.contains(&request.uri().path());
+        is_endless.send_if_modified(|is| std::mem::replace(is, is_this_endless) != is_this_endless);
         let (shared, seat) = (shared.clone(), seat.clone());
         async { Ok::<_, Infallible>(dispatch::answer(shared, seat, request).await) }
     });
@@ -214,11 +227,27 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, shared: Arc<Share
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
         .max_buf_size(BUFFER_BYTES)
+        .half_close(true)
         .title_case_headers(true);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let client_left = async {
+        loop {
+            _ = is_endless.subscribe().wait_for(|is| *is).await;
+            sleep(LOOK_FOR_CLIENT_EVERY).await;
+            // SAFETY: `connection` owns the descriptor, and outlives this future.
+            if *is_endless.borrow() && has_stopped_sending(unsafe { BorrowedFd::borrow_raw(socket) }) {
+                break;
+            }
+        }
+    };
     tokio::select! { biased;
         _ = &mut connection => return,
+        () = client_left => return,
         () = shared.stopped() => connection.as_mut().graceful_shutdown(),
     }
     _ = timeout(GRACE_AT_STOP, connection).await;
+}
+
+fn has_stopped_sending(socket: BorrowedFd) -> bool {
+    poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
 }

@@ -63,9 +63,13 @@ impl Branch {
     }
 
     /// The same branch, whose saves fail with [`Error::Unmet`] unless `condition` holds for the version
-    /// that they would replace. Unlike transactions, such saves share their writes to the disk.
+    /// that they would replace, as must any earlier one. Unlike transactions, such saves share their writes to the disk.
     pub fn provided(&self, condition: impl Fn(&Snapshot) -> Result<bool> + Send + Sync + 'static) -> Branch {
-        self.with_terms(Terms { condition: Some(Arc::new(condition)), ..self.terms.clone() })
+        let earlier = self.terms.condition.clone();
+        let both = move |now: &Snapshot| {
+            Ok(earlier.as_ref().map_or(Ok(true), |holds| holds(now))? && condition(now)?)
+        };
+        self.with_terms(Terms { condition: Some(Arc::new(both)), ..self.terms.clone() })
     }
 
     fn with_terms(&self, terms: Terms) -> Branch {

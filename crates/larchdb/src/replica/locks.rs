@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use larch_store::{Guard, Session, Store};
 use parking_lot::Mutex;
@@ -9,12 +10,16 @@ use parking_lot::Mutex;
 use super::{FolderId, Replica};
 use crate::{Error, Result};
 
+/// A killed process keeps its locks until the system has taken back its memory.
+const DYING_TAKES: Duration = Duration::from_secs(5);
+const TRY_EVERY: Duration = Duration::from_millis(20);
+
 /// Every lock, in order. A thread waits for one only if all that it holds come earlier, which debug builds check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lock<'a> {
-    /// Held by the one process that serves the replica, or replaces its key. Nothing waits for it.
+    /// Held by the one process that serves the replica, or replaces its key. It is awaited only briefly.
     Serve,
-    /// Held by the one process that is cloning the replica. Nothing waits for it.
+    /// Held by the one process that is cloning the replica. It is awaited only briefly.
     Clone,
     /// Held by the one transaction that may wait for a second branch. Nothing waits for it.
     WaitingTransaction,
@@ -76,6 +81,17 @@ impl Lock<'_> {
     /// Takes the lock if it is free. That cannot deadlock, so any order will do.
     pub fn try_take(self, store: &Store) -> Result<Option<Locked>> {
         Ok(store.try_lock(&self.name())?.map(|guard| self.held_by(guard)))
+    }
+
+    /// Takes the lock if it is free, or held only by a process that is dying.
+    pub fn take_from_the_dying(self, store: &Store) -> Result<Option<Locked>> {
+        let started = Instant::now();
+        loop {
+            match self.try_take(store)? {
+                None if started.elapsed() < DYING_TAKES => std::thread::sleep(TRY_EVERY),
+                outcome => return Ok(outcome),
+            }
+        }
     }
 
     fn name(self) -> String {

@@ -84,7 +84,7 @@ pub use watch::{Changed, Watch};
 pub(crate) use crate::history::held;
 use crate::history::{BranchHead, Retained, plain_record, tables};
 use crate::tables::IDENTITY;
-use crate::{Environment, Error, Result, names};
+use crate::{Environment, Error, Result, names, threads};
 
 plain_record!(Identity);
 
@@ -115,6 +115,7 @@ impl Replica {
 
     /// [`init`](Replica::init), on another disk and clock, and with no recovery key.
     pub fn init_in(environment: Environment, dir: &Path, name: &str) -> Result<Replica> {
+        threads::require(threads::FOR_LOCAL_WORK)?;
         let key = SecretKey::from_seed((environment.random)());
         let identity = Identity::found(name, key, (environment.clock)())?;
         let exists = || Error::Store(larch_store::Error::Exists(dir.into()));
@@ -157,6 +158,7 @@ impl Replica {
 
     fn open_sized(environment: Environment, dir: &Path, options: Options) -> Result<Replica> {
         require_owner(dir)?;
+        threads::require(threads::FOR_LOCAL_WORK)?;
         let store = migrated(Store::open_with(environment.disk.clone(), dir, options)?)?;
         let identity =
             IDENTITY.get(&store.session()?, &())?.ok_or_else(|| Error::UnfinishedClone(dir.into()))?;

@@ -8,7 +8,7 @@ use std::fs::{File, TryLockError};
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 
-use larch_store::Session;
+use larch_store::{ParentOnly, Session};
 use larch_trust::Role;
 use serde::{Deserialize, Serialize};
 
@@ -81,11 +81,12 @@ pub struct LinkReport {
 }
 
 /// The right to describe a replica's links, which one process has at a time.
-pub struct Reporter(File);
+pub struct Reporter(ParentOnly<File>);
 
 impl Reporter {
     pub fn of(replica: &Replica) -> Option<Reporter> {
-        let file = File::options().create(true).write(true).truncate(false).open(replica.dir().join(REPORT));
+        let path = replica.dir().join(REPORT);
+        let file = ParentOnly::open(|| File::options().create(true).write(true).truncate(false).open(path));
         file.ok().filter(|file| file.try_lock().is_ok() && file.set_len(0).is_ok()).map(Reporter)
     }
 

@@ -138,7 +138,7 @@ pub fn update_row(row: Row, update: &Update) -> Row {
 }
 
 /// How a replica stands.
-pub fn status_row(status: &Status, replica: &Replica) -> Row {
+pub fn status_row(status: &Status, membership: &crate::Membership, replica: &Replica) -> Row {
     let mainline = version_row(Row::new().text("id", status.mainline.origin().mainline), &status.mainline);
     let mainline = mainline.with("commits", status.mainline_commits).with("arrived", status.mainline_arrived);
     let branch = version_row(Row::new().with("name", replica.default_branch()), &status.branch);
@@ -170,6 +170,8 @@ pub fn status_row(status: &Status, replica: &Replica) -> Row {
         .rows("waiting", status.waiting.iter().map(waiting))
         .with("disk_bytes", status.usage.disk_bytes)
         .with("free_bytes", status.usage.free_bytes)
+        .with("shut_out", membership.shut_out.is_some())
+        .with("warnings", &membership.warnings)
 }
 
 /// One entry of a scan. `value` is left out when only keys were asked for.

@@ -45,8 +45,9 @@ pub async fn clone_over(
         }
     };
     let replica = cloning.replica(invitation, certificate, facts)?;
-    let exchanged =
-        Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?.exchange(link).await;
+    let node = Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?;
+    let exchanged = node.exchange(link).await;
+    node.note_visit();
     if matches!(&exchanged, Err(Error::Shared(error)) if matches!(**error, Error::MissingChange(_))) {
         forget_mainline(&replica)?;
     }

@@ -172,6 +172,7 @@ impl Node {
             state.wanted.extend(offers.iter().chain(&twin));
             state.wanted.len()
         });
+        self.sight_offers(peer, &offers);
         self.carriers.lock().note_taken(peer.name(), &taken);
         self.hear_progress(peer, taken);
         if backlog > MOST_OFFERS {
@@ -197,7 +198,7 @@ impl<'a> Presence<'a> {
 
 impl Drop for Presence<'_> {
     fn drop(&mut self) {
-        self.0.sight(self.1);
+        self.0.sight_leaving(self.1);
         self.0.peers.lock().retain(|other| !Arc::ptr_eq(other, self.1));
         self.0.update_peer(self.1, |_| ());
     }

@@ -84,4 +84,4 @@ pub use rekey::rekey_over;
 pub use server::Server;
 pub use settle::Synced;
 pub use sightings::RECENT_HOURS;
-pub use sockets::ServeOptions;
+pub use sockets::{ServeLock, ServeOptions};

@@ -1,6 +1,7 @@
 //! The fleet as one replica sees it: who is behind, and what has moved lately.
 
 use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -9,14 +10,19 @@ use larch_store::Session;
 use larch_trust::Role;
 
 use super::Node;
-use super::sightings::recent_start;
+use super::sightings::{HOUR, recent_start};
 use super::step::steps_from;
 use crate::Result;
-use crate::history::{CommitId, Mainline, MainlineId, tables};
+use crate::exchange::sightings::Sighting;
+use crate::history::{CommitId, Mainline, MainlineId, held, tables};
+use crate::replica::arrivals::Order;
 use crate::replica::current;
+use crate::tables::{ARRIVALS, JOINED_WITH};
 
 /// Bounds the work of one look. That is ten commits each for the largest fleet.
 const MOST_COMMITS_READ: usize = 20_000;
+/// This long after mainline took a van's work, the van may well have another day's.
+const NEXT_DAY_AFTER: u64 = 18 * HOUR;
 
 /// The fleet as one replica sees it. "Recent" is the last [`RECENT_HOURS`](super::RECENT_HOURS) hours.
 #[derive(Clone, Debug)]
@@ -25,7 +31,7 @@ pub struct Overview {
     pub time: u64,
     /// Every other member that this replica knows, furthest behind first.
     pub members: Vec<MemberStatus>,
-    /// Commits in mainline that were made recently, by their authors' clocks.
+    /// Commits that this replica's mainline took recently.
     pub recent_commits: u64,
     /// The edits in them.
     pub recent_edits: u64,
@@ -38,9 +44,11 @@ pub struct Overview {
 pub enum Standing {
     /// When last seen, it lacked commits of this replica's mainline.
     Behind,
-    /// It has offered commits that this replica has yet to fetch.
+    /// It has offered commits that have yet to arrive, whether or not it is still linked.
     Sending,
-    /// It lacked nothing when last seen, but that was not recently. It may have a day's work to deliver.
+    /// This depot has commits by it that have not merged.
+    Waiting,
+    /// It lacked nothing when last seen, but it may since have made a day's work to deliver.
     Absent,
     /// It has never been linked to this replica, and has no recent work in mainline.
     Unseen,
@@ -75,9 +83,11 @@ pub struct MemberStatus {
     pub bytes_behind: Option<u64>,
     /// Commits that it has offered, which are still to be fetched.
     pub commits_to_fetch: usize,
-    /// When its newest commit in mainline was made, by its own clock.
+    /// When its newest commit in mainline was made, by its own clock, or taken if that is earlier.
     pub last_work: Option<u64>,
-    /// The edits in its recent commits in mainline.
+    /// Its commits that mainline took recently.
+    pub recent_commits: u64,
+    /// The edits in them.
     pub recent_edits: u64,
     /// The bytes that this replica has recently sent to it and received from it.
     pub recent_traffic: Traffic,
@@ -85,21 +95,36 @@ pub struct MemberStatus {
 
 struct Work {
     newest: CommitId,
-    time: u64,
-    recent_commits: u64,
-    recent_edits: u64,
+    made: u64,
+    /// When this replica's mainline took it, if that is known.
+    taken: Option<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    commits: u64,
+    edits: u64,
+}
+
+impl Overview {
+    /// The commits that members have offered and not delivered. One that two of them have counts twice.
+    pub fn undelivered_commits(&self) -> u64 {
+        let members = self.members.iter().filter(|it| it.standing == Standing::Sending);
+        members.map(|it| it.commits_to_fetch as u64).sum()
+    }
 }
 
 impl Standing {
     /// All of them, worst first.
-    pub const ALL: [Standing; 8] = {
+    pub const ALL: [Standing; 9] = {
         use Standing::*;
-        [Behind, Sending, Absent, Unseen, Elsewhere, Ahead, Current, Revoked]
+        [Behind, Sending, Waiting, Absent, Unseen, Elsewhere, Ahead, Current, Revoked]
     };
 
     /// The word for it.
     pub fn name(self) -> &'static str {
-        ["behind", "sending", "absent", "unseen", "elsewhere", "ahead", "current", "revoked"][self as usize]
+        ["behind", "sending", "waiting", "absent", "unseen", "elsewhere", "ahead", "current", "revoked"]
+            [self as usize]
     }
 }
 
@@ -107,6 +132,7 @@ impl Node {
     /// The fleet as this replica sees it. It reads the disk, so call it outside async code.
     pub fn overview(&self) -> Result<Overview> {
         let (peers, time) = (self.peers(), self.replica.now());
+        self.refresh_sightings()?;
         peers.iter().for_each(|peer| self.sight(peer));
         let linked: BTreeMap<_, _> = peers.iter().map(|peer| (peer.name(), peer.status().pulling)).collect();
         let (sightings, traffic) = {
@@ -115,7 +141,10 @@ impl Node {
         };
         let session = self.replica.session()?;
         let mainline = current(&session)?.mainline;
-        let work = work_by_author(&session, mainline, recent_start(time))?;
+        let (work, recent) = (newest_work(&session, mainline)?, recent_work(&session, mainline, time)?);
+        let unmerged = tables::INBOX.keys(&session)?.into_iter().filter(|_| self.replica.is_depot());
+        let unmerged = unmerged.map(|id| Ok(held(&session, id)?.author().to_owned()));
+        let unmerged: BTreeSet<_> = unmerged.collect::<Result<_>>()?;
         let mut distances = BTreeMap::from([(mainline.id(), Some(0))]);
 
         // A replica that replaced another has its name, and stands for both.
@@ -124,27 +153,31 @@ impl Node {
         for member in everyone.unique_by(|it| it.name.clone()).filter(|it| it.name != self.replica.name()) {
             let (sighting, work, link) =
                 (sightings.get(&member.name), work.get(&member.name), linked.get(&*member.name));
-            let has_moved_past = |commits| {
-                let newest =
-                    work.filter(|_| link.is_none()).map(|work| tables::COMMITS.get(&session, &work.newest));
-                Ok::<_, crate::Error>(
-                    newest.transpose()?.flatten().is_some_and(|held| held.ledger.len() > commits),
-                )
-            };
-            let standing = match sighting {
-                _ if member.revoked => Standing::Revoked,
+            let compared = match sighting {
                 None if work.is_some() => Standing::Elsewhere,
                 None => Standing::Unseen,
                 Some(seen) if seen.commits > mainline.ledger.len() => Standing::Ahead,
-                Some(seen) if seen.mainline == mainline.id() => match link {
-                    Some(1..) => Standing::Sending,
-                    None if seen.time < recent_start(time) => Standing::Absent,
-                    _ => Standing::Current,
+                Some(seen) if seen.mainline == mainline.id() => {
+                    let is_due = link.is_none() && is_due(seen, work, time);
+                    if is_due { Standing::Absent } else { Standing::Current }
+                }
+                Some(seen) => match work.filter(|_| link.is_none()) {
+                    Some(work) if work.has_moved_past(&session, seen)? => Standing::Elsewhere,
+                    _ => Standing::Behind,
                 },
-                Some(seen) if has_moved_past(seen.commits)? => Standing::Elsewhere,
-                Some(_) => Standing::Behind,
             };
-            let behind = sighting.filter(|_| standing == Standing::Behind);
+            let undelivered = sighting.map(|seen| seen.offered.undelivered(&session)).transpose()?;
+            let commits_to_fetch = undelivered.map_or(0, |ids| ids.len()).max(link.copied().unwrap_or(0));
+            let standing = match compared {
+                _ if member.revoked => Standing::Revoked,
+                // To a van, what matters of a depot is its mainline.
+                Standing::Ahead | Standing::Behind if !self.replica.is_depot() => compared,
+                _ if commits_to_fetch > 0 => Standing::Sending,
+                _ if unmerged.contains(&member.name) => Standing::Waiting,
+                _ => compared,
+            };
+            let behind = sighting.filter(|_| compared == Standing::Behind && !member.revoked);
+            let tally = recent.get(&member.name).copied().unwrap_or_default();
             members.push(MemberStatus {
                 standing,
                 is_connected: link.is_some(),
@@ -154,30 +187,69 @@ impl Node {
                 commits_ahead: sighting.map_or(0, |seen| seen.commits.saturating_sub(mainline.ledger.len())),
                 bytes_behind: behind
                     .map_or(Ok(Some(0)), |seen| bytes_from(&session, seen.mainline, &mut distances))?,
-                commits_to_fetch: link.copied().unwrap_or(0),
-                last_work: work.map(|work| work.time),
-                recent_edits: work.map_or(0, |work| work.recent_edits),
+                commits_to_fetch,
+                last_work: work.map(|work| work.made.min(work.taken.unwrap_or(u64::MAX))),
+                recent_commits: tally.commits,
+                recent_edits: tally.edits,
                 recent_traffic: sighting.map(|seen| seen.recent_traffic(time)).unwrap_or_default(),
                 name: member.name,
                 role: member.role,
             });
         }
         members.sort_by_key(|member| (member.standing, Reverse(member.commits_behind)));
-        let recent_commits = work.values().map(|work| work.recent_commits).sum();
-        let recent_edits = work.values().map(|work| work.recent_edits).fold(0, u64::saturating_add);
+        let recent_commits = recent.values().map(|tally| tally.commits).sum();
+        let recent_edits = recent.values().map(|tally| tally.edits).fold(0, u64::saturating_add);
         Ok(Overview { time, members, recent_commits, recent_edits, traffic })
     }
 }
 
-fn work_by_author(session: &Session, mainline: Mainline, since: u64) -> Result<BTreeMap<String, Work>> {
-    let mut all = BTreeMap::new();
+/// Whether a member that lacked nothing when `seen` should have called again by `now`.
+fn is_due(seen: &Sighting, work: Option<&Work>, now: u64) -> bool {
+    let next_day = work.and_then(|work| work.taken).map(|taken| taken.saturating_add(NEXT_DAY_AFTER));
+    seen.time < recent_start(now) || next_day.is_some_and(|begun| seen.time < begun && begun <= now)
+}
+
+impl Work {
+    /// Whether it shows that its author has dealt with another replica, or a bundle, since it was `seen`.
+    fn has_moved_past(&self, session: &Session, seen: &Sighting) -> Result<bool> {
+        let came_another_way =
+            self.taken.is_some_and(|taken| taken >= seen.time) && !seen.offered.0.contains(&self.newest);
+        let held = tables::COMMITS.get(session, &self.newest)?;
+        Ok(came_another_way || held.is_some_and(|held| held.ledger.len() > seen.commits))
+    }
+}
+
+fn newest_work(session: &Session, mainline: Mainline) -> Result<BTreeMap<String, Work>> {
+    let (order, mut all) = (Order::read(session)?, BTreeMap::new());
     for commit in mainline.ledger.commits(session, &[]).rev().take(MOST_COMMITS_READ) {
         let (newest, summary) = commit?;
-        let first = Work { newest, time: summary.time, recent_commits: 0, recent_edits: 0 };
-        let work = all.entry(summary.author).or_insert(first);
-        if summary.time >= since {
-            work.recent_commits += 1;
-            work.recent_edits = work.recent_edits.saturating_add(summary.edits);
+        if let Entry::Vacant(entry) = all.entry(summary.author) {
+            let taken = order.arrival_of(session, newest)?.map(|arrival| arrival.time);
+            entry.insert(Work { newest, made: summary.time, taken });
+        }
+    }
+    Ok(all)
+}
+
+/// What mainline took in the recent hours, by author. Vans' clocks have no say in it.
+fn recent_work(session: &Session, mainline: Mainline, now: u64) -> Result<BTreeMap<String, Tally>> {
+    let (order, mut all) = (Order::read(session)?, BTreeMap::<_, Tally>::new());
+    let is_clone = JOINED_WITH.has(session, &())?;
+    let first_copy = ARRIVALS.get(session, &1)?.filter(|_| is_clone);
+    for id in order.newest_first(session, None)? {
+        let id = id?;
+        let Some(arrival) = order.arrival_of(session, id)? else { break };
+        let Some(summary) = mainline.ledger.summary(session, id)? else { continue };
+        // A clone takes all of history at once, and only the commits can say when they were made.
+        let time =
+            if Some(arrival) == first_copy { summary.sealed().min(arrival.time) } else { arrival.time };
+        if time < recent_start(now) {
+            break;
+        }
+        // This replica's own clock may have been set back since.
+        if time <= now.saturating_add(HOUR) {
+            let tally = all.entry(summary.author).or_default();
+            *tally = Tally { commits: tally.commits + 1, edits: tally.edits.saturating_add(summary.edits) };
         }
     }
     Ok(all)

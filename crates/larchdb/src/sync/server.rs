@@ -63,6 +63,7 @@ impl Replica {
 
     /// [`serve`](Replica::serve), telling `observer` what happens.
     pub fn serve_observed(&self, options: ServeOptions, observer: Observer) -> Result<Server> {
+        let alone = self.lock_for_serving()?;
         let ((started, address), (stop, stopped)) = (mpsc::channel(), oneshot::channel());
         let (replica, listening) = (self.clone(), started.clone());
         let observer = Arc::new(move |event| {
@@ -82,10 +83,14 @@ impl Replica {
             };
             let served = runtime.block_on(async {
                 let node = Node::new(&replica, observer)?;
-                tokio::select! { biased;
-                    Err(error) = node.serve(&options) => Err(error),
+                let served = tokio::select! { biased;
+                    Err(error) = node.serve_under(&alone, &options) => Err(error),
                     () = until_stopped => Ok(()),
-                }
+                };
+                _ = node
+                    .save_sightings()
+                    .inspect_err(|error| tracing::warn!(%error, "cannot note how the peers stood"));
+                served
             });
             runtime.shutdown_timeout(STOP_WITHIN);
             served

@@ -2,35 +2,47 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larch_net::Traffic;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 use super::Node;
 use super::peer::Peer;
-use crate::exchange::sightings::{Sighting, read_sightings, store_sightings};
+use crate::exchange::sightings::{Offered, Sighting, read_sightings, store_sightings};
+use crate::history::CommitId;
 use crate::{Replica, Result};
 
-/// One write covers every member, and a crash forgets only this much.
+/// For a depot's links that stay up. One write covers every member.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
-const HOUR: u64 = 3600;
+/// However many links end.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// Enough to say that a member has much to deliver.
+const MOST_OFFERS_KEPT: usize = 1024;
+pub const HOUR: u64 = 3600;
 /// What "recent" means: long enough to cover last night in the morning, and not the night before.
 pub const RECENT_HOURS: u64 = 12;
 
 #[derive(Default)]
 pub struct Sightings {
     pub by_name: BTreeMap<String, Sighting>,
+    /// When the link began on which each member last offered commits.
+    offered_on: BTreeMap<String, Instant>,
     unsaved: BTreeSet<String>,
+    save_soon: Arc<Notify>,
     /// On all links, since the node started.
     pub total: Traffic,
 }
 
-/// The start of the recent hours, in Unix seconds. The hour under way is the last of them.
+/// The start of the recent hours, in Unix seconds.
 pub fn recent_start(now: u64) -> u64 {
-    (now / HOUR).saturating_sub(RECENT_HOURS - 1) * HOUR
+    now.saturating_sub(RECENT_HOURS * HOUR)
 }
 
 impl Sighting {
+    /// From the start of the clock hour in which the recent hours began.
     pub fn recent_traffic(&self, now: u64) -> Traffic {
         let hours = self.hours.range(recent_start(now) / HOUR..).map(|(_, bytes)| bytes);
         Traffic { sent: hours.clone().map(|it| it.0).sum(), received: hours.map(|it| it.1).sum() }
@@ -54,29 +66,72 @@ impl Node {
         let counted = std::mem::replace(&mut *peer.counted.lock(), status.traffic);
         let (sent, received) =
             (status.traffic.sent - counted.sent, status.traffic.received - counted.received);
-        let mut hours = sightings.by_name.remove(&status.name).map(|old| old.hours).unwrap_or_default();
-        hours.retain(|hour, _| (recent_start(time)..=time).contains(&(hour * HOUR)));
+        let old = sightings.by_name.remove(&status.name);
+        let (mut hours, mut offered) = old.map(|old| (old.hours, old.offered)).unwrap_or_default();
+        hours.retain(|hour, _| (recent_start(time) / HOUR..=time / HOUR).contains(hour));
         let hour = hours.entry(time / HOUR).or_default();
         *hour = (hour.0 + sent, hour.1 + received);
+        // A barred commit is not the carrier's to deliver.
+        peer.state().withheld.keys().for_each(|id| _ = offered.0.remove(id));
         sightings.total.sent += sent;
         sightings.total.received += received;
         sightings.unsaved.insert(status.name.clone());
-        sightings.by_name.insert(
-            status.name,
-            Sighting { time, mainline: status.mainline, commits: status.commits, hours },
-        );
+        let sighting = Sighting { time, mainline: status.mainline, commits: status.commits, hours, offered };
+        sightings.by_name.insert(status.name, sighting);
+    }
+
+    pub(super) fn sight_leaving(&self, peer: &Peer) {
+        self.sight(peer);
+        self.sightings.lock().save_soon.notify_one();
+    }
+
+    /// On a depot, remembers what a peer has to deliver, in case its link drops.
+    pub(super) fn sight_offers(&self, peer: &Peer, offers: &[CommitId]) {
+        if offers.is_empty() || !self.replica.is_depot() {
+            return;
+        }
+        self.sight(peer);
+        let Sightings { by_name, offered_on, .. } = &mut *self.sightings.lock();
+        let Some(Sighting { offered, .. }) = by_name.get_mut(peer.name()) else { return };
+        // Each link is offered all that is left.
+        if offered_on.insert(peer.name().into(), peer.since) != Some(peer.since) {
+            *offered = Offered::default();
+        }
+        offered.0.extend(offers);
+        while offered.0.len() > MOST_OFFERS_KEPT {
+            offered.0.pop_first();
+        }
+    }
+
+    /// Takes in what other processes have seen since, such as a `sync` beside this server.
+    pub(super) fn refresh_sightings(&self) -> Result<()> {
+        let stored = read_sightings(&self.replica)?;
+        let by_name = &mut self.sightings.lock().by_name;
+        for (name, stored) in stored {
+            let is_newer = |own: &Sighting| (stored.time, stored.commits) > (own.time, own.commits);
+            if by_name.get(&name).is_none_or(is_newer) {
+                by_name.insert(name, stored);
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn keep_sightings(&self) -> Infallible {
+        let save_soon = self.sightings.lock().save_soon.clone();
         let save_later = || async {
-            tokio::time::sleep(SAVE_EVERY).await;
-            self.work(Node::save_sightings).await
+            tokio::select! { biased;
+                () = save_soon.notified() => {}
+                () = sleep(SAVE_EVERY), if self.replica.is_depot() => {}
+            }
+            self.work(Node::save_sightings).await?;
+            sleep(LEAST_PAUSE).await;
+            Ok(())
         };
         self.retrying("noting sightings", save_later).await
     }
 
-    /// On a depot, makes durable how its peers stand. [`serve`](Node::serve) does so every minute;
-    /// call it once more before exiting.
+    /// Makes durable how its peers stand. [`serve`](Node::serve) does so when a link ends, and on a depot
+    /// every minute. Call it once more before exiting.
     pub fn save_sightings(&self) -> Result<()> {
         self.peers().iter().for_each(|peer| self.sight(peer));
         let mut sightings = self.sightings.lock();
@@ -86,5 +141,24 @@ impl Node {
         drop(sightings);
         let saved = store_sightings(&self.replica, &unsaved);
         saved.inspect_err(|_| self.sightings.lock().unsaved.extend(names))
+    }
+
+    /// [`save_sightings`](Node::save_sightings) for a node that made one visit, and began knowing nothing.
+    /// A failure, as on a full disk, must not fail the visit.
+    pub(super) fn note_visit(&self) {
+        let noted = read_sightings(&self.replica).and_then(|stored| {
+            for (name, seen) in &mut self.sightings.lock().by_name {
+                let Some(earlier) = stored.get(name) else { continue };
+                for (&hour, bytes) in earlier.hours.range(recent_start(seen.time) / HOUR..) {
+                    let sum = seen.hours.entry(hour).or_default();
+                    *sum = (sum.0 + bytes.0, sum.1 + bytes.1);
+                }
+                if seen.offered.0.is_empty() {
+                    seen.offered = earlier.offered.clone();
+                }
+            }
+            self.save_sightings()
+        });
+        _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note how the peer stood"));
     }
 }

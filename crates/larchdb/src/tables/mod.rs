@@ -197,8 +197,10 @@ schema! {
     UNDERWAY = "underway", () => Underway;
     /// The waits that have begun and ended.
     TICKETS = "waits", () => Tickets;
-    /// On a depot: how each member stood when it was last linked.
+    /// How each member stood when it was last linked.
     SIGHTINGS = "sighting/", String => sightings::Sighting;
+    /// On a depot: what each member last offered, so that a cut upload is remembered.
+    OFFERED = "last-offers/", String => sightings::Offered;
 
     // Files.
 

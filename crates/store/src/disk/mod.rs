@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 
 pub use memory::MemoryDisk;
 pub(crate) use os::DirectReader;
-pub use os::{DirectRead, OsDisk, sync_in_place};
+pub use os::{DirectRead, OsDisk, ParentOnly, sync_in_place};
 
 /// The bytes that [`DiskFile::share`] maps.
 pub(crate) const PAGE: u64 = 4096;

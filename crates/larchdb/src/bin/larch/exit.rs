@@ -43,6 +43,8 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
+    let named = crate::named::failure();
+    let error = named.as_ref().unwrap_or(error);
     let (code, name) = match error.chain().find_map(kind) {
         None if error.is::<Waiting>() => (11, "waiting"),
         None => (1, "file"),

@@ -4,13 +4,15 @@ mod commands;
 mod context;
 mod exit;
 mod memory;
+mod named;
 mod options;
 mod output;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
+use itertools::Itertools;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use commands::Command;
@@ -53,7 +55,10 @@ struct Global {
 }
 
 fn main() -> ExitCode {
-    let Arguments { global, command } = Arguments::try_parse().unwrap_or_else(|error| wrong_usage(&error));
+    let Arguments { global, command } = parse().unwrap_or_else(|error| wrong_usage(&error));
+    if rustix::process::getpid().is_init() && !matches!(command, Command::Serve(_)) {
+        end_on_signals();
+    }
     // The usual limit of 1,024 files is less than a large replica's segments, or a depot's vans. Where it
     // cannot be raised, the store keeps fewer open.
     let files = getrlimit(Resource::Nofile);
@@ -63,6 +68,36 @@ fn main() -> ExitCode {
     let outcome = command.run(&mut context);
     let flushed = context.out.flush();
     outcome.and(flushed).map_or_else(|error| exit::report(&error, json), |()| ExitCode::SUCCESS)
+}
+
+/// Process 1 of a container is spared every signal that it has no handler for. `serve` has its own.
+fn end_on_signals() {
+    extern "C" fn end(signal: i32) {
+        // SAFETY: a handler may call this, and a command may be killed at any point.
+        unsafe { libc::_exit(128 + signal) }
+    }
+    for signal in [libc::SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT] {
+        // SAFETY: the handler has the right type. A signal that was ignored, as under `nohup`, stays so.
+        unsafe {
+            if libc::signal(signal, end as extern "C" fn(i32) as libc::sighandler_t) == libc::SIG_IGN {
+                libc::signal(signal, libc::SIG_IGN);
+            }
+        }
+    }
+}
+
+/// A bound may start with a dash, so `--prefix $EMPTY --dry-run` would take the option for the prefix, and save.
+fn parse() -> Result<Arguments, clap::Error> {
+    let words =
+        std::env::args_os().take_while(|word| word != "--").map(|word| word.to_string_lossy().into_owned());
+    for (option, value) in words.tuple_windows() {
+        if ["--prefix", "--from", "--to"].contains(&&*option) && value.starts_with("--") {
+            let message =
+                format!("{option} has no value. If {value} is meant as one, write {option}={value}");
+            return Err(Arguments::command().error(clap::error::ErrorKind::InvalidValue, message));
+        }
+    }
+    Arguments::try_parse()
 }
 
 /// Prints help, or an error in the arguments. That may quote a secret, which only our own printing cuts out.

@@ -11,6 +11,7 @@ use clap::Args;
 use larchdb::{Branch, Bytes, Hash, KeyRange};
 
 use crate::exit::invalid;
+use crate::named::Named;
 
 #[derive(Args, Default)]
 pub struct Revision {
@@ -90,6 +91,10 @@ pub struct Range {
 }
 
 impl Range {
+    pub fn has_empty_bound(&self) -> bool {
+        [&self.prefix, &self.from, &self.to].into_iter().flatten().any(|bound| bound.is_empty())
+    }
+
     pub fn keys(&self) -> Result<KeyRange> {
         let bytes =
             |argument: &Option<OsString>| argument.as_ref().map(|text| self.spelling.bytes(text)).transpose();
@@ -114,11 +119,11 @@ pub fn address(text: &str) -> Result<String, &'static str> {
 /// A file, or standard input for `-`, with its length if that is known.
 pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
     if path == "-" {
-        return Ok((Box::new(io::stdin().lock()), None));
+        return Ok((Box::new(Named::new(io::stdin().lock(), "standard input".as_ref())), None));
     }
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let length = file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
-    Ok((Box::new(file), length))
+    Ok((Box::new(Named::new(file, path)), length))
 }
 
 /// All of a file that holds `what`, which can have `limit` bytes.

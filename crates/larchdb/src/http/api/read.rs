@@ -64,7 +64,7 @@ pub fn root(call: &mut Call) -> Outcome {
 }
 
 pub fn status(call: &mut Call) -> Outcome {
-    Ok(reply::json(status_row(&call.replica().status()?, call.replica())))
+    Ok(reply::json(status_row(&call.replica().status()?, &call.replica().membership()?, call.replica())))
 }
 
 /// Anyone may ask, so the answer has no names, paths or sizes.

@@ -5,25 +5,26 @@ use itertools::Itertools;
 use larch_formats::json::{FieldChange, changed_fields};
 use maud::{Markup, html};
 
-use super::words::{bytes, count, excerpt};
-use super::{frame, link};
+use super::stored::{Partings, whole};
+use super::words::{bytes, count};
+use super::{Facts, frame, link};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
-use crate::{Conflict, KeyRange, MAX_KEY, Side, Snapshot};
+use crate::{Conflict, KeyRange, Side, Snapshot};
 
 const PER_PAGE: usize = 50;
 /// A page ends early once it has had to read this much.
 const MOST_BYTES_READ: usize = 32 << 20;
-const LONGEST_SHOWN: usize = 240;
 const LONGEST_COMPARED: usize = 256 << 10;
 const MOST_SIDES: usize = 8;
 const MOST_FIELDS: usize = 6;
 const MOST_AUTHORS: usize = 3;
 
 pub fn serve(call: &mut Call) -> Outcome {
-    let mainline = call.replica().status()?.mainline;
+    let facts = Facts::of(call)?;
+    let mainline = &facts.status.mainline;
     let prefix = call.query.bytes("prefix").cloned().unwrap_or_default();
-    let (conflicts, next) = list(&mainline, call.query.range(), PER_PAGE)?;
+    let (conflicts, next) = list(mainline, call.query.range(), PER_PAGE)?;
     let content = html! {
         section {
             h2 { (count(mainline.conflict_count(), "open conflict")) small { "on mainline" } }
@@ -41,7 +42,7 @@ pub fn serve(call: &mut Call) -> Outcome {
             }
         }
     };
-    frame(call, "Conflicts", content)
+    frame(call, &facts, "Conflicts", content)
 }
 
 /// Up to `most` conflicts, and the key of the next.
@@ -63,10 +64,10 @@ fn one(Conflict { key, sides }: &Conflict) -> Markup {
     let left_out = sides.len().saturating_sub(MOST_SIDES);
     let shown = &sides[left_out..];
     let values = shown.iter().filter_map(|side| side.value.as_ref()).collect_vec();
-    let fields = differing_fields(&values).filter(|fields| !fields.is_empty());
+    let (fields, partings) = (Fields::telling_apart(&values), Partings::of(values.iter().map(|it| &it[..])));
     html! {
         article {
-            h3.text { @if key.is_empty() { i { "the empty key" } } @else { code { (excerpt(key, MAX_KEY)) } } }
+            h3.text { @if key.is_empty() { i { "the empty key" } } @else { code { (whole(key)) } } }
             div {
                 @if left_out > 0 { p.hint { (count(left_out as u64, "earlier side")) " not shown" } }
                 @for (number, side) in (left_out + 1..).zip(shown) {
@@ -76,12 +77,11 @@ fn one(Conflict { key, sides }: &Conflict) -> Markup {
                             @match (&side.value, &fields) {
                                 (None, _) => i { "deleted" },
                                 (Some(value), _) if value.is_empty() => i { "empty" },
-                                (Some(value), None) if str::from_utf8(value).is_err() => {
-                                    i { (bytes(value.len() as u64)) " of binary, from " }
-                                    code { (hex::encode(&value[..value.len().min(8)])) }
-                                }
-                                (Some(value), None) => code { (excerpt(value, LONGEST_SHOWN)) },
-                                (Some(value), Some(fields)) => (fields_of(value, values[0], fields)),
+                                (Some(value), None) => @match str::from_utf8(value) {
+                                    Ok(text) => code { (partings.excerpt(text)) },
+                                    Err(_) => { i { (bytes(value.len() as u64)) " of binary, from " } code { (partings.binary(value)) } }
+                                },
+                                (Some(value), Some(fields)) => (fields.of(value)),
                             }
                         }
                     }
@@ -99,26 +99,52 @@ fn authors(side: &Side) -> String {
     }
 }
 
-/// Where any value differs from the first, if all are JSON objects.
-fn differing_fields<'a>(values: &[&'a Bytes]) -> Option<Vec<FieldChange<'a>>> {
-    let (first, others) =
-        values.split_first().filter(|_| values.iter().all(|it| it.len() <= LONGEST_COMPARED))?;
-    let changes: Vec<_> = others.iter().map(|other| changed_fields(first, other)).collect::<Option<_>>()?;
-    Some(changes.into_iter().flatten().unique_by(|field| field.path.clone()).collect())
+/// The first fields in which some JSON objects differ.
+struct Fields<'a> {
+    paths: Vec<String>,
+    left_out: usize,
+    /// Each object, with its text at each path.
+    texts: Vec<(&'a Bytes, Vec<Option<&'a str>>)>,
 }
 
-fn fields_of(value: &[u8], first: &[u8], fields: &[FieldChange]) -> Markup {
-    let own = changed_fields(first, value).unwrap_or_default();
-    html! {
-        @for field in fields.iter().take(MOST_FIELDS) {
-            span.field {
-                span { (excerpt(field.path.as_bytes(), LONGEST_SHOWN)) }
-                @match own.iter().find(|it| it.path == field.path).map_or(field.old, |it| it.new) {
-                    Some(text) => code { (excerpt(text.as_bytes(), LONGEST_SHOWN)) },
-                    None => i { "absent" },
+impl<'a> Fields<'a> {
+    /// `None` unless all are JSON objects, and the fields that would be shown tell each from every other.
+    fn telling_apart(values: &[&'a Bytes]) -> Option<Fields<'a>> {
+        let first = values.first().filter(|_| values.iter().all(|it| it.len() <= LONGEST_COMPARED))?;
+        let changes: Vec<_> =
+            values.iter().map(|value| changed_fields(first, value)).collect::<Option<_>>()?;
+        let all = changes.iter().flatten().unique_by(|field| &field.path).collect_vec();
+        let shown = &all[..all.len().min(MOST_FIELDS)];
+        // Where one object changed a part of a field and another all of it, the first has no text to lend.
+        let is_within = |inner: &FieldChange, outer: &FieldChange| {
+            inner.path.strip_prefix(&outer.path).is_some_and(|rest| rest.starts_with('.'))
+        };
+        let do_overlap =
+            shown.iter().cartesian_product(&all).any(|(a, b)| is_within(a, b) || is_within(b, a));
+        let texts = values.iter().zip(&changes).map(|(&value, own)| {
+            let text = |field: &&FieldChange<'a>| {
+                own.iter().find(|it| it.path == field.path).map_or(field.old, |it| it.new)
+            };
+            (value, shown.iter().map(text).collect_vec())
+        });
+        let texts = texts.collect_vec();
+        let paths = shown.iter().map(|field| field.path.clone()).collect();
+        (!shown.is_empty() && !do_overlap && texts.iter().map(|(_, texts)| texts).all_unique())
+            .then(|| Fields { paths, left_out: all.len() - shown.len(), texts })
+    }
+
+    fn of(&self, value: &Bytes) -> Markup {
+        let own = self.texts.iter().filter(|(it, _)| *it == value).flat_map(|(_, texts)| texts);
+        let names = Partings::of([]);
+        html! {
+            @for (index, (path, text)) in self.paths.iter().zip(own).enumerate() {
+                @let rivals = self.texts.iter().filter_map(|(_, texts)| texts[index]).map(str::as_bytes);
+                span.field {
+                    span { (names.excerpt(path)) }
+                    @match text { Some(text) => code { (Partings::of(rivals).excerpt(text)) }, None => i { "absent" } }
                 }
             }
+            @if self.left_out > 0 { i { "and " (count(self.left_out as u64, "more field")) } }
         }
-        @if fields.len() > MOST_FIELDS { i { "and " (count((fields.len() - MOST_FIELDS) as u64, "more field")) } }
     }
 }

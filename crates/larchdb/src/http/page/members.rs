@@ -4,7 +4,7 @@ use itertools::Itertools;
 use maud::{Markup, html};
 
 use super::words::{ago, bytes, count, number};
-use super::{frame, link};
+use super::{Facts, frame, link};
 use crate::Role;
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
@@ -13,13 +13,15 @@ use crate::sync::{MemberStatus, Standing};
 const PER_PAGE: usize = 100;
 
 pub fn serve(call: &mut Call) -> Outcome {
-    let overview = call.shared.node.overview()?;
+    let facts = Facts::of(call)?;
+    let overview = &facts.overview;
     let [name, standing] =
         ["name", "standing"].map(|parameter| call.query.text(parameter).unwrap_or_default());
     let wanted = name.trim().to_lowercase();
     let vans =
         overview.members.iter().filter(|it| it.role == Role::Van && it.name.to_lowercase().contains(&wanted));
     let vans = vans.filter(|van| standing.is_empty() || van.standing.name() == standing).collect_vec();
+    let revoked = vans.iter().filter(|van| van.standing == Standing::Revoked).count() as u64;
     let start = call.query.parsed("skip").unwrap_or(0).min(vans.len());
     let end = vans.len().min(start + PER_PAGE);
     let page = |skip: usize| {
@@ -34,7 +36,10 @@ pub fn serve(call: &mut Call) -> Outcome {
     };
     let content = html! {
         section {
-            h2 { (count(vans.len() as u64, "van")) small { "furthest behind first" } }
+            h2 {
+                (count(vans.len() as u64 - revoked, "van")) @if revoked > 0 { ", and " (number(revoked)) " revoked" }
+                small { @if facts.status.role == Role::Van { "only those that this van has heard of" } @else { "furthest behind first" } }
+            }
             form action="vans" {
                 input type="search" name="name" value=(name) placeholder="Name" aria-label="Name";
                 select name="standing" aria-label="Standing" {
@@ -53,13 +58,14 @@ pub fn serve(call: &mut Call) -> Outcome {
             }
         }
     };
-    frame(call, "Vans", content)
+    frame(call, &facts, "Vans", content)
 }
 
 pub fn label(standing: Standing) -> &'static str {
     match standing {
         Standing::Behind => "Behind",
-        Standing::Sending => "Sending work",
+        Standing::Sending => "Work to deliver",
+        Standing::Waiting => "Work not merged",
         Standing::Absent => "Not heard from tonight",
         Standing::Ahead => "Ahead",
         Standing::Unseen => "Never seen here",

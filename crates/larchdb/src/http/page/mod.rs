@@ -2,6 +2,7 @@
 
 pub mod conflicts;
 pub mod members;
+mod stored;
 pub mod summary;
 mod words;
 
@@ -11,7 +12,8 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use super::call::Call;
 use super::problem::Outcome;
 use super::reply;
-use crate::sync::Health;
+use crate::sync::{Health, Overview};
+use crate::{Status, Whereabouts};
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; \
                       base-uri 'none'; frame-ancestors 'none'";
@@ -19,7 +21,25 @@ const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src dat
 const TABS: [(&str, &str); 3] = [("Overview", "./"), ("Vans", "vans"), ("Conflicts", "conflicts")];
 const REFRESH_SECONDS: u32 = 10;
 
-fn frame(call: &Call, tab: &str, content: Markup) -> Outcome {
+/// What every page is made from.
+struct Facts {
+    status: Status,
+    overview: Overview,
+}
+
+impl Facts {
+    fn of(call: &Call) -> Outcome<Facts> {
+        Ok(Facts { status: call.replica().status()?, overview: call.shared.node.overview()? })
+    }
+
+    /// Whether any work is known of that mainline lacks.
+    fn has_work_outstanding(&self) -> bool {
+        let has_own = self.status.transfers.as_ref().is_some_and(|it| it.work != Whereabouts::InMainline);
+        has_own || !self.status.inbox.is_empty() || self.overview.undelivered_commits() > 0
+    }
+}
+
+fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
     let (replica, health) = (call.replica(), call.shared.node.health()?);
     let is_healthy = health.problems().is_empty();
     // The other pages have forms, which a refresh would empty.
@@ -38,7 +58,9 @@ fn frame(call: &Call, tab: &str, content: Markup) -> Outcome {
             body {
                 header {
                     h1 { (replica.name()) }
-                    @if is_healthy { span.pill.current { "Healthy" } } @else { span.pill.bad { "Needs attention" } }
+                    @if !is_healthy { span.pill.bad { "Needs attention" } }
+                    @else if facts.has_work_outstanding() { span.pill.waiting { "Work outstanding" } }
+                    @else { span.pill.current { "Healthy" } }
                     nav { @for (name, link) in TABS { a href=(link) aria-current=[(name == tab).then_some("page")] { (name) } } }
                 }
                 main { @if !is_healthy { (troubles(&health)) } (content) }
@@ -58,6 +80,7 @@ fn frame(call: &Call, tab: &str, content: Markup) -> Outcome {
 fn troubles(health: &Health) -> Markup {
     html! {
         section.alarm role="alert" {
+            @if health.has_stuck_work { p { b { "Commits are waiting for others that no depot in reach can merge." } " " code { "larch status" } " on a depot says which, and what to do." } }
             @if health.is_shut_out { p { b { "The fleet refuses this replica." } " " code { "larch status" } " says why, and what to do." } }
             @if health.has_dispute { p { b { "Replicas may disagree on who is revoked." } " " code { "larch status" } " says what to do." } }
             @if health.doubts_clock { p { b { "This depot's clock seems to be years out." } " " code { "larch status" } " says what to do." } }

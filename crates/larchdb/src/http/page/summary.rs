@@ -4,26 +4,27 @@ use itertools::Itertools;
 use maud::{Markup, html};
 
 use super::words::{ago, bytes, count, number};
-use super::{conflicts, frame, members};
+use super::{Facts, conflicts, frame, members};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
 use crate::sync::{MemberStatus, Overview, RECENT_HOURS, Standing};
-use crate::{KeyRange, Role, Status};
+use crate::{Barred, KeyRange, Role, Status, Whereabouts};
 
 const MOST_VANS: usize = 8;
 const MOST_WAITING: usize = 5;
 const MOST_CONFLICTS: usize = 3;
 
 pub fn serve(call: &mut Call) -> Outcome {
-    let (status, overview) = (call.replica().status()?, call.shared.node.overview()?);
+    let facts = Facts::of(call)?;
+    let Facts { status, overview } = &facts;
     let members = overview.members.iter().filter(|it| it.standing != Standing::Revoked);
     let (vans, depots): (Vec<_>, Vec<_>) = members.partition(|it| it.role == Role::Van);
     let behind = vans.iter().copied().filter(|van| van.standing == Standing::Behind).collect_vec();
     let open = status.mainline.conflict_count();
     let content = html! {
-        @if status.role == Role::Depot { (tonight(&overview, &vans)) }
-        (tiles(&status, overview.time))
-        @if !status.waiting.is_empty() { (waiting(&status)) }
+        @if status.role == Role::Depot { (tonight(overview, &vans)) }
+        (tiles(status, overview))
+        @if !status.waiting.is_empty() { (waiting(status, &call.replica().membership()?.barred)) }
         @if !behind.is_empty() {
             section {
                 h2 { "Furthest behind" a href="vans?standing=behind" { "All " (number(behind.len() as u64)) } }
@@ -40,12 +41,13 @@ pub fn serve(call: &mut Call) -> Outcome {
             }
         }
     };
-    frame(call, "Overview", content)
+    frame(call, &facts, "Overview", content)
 }
 
 fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
     let how_many = |test: &dyn Fn(&MemberStatus) -> bool| vans.iter().filter(|van| test(van)).count() as u64;
     let sum = |value: fn(&MemberStatus) -> u64| overview.members.iter().map(value).sum::<u64>();
+    let merged = overview.members.iter().filter(|it| it.role == Role::Van && it.recent_commits > 0).count();
     let shares =
         Standing::ALL.into_iter().rev().map(|it| (it, how_many(&|van| van.standing == it))).collect_vec();
     let current = how_many(&|van| van.standing == Standing::Current);
@@ -72,7 +74,7 @@ fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
             }
             h2 { "Tonight" small { "the last " (RECENT_HOURS) " hours" } }
             dl {
-                div { dt { "Vans merged" } dd { (number(how_many(&|van| van.recent_edits > 0))) } }
+                div { dt { "Vans merged" } dd { (number(merged as u64)) } }
                 div { dt { "Commits" } dd { (number(overview.recent_commits)) } }
                 div { dt { "Edits" } dd { (number(overview.recent_edits)) } }
                 div { dt { "Received" } dd { (bytes(sum(|it| it.recent_traffic.received))) } }
@@ -82,8 +84,8 @@ fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
     }
 }
 
-fn tiles(status: &Status, now: u64) -> Markup {
-    let (mainline, waiting) = (&status.mainline, status.waiting.len() as u64);
+fn tiles(status: &Status, overview: &Overview) -> Markup {
+    let (mainline, now) = (&status.mainline, overview.time);
     html! {
         .tiles {
             section {
@@ -92,11 +94,7 @@ fn tiles(status: &Status, now: u64) -> Markup {
             }
             section {
                 h2 { "Not yet merged" } b { (count(status.inbox.len() as u64, "commit")) }
-                p {
-                    @if waiting > 0 { (number(waiting)) " waiting for others" }
-                    @else if status.unsealed_edits > 0 { "and " (count(status.unsealed_edits, "saved edit")) }
-                    @else { "None is held up" }
-                }
+                p { (unmerged(status, overview)) }
             }
             section {
                 h2 { "Conflicts" } b { (number(mainline.conflict_count())) " open" }
@@ -107,7 +105,34 @@ fn tiles(status: &Status, now: u64) -> Markup {
     }
 }
 
-fn waiting(status: &Status) -> Markup {
+/// What is known of the work that mainline lacks, beyond the number of commits here.
+fn unmerged(status: &Status, overview: &Overview) -> String {
+    let counted = |how_many: u64, text: String| (how_many > 0).then_some(text);
+    let (waiting, undelivered) = (status.waiting.len() as u64, overview.undelivered_commits());
+    let own = status.transfers.as_ref().and_then(|transfers| match transfers.work {
+        Whereabouts::OnlyHere => Some("some work is only on this van"),
+        Whereabouts::WithVan => Some("another van is carrying some work"),
+        Whereabouts::AtDepot => Some("a depot has this van's work"),
+        Whereabouts::InMainline => None,
+    });
+    let all = [
+        counted(status.unsealed_edits, format!("and {}", count(status.unsealed_edits, "saved edit"))),
+        counted(waiting, format!("{} waiting for others", number(waiting))),
+        counted(undelivered, format!("{} offered and not delivered", number(undelivered))),
+        own.map(String::from),
+        status.links.is_paused.then(|| "links are paused".into()),
+    ];
+    match all.into_iter().flatten().join("; ") {
+        said if !said.is_empty() => said,
+        _ if status.inbox.is_empty() => "None is held up".into(),
+        _ if status.role == Role::Depot => "ready to merge".into(),
+        _ => "carried for others".into(),
+    }
+}
+
+fn waiting(status: &Status, barred: &[Barred]) -> Markup {
+    let barred_author = |id| barred.iter().find(|it| it.id == id).map(|it| &it.author);
+    let missing = || status.waiting.iter().flat_map(|waiting| waiting.missing());
     html! {
         section {
             h2 { "Waiting commits" small { (number(status.waiting.len() as u64)) } }
@@ -119,11 +144,15 @@ fn waiting(status: &Status) -> Markup {
                     @if !waiting.unknown_rules.is_empty() { "a newer Larch on this depot" @if !waiting.needs.is_empty() { ", and " } }
                     @for id in waiting.missing().chain(waiting.needs.iter().copied()).take(1) {
                         code { (id) } @if let Some(name) = waiting.coming.get(&id) { ", which " (name) " has" }
+                        @if let Some(name) = barred_author(id) { ", which is barred because " (name) " is revoked" }
                     }
                     @if waiting.needs.len() > 1 { " and " (waiting.needs.len() - 1) " more" }
                 }
             }
-            @if status.waiting.iter().any(|waiting| waiting.missing().next().is_some()) {
+            @if missing().any(|id| barred_author(id).is_some()) {
+                p.hint { code { "larch accept COMMIT" } " goes on with a barred commit, and " code { "larch integrate --write-off COMMIT" } " without it." }
+            }
+            @if missing().any(|id| barred_author(id).is_none()) {
                 p.hint { "If a commit is lost for good, " code { "larch integrate --write-off COMMIT" } " ends the wait." }
             }
         }

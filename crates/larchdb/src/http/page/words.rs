@@ -1,4 +1,4 @@
-//! Numbers, times and stored bytes, for people.
+//! Numbers and times, for people.
 
 use itertools::Itertools;
 
@@ -28,25 +28,4 @@ pub fn ago(now: u64, then: u64) -> String {
 
 pub fn instant(seconds: u64) -> String {
     jiff::Timestamp::from_second(seconds as i64).unwrap_or_default().strftime("%F %T UTC").to_string()
-}
-
-/// The start of stored bytes. Whatever is not text, is invisible or would reorder its line shows as an escape.
-pub fn excerpt(bytes: &[u8], most: usize) -> String {
-    let mut text = String::new();
-    for chunk in bytes[..bytes.len().min(most)].utf8_chunks() {
-        for letter in chunk.valid().chars() {
-            match letter {
-                '\0'..' '
-                | '\x7f'..='\u{9f}'
-                | '\u{200b}'
-                | '\u{202a}'..='\u{202e}'
-                | '\u{2066}'..='\u{2069}' => {
-                    text.extend(letter.escape_default());
-                }
-                _ => text.push(letter),
-            }
-        }
-        text.extend(chunk.invalid().escape_ascii().map(char::from));
-    }
-    if bytes.len() > most { format!("{text}… ({})", self::bytes(bytes.len() as u64)) } else { text }
 }

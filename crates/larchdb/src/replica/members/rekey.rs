@@ -34,7 +34,7 @@ impl Replica {
     /// A server would go on proving the old key.
     pub(crate) fn lock_for_rekey(&self) -> Result<Locked> {
         let served = || Error::Invalid(format!("{} is being served; stop that first", self.dir().display()));
-        Lock::Serve.try_take(self.store())?.ok_or_else(served)
+        Lock::Serve.take_from_the_dying(self.store())?.ok_or_else(served)
     }
 
     /// In one batch: takes the new key, has it adopt the unsent commits, and has the old key retire itself.

@@ -15,6 +15,8 @@ pub struct Watch {
     replica: Replica,
     branch: String,
     last: Snapshot,
+    /// The store's sequence at the last poll.
+    read_at: Option<u64>,
 }
 
 /// A move of a watched branch. Saves that come quickly may be reported as one, but none is skipped:
@@ -40,7 +42,12 @@ impl Replica {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn watch(&self, branch: &str) -> Result<Watch> {
-        Ok(Watch { replica: self.clone(), branch: branch.into(), last: self.snapshot(branch)? })
+        Ok(Watch {
+            replica: self.clone(),
+            branch: branch.into(),
+            last: self.snapshot(branch)?,
+            read_at: None,
+        })
     }
 
     /// Watches `branch` from an earlier version, so that the first change is all that has happened since.
@@ -60,7 +67,12 @@ impl Replica {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn watch_since(&self, branch: &str, since: &str) -> Result<Watch> {
-        Ok(Watch { replica: self.clone(), branch: branch.into(), last: self.resume_point(branch, since)? })
+        Ok(Watch {
+            replica: self.clone(),
+            branch: branch.into(),
+            last: self.resume_point(branch, since)?,
+            read_at: None,
+        })
     }
 }
 
@@ -72,7 +84,13 @@ impl Watch {
 
     /// The change since the last one, if there is any yet.
     pub fn poll(&mut self) -> Result<Option<Changed>> {
+        // Another crew's branch is rebuilt at each reading.
+        let sequence = self.replica.store().sequence()?;
+        if self.read_at == Some(sequence) {
+            return Ok(None);
+        }
         let new = self.replica.snapshot(&self.branch)?;
+        self.read_at = Some(sequence);
         let old = std::mem::replace(&mut self.last, new.clone());
         Ok((old.head.working != new.head.working).then_some(Changed { old, new }))
     }

@@ -21,8 +21,8 @@ use self::discovery::Discovery;
 use self::turns::Turns;
 use super::PeerWrites;
 use super::{CloneOptions, Event, Node, Observer, Synced, clone_over, rekey_over};
-use crate::replica::Lock;
-use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors};
+use crate::replica::{Lock, Locked};
+use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors, ports, threads};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
 const SERVER_STARTS_WITHIN: Duration = Duration::from_secs(2);
@@ -43,15 +43,35 @@ pub struct ServeOptions {
     pub discover: Option<String>,
 }
 
+/// The right to serve a replica, which one process has at a time, until this is dropped.
+pub struct ServeLock {
+    _locked: Locked,
+}
+
+impl Replica {
+    /// Takes the right to serve, so that a program can have it before it opens any port. If another process
+    /// has it, this blocks for a few seconds, in case that one is dying.
+    pub fn lock_for_serving(&self) -> Result<ServeLock> {
+        threads::require(threads::FOR_LINKS)?;
+        let already = || Error::Invalid(format!("{} is being served already", self.dir().display()));
+        Ok(ServeLock { _locked: Lock::Serve.take_from_the_dying(self.store())?.ok_or_else(already)? })
+    }
+}
+
 impl Node {
     /// Serves the replica until the future is dropped. It fails only if it cannot start.
     pub async fn serve(&self, options: &ServeOptions) -> Result<Infallible> {
-        let already = || Error::Invalid(format!("{} is being served already", self.replica.dir().display()));
-        let _alone = Lock::Serve.try_take(self.replica.store())?.ok_or_else(already)?;
+        self.serve_under(&self.work(|node| node.replica.lock_for_serving()).await?, options).await
+    }
+
+    /// [`serve`](Node::serve), for a caller that has [taken the lock](Replica::lock_for_serving).
+    pub async fn serve_under(&self, _alone: &ServeLock, options: &ServeOptions) -> Result<Infallible> {
         let key = self.replica.identity(&self.replica.session()?)?.key;
         let mut tasks = JoinSet::new();
         if let Some(address) = &options.listen {
-            let listener = Listener::bind_within(address, &key, descriptors::for_one_listener()).await?;
+            let socket = ports::listen(address, larch_net::BACKLOG)
+                .map_err(|cause| larch_net::Error::Listen { address: address.clone(), cause })?;
+            let listener = Listener::on(socket, &key, descriptors::for_one_listener())?;
             if let Some(interface) = &options.discover {
                 let nonce = Hash((self.replica.environment().random)());
                 let discovery = Discovery::start(interface, listener.local_addr(), nonce)?;
@@ -209,6 +229,7 @@ impl Replica {
                 never = node.keep_reporting() => match never {},
             };
             node.swarm.put_away().await;
+            node.note_visit();
             done
         })
     }
@@ -235,5 +256,6 @@ impl Replica {
 }
 
 fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
+    threads::require(threads::FOR_LINKS)?;
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(job)
 }

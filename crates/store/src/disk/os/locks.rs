@@ -2,58 +2,19 @@
 //!
 //! A child shares its parent's descriptions, so an idle one would hold the locks of a parent that was killed.
 
-use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, RawFd};
-use std::sync::{Mutex, MutexGuard, Once, PoisonError};
+use std::os::fd::AsRawFd;
 
+use super::ParentOnly;
 use crate::disk::{ByteLocks, Lock};
 
-static DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
-
-thread_local! {
-    static HELD_OVER_FORK: Cell<Option<MutexGuard<'static, Vec<RawFd>>>> = const { Cell::new(None) };
-}
-
-fn descriptors() -> MutexGuard<'static, Vec<RawFd>> {
-    DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-extern "C" fn before_fork() {
-    HELD_OVER_FORK.set(Some(descriptors()));
-}
-
-extern "C" fn in_parent() {
-    HELD_OVER_FORK.take();
-}
-
-/// Each number stays taken, by a descriptor on which every lock fails.
-extern "C" fn in_child() {
-    for &descriptor in HELD_OVER_FORK.take().iter().flat_map(|all| all.iter()) {
-        // SAFETY: these calls are allowed after a fork, and the listed descriptors are open and ours.
-        unsafe {
-            let useless = libc::open(c"/".as_ptr(), libc::O_PATH | libc::O_CLOEXEC);
-            libc::dup3(useless, descriptor, libc::O_CLOEXEC);
-            libc::close(useless);
-        }
-    }
-}
-
-pub(super) struct OsLocks(File);
+pub(super) struct OsLocks(ParentOnly<File>);
 
 impl OsLocks {
     pub fn open(open: impl FnOnce() -> io::Result<File>) -> io::Result<OsLocks> {
-        static WATCHING: Once = Once::new();
-        // SAFETY: the handlers are plain functions, and the child's allocates nothing.
-        WATCHING.call_once(|| {
-            _ = unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) }
-        });
-        let mut descriptors = descriptors();
-        let file = open()?;
-        descriptors.push(file.as_raw_fd());
-        Ok(OsLocks(file))
+        ParentOnly::open(open).map(OsLocks)
     }
 
     /// Returns the kind of lock that the system leaves in the request.
@@ -100,6 +61,5 @@ impl Drop for OsLocks {
     fn drop(&mut self) {
         // Closing is not enough while a program that is being spawned shares the description.
         let _ = self.control(libc::F_OFD_SETLK, libc::F_UNLCK, 0..0);
-        descriptors().retain(|other| *other != self.0.as_raw_fd());
     }
 }

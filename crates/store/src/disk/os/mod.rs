@@ -2,6 +2,7 @@
 
 mod direct;
 mod locks;
+mod parent_only;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
@@ -16,6 +17,7 @@ use direct::DirectFile;
 pub use direct::DirectRead;
 pub(crate) use direct::DirectReader;
 use memmap2::{Advice, MmapOptions, MmapRaw};
+pub use parent_only::ParentOnly;
 use rustix::fs::{AtFlags, IFlags, StatxFlags};
 
 use super::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, PAGE, SharedWords};

@@ -1,7 +1,7 @@
 //! `bundle`: sync by file.
 
-use std::fs::{File, Permissions};
-use std::io::{self, Read};
+use std::fs::Permissions;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -14,6 +14,7 @@ use super::files::write_whole;
 use super::write::print_save;
 use crate::context::Context;
 use crate::exit::invalid;
+use crate::named::Named;
 use crate::output::{Row, progress, show};
 
 #[derive(Subcommand)]
@@ -79,7 +80,7 @@ fn create(context: &mut Context, Create { file, reply_to, since, whole, commits 
         if out.metadata()?.is_file() {
             _ = out.set_permissions(Permissions::from_mode(0o600));
         }
-        Ok(replica.write_bundle(&scope, bar.wrap_write(out))?)
+        Ok(replica.write_bundle(&scope, bar.wrap_write(Named::new(out, &file)))?)
     });
     drop(bar);
     let bundle = bundle.with_context(|| format!("{} was not written", file.display()))?;
@@ -121,13 +122,8 @@ fn apply(context: &mut Context, file: &Path) -> Result<()> {
     Ok(())
 }
 
-fn open(path: &Path) -> Result<Box<dyn Read>> {
-    if path == Path::new("-") {
-        return Ok(Box::new(io::stdin()));
-    }
-    Ok(Box::new(
-        File::open(path).map_err(|error| invalid(format!("cannot read {}: {error}", path.display())))?,
-    ))
+fn open(path: &Path) -> Result<impl Read> {
+    Ok(crate::options::open(path)?.0)
 }
 
 fn row(bundle: &Bundle) -> Row {

@@ -2,11 +2,10 @@
 
 use std::ffi::OsString;
 use std::num::NonZeroUsize;
-use std::ops::Bound;
 
 use anyhow::Result;
 use clap::{ArgGroup, Args};
-use larchdb::{Bytes, Choice, Conflict, ErrorKind, KeyRange};
+use larchdb::{Choice, Conflict, ErrorKind, KeyRange};
 
 use super::write::print_save;
 use crate::context::Context;
@@ -83,15 +82,11 @@ pub fn resolve(
 ) -> Result<()> {
     let branch = context.branch(&expect)?;
     let key = key.map(|key| range.spelling.bytes(&key)).transpose()?;
-    let range = key.as_ref().map_or_else(|| range.keys(), |key| Ok(KeyRange::from(key..=key)))?;
     // An empty bound is far more often an unset variable than a wish to settle everything.
-    if key.is_none()
-        && !all
-        && range.start.as_ref().map(Bytes::is_empty) != Bound::Included(false)
-        && range.end == Bound::Unbounded
-    {
-        return Err(invalid("that range holds every key; to settle every conflict, say --all"));
+    if range.has_empty_bound() && !all {
+        return Err(invalid("a bound of the range is empty; to settle every conflict in it, say --all"));
     }
+    let range = key.as_ref().map_or_else(|| range.keys(), |key| Ok(KeyRange::from(key..=key)))?;
     let choice = side.map(|side| Choice::Side(side.get() - 1)).or(author.map(Choice::Author));
     let (resolved, saved) = branch.resolve(range.clone(), &choice.unwrap_or(Choice::Provisional))?;
     if resolved == 0 {

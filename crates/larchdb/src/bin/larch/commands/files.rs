@@ -14,6 +14,7 @@ use larchdb::files::{ExportOptions, Exported, Format, IfStale, ImportOptions, Ke
 use super::write::print_save;
 use crate::context::Context;
 use crate::exit::{from_formats, invalid};
+use crate::named::Named;
 use crate::options::{self, Expect, Range, Revision, Settles};
 use crate::output::{Row, progress, show};
 
@@ -181,10 +182,10 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
         })
     };
     let exported = match &output {
-        Some(path) => write_whole(path, |mut file| write(&mut file))
+        Some(path) => write_whole(path, |file| write(&mut Named::new(file, path)))
             .with_context(|| format!("{} was not written", path.display()))?,
         None => {
-            let exported = write(&mut context.out.raw())?;
+            let exported = write(&mut Named::new(context.out.raw(), "standard output".as_ref()))?;
             context.out.name_source(&exported.from);
             exported
         }

@@ -41,10 +41,12 @@ pub struct Init {
 }
 
 pub fn init(context: &mut Context, Init { dir, name, recovery_key }: Init) -> Result<()> {
-    let replica = match recovery_key {
-        Some(file) => Replica::init_with_recovery_key(context.new_dir(dir), &name, file)?,
-        None => Replica::init(context.new_dir(dir), &name)?,
+    let dir = context.new_dir(dir);
+    let founded = match recovery_key {
+        Some(file) => Replica::init_with_recovery_key(&dir, &name, file),
+        None => Replica::init(&dir, &name),
     };
+    let replica = founded.map_err(|error| crate::named::blame_folder(&dir, error))?;
     let membership = replica.membership()?;
     let file = membership.recovery_key_file.map(|path| path.display().to_string());
     let text = || format!("Founded fleet {}, with {name} in {}", replica.fleet(), replica.dir().display());

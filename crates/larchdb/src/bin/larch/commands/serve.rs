@@ -42,6 +42,7 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let Serve { listen, peers, discover, http, http_cert, http_key, log } = serve;
     let output = ServerOutput::start(log, context.out.json)?;
     let replica = context.replica()?;
+    let alone = replica.lock_for_serving()?;
     // The workers only move bytes. Whatever takes time runs on other threads.
     let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -61,7 +62,7 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
         tokio::select! { biased;
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
-            Err(error) = node.serve(&options) => Err(error.into()),
+            Err(error) = node.serve_under(&alone, &options) => Err(error.into()),
         }
     });
     if let Some(http) = http {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use indicatif::DecimalBytes;
 use itertools::Itertools;
-use larchdb::{CommitId, LocalWork, LogEntry, Membership, Role, Status, Waiting};
+use larchdb::{CommitId, LocalWork, LogEntry, Role, Status, Waiting};
 
 use crate::context::Context;
 use crate::output::show;
@@ -14,11 +14,9 @@ const MOST_LISTED: usize = 10;
 pub fn status(context: &mut Context) -> Result<()> {
     let replica = context.replica()?;
     let (status, branch) = (replica.status()?, replica.default_branch());
-    let Membership { shut_out, warnings, .. } = replica.membership()?;
-    let row = || {
-        show::status_row(&status, &replica).with("shut_out", shut_out.is_some()).with("warnings", &warnings)
-    };
-    let warned = warnings.iter().map(|warning| format!("Warning: {warning}"));
+    let membership = replica.membership()?;
+    let row = || show::status_row(&status, &membership, &replica);
+    let warned = membership.warnings.iter().map(|warning| format!("Warning: {warning}"));
     context.out.emit(row, || lines(&status, branch).into_iter().chain(warned).join("\n"))?;
     let current = context.branch_name()?;
     if current != branch {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use clap::Args;
 use indicatif::DecimalBytes;
 use larchdb::{CommitId, ErrorKind, Integrated, LinkRate, Replica, Role, Salvaged};
@@ -104,6 +104,13 @@ pub fn backup(context: &mut Context, Backup { dir, expose_key }: Backup) -> Resu
     let replica = context.replica()?;
     let copy = progress::busy("Copying", || {
         if expose_key { replica.back_up_anywhere(&dir) } else { replica.back_up(&dir) }
+    });
+    let copy = copy.map_err(|error| match error {
+        // A backup needs no room on the replica's own disk.
+        larchdb::Error::Store(larch_store::Error::Full) => {
+            anyhow!("{} has no room for the backup", dir.display())
+        }
+        error => crate::named::blame_folder(&dir, error),
     })?;
     let (branch, done) = (copy.default_branch(), format!("Backed up to {}", dir.display()));
     print_save(context, &done, show::replica_row(&copy), branch, &copy.snapshot(branch)?)

@@ -1,0 +1,152 @@
+//! A limit on threads, a signal or a bad file gives a documented exit code, and never a panic or a hang.
+#![cfg(feature = "cli")]
+#![allow(clippy::unwrap_used)]
+
+mod cli_support;
+mod http_support;
+mod support;
+
+use std::fmt::Display;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Shutdown, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use cli_support::{Running, Scratch};
+use http_support::{Client, Served, status_line};
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+
+/// Runs the program with a limit on threads. Root is held to none, so it becomes a user with no other process.
+struct Limited(Scratch, u32);
+
+impl Limited {
+    fn new(test: u32) -> Limited {
+        let scratch = Scratch::new();
+        std::fs::set_permissions(scratch.path(""), PermissionsExt::from_mode(0o777)).unwrap();
+        assert!(scratch.shell("cp \"$(command -v larch)\" larch").status.success());
+        Limited(scratch, 1_000_000 + std::process::id() * 2 + test)
+    }
+
+    fn command(&self, threads: impl Display, line: &str) -> Command {
+        let mut command = Command::new("bash");
+        if geteuid().is_root() {
+            command.uid(self.1).gid(self.1);
+        }
+        let script = format!("ulimit -u {threads} && exec ./larch -C depot {line}");
+        command.args(["-c", &script]).current_dir(self.0.path("")).env_remove("RAYON_NUM_THREADS");
+        command
+    }
+
+    fn code(&self, threads: impl Display, line: &str) -> Option<i32> {
+        self.command(threads, line).stdout(Stdio::null()).status().unwrap().code()
+    }
+}
+
+#[test]
+fn few_threads_are_enough_and_too_few_are_refused() {
+    let larch = Limited::new(0);
+    let rows = (0..50_000).map(|n| format!("{{\"key\":\"{n}\",\"value\":\"{n:060}\"}}\n"));
+    larch.0.write("rows.jsonl", String::from_iter(rows));
+    for line in ["init", "import rows.jsonl", "scan", "export", "verify", "backup copy", "integrate", "gc"] {
+        assert_eq!(larch.code(2, line), Some(9), "{line}");
+        let allowed = if geteuid().is_root() { &[Some(0)][..] } else { &[Some(0), Some(9)] };
+        assert!(allowed.contains(&larch.code(10, line)), "{line}");
+    }
+    for line in ["serve --listen 127.0.0.1:0", "serve --http 127.0.0.1:0"] {
+        assert_eq!(larch.code(10, line), Some(9), "{line}");
+    }
+}
+
+#[test]
+fn idle_connections_leave_threads_for_the_health_check() {
+    // The rest of another user's threads could take up any limit.
+    let (larch, threads) = (Limited::new(1), if geteuid().is_root() { "100" } else { "hard" });
+    assert_eq!(larch.code(threads, "init"), Some(0));
+    let mut server = Running::of(larch.command(threads, "serve --http 127.0.0.1:0 --json"));
+    let url = server.until(|line| line["event"] == "http")["url"].as_str().unwrap().to_owned();
+    let _idle = Vec::from_iter((0..150).map(|_| TcpStream::connect(&url["http://".len()..]).unwrap()));
+    let asking = Client::new(&url, "").raw("GET /health", "Accept: */*");
+    // Without a cap on connections, no thread comes free until the idle ones time out.
+    asking.set_read_timeout(Some(std::time::Duration::from_secs(70))).unwrap();
+    assert!(status_line(&asking).contains("200"));
+}
+
+#[test]
+fn process_one_ends_on_a_signal() {
+    let larch = Scratch::with_depot();
+    let namespace = ["--map-current-user", "--pid", "--fork", "--kill-child"];
+    if !Command::new("unshare").args(namespace).arg("true").status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: this system makes no PID namespaces");
+    }
+    let mut watch = Command::new("unshare");
+    watch.args(namespace).args([env!("CARGO_BIN_EXE_larch"), "watch"]).current_dir(larch.path("depot"));
+    let mut watch = watch.stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(watch.stderr.take().unwrap()).lines();
+    notes.next().unwrap().unwrap();
+    let child = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", watch.id())).unwrap();
+    kill_process(Pid::from_raw(child.trim().parse().unwrap()).unwrap(), Signal::TERM).unwrap();
+    assert_eq!(watch.wait().unwrap().code(), Some(143));
+}
+
+#[test]
+fn a_client_that_has_stopped_sending_is_answered_but_its_watch_ends() {
+    let served = Served::new();
+    for number in 0..20 {
+        let mut socket = served.client.raw(&format!("PUT /v1/value?key={number}"), "Content-Length: 1");
+        socket.write_all(b"v").and_then(|()| socket.shutdown(Shutdown::Write)).unwrap();
+        assert!(status_line(&socket).contains("200"));
+    }
+    assert_eq!(support::main_of(&served.replica).len(), 20);
+    let watch = served.client.raw("GET /v1/watch", "Accept: */*");
+    watch.shutdown(Shutdown::Write).unwrap();
+    std::io::copy(&mut &watch, &mut std::io::sink()).ok();
+}
+
+#[test]
+fn a_named_file_that_fails_is_not_the_replicas_fault() {
+    let larch = Scratch::with_depot();
+    larch.ok("put a 1");
+    larch.write("plain", "");
+    for line in [
+        "export -o /dev/full",
+        "bundle create /dev/full",
+        "bundle apply missing",
+        "bundle apply depot",
+        "bundle info missing",
+        "import depot",
+        "backup plain/copy",
+        "init plain/new",
+    ] {
+        larch.fails(1, line, line.rsplit(' ').next().unwrap());
+    }
+}
+
+#[test]
+fn an_unset_variable_widens_no_range() {
+    let larch = Scratch::with_depot();
+    for line in ["branch side", "-b side put a 1", "put a 2", "merge side"] {
+        larch.ok(line);
+    }
+    for bounds in ["--from= --to z", "--prefix= --to z", "--from a --to="] {
+        larch.fails(4, &format!("resolve --provisional {bounds}"), "--all");
+    }
+    larch.write("rows.jsonl", r#"{"key":"b","value":"1"}"#);
+    larch.fails(2, "import rows.jsonl --replace --prefix --dry-run", "--prefix=--dry-run");
+    assert_eq!(larch.ok("count --prefix=--dry-run"), "0");
+    assert_eq!(larch.json("conflicts").len(), 1);
+}
+
+#[test]
+fn status_says_the_same_over_http() {
+    let larch = Scratch::with_depot();
+    let served =
+        Served::of(larchdb::Replica::open(larch.path("depot")).unwrap(), tempfile::tempdir().unwrap());
+    let [mut asked, mut printed] =
+        [served.client.ok("GET /v1/status").json(), larch.json("status").remove(0)];
+    for status in [&mut asked, &mut printed] {
+        status["free_bytes"].take();
+    }
+    assert_eq!(asked, printed);
+    assert!(asked["warnings"].is_array());
+}

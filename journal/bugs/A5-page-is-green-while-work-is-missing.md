@@ -1,0 +1,18 @@
+# A5. The page was green while work was undelivered or waiting
+
+**Found by** the review before this round.
+
+**How it showed.** After a cut upload the depot said "Healthy", "3 of 3 vans up to date" and "None is held up". A van whose commit
+waited was up to date, the alarm for it was empty, and a barred commit was called lost.
+
+**Cause.** Offers were known only while the link was up, and a van's standing looked only at its mainline.
+
+**Fix.** A depot stores what each member last offered, in a new table. Whatever of that has not arrived, by any way, marks the member.
+So does a commit of its in the inbox. The heading is not green while any such work is known, and there is a metric for it.
+
+**Tests.** `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
+
+**Cost.** One more small record for each member. A link that ends costs a write, at most one a second. An offer that is withdrawn marks
+the van until it next offers something.
+
+**What failed.** Forgetting the offers when a new link begins was wrong: a link that only asks for a key's history offers nothing.
