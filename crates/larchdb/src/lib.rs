@@ -54,8 +54,8 @@ pub use proof::{Proof, Proven};
 pub use replica::{
     Ahead, Arrival, Barred, Branch, Changed, Choice, CommitView, Comparison, Conflict, Cursor, FolderId,
     Goal, Holder, Integrated, KeyHistory, KeyWrite, Lent, LinkRate, LinkSettings, LocalWork, LogEntry,
-    Member, Membership, Origin, Overnight, Recovered, Remaining, Replica, Settings, Snapshot, Status,
-    Transaction, Transfers, Verified, Wait, Waiting, Watch, Whereabouts, Writes,
+    Member, Membership, MissingCopies, Origin, Overnight, Recovered, Remaining, Replica, Settings, Snapshot,
+    Status, Transaction, Transfers, Verified, Wait, Waiting, Watch, Whereabouts, Writes,
 };
 
 // Tests that need private parts, to forge what a peer sends. They share the other tests' fleet.

@@ -11,9 +11,12 @@ use super::safekeeping::Safekept;
 use super::stream::Reader;
 use crate::encoding::decode;
 use crate::exchange::{Exchange, packing::unpack, sections};
-use crate::history::{Change, Commit, HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
-use crate::replica::{HeadEdit, Lock, commit_if_any, current, retained};
+use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
+use crate::replica::{Lock, current, retained};
 use crate::{Error, Replica, Result};
+
+/// The store limits the bytes of a batch.
+const MOST_IN_A_BATCH: usize = 1024;
 
 /// What [`Replica::apply_bundle`] did.
 #[derive(Clone, Debug)]
@@ -22,7 +25,7 @@ pub struct Applied {
     pub bundle: Bundle,
     /// How many of its commits were new here.
     pub commits_taken: u64,
-    /// How many were left out because their authors are revoked.
+    /// How many are barred, because their authors are revoked.
     pub commits_refused: u64,
     /// This replica's mainline afterwards.
     pub mainline: MainlineId,
@@ -35,25 +38,28 @@ impl Replica {
     /// van merges mainline into its default branch. Applying a bundle again does nothing.
     ///
     /// One from another fleet or a revoked replica, or made for a base that is not here, is refused and changes
-    /// nothing. So is a damaged one, except that whole steps of mainline before the damage are kept.
+    /// nothing, except that a depot keeps a revoked maker's commits as [barred](crate::Barred). So is a damaged one,
+    /// except that whole steps of mainline before the damage are kept.
     pub fn apply_bundle(&self, input: impl Read) -> Result<Applied> {
         let (header, mut reader) = Header::open(input)?;
         let (session, maker) = (self.session()?, reader.maker.clone());
-        let roster = header.check(
-            &maker,
-            Roster::clone(&*self.roster(&session)?),
-            self.time_for_expiry(&self.identity(&session)?.certificate, None),
-        )?;
+        let known = self.roster(&session)?;
+        let now = self.time_for_expiry(&self.identity(&session)?.certificate, None);
+        let roster = match header.check(&maker, Roster::clone(&known), now) {
+            Err(refusal) if self.is_depot() && known.standing(&maker).is_err() => {
+                known.authenticate(&maker, maker.key())?;
+                // The refusal is what the caller must hear, whatever else is wrong with the file.
+                if let Err(error) = self.set_aside(&header, &mut reader, &session) {
+                    tracing::warn!(%error, "the commits of a revoked member's bundle cannot be read");
+                }
+                return Err(refusal);
+            }
+            checked => checked?,
+        };
         let before = current(&session)?.mainline;
-        let (mut ledger, bulk_base, legs_to_skip) = self.find_bases(&session, &header, before)?;
-
-        let (mut commits, mut merged_by_maker) = (Vec::new(), Vec::new());
-        for _ in 0..header.commits {
-            let (held, is_merged) = self.read_commit(&mut reader, &session, ledger, bulk_base.version)?;
-            ledger = held.ledger;
-            merged_by_maker.extend(is_merged.then_some(held.id));
-            commits.push(held);
-        }
+        let (ledger, bulk_base, legs_to_skip) = self.find_bases(&session, &header, before)?;
+        let (commits, merged_by_maker) =
+            self.read_commits(&header, &mut reader, &session, ledger, bulk_base)?;
         let exchange = Exchange::open_briefly(self)?;
         // A leg is kept only once what follows it has been read, so the last waits for the end of the file.
         let mut unkept: Option<(Session, Mainline, Mainline, &Leg)> = None;
@@ -83,12 +89,10 @@ impl Replica {
         unkept.map(keep).transpose()?;
         safekept.keep(self)?;
         self.take_word(&header, &maker, &roster)?;
-        let carried = commits.len();
         if maker.role() == Role::Depot {
             self.accept_on_word_of(maker.key(), &merged_by_maker)?;
         }
-        let commits = self.admitted(commits)?;
-        let commits_taken = self.keep_commits(&commits)?;
+        let (commits_taken, commits_refused) = self.keep_commits(commits)?;
         if self.is_depot() {
             self.integrate()?;
         } else {
@@ -99,10 +103,20 @@ impl Replica {
         Ok(Applied {
             bundle: Bundle::describe(&header, &maker),
             commits_taken,
-            commits_refused: (carried - commits.len()) as u64,
+            commits_refused,
             mainline: after.id(),
             commits_gained: after.ledger.len() - before.ledger.len(),
         })
+    }
+
+    /// A revoked member's last bundle may hold the only copy of an honest day. Nothing that it says is believed, but
+    /// its barred commits are kept for an operator to judge.
+    fn set_aside(&self, header: &Header, reader: &mut Reader<impl Read>, session: &Session) -> Result<()> {
+        let (ledger, bulk_base, _) = self.find_bases(session, header, current(session)?.mainline)?;
+        let (mut commits, _) = self.read_commits(header, reader, session, ledger, bulk_base)?;
+        let roster = self.roster(session)?;
+        commits.retain(|held| roster.check_author(&held.commit.certificate, &held.id.hash.0).is_err());
+        self.keep_commits(commits).map(drop)
     }
 
     /// Takes what a greeting would have brought: facts, the fleet's policy, and renewals both ways.
@@ -151,6 +165,25 @@ impl Replica {
         }
     }
 
+    /// The bundle's commits, and which of them the maker had merged.
+    fn read_commits(
+        &self,
+        header: &Header,
+        reader: &mut Reader<impl Read>,
+        session: &Session,
+        mut ledger: Ledger,
+        bulk_base: Mainline,
+    ) -> Result<(Vec<HeldCommit>, Vec<CommitId>)> {
+        let (mut commits, mut merged) = (Vec::new(), Vec::new());
+        for _ in 0..header.commits {
+            let (held, is_merged) = self.read_commit(reader, session, ledger, bulk_base.version)?;
+            ledger = held.ledger;
+            merged.extend(is_merged.then_some(held.id));
+            commits.push(held);
+        }
+        Ok((commits, merged))
+    }
+
     /// The next commit, and whether the maker had merged it.
     fn read_commit(
         &self,
@@ -186,31 +219,31 @@ impl Replica {
         ))
     }
 
-    fn admitted(&self, commits: Vec<HeldCommit>) -> Result<Vec<HeldCommit>> {
-        let admit = |held: HeldCommit| match self.admit_commit(held.id, &held.commit) {
-            Err(Error::Refused(_)) => None,
-            admitted => Some(admitted.map(|()| held)),
-        };
-        commits.into_iter().filter_map(admit).collect()
-    }
-
-    /// Stores, all at once, the commits that are of use here. Returns how many were new.
-    fn keep_commits(&self, commits: &[HeldCommit]) -> Result<u64> {
-        let (session, mut batch, mut taken) = (self.session()?, Batch::default(), 0);
+    /// Stores the commits that are of use here. Returns how many were new and not barred, and how many were barred.
+    fn keep_commits(&self, commits: Vec<HeldCommit>) -> Result<(u64, u64)> {
+        let (session, mut new, mut taken, mut barred) = (self.session()?, Vec::new(), 0, 0);
         let ledger = current(&session)?.mainline.ledger;
         for held in commits {
-            let is_merged = ledger.has_merged(&session, held.id)?;
-            let is_here = if is_merged {
+            let is_barred = match self.admit_commit(held.id, &held.commit) {
+                Err(Error::Refused(_)) => {
+                    barred += 1;
+                    continue;
+                }
+                admitted => admitted?,
+            };
+            let is_here = if ledger.has_merged(&session, held.id)? {
                 !self.is_depot() || tables::COMMITS.has(&session, &held.id)?
             } else {
                 tables::INBOX.has(&session, &held.id)?
             };
-            if !is_here {
-                HeadEdit::store_commit(&mut batch, held, !is_merged);
-                taken += 1;
-            }
+            barred += u64::from(is_barred);
+            taken += u64::from(!is_barred && !is_here);
+            new.extend((!is_here).then_some(held));
         }
-        commit_if_any(&session, batch).map(|()| taken)
+        // Each comes after those that it needs, so a cut between two batches only leaves work for the next try.
+        new.chunks(MOST_IN_A_BATCH)
+            .try_for_each(|some| self.keep_shared(&session, Batch::default(), some))?;
+        Ok((taken, barred))
     }
 }
 

@@ -3,18 +3,20 @@
 
 use std::io::{Read, Write};
 
+use itertools::Itertools;
 use larch_store::{Batch, Session};
 
 use super::header::Leg;
 use super::stream::{Reader, Writer};
 use crate::encoding::{decode, encode};
-use crate::exchange::references::{
-    LARGEST_UNREFERRED, references, resolve_references, room_for, worth_keeping,
-};
+use crate::exchange::references::{references, resolve_references};
 use crate::exchange::sections::{self, blocks_between};
 use crate::history::{Commit, HeldCommit, Ledger, Mainline, held, tables};
 use crate::replica::{HeadEdit, commit_if_any, current, retained};
 use crate::{Replica, Result};
+
+/// A whole bundle seeds new vans, which keep nothing from before their time. So it refers to only this many edits.
+const MOST_IN_A_SEED: u64 = 1000;
 
 /// The mainlines at the two ends of a bundle's only leg, if both are here.
 fn ends(session: &Session, legs: &[Leg]) -> Result<Option<(Mainline, Mainline)>> {
@@ -34,13 +36,14 @@ impl Safekept {
         let Some((from, to)) = ends(session, legs)?.filter(|_| maker.is_depot()) else {
             return Ok(Safekept::default());
         };
-        // A whole mainline has no old values to refer to.
-        let room = if from == Mainline::default() { LARGEST_UNREFERRED } else { room_for(to) };
-        let mut commits = Vec::new();
-        for (id, _) in
-            worth_keeping(session, from.ledger, to.ledger, room, |_, it| Ok(it.author == maker.name()))?
-        {
-            commits.extend(Some(held(session, id)?).filter(|held| !held.commit.bulk));
+        let (mut commits, mut room) =
+            (Vec::new(), if from == Mainline::default() { MOST_IN_A_SEED } else { u64::MAX });
+        let gained: Vec<_> = to.ledger.gained_since(session, from.ledger).try_collect()?;
+        for (id, summary) in gained.into_iter().rev() {
+            if summary.author == maker.name() && summary.edits <= room {
+                room -= summary.edits;
+                commits.extend(Some(held(session, id)?).filter(|held| !held.commit.bulk));
+            }
         }
         Ok(Safekept { commits, ends: (from, to) })
     }

@@ -5,10 +5,11 @@ use larch_store::{Batch, Session};
 use super::Exchange;
 use crate::Result;
 use crate::history::{CommitId, HeldCommit, MainlineId, tables};
-use crate::replica::{current, retained};
+use crate::replica::{current, held, retained};
 
 /// The most mainlines that one question may name.
 pub const MOST_ASKED: usize = 64;
+const MOST_OFFERED_AGAIN: usize = 20_000;
 
 impl Exchange {
     /// Whether a commit that a peer offers should be fetched.
@@ -20,10 +21,10 @@ impl Exchange {
         }
         // A restored replica may hold, as local work, a commit that it went on to share.
         if !is_merged && !tables::INBOX.has(&session, &id)? {
-            let mut batch = Batch::default();
-            tables::COMMITS.expect_unchanged(&mut batch, &session, &id)?;
-            tables::INBOX.set(&mut batch, &id, &());
-            session.commit(batch)?;
+            if self.replica.is_barred(&session, id)? {
+                return self.replica.sift_inbox().map(|()| false);
+            }
+            self.replica.keep_shared(&session, Batch::default(), &[held(&session, id)?])?;
         }
         Ok(false)
     }
@@ -44,12 +45,17 @@ impl Exchange {
         Ok((is_shared || is_sought).then_some(held))
     }
 
-    /// The commits of mainline whose changes are still here.
+    /// The newest commits of mainline whose changes are still here, lowest first. A depot that lacks older ones too
+    /// finds that these wait for them, and seeks them by name.
     pub fn merged_commits_held(&self) -> Result<Vec<CommitId>> {
         let session = self.replica.session()?;
         let ledger = current(&session)?.mainline.ledger;
         let merged = |id| Ok(ledger.has_merged(&session, id)?.then_some(id));
-        tables::COMMITS.keys(&session)?.into_iter().map(merged).filter_map(Result::transpose).collect()
+        let held =
+            tables::COMMITS.keys(&session)?.into_iter().rev().map(merged).filter_map(Result::transpose);
+        let mut newest = held.take(MOST_OFFERED_AGAIN).collect::<Result<Vec<_>>>()?;
+        newest.reverse();
+        Ok(newest)
     }
 
     /// The current mainline, and those `among` that are kept here.

@@ -26,7 +26,7 @@ use super::sections::{self, Reader, Section};
 use crate::history::{
     Change, Commit, CommitId, Counts, HeldCommit, Mainline, State, Update, Version, tables,
 };
-use crate::replica::{HeadEdit, LARGEST_STEP, current, retained};
+use crate::replica::{LARGEST_STEP, retained};
 use crate::streams::batches;
 use crate::tables::PACKED;
 use crate::{Error, Result};
@@ -281,15 +281,20 @@ impl Rebuilt {
     }
 }
 
-/// Stores a commit that has been admitted and checked, with the parcel that it came in.
-pub fn keep_commit(session: &Session, held: &HeldCommit, came_in: Option<(Base, Parcel)>) -> Result<()> {
-    let mut batch = Batch::default();
-    let is_merged = current(session)?.mainline.ledger.has_merged(session, held.id)?;
-    HeadEdit::store_commit(&mut batch, held, !is_merged);
-    if let Some((base, parcel)) = came_in {
-        note_packed(&mut batch, held.id, base, parcel, held.arrived);
+impl Exchange {
+    /// Stores a commit that has been admitted and checked, with the parcel that it came in.
+    pub fn keep_commit(
+        &self,
+        session: &Session,
+        held: HeldCommit,
+        came_in: Option<(Base, Parcel)>,
+    ) -> Result<()> {
+        let mut batch = Batch::default();
+        if let Some((base, parcel)) = came_in {
+            note_packed(&mut batch, held.id, base, parcel, held.arrived);
+        }
+        self.replica.keep_shared(session, batch, &[held])
     }
-    Ok(session.commit(batch)?)
 }
 
 fn note_packed(batch: &mut Batch, id: CommitId, base: Base, parcel: Parcel, made: u64) {

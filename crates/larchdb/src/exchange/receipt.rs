@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use larch_store::Session;
 use larch_trust::{PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
@@ -13,19 +14,32 @@ use super::Exchange;
 use super::step::{check_depots_word, steps_from};
 use crate::Result;
 use crate::encoding::encode;
-use crate::history::{CommitId, MainlineId, tables};
+use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::{Holder, OwnWork, current};
 
 const SIGNED_AS: &str = "larch receipt";
+const COMMITS_IN_PART: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Question {
     pub nonce: [u8; 16],
-    /// The van's mainline, unless `commits` lists what the van has of it.
+    /// A mainline that the van's own has passed through. `commits` lists the rest.
     pub mainline: Option<MainlineId>,
     pub commits: BTreeSet<CommitId>,
     /// Whether the depot should first merge and publish all that it can.
     pub wants_newest: bool,
+}
+
+/// How a question names the van's mainline. Its work cannot merge without all of that, and the van may have the last
+/// copy of any of it. Each way costs more bytes than the one before.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Naming {
+    ById,
+    /// By the oldest mainline that the van keeps, and the commits since.
+    FromOldest,
+    /// By its highest commits alone. That proves nothing, but it is how a restored depot is soonest found out.
+    InPart,
+    InFull,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,20 +71,23 @@ impl Receipt {
 }
 
 impl Exchange {
-    /// Asks after this van's work. With `in_full`, that includes each commit of mainline that it made or keeps.
-    pub fn question(&self, wants_newest: bool, in_full: bool) -> Result<Question> {
+    /// Asks after this van's work, and the mainline that it rests on.
+    pub fn question(&self, wants_newest: bool, naming: Naming) -> Result<Question> {
         let session = self.replica.session()?;
-        let mainline = current(&session)?.mainline;
+        let own = current(&session)?.mainline;
         let mut commits = BTreeSet::from_iter(OwnWork::read(&self.replica, &session)?.commits.into_keys());
-        if in_full {
-            let kept = BTreeSet::from_iter(tables::COMMITS.keys(&session)?);
-            for entry in mainline.ledger.commits(&session, &[]) {
-                let (id, summary) = entry?;
-                commits.extend((summary.author == self.replica.name() || kept.contains(&id)).then_some(id));
-            }
-        }
+        let mainline = match naming {
+            Naming::ById => Some(own),
+            Naming::FromOldest => Some(oldest_within(&session, own)?),
+            Naming::InPart | Naming::InFull => None,
+        };
+        let listed: Box<dyn Iterator<Item = _>> = match naming {
+            Naming::InPart => Box::new(own.ledger.commits(&session, &[]).rev().take(COMMITS_IN_PART)),
+            _ => Box::new(own.ledger.gained_since(&session, mainline.unwrap_or_default().ledger)),
+        };
+        listed.process_results(|listed| commits.extend(listed.map(|(id, _)| id)))?;
         let nonce = (self.replica.environment().random)().first_chunk().copied().unwrap_or_default();
-        Ok(Question { nonce, mainline: (!in_full).then(|| mainline.id()), commits, wants_newest })
+        Ok(Question { nonce, mainline: mainline.map(|it| it.id()), commits, wants_newest })
     }
 
     /// The commits of `question` that this depot lacks. `None` if it never had the mainline.
@@ -93,6 +110,17 @@ impl Exchange {
         let signature = depot.sign(SIGNED_AS, &encode(&(question, finding)));
         Ok(Receipt { finding, signer: depot.certificate.key(), signature })
     }
+}
+
+/// The shortest mainline that is kept, of those whose commits `own` has.
+fn oldest_within(session: &Session, own: Mainline) -> Result<Mainline> {
+    let kept: Vec<_> = tables::RETAINED.all(session).map_ok(|(_, it)| it.mainline).try_collect()?;
+    for mainline in kept.into_iter().sorted_by_key(|it| it.ledger.len()) {
+        if own.ledger.covers(session, mainline.ledger)? {
+            return Ok(mainline);
+        }
+    }
+    Ok(own)
 }
 
 fn has_had(session: &Session, id: MainlineId) -> Result<bool> {

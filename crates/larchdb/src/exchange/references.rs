@@ -3,24 +3,17 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::Tree;
+use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::packing::{read_selection, selection};
 use super::sections::{self, Reader, Section};
 use crate::Result;
-use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Mainline, Summary};
-use crate::replica::KEYS_PER_KEPT_EDIT;
-
-/// A small van takes this many edits at a time, and a larger one as many as it has room to keep.
-const LEAST_ROOM: u64 = 100_000;
-const MOST_COMMITS: usize = 1024;
-/// With no mainlines to refer to, a commit costs its values over again. That is worth it up to this many edits.
-pub const LARGEST_UNREFERRED: u64 = 1000;
+use crate::history::{Change, Commit, HeldCommit, Mainline};
 
 /// The versions that a commit's old and new states are picked from. When the commit is much of the step they hold
 /// only the step's keys, among which a rank costs next to nothing.
 fn bases(session: &Session, (from, to): (Mainline, Mainline), commit: &Commit) -> Result<Change> {
-    let is_much = from.ledger.edits_until(session, to.ledger)? / 4 <= commit.summary.edits;
+    let is_much = !commit.bulk && from.ledger.edits_until(session, to.ledger)? / 4 <= commit.summary.edits;
     let whole = Change { before: from.version, after: to.version };
     Ok(if is_much { Change::between(session, whole.before, whole.after)?.change } else { whole })
 }
@@ -31,10 +24,15 @@ pub fn references<'a>(
     ends: (Mainline, Mainline),
     held: &HeldCommit,
 ) -> Result<impl Iterator<Item = larch_transfer::Result<Bytes>> + use<'a>> {
-    let (mut bases, mut change) = (bases(session, ends, &held.commit)?, held.change);
-    let selections =
-        bases.trees_mut().zip(change.trees_mut()).map(|(base, tree)| selection(session, *base, *tree));
-    let all = selections.chain([Section::between(session, Tree::EMPTY, held.marks)]).collect_vec();
+    let (bases, mut change, mut all) = (bases(session, ends, &held.commit)?, held.change, Vec::new());
+    for ((base, other), tree) in pairs(bases).zip(change.trees_mut()) {
+        if held.commit.bulk {
+            all.extend(whole_tree(session, base, other, *tree)?);
+        } else {
+            all.push(selection(session, base, *tree));
+        }
+    }
+    all.push(Section::between(session, Tree::EMPTY, held.marks));
     Ok(sections::blocks(session, held.commit.summary.edits, all))
 }
 
@@ -45,33 +43,42 @@ pub fn resolve_references(
     ends: (Mainline, Mainline),
     commit: &Commit,
 ) -> Result<(Change, Tree)> {
-    let mut change = bases(session, ends, commit)?;
-    for tree in change.trees_mut() {
-        *tree = read_selection(&mut reader, session, *tree)?;
+    let mut change = Change::default();
+    for ((base, other), tree) in pairs(bases(session, ends, commit)?).zip(change.trees_mut()) {
+        *tree = if commit.bulk {
+            let nearer = with_picks(session, base, reader.changes(session, other).map(|it| Ok(it?)))?;
+            reader.apply(session, nearer)?
+        } else {
+            read_selection(&mut reader, session, base)?
+        };
     }
     commit.check_bulk_change(session, change, reader.apply(session, Tree::EMPTY)?)
 }
 
-/// How many edits a van with that mainline takes at a time.
-pub fn room_for(mainline: Mainline) -> u64 {
-    LEAST_ROOM.max(mainline.version.contents.len() / KEYS_PER_KEPT_EDIT)
+/// Each tree of `bases`, with the same tree at the other end.
+fn pairs(Change { before, after }: Change) -> impl Iterator<Item = (Tree, Tree)> {
+    let (before, after) = (before.trees(), after.trees());
+    before.into_iter().zip(after).chain(after.into_iter().zip(before))
 }
 
-/// The newest of the wanted commits that `to` has gained, with their authors, up to `room` edits.
-pub fn worth_keeping(
+/// A bulk commit holds whole versions. Each differs from `base` by the other work of its step, whose values are mostly
+/// in `other`. So those are named by rank, and only the rest travel.
+fn whole_tree(session: &Session, base: Tree, other: Tree, tree: Tree) -> Result<[Section<'_>; 2]> {
+    let picks = move || {
+        let pick = move |Difference { key, new, .. }| {
+            let is_there = new.is_some() && other.get(session, &key)? == new;
+            Ok(is_there.then_some(Difference { key, old: new, new: None }))
+        };
+        base.diff(session, tree, KeyRange::ALL).map(move |it| pick(it?)).filter_map(Result::transpose)
+    };
+    let nearer = with_picks(session, base, picks())?;
+    Ok([Section { base: other, changes: Box::new(picks()) }, Section::between(session, nearer, tree)])
+}
+
+fn with_picks(
     session: &Session,
-    from: Ledger,
-    to: Ledger,
-    mut room: u64,
-    is_wanted: impl Fn(CommitId, &Summary) -> Result<bool>,
-) -> Result<Vec<(CommitId, String)>> {
-    let mut chosen = Vec::new();
-    for id in from.difference(session, to)?.gained.into_iter().rev() {
-        let Some(summary) = to.summary(session, id)? else { continue };
-        if summary.edits <= room && chosen.len() < MOST_COMMITS && is_wanted(id, &summary)? {
-            room -= summary.edits;
-            chosen.push((id, summary.author));
-        }
-    }
-    Ok(chosen)
+    base: Tree,
+    picks: impl Iterator<Item = larch_tree::Result<Difference>>,
+) -> Result<Tree> {
+    Ok(base.apply(session, picks.map_ok(|pick| Edit { key: pick.key, value: pick.old }))?)
 }

@@ -5,24 +5,26 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
+use larch_trust::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::Exchange;
-use super::references::{resolve_references, room_for, worth_keeping};
+use super::references::resolve_references;
 use super::sections::Reader;
-use crate::history::{
-    Change, Commit, CommitId, HeldCommit, KeptLedger, Mainline, MainlineId, Retained, Summary, tables,
-};
-use crate::replica::{current, retained};
-use crate::tables::ASKED_UP_TO;
+use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, tables};
+use crate::replica::{commit_if_any, current, on_two_depots, retained};
+use crate::tables::UNKEPT;
 use crate::{Error, Result};
+
+/// How many commits a van asks for before it notes how far it has got.
+const ROUND: usize = 1024;
 
 /// A mainline that lacks a commit, and a later one that has it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Around(pub MainlineId, pub MainlineId);
 
 impl Exchange {
-    /// A merged commit of this depot's own that is small enough to keep, unless one of `other_depots` has it.
+    /// A commit of this depot's mainline, unless one of `other_depots` has it.
     pub fn held_only_here(
         &self,
         session: &Session,
@@ -35,16 +37,8 @@ impl Exchange {
             }
         }
         let is_merged = current(session)?.mainline.ledger.has_merged(session, id)?;
-        let held = tables::COMMITS.get(session, &id)?;
-        Ok(held.filter(|held| is_merged && !held.commit.bulk && held.author() == self.replica.name()))
+        Ok(tables::COMMITS.get(session, &id)?.filter(|_| is_merged))
     }
-}
-
-/// Records that the van has asked for all that [`to_ask_for`] gave in `session`.
-pub fn note_asked(session: &Session) -> Result<()> {
-    let mut batch = Batch::default();
-    ASKED_UP_TO.set(&mut batch, &(), &KeptLedger { ledger: current(session)?.mainline.ledger });
-    Ok(session.commit(batch)?)
 }
 
 impl Around {
@@ -62,27 +56,35 @@ impl Around {
 /// Which of `depots` to ask, for which commit.
 pub type Wanted = (usize, CommitId, Option<Around>);
 
-/// The newest commits that there is room for. `None` if mainline has not moved since the van last asked.
-pub fn to_ask_for(session: &Session, depots: &[String]) -> Result<Option<Vec<Wanted>>> {
+/// The next commits to ask `depots` for, oldest first. Each is asked of its author, or of any depot once its author
+/// has left the fleet. The rest stay on the list, unless they are here already or on two depots.
+pub fn to_ask_for(session: &Session, roster: &Roster, depots: &[String]) -> Result<Vec<Wanted>> {
+    let unkept = UNKEPT.keys(session)?;
+    if unkept.is_empty() {
+        return Ok(Vec::new());
+    }
     let newest = current(session)?;
     let mut mainlines: Vec<Retained> = tables::RETAINED.all(session).map_ok(|(_, it)| it).try_collect()?;
     mainlines.retain(|it| it.number <= newest.number);
     mainlines.sort_by_key(|it| Reverse(it.number));
-    let ledger = newest.mainline.ledger;
-    let first = mainlines.last().map_or(ledger, |it| it.mainline.ledger);
-    let asked = ASKED_UP_TO.get(session, &())?.map(|kept| kept.ledger);
-    if asked == Some(ledger) {
-        return Ok(None);
+    let (mirrored, standing) =
+        (on_two_depots(session, roster)?, roster.depots().map(|it| it.name()).collect_vec());
+    let (mut wanted, mut needless) = (Vec::new(), Batch::default());
+    for id in unkept {
+        let is_safe = tables::COMMITS.has(session, &id)? || mirrored.has_merged(session, id)?;
+        let Some(summary) = newest.mainline.ledger.summary(session, id)?.filter(|_| !is_safe) else {
+            UNKEPT.remove(&mut needless, &id);
+            continue;
+        };
+        let may_ask = |name: &String| *name == summary.author || !standing.contains(&&summary.author[..]);
+        if let Some(depot) = depots.iter().position(may_ask) {
+            wanted.push((depot, id, around(session, &mainlines, id)?));
+        }
+        if wanted.len() == ROUND {
+            break;
+        }
     }
-    let is_wanted = |id, it: &Summary| Ok(depots.contains(&it.author) && !tables::COMMITS.has(session, &id)?);
-    let mut wanted = Vec::new();
-    for (id, author) in
-        worth_keeping(session, asked.unwrap_or(first), ledger, room_for(newest.mainline), is_wanted)?
-    {
-        let around = around(session, &mainlines, id)?;
-        wanted.extend(depots.iter().position(|name| *name == author).map(|depot| (depot, id, around)));
-    }
-    Ok(Some(wanted))
+    commit_if_any(session, needless).map(|()| wanted)
 }
 
 fn around(session: &Session, newest_first: &[Retained], id: CommitId) -> Result<Option<Around>> {

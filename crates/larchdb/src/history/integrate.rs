@@ -1,6 +1,5 @@
 //! Merging commits into mainline.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -8,7 +7,6 @@ use larch_store::Session;
 use larch_tree::Hash;
 
 use super::index::{Run, Writers};
-use super::ledger::LedgerDifference;
 use super::merge_pass::merge_writes;
 use super::replay::Replay;
 use super::sight::Sight;
@@ -16,13 +14,16 @@ use super::version::{WriteContents, write_in};
 use super::{CommitId, HeldCommit, Ledger, Mainline, held, tables};
 use crate::Result;
 
+/// How many of the commits that earlier ones wait for are listed again for a later one.
+const MOST_REPEATED_NEEDS: usize = 16;
+
 /// The inbox, sorted into what a mainline can take and what must wait.
 #[derive(Default)]
 pub struct Inbox {
     /// Every commit here comes after those that it depends on.
     pub ready: Vec<HeldCommit>,
     /// Each with the commits that it needs and that this replica lacks or cannot merge yet. One that needs
-    /// none names a rule that this release does not know.
+    /// none names a rule that this release does not know. A long list leaves out some that an earlier one has.
     pub waiting: Vec<(HeldCommit, Vec<CommitId>)>,
 }
 
@@ -40,10 +41,10 @@ impl Inbox {
                 continue;
             }
             let held = held(session, id)?;
-            let mut missing = Vec::new();
-            for needed in gaps.of(session, &held)?.lost.iter().chain(&held.commit.parents) {
-                if !accepted.contains(needed) && !ledger.lists(session, *needed)? {
-                    missing.push(*needed);
+            let mut missing = gaps.of(session, &held, &accepted)?;
+            for &parent in &held.commit.parents {
+                if !accepted.contains(&parent) && !ledger.lists(session, parent)? {
+                    missing.push(parent);
                 }
             }
             if missing.is_empty() && held.commit.rules.unknown().is_empty() {
@@ -57,24 +58,66 @@ impl Inbox {
     }
 }
 
-/// How the ledger that a commit saw differs from mainline's. A night's commits name few ledgers,
-/// so each gap is worked out once.
+/// What the commits of the inbox lack, taken lowest first. Each ledger is compared with the one before and only the
+/// last gap is kept, since thousands of commits may each name their own ledger and lack most of the others.
 struct Gaps {
-    ledger: Ledger,
-    known: BTreeMap<Hash, LedgerDifference>,
+    mainline: Ledger,
+    previous: Ledger,
+    /// What `previous` lists, and is neither in mainline nor ready.
+    open: BTreeSet<CommitId>,
+    named: BTreeSet<CommitId>,
+    /// The first of what each ledger lacks. A ledger lists only commits below any that names it, so this is final.
+    known: BTreeMap<Hash, Vec<CommitId>>,
 }
 
 impl Gaps {
-    fn new(ledger: Ledger) -> Gaps {
-        Gaps { ledger, known: BTreeMap::new() }
+    fn new(mainline: Ledger) -> Gaps {
+        let (open, named, known) = Default::default();
+        Gaps { mainline, previous: mainline, open, named, known }
     }
 
-    fn of(&mut self, session: &Session, held: &HeldCommit) -> Result<&LedgerDifference> {
-        Ok(match self.known.entry(held.commit.ledger) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(slot) => slot.insert(held.ledger.difference(session, self.ledger)?),
-        })
+    /// What the commit's ledger lists and is neither in mainline nor `ready`: the first few, and any that is new.
+    fn of(
+        &mut self,
+        session: &Session,
+        held: &HeldCommit,
+        ready: &BTreeSet<CommitId>,
+    ) -> Result<Vec<CommitId>> {
+        if let Some(known) = self.known.get(&held.commit.ledger) {
+            return Ok(known.clone());
+        }
+        let mut needs = BTreeSet::new();
+        for entry in std::mem::replace(&mut self.previous, held.ledger).changes(session, held.ledger) {
+            let (id, entry) = entry?;
+            if entry.is_none() {
+                self.open.remove(&id);
+            } else if !ready.contains(&id) && !self.mainline.lists(session, id)? {
+                self.open.insert(id);
+                needs.extend(self.named.insert(id).then_some(id));
+            }
+        }
+        let first = Vec::from_iter(self.open.iter().copied().take(MOST_REPEATED_NEEDS));
+        needs.extend(&first);
+        self.known.insert(held.commit.ledger, first);
+        Ok(Vec::from_iter(needs))
     }
+}
+
+/// The commits that `mainline` has merged, and that the ledger of any of `commits` has not.
+fn unseen_by(session: &Session, mainline: Ledger, commits: &[HeldCommit]) -> Result<BTreeSet<CommitId>> {
+    let (mut previous, mut compared, mut unseen) = (mainline, BTreeSet::new(), BTreeSet::new());
+    for held in commits.iter().filter(|held| compared.insert(held.commit.ledger)) {
+        for entry in std::mem::replace(&mut previous, held.ledger).changes(session, held.ledger) {
+            let (id, entry) = entry?;
+            if entry.is_none_or(|it| it.is_empty())
+                && !unseen.contains(&id)
+                && mainline.has_merged(session, id)?
+            {
+                unseen.insert(id);
+            }
+        }
+    }
+    Ok(unseen)
 }
 
 /// Merges `commits`, a prefix of [`Inbox::ready`], in one sorted pass. Also returns the index's new run.
@@ -100,17 +143,15 @@ pub fn integrate_with(
     }
 
     let sight = Sight::new(session, commits).within(ledger);
-    let (mut gaps, mut unseen) = (Gaps::new(mainline.ledger), BTreeSet::new());
+    let mut unseen = unseen_by(session, mainline.ledger, commits)?;
     let mut revisited = BTreeSet::new();
     for held in commits {
-        gaps.of(session, held)?;
         if mainline.ledger.lists(session, held.id)? {
             let merged = Ledger::default().difference(session, mainline.ledger)?.gained;
             revisited.extend(relatives(&sight, held, &merged)?);
             unseen.extend(merged);
         }
     }
-    unseen.extend(gaps.known.values().flat_map(|gap| &gap.gained));
     let mut commits = commits.to_vec();
     for id in revisited {
         commits.push(HeldCommit::clone(&*sight.commit(id)?));

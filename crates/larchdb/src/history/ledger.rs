@@ -97,6 +97,18 @@ impl Ledger {
         Ok(found)
     }
 
+    /// The commits whose entries differ in `other`, each with its entry there.
+    pub(super) fn changes(
+        self,
+        nodes: &dyn Nodes,
+        other: Ledger,
+    ) -> impl Iterator<Item = Result<(CommitId, Option<Bytes>)>> {
+        self.0.diff(nodes, other.0, KeyRange::ALL).map(|it| {
+            let it = it?;
+            Ok((CommitId::from_bytes(&it.key)?, it.new))
+        })
+    }
+
     /// How many edits the commits that `later` has gained hold.
     pub fn edits_until(self, nodes: &dyn Nodes, later: Ledger) -> Result<u64> {
         self.difference(nodes, later)?.gained.into_iter().try_fold(0u64, |edits, id| {

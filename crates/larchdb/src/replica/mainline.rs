@@ -1,6 +1,7 @@
 //! Moving this replica's mainline, and its default branch after it.
 
 use larch_store::{Batch, OnProgress, Progress, Session, Stage};
+use larch_tree::Tree;
 use larch_trust::Refusal;
 
 use super::arrivals::Order;
@@ -8,7 +9,7 @@ use super::{HeadEdit, Lock, Replica, Snapshot};
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, Retained, integrate, tables,
 };
-use crate::tables::{LAST_NUMBER, NEXT};
+use crate::tables::{ACCEPTED, LAST_NUMBER, NEXT};
 use crate::{Error, Result};
 
 /// The most edits in a step of mainline, unless it is one commit. Anything larger is a bulk load.
@@ -86,6 +87,7 @@ impl Replica {
         let mut edit = HeadEdit::begin(self, self.default_branch())?;
         let ledger = current(&edit.session)?.mainline.ledger;
         let waiting = Inbox::read(&edit.session, ledger)?.waiting;
+        let barred = self.barred(&edit.session)?;
         if lost.len() >= MOST_PARENTS {
             return Err(Error::Invalid(format!("write off fewer than {MOST_PARENTS} commits at a time")));
         }
@@ -94,7 +96,7 @@ impl Replica {
                 let reason = "is too high for any crew to have made; revoke the van whose commit names it";
                 return Err(Error::Invalid(format!("commit {} {reason}", id.short())));
             }
-            let is_barred = self.is_barred(&edit.session, *id)? && !ledger.lists(&edit.session, *id)?;
+            let is_barred = barred.iter().any(|it| it.id == *id);
             let is_lacked = waiting.iter().any(|(_, needs)| needs.contains(id));
             let can_go = match tables::COMMITS.has(&edit.session, id)? {
                 true => is_barred,
@@ -106,9 +108,15 @@ impl Replica {
                     id.short()
                 )));
             }
+            ACCEPTED.remove(&mut edit.batch, id);
         }
         edit.seal("")?;
-        edit.commit("Write off lost commits", lost.to_vec())?;
+        // The branch's own work may be what waits, so the write-off is made on mainline alone and then merged in.
+        let mainline = current(&edit.session)?.mainline;
+        let branch = std::mem::replace(&mut edit.head, BranchHead::at(mainline));
+        let write_off = edit.commit_marked("Write off lost commits", lost.to_vec(), Tree::EMPTY)?;
+        edit.head = branch;
+        edit.join(mainline, &[write_off])?;
         edit.finish()?;
         self.integrate()
     }
@@ -188,6 +196,7 @@ impl Replica {
         }
         let old = current(session)?.mainline.ledger;
         Order::read(session)?.record(session, batch, old, std::slice::from_ref(new))?;
+        self.note_unkept(session, batch, old, new.mainline.ledger)?;
         // A commit that was given up for lost goes round again if it is here after all.
         let (old, mut lost) = (current(session)?.mainline, None);
         let written_off = old.ledger.difference(session, new.mainline.ledger)?.written_off;

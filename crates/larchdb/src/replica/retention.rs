@@ -5,11 +5,10 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use larch_store::{Batch, Collected, OnProgress, Usage};
-use larch_trust::Role;
 
-use super::{Lock, Replica, Settings, commit_if_any, current, held, undo};
-use crate::history::{HeldCommit, Mainline, Retained, tables};
-use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, MIRRORED, NEXT, OVERNIGHT};
+use super::{Lock, Replica, Settings, commit_if_any, current, undo};
+use crate::history::{Retained, tables};
+use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, NEXT, OVERNIGHT};
 use crate::{Error, Result};
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
@@ -19,10 +18,6 @@ const SMALL_VAN: u64 = 64 << 20;
 const SMALL_DEPOT: u64 = 1 << 30;
 /// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
 const MOST_VAN_MAINLINES: usize = 64;
-/// A van keeps one edit, of its own or a depot's, for so many keys. With its old value, that is a thirtieth of the data.
-pub const KEYS_PER_KEPT_EDIT: u64 = 64;
-/// And no more commits than this, which is over a month for a crew that is linked all day.
-const MOST_KEPT_COMMITS: usize = 20_000;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
 
@@ -42,14 +37,21 @@ impl Replica {
         // A full disk may refuse the records that drop history, and collecting is how it gets room.
         let dropped = self.drop_old_history(false);
         let collected = self.store().collect_observed(on_progress)?;
-        if dropped.is_ok() {
+        let collected = if dropped.is_ok() {
+            collected
+        } else {
+            match self.drop_old_history(false) {
+                Err(Error::Store(larch_store::Error::Full)) => self.drop_old_history(true)?,
+                dropped => dropped?,
+            }
+            self.store().collect_observed(on_progress)?
+        };
+        // Only now is it known whether the disk needs the room that second copies take.
+        if !self.give_up_copies(0)? {
             return Ok(collected);
         }
-        match self.drop_old_history(false) {
-            Err(Error::Store(larch_store::Error::Full)) => self.drop_old_history(true)?,
-            dropped => dropped?,
-        }
-        Ok(self.store().collect_observed(on_progress)?)
+        let last = self.store().collect_observed(on_progress)?;
+        Ok(Collected { freed_bytes: collected.freed_bytes + last.freed_bytes, ..last })
     }
 
     pub(crate) fn drop_old_history(&self, is_full: bool) -> Result<()> {
@@ -64,7 +66,7 @@ impl Replica {
         undo::trim(self, change_days > 0 && !is_tight, since(version_days.min(change_days)))?;
         self.drop_old_set_aside(is_tight)?;
         crate::files::trim(self)?;
-        self.drop_commits(change_days > 0, since(change_days), usage.disk_bytes < SMALL_VAN)?;
+        self.drop_commits(&BTreeSet::new())?;
         crate::exchange::parcels::drop_old_parcels(self, since(change_days), &usage)
     }
 
@@ -123,81 +125,6 @@ impl Replica {
             if !is_wanted && !is_unpublished && !is_base && retained.number != newest.number {
                 tables::RETAINED.remove(&mut batch, &id);
                 NEXT.remove(&mut batch, &id);
-            }
-        }
-        commit_if_any(&session, batch)
-    }
-
-    /// A commit may be the last copy of a day's work, and any clock may be wrong. So room decides how many are
-    /// kept, and age only lengthens the stay of a deleted branch's commits, if they are from after `oldest`.
-    fn drop_commits(&self, keeps_any: bool, oldest: u64, is_small: bool) -> Result<()> {
-        let _commits = self.lock(Lock::Commits)?;
-        let (session, mut batch) = (self.session()?, Batch::default());
-        let Mainline { ledger, version, .. } = current(&session)?.mainline;
-        let most_own_edits = if is_small { u64::MAX } else { version.contents.len() / KEYS_PER_KEPT_EDIT };
-        let mirrored = MIRRORED.get(&session, &())?.map(|kept| kept.ledger).unwrap_or_default();
-        let roster = self.roster(&session)?;
-        // No depot will take what a van is carrying for a van that has since been revoked.
-        let is_shut_out = |held: &HeldCommit| {
-            !self.is_depot()
-                && held.author() != self.name()
-                && roster.standing(&held.commit.certificate).is_err()
-        };
-        let mut needed = BTreeSet::from_iter(undo::commits_of_earlier_heads(&session)?);
-        for item in tables::BRANCHES.all(&session).chain(tables::TAGS.all(&session)) {
-            needed.extend(item?.1.pending(&session, &[])?);
-        }
-        for id in tables::INBOX.keys(&session)? {
-            if ledger.has_merged(&session, id)? {
-                tables::INBOX.remove(&mut batch, &id);
-            } else if !is_shut_out(&held(&session, id)?) {
-                needed.insert(id);
-            }
-        }
-        let mut ledgers: BTreeSet<_> =
-            tables::RETAINED.all(&session).map_ok(|(_, it)| it.mainline.ledger.hash()).try_collect()?;
-        // A bundle names it, in case the depots forked in the night.
-        ledgers.extend(OVERNIGHT.get(&session, &())?.map(|night| night.ledger));
-        let mut droppable = Vec::new();
-        for item in tables::COMMITS.all(&session) {
-            let (id, held) = item?;
-            // A depot keeps all that it has merged, which is more than fits in memory.
-            if !self.is_depot() || !ledger.lists(&session, id)? {
-                droppable.push((id, held));
-            }
-        }
-        // The edits and the commits that are kept so far: of deleted branches, and of mainline.
-        let mut newer = [(0u64, 0); 2];
-        // Highest first, so that a commit of a deleted branch keeps its ancestors for as long as it stays.
-        for (id, held) in droppable.into_iter().rev() {
-            let is_own = held.author() == self.name();
-            let is_merged = ledger.lists(&session, id)?;
-            let is_safe_elsewhere = !self.is_depot() && mirrored.has_merged(&session, id)?;
-            let is_entrusted = is_own || held.commit.certificate.role() == Role::Depot;
-            let (edits, commits) = &mut newer[usize::from(is_merged)];
-            let has_room = keeps_any && *edits <= most_own_edits && *commits < MOST_KEPT_COMMITS;
-            let is_expired = !is_entrusted || !(has_room || !is_merged && held.arrived >= oldest);
-            if is_entrusted && !needed.contains(&id) {
-                (*edits, *commits) = (edits.saturating_add(held.commit.summary.edits), *commits + 1);
-            }
-            if !needed.contains(&id)
-                && is_expired
-                && if is_merged { is_safe_elsewhere } else { is_own || is_shut_out(&held) }
-            {
-                tables::COMMITS.remove(&mut batch, &id);
-                tables::INBOX.remove(&mut batch, &id);
-                tables::BULK.remove(&mut batch, &id);
-                continue;
-            }
-            ledgers.insert(held.commit.ledger);
-            if !is_merged {
-                needed.extend(held.commit.parents);
-            }
-        }
-        // A depot keeps every ledger, since a van that has been away may name any of them.
-        if !self.is_depot() {
-            for unused in tables::LEDGERS.keys(&session)?.iter().filter(|hash| !ledgers.contains(hash)) {
-                tables::LEDGERS.remove(&mut batch, unused);
             }
         }
         commit_if_any(&session, batch)

@@ -7,7 +7,8 @@ use larch_trust::{FleetId, Role};
 
 use super::local_work::local_work;
 use super::{
-    Ahead, Holder, LinkSettings, LocalWork, LogEntry, Replica, Snapshot, Transfers, Underway, current, inbox,
+    Ahead, Holder, LinkSettings, LocalWork, LogEntry, MissingCopies, Replica, Snapshot, Transfers, Underway,
+    current, inbox,
 };
 use crate::Result;
 use crate::exchange::no_delta::TreeComparisons;
@@ -44,6 +45,8 @@ pub struct Status {
     pub ahead: Option<Ahead>,
     /// Work on local branches and tags, which exists only here.
     pub local_work: Vec<LocalWork>,
+    /// On a van, the commits that a depot could not get back from it.
+    pub missing_copies: MissingCopies,
     /// On a van, the times that it has had to compare trees for want of a delta.
     pub tree_comparisons: Option<TreeComparisons>,
     /// On a van, where its work is and what its links have left to do.
@@ -109,6 +112,7 @@ impl Replica {
             unsealed_edits: Change { before: branch.head.sealed, after: branch.head.working }
                 .count(&session)?,
             tree_comparisons: TreeComparisons::read(&session)?,
+            missing_copies: MissingCopies::read(&session)?,
             holders,
             transfers,
             links: LinkSettings::read(&session)?,

@@ -11,8 +11,8 @@ use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
 use super::transfers::OwnWork;
-use super::{Replica, current};
-use crate::history::{CommitId, plain_record, tables};
+use super::{Replica, current, retained};
+use crate::history::{CommitId, Mainline, MainlineId, plain_record, tables};
 use crate::tables::TICKETS;
 use crate::{Error, Result};
 
@@ -113,16 +113,27 @@ impl Replica {
         Ok(Wait { replica: self.clone(), goal, ticket: tickets.0[goal as usize].taken })
     }
 
-    /// Ends the waits up to `ticket`, given a receipt for `delivered`. False if the crew has worked on meanwhile.
-    pub(crate) fn close_wait(&self, goal: Goal, ticket: u64, delivered: &BTreeSet<CommitId>) -> Result<bool> {
+    /// Ends the waits up to `ticket`, given a receipt for `delivered` from a depot whose mainline was `depots`.
+    /// False if the crew has worked on meanwhile, or lacks some of that mainline and wants to be current.
+    pub(crate) fn close_wait(
+        &self,
+        goal: Goal,
+        ticket: u64,
+        delivered: &BTreeSet<CommitId>,
+        depots: MainlineId,
+    ) -> Result<bool> {
         let session = self.session()?;
         let OwnWork { saves, commits } = OwnWork::read(self, &session)?;
         let is_reached = match goal {
             Goal::Delivered => commits.keys().all(|id| delivered.contains(id)),
             Goal::Current => {
                 let head = tables::BRANCHES.get(&session, &self.default_branch().into())?;
+                let ours = current(&session)?.mainline;
+                let first_lacked =
+                    |it: Mainline| it.ledger.gained_since(&session, ours.ledger).next().transpose();
                 commits.is_empty()
-                    && head.map(|it| it.mainline.id()) == Some(current(&session)?.mainline.id())
+                    && head.map(|it| it.mainline.id()) == Some(ours.id())
+                    && matches!(retained(&session, depots)?.map(first_lacked).transpose()?, Some(None))
             }
         };
         if !is_reached || saves.is_some() {

@@ -168,6 +168,8 @@ pub fn status_row(status: &Status, membership: &crate::Membership, replica: &Rep
         .rows("inbox", status.inbox.iter().map(unmerged))
         .rows("local_work", status.local_work.iter().map(local))
         .rows("waiting", status.waiting.iter().map(waiting))
+        .with("copies_awaited", status.missing_copies.awaited)
+        .with("copies_given_up", status.missing_copies.given_up)
         .with("disk_bytes", status.usage.disk_bytes)
         .with("free_bytes", status.usage.free_bytes)
         .with("shut_out", membership.shut_out.is_some())

@@ -110,10 +110,12 @@ impl Node {
         let offered = view.inbox.iter().filter(|(id, commit)| {
             carries_all || carriers.carries(peer.name(), id) || *commit.author == *peer.name()
         });
-        news.offers = offered.map(|(id, _)| *id).filter(|id| told.offers.insert(*id)).collect();
+        let is_on_way = carries_all || distance.zip(peer.state().distance).is_some_and(|(own, it)| it < own);
+        let offered = offered.map(|(id, _)| id).chain(view.barred.iter().filter(|_| is_on_way));
+        news.offers = offered.copied().filter(|id| told.offers.insert(*id)).collect();
         drop(carriers);
-        if told.offers.len() > 2 * view.inbox.len() + 64 {
-            told.offers.retain(|id| view.inbox.contains_key(id));
+        if told.offers.len() > 2 * (view.inbox.len() + view.barred.len()) + 64 {
+            told.offers.retain(|id| view.inbox.contains_key(id) || view.barred.binary_search(id).is_ok());
         }
 
         self.tell_of_search(peer, view, distance, &mut told, &mut news);
@@ -186,8 +188,7 @@ impl Node {
     }
 
     fn mirrored(&self, view: &View) -> Option<MainlineId> {
-        let is_mirrored = view.roster.depots().nth(1).is_none()
-            || self.depots().iter().any(|depot| depot.state().mainline() == view.mainline);
+        let is_mirrored = self.depots().iter().any(|depot| depot.state().mainline() == view.mainline);
         is_mirrored.then_some(view.mainline)
     }
 }

@@ -27,8 +27,7 @@ impl Node {
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
             Request::Receipt { question, hops } => encode(&self.receipt(peer, question, hops).await?),
             Request::Safekeep { id, around } => {
-                let _turn = self.coders.turn(0, || false).await;
-                encode(&self.work(move |node| node.package_for_safekeeping(id, around)).await?)
+                encode(&self.package_for_safekeeping(peer, id, around).await?)
             }
             Request::Route { from, arrived, own_work, room, mut failed } => {
                 let starts = from.into_iter().take(MOST_HOLDINGS).collect();

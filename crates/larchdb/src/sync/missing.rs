@@ -13,7 +13,7 @@ use super::Node;
 use super::peer::Peer;
 use super::view::View;
 use crate::Result;
-use crate::history::{CommitId, tables};
+use crate::history::{CommitId, Ledger, tables};
 use crate::replica::current;
 
 /// Commits arrive out of order, so one is missing only if it is awaited at two looks in a row.
@@ -35,8 +35,8 @@ impl Node {
         let mut before = BTreeSet::new();
         loop {
             self.until(None, |view| {
-                (!before.is_empty() || !view.inbox.is_empty() || *self.search.lock() != Search::default())
-                    .then_some(())
+                let may_wait = !view.inbox.is_empty() || !view.accepted.is_empty();
+                (!before.is_empty() || may_wait || *self.search.lock() != Search::default()).then_some(())
             })
             .await;
             sleep(LOOK_EVERY).await;
@@ -47,10 +47,14 @@ impl Node {
         }
     }
 
-    /// The commits that the inbox waits for and lacks.
+    /// The commits that the inbox waits for and lacks, and those that were accepted and have not come.
     pub(super) async fn missing(&self) -> Result<BTreeSet<CommitId>> {
         let (needed, view) = (self.needed().await?, self.view());
-        Ok(needed.into_iter().filter(|id| !view.inbox.contains_key(id)).collect())
+        Ok(needed
+            .into_iter()
+            .chain(view.accepted.clone())
+            .filter(|id| !view.inbox.contains_key(id))
+            .collect())
     }
 
     pub(super) fn seek(&self, missing: BTreeSet<CommitId>) {
@@ -142,15 +146,30 @@ impl Node {
         }
     }
 
-    /// The same in a one-off sync, which goes by the age of the mainline. True if there is a commit to send.
-    pub(super) async fn speak_up_now(&self) -> Result<bool> {
+    /// The same in a one-off sync, which goes by the age of the mainline unless the crew's own work is at stake.
+    /// True if there is a commit to send.
+    pub(super) async fn speak_up_now(&self, peer: &Peer) -> Result<bool> {
         if !self.is_stranded(&self.view()) {
             return Ok(false);
         }
-        self.write_branch(|node, turn| {
-            let age = current(&node.replica.session()?)?.arrived.abs_diff(node.replica.now());
-            Ok((age >= STRANDED_AFTER.as_secs() || !node.view().is_published())
-                && node.commit_on_mainline(turn)?)
+        let arrived = self.work(|node| current(&node.replica.session()?)).await?.arrived;
+        let is_due = arrived.abs_diff(self.replica.now()) >= STRANDED_AFTER.as_secs()
+            || !self.view().is_published()
+            || peer.is_depot() && self.lacks_own_work(peer).await?;
+        Ok(is_due && self.write_branch(|node, turn| node.commit_on_mainline(turn)).await?)
+    }
+
+    /// Whether the depot's ledger lacks a commit of this van's that the van's own mainline has.
+    async fn lacks_own_work(&self, depot: &Peer) -> Result<bool> {
+        let mut sessions = vec![self.replica.session()?];
+        let (ours, mut theirs) = (current(&sessions[0])?.mainline.ledger, Ledger::default());
+        if depot.state().head.is_some() {
+            let (_, [root, ..]) = self.borrow_head(depot, true).await?;
+            theirs = Ledger(self.fetch_tree(depot, root, ours.0, &mut sessions).await?);
+        }
+        self.work(move |node| {
+            let lacked = ours.gained_since(&sessions[sessions.len() - 1], theirs);
+            lacked.process_results(|mut lacked| lacked.any(|(_, it)| it.author == node.replica.name()))
         })
         .await
     }
@@ -165,7 +184,9 @@ impl Peer {
     /// Whether its mainline seems to lack commits of ours. One that is ahead shows it when it is fetched.
     pub fn lacks_some_of(&self, view: &View) -> bool {
         let state = self.state();
-        let is_apart = state.commits() <= view.commits || view.has_fork || state.out_of_reach.is_some();
+        let is_passed_over =
+            view.has_fork || view.reached.contains(&state.mainline()) || state.out_of_reach.is_some();
+        let is_apart = state.commits() <= view.commits || is_passed_over;
         state.news_heard > 0 && state.mainline() != view.mainline && is_apart
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use itertools::Itertools;
-use larch_store::Session;
 use larch_transfer::Parcel;
 use larch_trust::PublicKey;
 use parking_lot::Mutex;
@@ -125,10 +124,6 @@ impl Node {
             }
             seen = waiting;
         }
-    }
-
-    pub(super) fn cargo(&self, session: &Session, held: &HeldCommit, base: Base) -> Result<Cargo> {
-        self.cargo_of(self.pack_commit(session, held, base)?, Some(base))
     }
 
     pub(super) fn cargo_of(&self, parcel: Parcel, base: Option<Base>) -> Result<Cargo> {

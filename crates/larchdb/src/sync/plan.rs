@@ -53,10 +53,16 @@ impl Node {
             self.work(move |node| retained(&node.replica.session()?, theirs)).await?.is_some();
         let (plan, merged_apart) = if has_been_there {
             (Vec::new(), Vec::new())
-        } else if let Some(plan) = ask(&depot.caller, &Request::Plan { from: ours }).await? {
-            (plan, Vec::new())
         } else {
-            self.plan_by_ledger(depot).await?
+            // A plan stops at a mainline that the depot has dropped, or when it grows long. A link that stays goes on
+            // from there, but one exchange must bring all that the depot has.
+            let is_enough = |plan: &Vec<PlanStep>| {
+                !self.is_brief && !depot.is_brief || plan.iter().any(|it| it.to == theirs)
+            };
+            match ask::<Option<_>>(&depot.caller, &Request::Plan { from: ours }).await?.filter(is_enough) {
+                Some(plan) => (plan, Vec::new()),
+                None => self.plan_by_ledger(depot).await?,
+            }
         };
         let merged = Vec::from_iter(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart).copied());
         let key = depot.certificate.key();

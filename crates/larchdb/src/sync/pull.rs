@@ -81,10 +81,6 @@ impl Node {
             return Ok(());
         }
         let _claim = self.claim(peer, id).await;
-        // A barred commit may be held here already, and a new offer of it must not put it back in the inbox.
-        if let Some(commit) = self.work(move |node| node.replica.held_but_barred(id)).await? {
-            self.check_author(peer, &commit).await?;
-        }
         let is_wanted_anyway = peer.state().twin == Some(id) || self.is_sought(id);
         if !self.write(move |node| node.lacks(id, is_wanted_anyway)).await? {
             return Ok(());
@@ -103,11 +99,11 @@ impl Node {
         if matches!(admitted, Err(Error::Refused(_))) {
             self.update_peer(peer, |state| state.withheld.insert(id, author));
         }
-        admitted
+        admitted.map(drop)
     }
 
-    /// A peer offers a commit only once, so a barred one is asked for again when it has been accepted or adopted,
-    /// or its author is back in.
+    /// A peer offers a commit only once, so a barred one that was turned away is asked for again when it has been
+    /// accepted or adopted, or its author is back in.
     pub(super) async fn pull_once_accepted(&self, peer: &Peer) -> Result<()> {
         let withheld = peer.until(|| Some(peer.state().withheld.clone()).filter(|it| !it.is_empty())).await;
         sleep(LOOK_FOR_ACCEPTED_EVERY).await;

@@ -9,7 +9,7 @@ use super::Node;
 use super::message::{Request, ask};
 use super::peer::{Peer, UNREACHED, VAN_PATIENCE};
 use super::view::View;
-use crate::exchange::receipt::{Finding, Question, Receipt};
+use crate::exchange::receipt::{Finding, Naming, Question, Receipt};
 use crate::history::MainlineId;
 use crate::{Goal, Result};
 
@@ -22,7 +22,9 @@ impl Node {
     /// A ticket stays open after its waiter has given up. So while nothing changes, questions grow ever rarer.
     pub(super) async fn confirm_for_waiters(&self, goal: Goal) -> Result<()> {
         let standing = |view: &View| {
-            (view.sequence, Vec::from_iter(self.upstream().iter().map(|peer| peer.caller.clone())))
+            let peers =
+                self.upstream().into_iter().map(|peer| (peer.caller.clone(), peer.state().mainline()));
+            (view.sequence, Vec::from_iter(peers))
         };
         let (mut pause, mut before) = (ASK_AGAIN_AFTER, standing(&self.view()));
         while !self.try_to_confirm(goal).await? {
@@ -59,12 +61,14 @@ impl Node {
     }
 
     async fn confirm(&self, peer: &Peer, goal: Goal, ticket: u64) -> Result<bool> {
-        for in_full in [false, true] {
-            let question = self.work(move |node| node.question(goal == Goal::Current, in_full)).await?;
+        for naming in [Naming::ById, Naming::FromOldest, Naming::InPart, Naming::InFull] {
+            let wants_newest = goal == Goal::Current && naming != Naming::InPart;
+            let question = self.work(move |node| node.question(wants_newest, naming)).await?;
             let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
             let Some(receipt) = ask::<Option<Receipt>>(&peer.caller, &request).await? else { break };
             let (finding, depot) = receipt.check(&question, &self.view().roster)?;
             match finding {
+                Finding::HasAll { .. } if naming == Naming::InPart => {}
                 Finding::HasAll { mainline, commits } => {
                     // So `status` agrees with the wait.
                     self.underway
@@ -81,9 +85,11 @@ impl Node {
                         })
                         .await?;
                     }
-                    return self.write(move |node| node.close_wait(goal, ticket, &question)).await;
+                    return self.write(move |node| node.close_wait(goal, ticket, &question, mainline)).await;
                 }
-                Finding::UnknownMainline if peer.is_depot() => self.offer_everything(peer).await?,
+                Finding::UnknownMainline if peer.is_depot() && naming == Naming::ById => {
+                    self.offer_everything(peer).await?
+                }
                 Finding::UnknownMainline => {}
                 Finding::Lacks => break,
             }
@@ -98,8 +104,8 @@ impl Node {
         timeout(VAN_PATIENCE, self.until(None, has_passed)).await.unwrap_or(false)
     }
 
-    fn close_wait(&self, goal: Goal, ticket: u64, question: &Question) -> Result<bool> {
-        self.replica.despite_full_disk(|| self.replica.close_wait(goal, ticket, &question.commits))
+    fn close_wait(&self, goal: Goal, ticket: u64, question: &Question, depots: MainlineId) -> Result<bool> {
+        self.replica.despite_full_disk(|| self.replica.close_wait(goal, ticket, &question.commits, depots))
     }
 
     /// A depot answers, and a van passes the question on. `None` if it has no way to a depot.
@@ -162,7 +168,7 @@ fn has_all_of(peer: &Peer, view: &View) -> bool {
     has_passed_through(view, state.mainline()) && !has_more_coming
 }
 
-/// A longer mainline is not enough: after a split it may lack the other's commits.
+/// Whether it seems so, which says when to ask. Only the ledgers can end a wait.
 fn has_passed_through(view: &View, mainline: MainlineId) -> bool {
     view.mainline == mainline || view.reached.contains(&mainline) && !view.has_fork
 }

@@ -9,7 +9,7 @@ use super::message::{COMMITS_AS_TREES, Cargo, Package, Request, ask};
 use super::peer::Peer;
 use crate::exchange::packing::Base;
 use crate::exchange::packing::replaced::guess_replaced;
-use crate::exchange::packing::{HeadStart, Rebuilt, keep_commit, unpack_from, unpack_rest};
+use crate::exchange::packing::{HeadStart, Rebuilt, unpack_from, unpack_rest};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::Reader;
 use crate::history::{Change, CommitId, HeldCommit, Mainline, Version};
@@ -125,7 +125,7 @@ impl Node {
                 (_, None, Some(around)) => around.unpack(reader, &session, &held.commit),
                 (_, None, None) => Err(held.commit.mismatch("base")),
             })?;
-            keep_commit(&session, &held, base.map(|base| (base, parcel))).map(|()| true)
+            node.keep_commit(&session, held, base.map(|base| (base, parcel))).map(|()| true)
         })
         .await
     }
@@ -164,7 +164,7 @@ impl Node {
         let before = self.fetch_version(peer, roots[0], mine, &mut sessions).await?;
         let nearest = if before.is_empty() { mine } else { before };
         let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
-        self.write(move |_| {
+        self.write(move |node| {
             let (session, change) = (&sessions[0], Change { before, after });
             (held.change, held.marks) = if held.commit.bulk {
                 held.commit.check_bulk_change(session, change, held.marks)?
@@ -173,7 +173,7 @@ impl Node {
                 rebuilt.add(session, &held.commit, change.updates(session))?;
                 rebuilt.check(&held.commit, held.marks)?
             };
-            keep_commit(&sessions[0], &held, None)
+            node.keep_commit(&sessions[0], held, None)
         })
         .await
     }

@@ -13,9 +13,9 @@ use super::Node;
 use super::message::{Package, SAFEKEEPING};
 use super::peer::Peer;
 use super::receive::Form;
-use crate::exchange::packing::Base;
-use crate::exchange::references::{LARGEST_UNREFERRED, references};
-use crate::exchange::safekeeping::{Around, note_asked, to_ask_for};
+use super::view::View;
+use crate::exchange::references::references;
+use crate::exchange::safekeeping::{Around, to_ask_for};
 use crate::history::CommitId;
 use crate::{Error, Result};
 
@@ -26,52 +26,76 @@ const REST: Duration = Duration::from_secs(1);
 impl Node {
     pub(super) async fn keep_depots_commits(&self) -> Result<()> {
         loop {
-            let has_depot = |view: &super::view::View| (!self.depots().is_empty()).then_some(view.mainline);
-            let mainline = self.until(None, has_depot).await;
+            // Another depot may be the author of what is still wanted.
+            let standing =
+                |view: &View| (view.mainline, self.depots().iter().map(|it| it.caller.clone()).collect_vec());
+            let before =
+                self.until(None, |view| Some(standing(view)).filter(|(_, depots)| !depots.is_empty())).await;
             let depots = self.depots();
             self.take_for_safekeeping(&depots.iter().map(|depot| &**depot).collect_vec()).await?;
             sleep(REST).await;
-            self.until(None, |view| (view.mainline != mainline).then_some(())).await;
+            self.until(None, |view| (standing(view) != before).then_some(())).await;
         }
     }
 
-    /// Asks `depots` for those of their own commits that this van's mainline has gained since it last asked.
+    /// Asks `depots` for all those of their own commits that this van's mainline has, and the van has not.
     pub(super) async fn take_for_safekeeping(&self, depots: &[&Peer]) -> Result<()> {
         let depots = depots.iter().filter(|depot| depot.can(SAFEKEEPING)).collect_vec();
-        let names = depots.iter().map(|depot| depot.name().to_owned()).collect_vec();
-        let asking = self.work(move |node| -> Result<_> {
-            let session = node.replica.session()?;
-            // The next step of mainline needs the room more.
-            let names = if node.lacks_room_for(0)? { Vec::new() } else { names };
-            Ok(to_ask_for(&session, &names)?.map(|wanted| (session, wanted)))
-        });
-        let Some((session, wanted)) = asking.await?.filter(|_| !depots.is_empty()) else { return Ok(()) };
-        let fetches = stream::iter(wanted).map(async |(depot, id, around)| {
-            match self.fetch_commit(depots[depot], id, Form::ForSafekeeping(around)).await {
-                Err(Error::MissingChange(_)) => Ok(()),
-                fetched => fetched.map(drop),
+        loop {
+            let names = depots.iter().map(|depot| depot.name().to_owned()).collect_vec();
+            let asking = self.work(move |node| -> Result<_> {
+                let session = node.replica.session()?;
+                // The next step of mainline needs the room more.
+                if node.lacks_room_for(0)? || !node.replica.has_room_for_copies()? {
+                    return Ok(Vec::new());
+                }
+                to_ask_for(&session, &*node.replica.roster(&session)?, &names)
+            });
+            let wanted = asking.await?;
+            if wanted.is_empty() {
+                return Ok(());
             }
-        });
-        fetches.buffered(AT_ONCE).try_collect::<()>().await?;
-        self.write(move |_| note_asked(&session)).await
+            let asked = wanted.iter().map(|(_, id, _)| *id).collect_vec();
+            let fetches = stream::iter(wanted)
+                .map(async |(depot, id, around)| self.keep_safe(depots[depot], id, around).await);
+            fetches.buffered(AT_ONCE).try_collect::<()>().await?;
+            self.write(move |node| node.replica.note_asked(&asked)).await?;
+        }
     }
 
-    /// `None` if the van need not keep the commit, or if it is not worth its bytes.
-    pub(super) fn package_for_safekeeping(
+    async fn keep_safe(&self, depot: &Peer, id: CommitId, around: Option<Around>) -> Result<()> {
+        let kept = match self.fetch_commit(depot, id, Form::ForSafekeeping(around)).await {
+            Ok(false) => self.fetch_in_any_form(depot, id).await,
+            fetched => fetched.map(drop),
+        };
+        if matches!(kept, Err(Error::MissingChange(_))) { Ok(()) } else { kept }
+    }
+
+    /// `None` if the van need not keep the commit, or if it cannot be sent for less than the data's own size.
+    pub(super) async fn package_for_safekeeping(
         &self,
+        van: &Peer,
         id: CommitId,
         around: Option<Around>,
     ) -> Result<Option<Package>> {
-        let session = self.replica.session()?;
-        let depots = self.depots().iter().map(|depot| depot.state().mainline()).collect_vec();
-        let Some(held) = self.held_only_here(&session, id, &depots)? else { return Ok(None) };
-        let cargo = match around.map(|it| it.mainlines(&session)).transpose()?.flatten() {
-            Some(ends) => self.cargo_of(self.shelf.put(references(&session, ends, &held)?)?, None)?,
-            None if held.commit.summary.edits <= LARGEST_UNREFERRED => {
-                self.cargo(&session, &held, Base::Nothing)?
-            }
-            None => return Ok(None),
-        };
-        Ok(Some(Package::of(held, cargo)))
+        let turn = self.coders.turn(0, || false).await;
+        let referring = self.work(move |node| -> Result<_> {
+            let session = node.replica.session()?;
+            let depots = node.depots().iter().map(|depot| depot.state().mainline()).collect_vec();
+            let Some(held) = node.held_only_here(&session, id, &depots)? else { return Ok(None) };
+            let Some(ends) = around.map(|it| it.mainlines(&session)).transpose()?.flatten() else {
+                // A bulk commit would then cost each van much of the data over again.
+                return Ok((!held.commit.bulk).then_some(None));
+            };
+            let cargo = node.cargo_of(node.shelf.put(references(&session, ends, &held)?)?, None)?;
+            Ok(Some(Some(Package::of(held, cargo))))
+        });
+        let referred = referring.await?;
+        drop(turn);
+        match referred {
+            // One end has dropped the mainlines to refer to, so it travels as any other commit.
+            Some(None) => self.package(van, id, Form::Patched, false).await,
+            referred => Ok(referred.flatten()),
+        }
     }
 }

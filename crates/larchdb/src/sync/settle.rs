@@ -67,14 +67,16 @@ impl Node {
         }
         let mut offered = self.view();
         self.round(peer, follows).await?;
-        let is_settled = peer.state().mainline() == self.view().mainline && self.view().inbox.is_empty();
+        let is_settled = peer.state().mainline() == self.view().mainline
+            && self.view().inbox.is_empty()
+            && self.sought_upstream().is_empty();
         if follows && peer.is_depot() && !is_settled {
             self.offer_everything(peer).await?;
             self.round(peer, follows).await?;
         }
         if has_branch {
             self.update_branch(true).await?;
-            if follows && self.speak_up_now().await? {
+            if follows && self.speak_up_now(peer).await? {
                 offered = self.view();
                 self.round(peer, follows).await?;
                 self.update_branch(true).await?;
@@ -206,7 +208,9 @@ impl Node {
             })
             .await?;
             self.update_branch_unless_held(true).await?;
-            if self.view().inbox_of(peer.name()).next().is_some() && self.claims.lock().is_empty() {
+            let view = self.view();
+            let may_wait = view.inbox_of(peer.name()).next().is_some() || !view.accepted.is_empty();
+            if may_wait && self.claims.lock().is_empty() {
                 self.seek(self.missing().await?);
             }
         }

@@ -27,6 +27,10 @@ pub struct View {
     /// Whether a van has applied steps of a chain that lacks some of its own mainline.
     pub has_fork: bool,
     pub inbox: BTreeMap<CommitId, Incoming>,
+    /// Barred commits that are here. They are offered on the way to the depots.
+    pub barred: Vec<CommitId>,
+    /// Barred commits that a depot has accepted, and that are not here.
+    pub accepted: Vec<CommitId>,
     pub roster: Arc<Roster>,
     pub policy: Policy,
     pub links: LinkSettings,
@@ -91,6 +95,7 @@ impl View {
         });
         let branch = branch.transpose()?;
         let roster = replica.roster(&session)?;
+        let barred = replica.barred(&session)?;
         Ok(View {
             sequence: session.sequence(),
             mainline: newest.mainline.id(),
@@ -100,6 +105,8 @@ impl View {
             reached: Arc::new(reached),
             has_fork,
             inbox,
+            barred: barred.iter().filter(|it| it.is_here).map(|it| it.id).collect(),
+            accepted: barred.iter().filter(|it| it.is_accepted && !it.is_here).map(|it| it.id).collect(),
             roster,
             policy: Policy::read(&session)?,
             links: LinkSettings::read(&session)?,

@@ -21,8 +21,8 @@ use crate::history::{
 };
 use crate::replica::members::{authors, invitations, membership, recovery};
 use crate::replica::{
-    KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, overnight, rescue,
-    save_times, undo,
+    KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, custody, overnight,
+    rescue, save_times, undo,
 };
 
 /// What becomes of a record with a damaged tree, once no peer has mended it. Tables that hold no trees need no
@@ -143,7 +143,7 @@ schema! {
     FACTS = "fact/", u64 => Fact;
     /// By the hash of their secret.
     INVITATIONS = "invitation/", Hash => invitations::Invited;
-    /// Commits that were turned away or taken out of the inbox, with their authors' names.
+    /// Commits of revoked keys, which stay out of the inbox, with their authors' names. Not all are held.
     BARRED = "barred/", CommitId => authors::Author;
     /// Commits that mainline lacks, with the depot that merged or accepted each.
     ACCEPTED = "accepted/", CommitId => PublicKey;
@@ -182,10 +182,14 @@ schema! {
     LENT = "lent/", MainlineId => Retained, Drop;
     /// The times that a van has had to compare trees for want of a delta.
     COMPARISONS = "tree-comparisons", () => no_delta::TreeComparisons;
-    /// On a van: the newest ledger known to be on two depots, or on the only one.
+    /// On a van: the newest ledger known to be on two depots.
     MIRRORED = "mirrored", () => KeptLedger, Drop;
-    /// The ledger up to which a van has asked for the depots' own commits, to keep them safe.
+    /// On a van: the depots' own commits that its mainline has, and that it has yet to take a second copy of.
+    UNKEPT = "unkept/", CommitId => ();
+    /// The ledger up to which Larch 0.2 had asked for those. [`UNKEPT`] goes on from there.
     ASKED_UP_TO = "safekept", () => KeptLedger, Drop;
+    /// The second copies that a van has had to drop.
+    GIVEN_UP = "given-up", () => custody::GivenUp;
 
     // Links.
 

@@ -79,7 +79,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo, ledger_length: 3 }));
     let parcel = head.claim.parcel.unwrap();
     let (ruling, exchange) = (ruling(), Exchange::open(van).unwrap());
-    let question = exchange.question(true, false).unwrap();
+    let question = exchange.question(true, crate::exchange::receipt::Naming::ById).unwrap();
     let receipt =
         |finding| encode(&Some(Exchange::open(depot).unwrap().sign_receipt(&question, finding).unwrap()));
     let own_work = exchange.own_work(&van.session().unwrap(), 0).unwrap();

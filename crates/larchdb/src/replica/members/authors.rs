@@ -1,16 +1,15 @@
 //! The one rule for a commit whose author is shut out, however it travels.
 //!
 //! Such a commit is barred: it is kept out of the inbox, so that it never merges and its descendants wait for it.
+//! It may still be the last copy of an honest day, so it is kept and carried to the depots, which name it.
 //! It is let through if its member's new key has adopted it, if another depot has merged it already, or if an
 //! operator accepts it. Without the second, a depot that merged it before hearing could never agree with the rest.
-
-use std::collections::BTreeSet;
 
 use larch_store::{Batch, Session};
 use larch_trust::{PublicKey, Refusal, Roster};
 
 use crate::history::{Commit, CommitId, HeldCommit, Inbox, Ledger, held, plain_record, tables};
-use crate::replica::{Lock, commit_if_any, current};
+use crate::replica::{HeadEdit, Lock, commit_if_any, current};
 use crate::tables::{ACCEPTED, BARRED};
 use crate::{Error, Integrated, Replica, Result};
 
@@ -19,14 +18,38 @@ plain_record!(Author, PublicKey);
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Author(String);
 
-/// A revoked member's commit, which this depot had taken or which other work here waits for. Or one that a member
-/// signed with an old key, and did not take along to its new one.
+/// A commit of a revoked key, which waits for an operator to accept it or write it off.
 #[derive(Clone, Debug)]
 pub struct Barred {
     /// The commit.
     pub id: CommitId,
     /// The member that signed it.
     pub author: String,
+    /// Whether this replica holds it. One that is short of room keeps only the id.
+    pub is_here: bool,
+    /// Whether it has been accepted, and now has only to arrive.
+    pub is_accepted: bool,
+}
+
+impl Barred {
+    pub(super) fn warning(&self, is_depot: bool) -> String {
+        let Barred { id, author, is_here, is_accepted } = self;
+        let why = format!("A commit by {author} is barred, since its key is revoked");
+        match (is_depot, is_accepted, is_here) {
+            (true, true, _) => format!(
+                "A commit by {author} has been accepted, but has not arrived. It merges when a replica that holds it \
+                 syncs. If none does, run `larch integrate --write-off {id}`"
+            ),
+            (true, false, _) => format!(
+                "{why}, and any work built on it waits. `larch integrate --write-off {id}` goes on without it, and \
+                 `larch accept {id}` with it"
+            ),
+            (false, _, true) => {
+                format!("{why}. This van keeps it until a depot accepts it or writes it off: {id}")
+            }
+            (false, _, false) => format!("{why}. This van has given it up for want of room: {id}"),
+        }
+    }
 }
 
 impl Replica {
@@ -99,17 +122,49 @@ impl Replica {
         Ok((!is_own && !self.is_accepted(session, id)?).then_some(refusal))
     }
 
-    /// Refuses a commit that has just come, by link or bundle, if it is barred. A depot remembers that.
-    pub(crate) fn admit_commit(&self, id: CommitId, commit: &Commit) -> Result<()> {
+    /// Says whether a commit that has just come, by link or bundle, is barred. Such a commit is still taken, but only
+    /// once and only while there is room, so that a thief cannot fill a disk. A depot remembers those that it refuses.
+    pub(crate) fn admit_commit(&self, id: CommitId, commit: &Commit) -> Result<bool> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let Some(refusal) = self.bar_to(&session, &*self.roster(&session)?, id, commit)? else {
-            return Ok(());
+            return Ok(false);
         };
-        if self.is_depot() && !BARRED.has(&session, &id)? {
+        let is_known = BARRED.has(&session, &id)?;
+        let is_written_off = current(&session)?.mainline.ledger.lists(&session, id)?;
+        if !is_known && !is_written_off && self.has_room_for_copies()? {
+            return Ok(true);
+        }
+        if self.is_depot() && !is_known {
             BARRED.set(&mut batch, &id, &Author(commit.summary.author.clone()));
             session.commit(batch)?;
         }
         Err(refusal.into())
+    }
+
+    /// Stores commits that other replicas have shared, along with `batch`. Each goes in the inbox, unless it has
+    /// merged or is barred. `holding` keeps their trees.
+    pub(crate) fn keep_shared(
+        &self,
+        holding: &Session,
+        mut batch: Batch,
+        commits: &[HeldCommit],
+    ) -> Result<()> {
+        let session = self.session()?;
+        let (roster, ledger) = (self.roster(&session)?, current(&session)?.mainline.ledger);
+        let mut has_barred = false;
+        for held in commits {
+            let is_barred = self.bar_to(&session, &roster, held.id, &held.commit)?.is_some();
+            HeadEdit::store_commit(&mut batch, held, !is_barred && !ledger.has_merged(&session, held.id)?);
+            if is_barred {
+                BARRED.set(&mut batch, &held.id, &Author(held.author().into()));
+            } else if BARRED.has(&session, &held.id)? {
+                BARRED.remove(&mut batch, &held.id);
+            }
+            has_barred |= is_barred;
+        }
+        commit_if_any(holding, batch)?;
+        // One may have been accepted meanwhile.
+        if has_barred { self.sift_inbox() } else { Ok(()) }
     }
 
     /// Takes barred commits out of the inbox, and puts back those that no longer are.
@@ -119,7 +174,7 @@ impl Replica {
         if roster.in_force().next().is_none() && roster.ruling().is_none() {
             return Ok(());
         }
-        // A van goes on offering what its own work was built on, since an operator may accept it.
+        // What a van's own work was built on still counts as that van's to deliver.
         let home =
             tables::BRANCHES.get(&session, &self.default_branch().into())?.filter(|_| !self.is_depot());
         let built_on = home.map(|head| head.pending(&session, &[])).transpose()?.unwrap_or_default();
@@ -183,40 +238,26 @@ impl Replica {
         BARRED.has(session, &id)
     }
 
-    pub(crate) fn held_but_barred(&self, id: CommitId) -> Result<Option<Commit>> {
-        let session = self.session()?;
-        let held = self.is_barred(&session, id)?.then(|| tables::COMMITS.get(&session, &id)).transpose()?;
-        Ok(held.flatten().map(|held| held.commit))
-    }
-
-    /// The barred commits that need an operator: others wait for them, their authors were told that they arrived,
-    /// or their authors are still members, as when a van was restored to before the commit and then changed its key.
-    pub(super) fn barred(&self, session: &Session) -> Result<Vec<Barred>> {
-        if !self.is_depot() || BARRED.all(session).next().is_none() {
-            return Ok(Vec::new());
-        }
-        let ledger = current(session)?.mainline.ledger;
-        let waiting = Inbox::read(session, ledger)?.waiting;
-        let mut needed: BTreeSet<_> = waiting.into_iter().flat_map(|(_, needs)| needs).collect();
-        let roster = self.roster(session)?;
-        let members =
-            BTreeSet::from_iter(roster.members().filter(|it| !it.revoked).map(|it| it.certificate.name()));
+    /// The barred commits that have neither merged nor been written off.
+    pub(crate) fn barred(&self, session: &Session) -> Result<Vec<Barred>> {
+        let (ledger, mut barred) = (current(session)?.mainline.ledger, Vec::new());
         for item in BARRED.all(session) {
             let (id, Author(author)) = item?;
-            let is_owed = members.contains(&author[..]) || tables::COMMITS.has(session, &id)?;
-            if is_owed && !ledger.lists(session, id)? && !tables::INBOX.has(session, &id)? {
-                needed.insert(id);
+            let is_accepted = self.is_accepted(session, id)?;
+            let is_settled = ledger.has_merged(session, id)? || !is_accepted && ledger.lists(session, id)?;
+            if !is_settled && !tables::INBOX.has(session, &id)? {
+                barred.push(Barred { id, author, is_here: tables::COMMITS.has(session, &id)?, is_accepted });
             }
         }
-        let barred = |id| Ok(BARRED.get(session, &id)?.map(|Author(author)| Barred { id, author }));
-        needed.into_iter().map(barred).filter_map(Result::transpose).collect()
+        Ok(barred)
     }
 }
 
 fn unbar(session: &Session, batch: &mut Batch, id: CommitId) -> Result<()> {
-    if BARRED.has(session, &id)? {
+    // One that is not here stays on the list, so that it is sought and named until it comes.
+    if BARRED.has(session, &id)? && tables::COMMITS.has(session, &id)? {
         BARRED.remove(batch, &id);
-        if tables::COMMITS.has(session, &id)? && !current(session)?.mainline.ledger.has_merged(session, id)? {
+        if !current(session)?.mainline.ledger.has_merged(session, id)? {
             tables::COMMITS.expect_unchanged(batch, session, &id)?;
             tables::INBOX.set(batch, &id, &());
         }

@@ -14,6 +14,7 @@ use crate::tables::{KEY_FILE, RESTORED, TURNED_AWAY};
 use crate::{Replica, Result};
 
 plain_record!(TurnedAway);
+const MOST_BARRED_NAMED: usize = 100;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct TurnedAway {
@@ -46,7 +47,7 @@ pub struct Membership {
     pub recovery_key: Option<PublicKey>,
     /// The file with that key's secret, if it is still where this replica wrote it.
     pub recovery_key_file: Option<PathBuf>,
-    /// Revoked members' commits that this depot had taken, or that other work waits for.
+    /// Revoked members' commits that have neither merged nor been written off.
     pub barred: Vec<Barred>,
     /// All that needs an operator, the above included, in sentences.
     pub warnings: Vec<String>,
@@ -84,12 +85,10 @@ impl Replica {
                 self.dir().display()
             ));
         }
-        warnings.extend(barred.iter().map(|Barred { id, author }| {
-            format!(
-                "A commit by {author} is barred, since its key is revoked, and any work built on it waits. \
-                 `larch integrate --write-off {id}` goes on without it, and `larch accept {id}` with it"
-            )
-        }));
+        warnings.extend(barred.iter().take(MOST_BARRED_NAMED).map(|it| it.warning(self.is_depot())));
+        if let more @ 1.. = barred.len().saturating_sub(MOST_BARRED_NAMED) {
+            warnings.push(format!("{more} more commits are barred, and are named once these are settled"));
+        }
         if self.is_depot() {
             warnings.extend(roster.disputed().map(|it| {
                 let (by, who, key) = (it.by().name(), it.who().name(), it.who().key());

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use larchdb::bundle::{Applied, Bundle, Scope};
-use larchdb::{MainlineId, Replica, Role};
+use larchdb::{Barred, MainlineId, Replica, Role};
 
 use super::files::write_whole;
 use super::write::print_save;
@@ -102,9 +102,18 @@ fn apply(context: &mut Context, file: &Path) -> Result<()> {
     let size = file.metadata().map_or(0, |about| about.len());
     let bar =
         progress::bar("Applying", if size > 0 { progress::BYTES } else { progress::BYTES_SO_FAR }, size);
-    let Applied { bundle, commits_taken, commits_refused, mainline, commits_gained } =
-        replica.apply_bundle(bar.wrap_read(open(file)?))?;
+    let barred_before = replica.membership()?.barred;
+    let applied = replica.apply_bundle(bar.wrap_read(open(file)?));
     drop(bar);
+    // A depot keeps them even from a bundle that it refuses.
+    for Barred { id, author, .. } in replica.membership()?.barred {
+        if barred_before.iter().all(|it| it.id != id) {
+            context
+                .out
+                .note(format_args!("commit {id} by {author} is barred; `larch status` says what to do"));
+        }
+    }
+    let Applied { bundle, commits_taken, commits_refused, mainline, commits_gained } = applied?;
     let row = Row::new()
         .with("maker", &bundle.maker)
         .text("mainline", mainline)
@@ -115,9 +124,10 @@ fn apply(context: &mut Context, file: &Path) -> Result<()> {
     let branch = replica.default_branch();
     print_save(context, &done, row, branch, &replica.snapshot(branch)?)?;
     if commits_refused > 0 {
-        context
-            .out
-            .note(format_args!("left out {} by revoked members", show::count(commits_refused, "commit")));
+        context.out.note(format_args!(
+            "mainline does not take {} by revoked members",
+            show::count(commits_refused, "commit")
+        ));
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use indicatif::DecimalBytes;
 use itertools::Itertools;
-use larchdb::{CommitId, LocalWork, LogEntry, Role, Status, Waiting};
+use larchdb::{CommitId, LocalWork, LogEntry, MissingCopies, Role, Status, Waiting};
 
 use crate::context::Context;
 use crate::output::show;
@@ -75,6 +75,19 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
         lines.push(format!("Only on this replica, until it is merged into {branch}:"));
         let line = |work: &LocalWork| format!("  {}: {}", work.name, show::count(work.edits, "edit"));
         lines.extend(status.local_work.iter().map(line));
+    }
+    let MissingCopies { awaited, given_up } = status.missing_copies;
+    if awaited > 0 {
+        let commits = show::count(awaited, "commit");
+        lines.push(format!(
+            "No second copy here yet of {commits} made on a depot; a sync with it takes one, given room"
+        ));
+    }
+    if given_up > 0 {
+        let commits = show::count(given_up, "commit");
+        lines.push(format!(
+            "Gave up the second copy of {commits} that only one depot may have; back up that depot"
+        ));
     }
     let [used, free] = [status.usage.disk_bytes, status.usage.free_bytes].map(DecimalBytes);
     lines.push(format!("Disk: {used} used, {free} free"));

@@ -1,0 +1,182 @@
+//! Dropping the commits that nothing needs.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::Hash;
+use larch_trust::Role;
+
+use super::{has_one_depot, note_missing_copies, on_two_depots};
+use crate::Result;
+use crate::history::{CommitId, Ledger, Mainline, tables};
+use crate::replica::{Lock, Replica, commit_if_any, current, days, undo};
+use crate::tables::{BARRED, OVERNIGHT};
+
+/// Of the commits that two depots have, and of those of deleted branches, a van keeps one edit for so many keys.
+/// With its old value, that is a thirtieth of the data.
+const KEYS_PER_SPARE_EDIT: u64 = 64;
+/// And no more commits than this, which is over a month for a crew that is linked all day.
+const MOST_SPARE_COMMITS: usize = 20_000;
+/// A replica smaller than this keeps them by number alone.
+const SMALL_REPLICA: u64 = 64 << 20;
+
+/// Why a commit that no branch, tag or inbox names is still here.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reason {
+    /// Two depots have it.
+    ThirdCopy,
+    /// It is in mainline, and perhaps on only one depot.
+    SecondCopy,
+    /// An operator has yet to accept it or write it off.
+    Barred,
+    WrittenOff,
+    /// It was made here, and no branch has it now.
+    Deleted,
+    /// It is another replica's, and the merge that took it was undone.
+    Unshared,
+}
+
+/// What is read of a commit to judge it. A van may hold too many to have them all in memory whole.
+struct Candidate {
+    id: CommitId,
+    ledger: Hash,
+    parents: Vec<CommitId>,
+    edits: u64,
+    arrived: u64,
+    reason: Reason,
+    is_entrusted: bool,
+}
+
+impl Replica {
+    /// Drops the commits that the settings no longer keep, and those `for_room` that nothing needs.
+    /// Returns the others that could go if the disk needed the room, lowest first.
+    pub(in crate::replica) fn drop_commits(
+        &self,
+        for_room: &BTreeSet<CommitId>,
+    ) -> Result<Vec<(CommitId, Reason)>> {
+        let change_days = self.settings()?.change_days;
+        let (keeps_any, oldest) = (change_days > 0, self.now().saturating_sub(days(change_days)));
+        let is_small = self.store().usage()?.disk_bytes < SMALL_REPLICA;
+        let _commits = self.lock(Lock::Commits)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let Mainline { ledger, version, .. } = current(&session)?.mainline;
+        let most_edits = if is_small { u64::MAX } else { version.contents.len() / KEYS_PER_SPARE_EDIT };
+        let roster = self.roster(&session)?;
+        let (mirrored, has_one_depot) = (on_two_depots(&session, &roster)?, has_one_depot(&roster));
+        let mut needed = needed_commits(&session, &mut batch, ledger)?;
+        let (mut ledgers, mut droppable, mut given_up) = (BTreeSet::new(), Vec::new(), Vec::new());
+        // The edits and the commits that are kept so far: of deleted branches, and of those that two depots have.
+        let mut spare = [(0u64, 0); 2];
+        // Highest first, so that a commit of a deleted branch keeps its ancestors for as long as it stays.
+        for it in self.candidates(&session, ledger, mirrored)?.into_iter().rev() {
+            let mut is_within_budget = || {
+                let (edits, commits) = &mut spare[usize::from(it.reason == Reason::ThirdCopy)];
+                let fits = *edits <= most_edits && *commits < MOST_SPARE_COMMITS;
+                (*edits, *commits) = (edits.saturating_add(it.edits), *commits + 1);
+                fits
+            };
+            let is_needed = needed.contains(&it.id);
+            let is_kept = is_needed
+                || !for_room.contains(&it.id)
+                    && match it.reason {
+                        Reason::ThirdCopy => keeps_any && it.is_entrusted && is_within_budget(),
+                        // Whoever keeps no changes still waits for a second depot, if the fleet has one.
+                        Reason::SecondCopy => keeps_any || !has_one_depot,
+                        Reason::WrittenOff => keeps_any,
+                        Reason::Deleted => keeps_any && (is_within_budget() || it.arrived >= oldest),
+                        Reason::Barred | Reason::Unshared => true,
+                    };
+            if !is_kept {
+                // An operator may be accepting it at this moment.
+                if matches!(it.reason, Reason::Barred | Reason::WrittenOff) {
+                    BARRED.expect_unchanged(&mut batch, &session, &it.id)?;
+                }
+                tables::COMMITS.remove(&mut batch, &it.id);
+                tables::INBOX.remove(&mut batch, &it.id);
+                tables::BULK.remove(&mut batch, &it.id);
+                given_up.extend((it.reason == Reason::SecondCopy).then_some(it.id));
+                continue;
+            }
+            ledgers.insert(it.ledger);
+            if matches!(it.reason, Reason::Deleted | Reason::Unshared) {
+                needed.extend(it.parents);
+            } else if !is_needed {
+                droppable.push((it.id, it.reason));
+            }
+        }
+        note_missing_copies(&session, &mut batch, mirrored, &given_up)?;
+        // A depot keeps every ledger, since a van that has been away may name any of them.
+        if !self.is_depot() {
+            drop_ledgers(&session, &mut batch, ledgers)?;
+        }
+        commit_if_any(&session, batch)?;
+        droppable.reverse();
+        Ok(droppable)
+    }
+
+    /// The commits that are held here, lowest first. A depot keeps all of its mainline's, so those are left out.
+    fn candidates(&self, session: &Session, ledger: Ledger, mirrored: Ledger) -> Result<Vec<Candidate>> {
+        let mut found = Vec::new();
+        for item in tables::COMMITS.all(session) {
+            let (id, held) = item?;
+            let is_own = held.author() == self.name();
+            let reason = if ledger.has_merged(session, id)? {
+                if self.is_depot() {
+                    continue;
+                }
+                if mirrored.has_merged(session, id)? { Reason::ThirdCopy } else { Reason::SecondCopy }
+            } else if self.is_barred(session, id)? {
+                if ledger.lists(session, id)? { Reason::WrittenOff } else { Reason::Barred }
+            } else if is_own && !ledger.lists(session, id)? {
+                Reason::Deleted
+            } else {
+                Reason::Unshared
+            };
+            found.push(Candidate {
+                id,
+                ledger: held.commit.ledger,
+                edits: held.commit.summary.edits,
+                arrived: held.arrived,
+                reason,
+                is_entrusted: is_own || held.commit.certificate.role() == Role::Depot,
+                parents: held.commit.parents,
+            });
+        }
+        Ok(found)
+    }
+}
+
+/// The commits that a branch, a tag, undo or the inbox names. Those that have merged leave the inbox and the bar.
+fn needed_commits(session: &Session, batch: &mut Batch, ledger: Ledger) -> Result<BTreeSet<CommitId>> {
+    let mut needed = BTreeSet::from_iter(undo::commits_of_earlier_heads(session)?);
+    for item in tables::BRANCHES.all(session).chain(tables::TAGS.all(session)) {
+        needed.extend(item?.1.pending(session, &[])?);
+    }
+    for id in tables::INBOX.keys(session)? {
+        if ledger.has_merged(session, id)? {
+            tables::INBOX.remove(batch, &id);
+        } else {
+            needed.insert(id);
+        }
+    }
+    for id in BARRED.keys(session)? {
+        if ledger.has_merged(session, id)? {
+            BARRED.remove(batch, &id);
+        }
+    }
+    Ok(needed)
+}
+
+/// Drops the ledgers that no mainline has, but for those that commits have `named`.
+fn drop_ledgers(session: &Session, batch: &mut Batch, mut named: BTreeSet<Hash>) -> Result<()> {
+    let of_mainlines: Vec<_> =
+        tables::RETAINED.all(session).map_ok(|(_, it)| it.mainline.ledger.hash()).try_collect()?;
+    named.extend(of_mainlines);
+    // A bundle names it, in case the depots forked in the night.
+    named.extend(OVERNIGHT.get(session, &())?.map(|night| night.ledger));
+    for unused in tables::LEDGERS.keys(session)?.iter().filter(|hash| !named.contains(hash)) {
+        tables::LEDGERS.remove(batch, unused);
+    }
+    Ok(())
+}

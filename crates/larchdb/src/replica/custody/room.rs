@@ -1,0 +1,96 @@
+//! Giving up copies when the disk needs their room.
+
+use std::collections::BTreeSet;
+
+use larch_store::{Session, Usage};
+use larch_tree::Tree;
+
+use super::dropping::Reason;
+use crate::Result;
+use crate::history::{CommitId, tables};
+use crate::replica::Replica;
+
+/// A disk is short of room when less is free than one part in so many of the store.
+const FREE_SHARE: u64 = 4;
+/// Copies that take less than one part in so many of the store, or than these bytes, would free too little to help.
+const NEGLIGIBLE_SHARE: u64 = 64;
+const NEGLIGIBLE_BYTES: u64 = 4 << 20;
+const SAMPLES: u64 = 16;
+
+/// The free bytes below which copies give way.
+fn least_free(usage: &Usage) -> u64 {
+    usage.disk_bytes / FREE_SHARE
+}
+
+impl Replica {
+    pub(crate) fn has_room_for_copies(&self) -> Result<bool> {
+        let usage = self.store().usage()?;
+        Ok(usage.free_bytes >= least_free(&usage))
+    }
+
+    /// Drops as few copies as will leave the disk its usual room, and at least `wanted_free` bytes. Call it when
+    /// garbage has just been collected, and collect again if it says that it dropped any.
+    pub(crate) fn give_up_copies(&self, wanted_free: u64) -> Result<bool> {
+        let usage = self.store().usage()?;
+        let shortfall = wanted_free.max(least_free(&usage)).saturating_sub(usage.free_bytes);
+        if shortfall == 0 {
+            return Ok(false);
+        }
+        let droppable = self.drop_commits(&BTreeSet::new())?;
+        let (session, mut copies) = (self.session()?, Vec::new());
+        for (id, reason) in droppable {
+            let Some(mut held) = tables::COMMITS.get(&session, &id)? else { continue };
+            let bytes = held.change.trees_mut().map(|tree| bytes_in(&session, *tree)).sum::<Result<_>>()?;
+            copies.push(Copy { id, reason, bytes });
+        }
+        drop(session);
+        let chosen = choose(copies, shortfall, NEGLIGIBLE_BYTES.max(usage.disk_bytes / NEGLIGIBLE_SHARE));
+        if !chosen.is_empty() {
+            self.drop_commits(&chosen)?;
+        }
+        Ok(!chosen.is_empty())
+    }
+}
+
+struct Copy {
+    id: CommitId,
+    reason: Reason,
+    bytes: u64,
+}
+
+/// What nobody relies on goes first. Then large commits go, since one of them spares many days' work, and then the
+/// oldest, which are the likeliest to be in a backup.
+fn choose(mut copies: Vec<Copy>, shortfall: u64, negligible: u64) -> BTreeSet<CommitId> {
+    let is_relied_on = |it: &Copy| matches!(it.reason, Reason::SecondCopy | Reason::Barred);
+    copies.sort_by_key(|it| (is_relied_on(it), it.bytes <= negligible, it.reason == Reason::Barred, it.id));
+    let (all, mut freed) = (copies.iter().map(|it| it.bytes).sum::<u64>(), 0);
+    let is_needed = |it: &Copy| {
+        let helps = freed < shortfall && all - freed > negligible;
+        freed += it.bytes;
+        helps
+    };
+    copies.into_iter().take_while(is_needed).map(|it| it.id).collect()
+}
+
+/// About what the tree's keys and values take. A sample is read, and no large value is loaded.
+fn bytes_in(session: &Session, tree: Tree) -> Result<u64> {
+    let ranks = Vec::from_iter((0..tree.len()).step_by(tree.len().div_ceil(SAMPLES).max(1) as usize));
+    let sampled: usize =
+        tree.select_entries(session, &ranks)?.iter().map(|(key, value)| key.len() + value.len()).sum();
+    Ok((sampled as u64).saturating_mul(tree.len()) / ranks.len().max(1) as u64)
+}
+
+#[test]
+fn no_more_is_given_up_than_the_disk_needs_and_a_crews_days_go_last() {
+    use Reason::{Barred, SecondCopy, ThirdCopy};
+    let held = [(Barred, 8), (SecondCopy, 8), (SecondCopy, 8), (SecondCopy, 500), (ThirdCopy, 5)];
+    let given_up = |shortfall| {
+        let id = |height| CommitId { height, hash: larch_tree::Hash([0; 32]) };
+        let copies = (0..).zip(held).map(|(height, (reason, bytes))| Copy { id: id(height), reason, bytes });
+        Vec::from_iter(choose(copies.collect(), shortfall, 10).iter().map(|id| id.height))
+    };
+    assert_eq!(given_up(5), [4]);
+    assert_eq!(given_up(505), [3, 4]);
+    assert_eq!(given_up(506), [1, 3, 4]);
+    assert_eq!(given_up(u64::MAX), [1, 2, 3, 4]);
+}

@@ -1,0 +1,17 @@
+# Keeping the last copy
+
+**The problem.** Retention decided by counts: the newest 1,024 commits, one edit for 64 keys, a mark that only moved forward. Each was
+reasonable, and each dropped a day's last copy on a disk that was nearly empty. A lone depot counted as two, and a barred commit as garbage.
+
+**The rule.** A commit goes only when two depots have it, when an operator says so, or when the disk needs the room.
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| When does the disk need the room? | When a collection leaves less free than a quarter of the store | Before the collection, a night's garbage looks the same as a full disk |
+| How much goes? | What makes up the shortfall, but never the last 4 MiB or sixty-fourth of the store | A disk that another program filled for a minute would lose every copy and gain nothing |
+| What goes first? | Third copies, then large commits, then the oldest | Oldest first would give up years of days to keep one import |
+| Does a depot store a barred commit? | Yes, once, if it has room | With only its id, the operator cannot look at it, and it dies with its carrier |
+| Should vans keep only what is newer than the depot's last backup? | No | The backup that is restored need not be the last one |
+
+A commit's size is estimated from 16 entries of each of its trees, before compression. An estimate that is too high frees too little, and the next
+collection goes on.
