@@ -17,6 +17,10 @@ const CHEAP_EDIT: usize = 32;
 /// Reading earlier text costs time, so a block reaches back at most this many times its own length.
 const REACH_PER_BYTE: usize = 16;
 
+/// The best search takes a second or so for each MiB, in each of up to five passes. Other crews' work waits for a
+/// step, so a value that is longer than this is not worth it.
+const LONGEST_FOR_BEST_SEARCH: usize = 1 << 20;
+
 pub struct Contest<'a> {
     pub steps: &'a [Step],
     pub sites: &'a [Site],
@@ -98,8 +102,17 @@ impl Contest<'_> {
     }
 
     fn pack(&self, method: Method, streams: &Streams, search: Search, earlier: &[u8]) -> Result<Vec<u8>> {
+        let is_too_slow = search == Search::Best
+            && streams.total_length() + earlier.len() > LONGEST_FOR_BEST_SEARCH
+            && self.is_mostly_long_values();
         let mut block = Header { method, scale: self.scale }.start_block();
-        streams.pack(search, earlier, &mut block).map(|()| block)
+        streams.pack(if is_too_slow { Search::Far } else { search }, earlier, &mut block).map(|()| block)
+    }
+
+    fn is_mostly_long_values(&self) -> bool {
+        let lengths = self.changes.iter().flat_map(|it| it.old.iter().chain(&it.new)).map(|it| it.len());
+        let long: usize = lengths.clone().filter(|&length| length > LONGEST_FOR_BEST_SEARCH).sum();
+        2 * long > lengths.sum()
     }
 }
 

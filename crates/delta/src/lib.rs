@@ -20,6 +20,8 @@ mod model;
 mod sites;
 mod sources;
 mod streams;
+#[cfg(test)]
+mod tests;
 mod workers;
 
 pub use decode::decode;

@@ -35,6 +35,10 @@ impl Streams {
         put_varint(&mut self.0[stream as usize], number);
     }
 
+    pub fn total_length(&self) -> usize {
+        self.0.iter().map(Vec::len).sum()
+    }
+
     pub fn pack(&self, search: Search, earlier: &[u8], block: &mut Vec<u8>) -> Result<()> {
         block.push(self.0.iter().rev().fold(0, |present, bytes| present << 1 | u8::from(!bytes.is_empty())));
         for (index, bytes) in self.0.iter().enumerate().filter(|(_, bytes)| !bytes.is_empty()) {

@@ -48,6 +48,10 @@ fn frame_by(search: Search, bytes: &[u8], earlier: &[u8]) -> io::Result<Vec<u8>>
         }
         Search::Best => &[CompressionLevel(19)],
     };
+    #[cfg(test)]
+    if search == Search::Best {
+        crate::tests::BYTES_SEARCHED.set(crate::tests::BYTES_SEARCHED.get() + earlier.len() + bytes.len());
+    }
     let failure = |code| io::Error::other(zstd_safe::get_error_name(code));
     let mut context = CCtx::create();
     let window = (earlier.len() + bytes.len()).next_power_of_two().ilog2().clamp(23, 27);

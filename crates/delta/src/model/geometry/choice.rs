@@ -44,8 +44,15 @@ impl Trace<'_> {
                 return (Lead::Follow, 0);
             }
             offer(from_old(next), Lead::Follow, 0);
-            let reach =
-                if is_first { 0..length } else { -REACH.min(length / 2)..REACH.min(length - length / 2) };
+            // The cursor may never land, so only a few vertices search the whole old path.
+            let position = self.points.len();
+            let reach = match is_first {
+                true if position < REACH as usize || position.is_power_of_two() => 0..length,
+                true => 0..REACH.min(length),
+                false => -REACH.min(length / 2)..REACH.min(length - length / 2),
+            };
+            #[cfg(test)]
+            crate::tests::VERTICES_TRIED.set(crate::tests::VERTICES_TRIED.get() + reach.clone().count());
             for (steps, index) in reach.filter_map(|steps| Some((steps, self.ahead(steps)?))) {
                 let toll = if is_first { 1 } else { 2 + 2 * bit_length(steps) };
                 offer(from_old(self.old[index]) + toll, Lead::Jump, steps);
