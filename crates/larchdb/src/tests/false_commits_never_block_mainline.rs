@@ -5,7 +5,7 @@ use larch_tree::Tree;
 
 use super::rogue::forge;
 use super::support::*;
-use crate::bundle::Scope;
+use crate::bundle::{Bundle, Scope};
 use crate::history::{Change, HeldCommit, Ledger, tables};
 use crate::sync::Event;
 use crate::{Bytes, CommitId, Edit, Hash, MAX_VALUE, Replica, Result, Side, State, Tally};
@@ -164,6 +164,42 @@ fn conflicts_that_outgrow_the_largest_value_when_joined_still_merge() {
             .long_sides
             .is_empty()
     );
+}
+
+/// As JSON, the label is longer than the largest value. Vans that have no link get mainline only as a delta.
+#[test]
+fn a_conflict_with_a_huge_label_still_travels_in_a_step() {
+    let fleet = Fleet::with_keys(10);
+    let [rogue, linked, unlinked] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
+    home(&rogue).put(key(1), "forged").unwrap();
+    forge(&rogue, |session, held| {
+        let side = |value: &'static str, author| Side {
+            value: Some(value.into()),
+            authors: vec![author],
+            commits: Vec::new(),
+        };
+        let state = State::from_sides([side("a", "\u{1}".repeat(12 << 20)), side("b", "van-1".into())]);
+        let before = crate::replica::current(session)?.mainline.version;
+        let after = before.apply(session, [Ok((key(1).into(), state))].into_iter())?;
+        (held.change, held.commit.bulk) = (Change { before, after }, true);
+        // A commit of format 1 keeps the authors that it names.
+        let summary = &mut held.commit.summary;
+        (summary.tally, summary.span, summary.delay, summary.life) = (None, 0, 0, 0);
+        Ok(())
+    });
+    let bundle = |from: &Replica, scope| {
+        let mut file = Vec::new();
+        from.write_bundle(&scope, &mut file).map(|_| file).unwrap()
+    };
+    fleet.depot.apply_bundle(&bundle(&rogue, Scope::Commits)[..]).unwrap();
+    assert_eq!(main_of(&fleet.depot).conflict_count(), 1);
+
+    let asked = Bundle::read(&bundle(&unlinked, Scope::Commits)[..]).unwrap();
+    unlinked.apply_bundle(&bundle(&fleet.depot, Scope::Reply(Box::new(asked)))[..]).unwrap();
+    fleet.sync(&linked);
+    for van in [&linked, &unlinked] {
+        assert_eq!(main_of(van).stamp(), main_of(&fleet.depot).stamp());
+    }
 }
 
 /// In the ledger, such an id would leave no room above it, and no later write could replace another.

@@ -117,14 +117,26 @@ fn write(
     let (mut outlines, mut sent, mut writers) =
         (Vec::new(), Sent::default(), Writers::new(nodes, new.ledger));
     for (known, Difference { new, .. }) in known.iter().zip(changes) {
-        let items = new.map(|entry| known.outline(entry, copies, &mut sent)).unwrap_or_default();
+        let mut own = Sent::default();
+        let items = new.clone().map(|entry| known.outline(entry, copies, &mut own)).unwrap_or_default();
         let items: Vec<_> = items.into_iter().map(|item| writers.shorten(item)).try_collect()?;
-        let text = serde_json::to_vec(&items).map_err(|error| Error::Malformed(error.to_string()))?;
+        let mut text = spell(&items)?;
+        // JSON can take six bytes for each of a label's, and a commit of 0.1 brings what labels it likes.
+        if let Some(entry) = new.filter(|_| text.len() > MAX_VALUE) {
+            text = spell(&[Item::Apart])?;
+            own = Sent { patches: vec![(Bytes::new(), entry)], ..Sent::default() };
+        }
+        sent.patches.append(&mut own.patches);
+        sent.on_bases.append(&mut own.on_bases);
         outlines.push((usual_outline(known), text.into()));
     }
     let [outlines, patches, on_bases] =
         [outlines, sent.patches, sent.on_bases].map(|values| patches::write(values, effort));
     Ok(encode(&(RANKED, Block { keys, outlines: outlines?, patches: patches?, on_bases: on_bases? })))
+}
+
+fn spell(items: &[Item]) -> Result<Vec<u8>> {
+    serde_json::to_vec(items).map_err(|error| Error::Malformed(error.to_string()))
 }
 
 fn usual_outline(known: &Known) -> Bytes {
@@ -178,11 +190,10 @@ fn read(nodes: &dyn Nodes, old: Version, so_far: Mainline, block: &[u8]) -> Resu
         };
         outlines.push(items.into_iter().map(spell_out).collect::<Result<_>>()?);
     }
-    let references = known.iter().zip(&outlines).flat_map(|(known, items)| {
-        items
-            .iter()
-            .filter_map(|item| if let Item::Side(from, _) = item { known.reference(from) } else { None })
-    });
+    let references = known
+        .iter()
+        .zip(&outlines)
+        .flat_map(|(known, items)| items.iter().filter_map(|item| item.reference(known)));
     let mut patched = patches::read(references.collect(), patches, &mut room)?;
     let drafts = izip!(known, outlines).map(|(known, items)| known.draft(items, &mut patched));
     let drafts = drafts.collect::<Option<Vec<_>>>().ok_or_else(malformed)?;

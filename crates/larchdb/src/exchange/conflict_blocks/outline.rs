@@ -23,6 +23,20 @@ pub enum Item {
     /// An entry that is not a list of sides.
     #[serde(rename = "w")]
     Whole(Bytes),
+    /// An entry whose outline would be too long to send. It is a patch against nothing.
+    #[serde(rename = "x")]
+    Apart,
+}
+
+impl Item {
+    /// What the item's value is patched against, if it is sent.
+    pub fn reference(&self, known: &Known) -> Option<Bytes> {
+        match self {
+            Item::Side(source, _) => known.reference(source),
+            Item::Apart => Some(Bytes::new()),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,7 +120,7 @@ pub struct Known {
 
 impl Known {
     /// What a side from `source` is patched against, if it is sent.
-    pub fn reference(&self, source: &Source) -> Option<Bytes> {
+    fn reference(&self, source: &Source) -> Option<Bytes> {
         match source {
             Source::Patch => Some(self.before.as_ref().or(self.after.as_ref()).cloned().unwrap_or_default()),
             Source::Fresh => Some(Bytes::new()),
@@ -167,6 +181,7 @@ impl Known {
         for item in items {
             match item {
                 Item::Whole(entry) => return Some(Draft::Whole(Some(entry))),
+                Item::Apart => return Some(Draft::Whole(Some(patched.next()?))),
                 Item::Written(..) | Item::Side(Source::Copy(_), _) => return None,
                 Item::Side(Source::OnBase, labels) => {
                     lacking.push(sides.len());
