@@ -74,6 +74,21 @@ fn kernel_links_carry_a_night_at_no_more_than_their_rate() {
 }
 
 #[test]
+#[ignore = "needs root and iproute2"]
+fn kernel_links_do_without_a_van_that_is_away() {
+    assert_eq!(nights("--vans 4 --kernel-links --away-every 4 --keys 20000 --edits 30")[0]["vans"], 3);
+}
+
+#[test]
+fn nights_pass_when_away_vans_put_keys_back() {
+    let away = "--away-every 4 --away-nights 2 --nights 3";
+    assert_eq!(
+        nights(&format!("--workload short --seed 492887 --vans 12 --keys 2000 --edits 300 {away}")).len(),
+        3
+    );
+}
+
+#[test]
 fn a_good_night_costs_about_one_direct_delta_and_a_tighter_limit_fails_it() {
     let scenario = "--vans 4 --keys 100000 --edits 1000 --workload opaque --rate 20 --most-over-direct";
     let night = &nights(&format!("{scenario} 1.5"))[0];

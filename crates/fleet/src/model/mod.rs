@@ -1,5 +1,5 @@
 //! What mainline must hold, worked out from the scenario alone: each key has the values of its latest
-//! writes, those that no other write to it has seen.
+//! writes, those that no other write to it has seen. A crew that puts a key back withdraws its writes.
 //!
 //! Keys are independent, so the model stores only who visits which key on which day, and replays a
 //! key's few writes when it is asked. It takes every earlier night to have converged.
@@ -28,6 +28,10 @@ struct Shift {
 struct Write {
     shift: Shift,
     value: Option<Vec<u8>>,
+    /// What its crew saw.
+    old: Sides,
+    /// False for a put-back, and for the writes that one withdraws. No other crew ever sees those stand.
+    stands: bool,
 }
 
 /// Keys plus new values of the net changes that one van has to send, and to learn, in one night.
@@ -139,9 +143,21 @@ impl History<'_> {
         let old = seen.last().and_then(Option::as_deref);
         let value = self.model.source.edit(shift.van as usize, shift.day as usize, self.key, old);
         // Which side of a conflict is provisional is Larch's choice, so writing one might change nothing.
-        if !seen.contains(&value) {
-            self.writes.push(Write { shift, value });
+        if seen.contains(&value) {
+            return;
         }
+        let model = self.model;
+        let is_pending =
+            |write: &Write| write.shift.van == shift.van && model.arrival(write.shift) >= shift.day as usize;
+        let returns_to = |write: &Write| is_pending(write) && write.stands && write.old.iter().eq([&value]);
+        let put_back = self.writes.iter().rposition(returns_to);
+        if let Some(first) = put_back {
+            self.writes[first..]
+                .iter_mut()
+                .filter(|write| is_pending(write))
+                .for_each(|it| it.stands = false);
+        }
+        self.writes.push(Write { shift, value, old: seen, stands: put_back.is_none() });
     }
 
     fn sides(&self, among: impl Fn(Shift) -> bool) -> Sides {
@@ -151,8 +167,9 @@ impl History<'_> {
 
     fn latest(&self, among: impl Fn(Shift) -> bool) -> impl Iterator<Item = &Write> {
         self.writes.iter().filter(move |write| {
-            let replaced = |other: &Write| among(other.shift) && self.model.saw(other.shift, write.shift);
-            among(write.shift) && !self.writes.iter().any(replaced)
+            let counts = |write: &Write| write.stands && among(write.shift);
+            let replaced = |other: &Write| counts(other) && self.model.saw(other.shift, write.shift);
+            counts(write) && !self.writes.iter().any(replaced)
         })
     }
 }

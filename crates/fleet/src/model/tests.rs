@@ -30,18 +30,38 @@ fn sides(source: &Source, writes: &[Known], known: &BTreeSet<usize>, key: &[u8])
 
 #[test]
 fn the_model_matches_explicit_knowledge_when_vans_are_away_and_values_recur() {
-    let scenario = Options::parse_from("fleet --vans 5 --away-every 2 --workload short".split(' ')).scenario;
+    assert!(conflicts_and_put_backs("--vans 5 --away-every 2").0 > 20);
+}
+
+#[test]
+fn the_model_matches_explicit_knowledge_when_away_vans_put_keys_back() {
+    assert!(conflicts_and_put_backs("--vans 40 --away-every 2 --away-nights 4").1 > 0);
+}
+
+fn conflicts_and_put_backs(options: &str) -> (usize, usize) {
+    let scenario = Options::parse_from(format!("fleet --workload short {options}").split(' ')).scenario;
     let source = Source::Generated { workload: Workload::new(scenario.workload, 40, 1), edits: 15 };
-    let (mut writes, mut mainline) = (Vec::new(), BTreeSet::new());
+    let (mut writes, mut mainline) = (Vec::<Known>::new(), BTreeSet::new());
     let mut known = BTreeMap::<Member, BTreeSet<usize>>::new();
-    let mut conflicts = 0;
+    let (mut conflicts, mut put_backs) = (0, 0);
     for night in 0..6 {
         for van in 0..scenario.vans {
             let known = known.entry(Member::Van(van)).or_default();
             for key in source.day_keys(van, night) {
                 let seen = sides(&source, &writes, known, &key);
                 let value = source.edit(van, night, &key, seen.last().and_then(Option::as_deref));
-                if !seen.contains(&value) {
+                if seen.contains(&value) {
+                    continue;
+                }
+                // A crew that returns to what it saw before some unsent writes forgets them.
+                let unsent = known.difference(&mainline).copied().filter(|&it| writes[it].key == key);
+                let unsent = Vec::from_iter(unsent);
+                let returns =
+                    |&it: &usize| sides(&source, &writes, &writes[it].saw, &key).iter().eq([&value]);
+                if let Some(first) = unsent.iter().rposition(returns) {
+                    known.retain(|write| !unsent[first..].contains(write));
+                    put_backs += 1;
+                } else {
                     writes.push(Known { key, value, saw: known.clone() });
                     known.insert(writes.len() - 1);
                 }
@@ -54,5 +74,5 @@ fn the_model_matches_explicit_knowledge_when_vans_are_away_and_values_recur() {
             conflicts += usize::from(history.mainline().len() > 1);
         }
     }
-    assert!(conflicts > 20);
+    (conflicts, put_backs)
 }

@@ -40,11 +40,13 @@ impl Night {
         let Some(pause) = self.scenario().gc_every else { return Ok(()) };
         self.until(pause * member.fork(Random::new(1)).fraction()).await;
         loop {
+            let folder = self.replicas[&member].folder.lock().await;
             match self.host.larch(member).run(["gc"]).await {
                 Ok(_) => self.log.write(Some(member), Event::Collected)?,
                 Err(_) if !self.host.has_joined(member) => {}
                 Err(error) => self.log.write(Some(member), Event::Problem(error.to_string()))?,
             }
+            drop(folder);
             sleep_seconds(pause).await;
         }
     }

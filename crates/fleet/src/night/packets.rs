@@ -79,7 +79,9 @@ impl Night {
             for (index, peers) in self.scenario().radios(member).into_iter().enumerate() {
                 let radio = self.add_radio(tasks, member, &home, index, &peers)?;
                 let mut ways = HashMap::new();
-                for peer in peers {
+                // A van that is away has no socket and no address, so what is sent to it is lost.
+                for peer in peers.into_iter().filter(|&peer| self.scenario().first_night(peer) <= self.number)
+                {
                     let target = match (self.host.plan.address(peer), sockets.get(&peer)) {
                         (None, Some(local)) => local.local_addr()?,
                         (address, _) => resolve(address.unwrap_or_default()).await?,

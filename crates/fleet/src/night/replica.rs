@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicI64, AtomicU64, Ordering},
 };
 
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{Mutex, SetOnce, watch};
 
 use crate::{
     kernel::Namespace,
@@ -27,6 +27,8 @@ pub(super) struct Replica {
     pub down: Arc<AtomicU64>,
     /// With kernel links, where its server runs.
     pub network: OnceLock<Arc<Namespace>>,
+    /// Held by a collection, which would write in a folder that is being destroyed.
+    pub folder: Mutex<()>,
     linked_vans: AtomicI64,
 }
 

@@ -85,6 +85,7 @@ impl Night {
                     self.log.write(Some(member), Event::Struck("killed".into()))?;
                     self.bury(member, server, Signal::KILL).await?;
                     if std::mem::replace(&mut fault, Fault::None) == Fault::ReplaceDepot {
+                        let _folder = self.replicas[&member].folder.lock().await;
                         self.host.destroy(member).await?;
                     }
                     self.sit_out(scenario.fault_for).await;
