@@ -4,13 +4,13 @@ use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 
 use super::Exchange;
+use super::after_losses::promising_bases;
 use super::direct::budget_against;
 use super::sections::step_blocks;
-use super::step::blend::{Bases, EDITS_PER_PICK};
 use super::step::{Claim, Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, MainlineId, tables};
-use crate::replica::{LARGEST_STEP, Lock, before_losses, current, is_large_for, retained};
+use crate::replica::{LARGEST_STEP, Lock, current, retained};
 use crate::tables::{HEAD, NEXT};
 
 /// A depot that merged this many times while it was not serving publishes only the result.
@@ -80,25 +80,11 @@ impl Exchange {
         start: Option<Mainline>,
         to: Mainline,
     ) -> Result<Step> {
-        let (mut cheapest, edits) = (step, step.claim.edits);
-        let is_earlier = |it: &Mainline| it.id() != step.claim.from && it.ledger.len() < to.ledger.len();
-        for kept in before_losses(session)?.into_iter().filter(is_earlier) {
-            let mut candidates = Vec::new();
-            // This serves a van that missed the loss, and never has to apply it.
-            candidates.extend(is_large_for(kept, edits).then_some(Bases::from(kept)));
-            // Only a step that is large, or much in conflict with the loss, is searched for picks.
-            let conflicts =
-                |start: &Mainline| to.version.conflicts.len().abs_diff(start.version.conflicts.len());
-            let may_draw =
-                |start: &Mainline| is_large_for(kept, edits) || conflicts(start) >= edits / EDITS_PER_PICK;
-            if let Some(start) = start.filter(may_draw) {
-                let bases = Bases::drawing_on(session, start, Some(kept), to, edits)?;
-                candidates.extend(bases.second.map(|_| bases));
-            }
-            for bases in candidates {
-                if let Some(budget) = cheapest.claim.parcel.and_then(|parcel| budget_against(parcel.bytes)) {
-                    cheapest = self.step_within(session, batch, bases, to, budget)?.unwrap_or(cheapest);
-                }
+        let Some(start) = start else { return Ok(step) };
+        let mut cheapest = step;
+        for bases in promising_bases(session, start, to, step.claim.edits)? {
+            if let Some(budget) = cheapest.claim.parcel.and_then(|parcel| budget_against(parcel.bytes)) {
+                cheapest = self.step_within(session, batch, bases, to, budget)?.unwrap_or(cheapest);
             }
         }
         Ok(cheapest)

@@ -1,16 +1,14 @@
 //! What a commit's change is patched against: the nearest version that both ends hold.
 
-use bytes::Bytes;
-use larch_delta::Effort;
 use larch_store::{Batch, Session};
-use larch_tree::{Hash, Value};
+use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::replaced::replaced;
 use crate::Result;
 use crate::encoding::{digest, encode};
 use crate::exchange::Exchange;
-use crate::exchange::conflict_blocks::patches;
+use crate::exchange::after_losses::{is_same, patch_bytes};
 use crate::history::{
     Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Update, Version, tables,
 };
@@ -91,29 +89,6 @@ pub fn restored_from(session: &Session, held: &HeldCommit) -> Result<Option<Main
         }
     }
     Ok(best.1)
-}
-
-/// What `values` take as patches against `references`. A large value is not read, and counts whole unless it is the same.
-fn patch_bytes(references: &[Option<Value>], values: &[Value]) -> Result<usize> {
-    let (mut small, mut large) = (Vec::new(), 0);
-    for (reference, value) in references.iter().zip(values).filter(|(old, new)| !is_same(old, new)) {
-        match (reference, value) {
-            (Some(Value::Small(reference)), Value::Small(value)) => {
-                small.push((reference.clone(), value.clone()))
-            }
-            (_, Value::Small(value)) => small.push((Bytes::new(), value.clone())),
-            (_, Value::Large(_)) => large += value.len(),
-        }
-    }
-    Ok(large + patches::write(small, Effort::Strong)?.iter().map(Bytes::len).sum::<usize>())
-}
-
-fn is_same(left: &Option<Value>, right: &Value) -> bool {
-    match (left, right) {
-        (Some(Value::Small(left)), Value::Small(right)) => left == right,
-        (Some(Value::Large(left)), Value::Large(right)) => left.hash == right.hash,
-        _ => false,
-    }
 }
 
 impl Exchange {
