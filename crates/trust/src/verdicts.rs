@@ -98,11 +98,25 @@ impl Verdicts {
         })
     }
 
-    /// Whether the ruling keeps one of the `marks`, or else everything that shuts `depot` out does.
+    /// Whether everything that shuts `depot` out keeps one of the `marks`. A ruling that keeps one overrides the
+    /// revocations that it knew, and those by keys that it has out, but not a later word from a depot in good standing.
     fn outlives<M: IntoIterator<Item = Mark>>(&self, depot: PublicKey, marks: impl Fn() -> M) -> bool {
-        let is_ruled_out = self.decision().is_some_and(|it| it.revoked.contains(&depot));
-        (!is_ruled_out && self.of(depot).all(|it| marks().into_iter().any(|mark| it.1.keeps(&mark))))
-            || self.decision().is_some_and(|it| marks().into_iter().any(|mark| it.kept.contains(&mark)))
+        let keeper = || self.decision().filter(|it| marks().into_iter().any(|mark| it.kept.contains(&mark)));
+        let is_overridden =
+            |it: &Marked| keeper().is_some_and(|ruled| self.is_upheld(it) || ruled.shuts_out(it.1.by()));
+        (self.decision().is_none_or(|it| !it.revoked.contains(&depot)) || keeper().is_some())
+            && self.of(depot).all(|it| marks().into_iter().any(|mark| it.1.keeps(&mark)) || is_overridden(it))
+    }
+
+    /// Every grant in the chains of the `known` certificates, with whether its chain is whole up to there.
+    pub fn grants(&self, known: &[&Certificate]) -> Vec<(Mark, bool)> {
+        let mut grants = Vec::new();
+        for links in known.iter().map(|it| it.links()) {
+            let is_sound = |last: usize| self.breaks_in(&links[..=last]).next().is_none();
+            grants
+                .extend(links.iter().enumerate().map(|(place, (_, grant))| (grant.mark(), is_sound(place))));
+        }
+        grants
     }
 
     pub fn decision(&self) -> Option<&Decision> {

@@ -156,6 +156,18 @@ fn a_member_stays_in_though_a_key_that_is_out_has_renewed_it() {
 }
 
 #[test]
+fn a_depots_newer_key_falls_with_its_old_one_though_a_ruling_had_kept_it() {
+    let mut fleet = Fleet::new();
+    let certificate = fleet.get("d3").issue("newer", Role::Depot, key("newer").public(), NOW).unwrap();
+    fleet.members.push(Identity { key: key("newer"), certificate: certificate.clone() });
+    let mut facts = vec![Fact::Admitted(certificate)];
+    facts.extend([fleet.ruling("newer", &fleet.hear(&facts), &[]), fleet.revocation("d2", "d3")]);
+    assert_eq!(fleet.in_every_order(&facts), always("d3 newer"));
+    facts.push(fleet.ruling("d2", &fleet.hear(&facts), &[]));
+    assert_eq!(fleet.in_every_order(&facts), always("d3 newer"));
+}
+
+#[test]
 fn a_new_recovery_key_carries_on_nothing_that_a_thief_ruled_with_the_old_one() {
     let mut fleet = Fleet::new();
     let honest = [fleet.revocation("d2", "v1"), fleet.revocation("d2", "d1")];

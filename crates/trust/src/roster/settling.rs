@@ -91,21 +91,25 @@ impl Roster {
         let (upheld, quashed): (Vec<&Marked>, Vec<_>) =
             self.revocations.iter().partition(|it| before.is_in_force(it) && !is_favoured(it.1.who().key()));
 
-        // The time lets a depot that was restored from before the last ruling still make a later one.
-        decision.number = decision.number.saturating_add(1).max(now);
         decision.revoked.retain(|key| !is_favoured(*key));
         decision.quashed.extend(quashed.iter().map(|it| it.0));
-        decision.kept.extend(upheld.iter().map(|it| it.0));
         decision.kept = &decision.kept - &decision.quashed;
-        decision.favour(&favoured);
-
-        // The keys that it newly rules out are not listed yet, so here their revocations say which grants are sound.
         let upheld = Vec::from_iter(upheld.into_iter().cloned());
-        let after = Verdicts::under(Some(decision.clone().sign(recovery).into()), &upheld, &known);
-        for links in known.iter().map(|it| it.links()) {
-            let sound = (1..=links.len()).filter(|&end| after.breaks_in(&links[..end]).next().is_none());
-            decision.kept.extend(sound.map(|end| links[end - 1].1.mark()));
+        let grants = |so_far: &Decision| {
+            Verdicts::under(Some(so_far.clone().sign(recovery).into()), &upheld, &known).grants(&known)
+        };
+        // What an earlier ruling kept may have fallen since.
+        for (mark, _) in grants(&decision).into_iter().filter(|(_, is_sound)| !is_sound) {
+            decision.kept.remove(&mark);
         }
+
+        // The time lets a depot that was restored from before the last ruling still make a later one.
+        decision.number = decision.number.saturating_add(1).max(now);
+        decision.kept.extend(upheld.iter().map(|it| it.0));
+        decision.favour(&favoured);
+        // The keys that it newly rules out are not listed yet, so here their revocations say which grants are sound.
+        let sound = grants(&decision).into_iter().filter(|(_, is_sound)| *is_sound);
+        decision.kept.extend(sound.map(|(mark, _)| mark));
         decision.revoked.extend(upheld.iter().map(|it| it.1.who().key()));
         Ok(Fact::Ruled(decision.sign(recovery)))
     }

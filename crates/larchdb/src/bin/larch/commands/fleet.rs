@@ -124,7 +124,13 @@ pub fn revoke(context: &mut Context, Revoke { member }: Revoke) -> Result<()> {
     replica.revoke(&member)?;
     let out = Vec::from_iter(replica.members()?.into_iter().filter(|it| it.revoked && !before.contains(it)));
     let keys = Vec::from_iter(out.iter().map(|it| &it.key));
+    let is_known = before.iter().any(|it| it.name == member || it.key.eq_ignore_ascii_case(member.trim()));
     let text = || {
+        if !is_known {
+            return format!(
+                "Cancelled the invitations for {member}. This depot knows no member of that name"
+            );
+        }
         let lines =
             out.iter().map(|it| format!("\nNow out: the {} {} with the key {}", it.role, it.name, it.key));
         format!("Revoked {member}. The other replicas learn of it as they sync{}", String::from_iter(lines))

@@ -1,0 +1,323 @@
+//! Seeded histories of thefts and of all that changes who is in, with each replica hearing of them at its own time.
+//!
+//! Once the manual's steps are done and the replicas have met, no stolen key is in, and every honest member is.
+//! `SEEDS=1000..2000` plays others.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use itertools::Itertools;
+use larchdb::bundle::Scope;
+use larchdb::sync::CloneOptions;
+use larchdb::{Environment, ErrorKind, Invitation, RecoveryKey, Replica, Role};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use support::*;
+
+const STEPS: usize = 30;
+/// The depot that is never stolen, retired or restored, at which the operator ends.
+const SAFE: usize = 1;
+
+struct Machine {
+    replica: Replica,
+    /// Stolen or retired. Either way a thief may come to use it.
+    is_lost: bool,
+    was_restored: bool,
+    /// The lost machines whose revocation has reached it.
+    has_heard: BTreeSet<usize>,
+    /// An unused invitation for a new key, and its depot.
+    invited: Option<(usize, Invitation)>,
+    backup: Option<(PathBuf, BTreeSet<usize>)>,
+}
+
+struct World {
+    machines: Vec<Machine>,
+    /// Keys that the operator knows that he has to look for, since only a thief or a lost depot vouches for them.
+    strangers: BTreeSet<String>,
+    recovery: RecoveryKey,
+    years: Arc<AtomicU64>,
+    random: ChaCha8Rng,
+    told: Vec<String>,
+    dir: tempfile::TempDir,
+}
+
+fn key_of(replica: &Replica) -> String {
+    replica.key().to_string()
+}
+
+/// `None` if it was refused.
+fn allowed<T>(outcome: larchdb::Result<T>) -> Option<T> {
+    let is_refusal = |kind| matches!(kind, ErrorKind::Refused | ErrorKind::Invalid | ErrorKind::NotFound);
+    outcome
+        .inspect_err(|error| assert!(is_refusal(error.kind()) || error.kind() == ErrorKind::Peer, "{error}"))
+        .ok()
+}
+
+impl World {
+    fn new(seed: u64) -> World {
+        let dir = tempfile::tempdir().unwrap();
+        let key_file = dir.path().join("key");
+        let founder = Replica::init_with_recovery_key(dir.path().join("m0"), "m0", &key_file).unwrap();
+        let mut world = World {
+            machines: Vec::new(),
+            strangers: BTreeSet::new(),
+            recovery: std::fs::read_to_string(key_file).unwrap().parse().unwrap(),
+            years: Arc::default(),
+            random: ChaCha8Rng::seed_from_u64(seed),
+            told: Vec::new(),
+            dir,
+        };
+        world.add(founder, false, BTreeSet::new());
+        for role in [Role::Depot, Role::Depot, Role::Van, Role::Van] {
+            world.join(0, role, None, None).unwrap();
+        }
+        (1..3).for_each(|depot| _ = world.meet(depot, 0));
+        world
+    }
+
+    fn open(&self, dir: &std::path::Path) -> Replica {
+        let (years, usual) = (self.years.clone(), Environment::default());
+        let now = usual.clock.clone();
+        let clock = Arc::new(move || now() + years.load(Relaxed) * 370 * 24 * 60 * 60);
+        Replica::open_in(Environment { clock, ..usual }, dir).unwrap()
+    }
+
+    fn add(&mut self, replica: Replica, is_lost: bool, has_heard: BTreeSet<usize>) {
+        let dir = replica.dir().to_owned();
+        drop(replica);
+        self.machines.push(Machine {
+            replica: self.open(&dir),
+            is_lost,
+            was_restored: false,
+            has_heard,
+            invited: None,
+            backup: None,
+        });
+    }
+
+    fn any(&mut self, fits: impl Fn(usize, &Machine) -> bool) -> Option<usize> {
+        (0..self.machines.len()).filter(|&index| fits(index, &self.machines[index])).choose(&mut self.random)
+    }
+
+    fn honest(&self) -> Vec<usize> {
+        self.machines.iter().positions(|it| !it.is_lost).collect()
+    }
+
+    fn honest_depot(&mut self) -> Option<usize> {
+        self.any(|_, it| !it.is_lost && it.replica.role() == Role::Depot)
+    }
+
+    fn meet(&mut self, caller: usize, called: usize) -> Option<()> {
+        let served = serve(&self.machines[called].replica, &[]);
+        allowed(self.machines[caller].replica.sync(&served.address))?;
+        let heard = &self.machines[caller].has_heard | &self.machines[called].has_heard;
+        [caller, called].into_iter().for_each(|index| self.machines[index].has_heard = heard.clone());
+        Some(())
+    }
+
+    fn join(&mut self, depot: usize, role: Role, name: Option<String>, seed: Option<PathBuf>) -> Option<()> {
+        let Machine { replica: inviter, is_lost, has_heard, .. } = &self.machines[depot];
+        let place = format!("m{}", self.machines.len());
+        let invitation = allowed(inviter.invite(name.as_ref().unwrap_or(&place), role))?;
+        let dir = self.dir.path().join(format!("{place}-{}", self.told.len()));
+        let options = CloneOptions { seed, observer: None };
+        let new = allowed(Replica::clone_from(&serve(inviter, &[]).address, dir, &invitation, options))?;
+        assert_eq!(text(&main_of(&new), "forged"), None, "{:#?}", self.told);
+        self.strangers.extend(is_lost.then(|| key_of(&new)));
+        self.add(new, *is_lost, has_heard.clone());
+        Some(())
+    }
+
+    fn invite(&mut self, member: usize, depot: usize) -> Option<()> {
+        let (inviter, own) = (&self.machines[depot].replica, &self.machines[member].replica);
+        let invitation = allowed(inviter.invite_keeping_old_key(own.name(), own.role()))?;
+        self.machines[member].invited = Some((depot, invitation));
+        Some(())
+    }
+
+    /// By the member's invitation, or else on a depot's own authority.
+    fn rekey(&mut self, member: usize) -> Option<()> {
+        let (replica, invited) =
+            (self.machines[member].replica.clone(), self.machines[member].invited.take());
+        let issuer = invited.as_ref().map_or(member, |(depot, _)| *depot);
+        let outcome = match invited {
+            Some((depot, it)) => replica.rekey_from(&serve(&self.machines[depot].replica, &[]).address, &it),
+            None => replica.rekey(),
+        };
+        let (old, dir, is_done) = (key_of(&replica), replica.dir().to_owned(), allowed(outcome).is_some());
+        // One that is refused half way may have changed the key all the same.
+        self.machines[member].replica = self.open(&dir);
+        let new = key_of(&self.machines[member].replica);
+        if new != old {
+            self.machines[member].backup = None;
+            self.strangers
+                .extend((self.machines[member].is_lost && self.machines[issuer].is_lost).then_some(new));
+        }
+        is_done.then_some(())
+    }
+
+    fn revoke(&mut self, depot: usize, member: usize) -> Option<()> {
+        allowed(self.machines[depot].replica.revoke(self.machines[member].replica.name()))?;
+        // For a name that the depot does not know, that only cancels invitations.
+        self.knows(depot, member).then(|| _ = self.machines[depot].has_heard.insert(member))
+    }
+
+    fn knows(&self, depot: usize, member: usize) -> bool {
+        let name = self.machines[member].replica.name();
+        self.machines[depot].replica.members().unwrap().iter().any(|it| it.name == name)
+    }
+
+    /// Rules for the honest members that the depot lists as out.
+    fn rule(&mut self, depot: usize) -> Option<()> {
+        let keys = self.honest().into_iter().map(|index| key_of(&self.machines[index].replica)).collect_vec();
+        let members = self.machines[depot].replica.members().unwrap();
+        let wronged = members.iter().filter(|it| it.revoked && keys.contains(&it.key)).map(|it| &it.key[..]);
+        allowed(self.machines[depot].replica.recover(&self.recovery, &wronged.collect_vec())).map(drop)
+    }
+
+    fn step(&mut self) -> Option<String> {
+        let (anyone, honest) = (self.any(|_, _| true)?, self.any(|_, it| !it.is_lost)?);
+        let (depot, thief) = (self.honest_depot()?, self.any(|_, it| it.is_lost));
+        let role = *[Role::Van, Role::Van, Role::Depot].choose(&mut self.random)?;
+        let (what, outcome) = match self.random.random_range(0..20) {
+            0..7 => {
+                let other = self.any(|index, _| index != anyone)?;
+                (format!("{anyone} syncs with {other}"), self.meet(anyone, other))
+            }
+            7 => (format!("{depot} admits a {role}"), self.join(depot, role, None, None)),
+            8 | 9 if honest != depot => (format!("{depot} invites {honest}"), self.invite(honest, depot)),
+            10 | 11 => (format!("{anyone} takes a new key"), self.rekey(anyone)),
+            12 | 13 if honest != depot && honest != SAFE => {
+                self.machines[honest].is_lost = true;
+                (format!("{honest} is lost, and {depot} revokes it"), self.revoke(depot, honest))
+            }
+            14 => {
+                let (thief, victim) = (thief?, key_of(&self.machines[honest].replica));
+                (format!("{thief} revokes {honest}"), allowed(self.machines[thief].replica.revoke(&victim)))
+            }
+            15 => (format!("{} admits a {role}", thief?), self.join(thief?, role, None, None)),
+            16 => (format!("{depot} rules"), self.rule(depot)),
+            17 if depot != SAFE => {
+                (format!("{depot} is backed up or restored"), self.back_up_or_restore(depot))
+            }
+            18 if self.years.load(Relaxed) < 2 => {
+                ("a year passes".into(), Some(_ = self.years.fetch_add(1, Relaxed)))
+            }
+            19 => {
+                let lost = thief.filter(|lost| self.machines[depot].has_heard.contains(lost))?;
+                let (name, role) =
+                    (self.machines[lost].replica.name().into(), self.machines[lost].replica.role());
+                let is_taken = self.honest().iter().any(|&it| self.machines[it].replica.name() == name);
+                (
+                    format!("{depot} replaces {lost}"),
+                    (!is_taken).then(|| self.join(depot, role, Some(name), None))?,
+                )
+            }
+            _ => return None,
+        };
+        Some(if outcome.is_some() { what } else { format!("{what}: refused") })
+    }
+
+    fn back_up_or_restore(&mut self, depot: usize) -> Option<()> {
+        match self.machines[depot].backup.take() {
+            Some((dir, has_heard)) => {
+                self.machines[depot].replica = self.open(&dir);
+                (self.machines[depot].has_heard, self.machines[depot].was_restored) = (has_heard, true);
+            }
+            None => {
+                let (machine, dir) =
+                    (&mut self.machines[depot], self.dir.path().join(format!("b{}", self.told.len())));
+                machine.replica.back_up(&dir).unwrap();
+                machine.backup = Some((dir, machine.has_heard.clone()));
+            }
+        }
+        Some(())
+    }
+
+    /// One round of the manual's steps. Returns whether every honest member was in, and nothing was left to do.
+    fn follow_the_manual(&mut self) -> bool {
+        let safe = self.machines[SAFE].replica.clone();
+        let (before, others) = (safe.members().unwrap(), self.honest().into_iter().filter(|&it| it != SAFE));
+        let refused = others.filter(|&member| self.meet(member, SAFE).is_none()).collect_vec();
+        // A revocation is repeated only if the word of it has been lost.
+        for lost in 0..self.machines.len() {
+            let Machine { replica, is_lost, .. } = &self.machines[lost];
+            let keys = before.iter().filter(|it| it.name == replica.name() && !it.revoked);
+            let is_forgotten = *is_lost && !self.machines[SAFE].has_heard.contains(&lost);
+            if refused.is_empty() && is_forgotten && keys.count() > 0 {
+                self.revoke(SAFE, lost);
+            }
+        }
+        for stranger in
+            safe.members().unwrap().iter().filter(|it| !it.revoked && self.strangers.contains(&it.key))
+        {
+            safe.revoke(&stranger.key).unwrap();
+        }
+        self.rule(SAFE);
+        for &member in &refused {
+            if self.meet(member, SAFE).is_none() {
+                self.invite(member, SAFE).and_then(|()| self.rekey(member));
+            }
+        }
+        refused.is_empty() && before == safe.members().unwrap()
+    }
+
+    fn end(&mut self) {
+        // A restored depot may have forgotten a stolen member, which only a new key for that depot shuts out.
+        if (0..self.machines.len()).any(|it| self.machines[it].is_lost && !self.knows(SAFE, it)) {
+            for depot in self.honest().into_iter().filter(|&it| self.machines[it].was_restored).collect_vec()
+            {
+                self.machines[depot].invited = None;
+                self.rekey(depot);
+            }
+        }
+        let mut calm_rounds = (0..12).map(|_| self.follow_the_manual()).tuple_windows();
+        let has_settled = calm_rounds.any(|(first, second)| first && second);
+        assert!(has_settled, "some honest member never got back in: {:#?}", self.told);
+        let depots = self
+            .honest()
+            .into_iter()
+            .filter(|&it| self.machines[it].replica.role() == Role::Depot)
+            .collect_vec();
+        for thief in self.machines.iter().positions(|it| it.is_lost).collect_vec() {
+            for &depot in &depots {
+                assert!(self.meet(thief, depot).is_none(), "{thief} is in at {depot}: {:#?}", self.told);
+            }
+            self.rekey(thief);
+            assert!(self.meet(thief, SAFE).is_none(), "{thief} is in with a new key: {:#?}", self.told);
+            self.seed_from(thief);
+        }
+    }
+
+    fn seed_from(&mut self, thief: usize) -> Option<()> {
+        let (replica, seed) = (&self.machines[thief].replica, self.dir.path().join(format!("seed-{thief}")));
+        home(replica).put("forged", "thief").unwrap();
+        allowed(
+            (replica.role() == Role::Depot)
+                .then(|| replica.write_bundle(&Scope::Whole, std::fs::File::create(&seed).unwrap()))?,
+        )?;
+        self.join(SAFE, Role::Van, None, Some(seed))
+    }
+}
+
+#[test]
+fn after_the_manuals_steps_every_stolen_key_is_out_and_every_honest_member_in() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..24".into());
+    let (first, end) = seeds.split("..").map(|it| it.parse::<u64>().unwrap()).collect_tuple().unwrap();
+    let play = |seed| {
+        let mut world = World::new(seed);
+        world.told.push(format!("seed {seed}"));
+        while world.told.len() < STEPS {
+            let told = world.step();
+            world.told.extend(told);
+        }
+        world.end();
+    };
+    let failed = (first..end).filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()).collect_vec();
+    assert_eq!(failed, [0; 0]);
+}
