@@ -85,6 +85,9 @@ pub struct Scenario {
     pub paths: Vec<Path>,
     /// Carry packets between network namespaces, under the kernel's shaping, in place of relays. Needs root
     #[arg(long, conflicts_with = "congestion", help_heading = "Links")]
+    // Off by default, because it needs root and carries every packet through user space: 130,000 a second for 800 vans. It
+    // gives the kernel's own TCP, where the relays' steady model is up to 8% faster. Turn it on to check a figure with a
+    // few vans: journal/link-shaping.md.
     pub kernel_links: bool,
     /// How the relays' TCP responds to loss
     #[arg(long, value_enum, default_value_t = Congestion::Cubic, help_heading = "Links")]

@@ -34,6 +34,9 @@ use crate::{Error, Result, Snapshot};
 #[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
     /// Delete the keys in this range that the file lacks, and that its export showed.
+    // This, `force` and all but the default `if_stale` are off because each can delete or undo other crews' work. They
+    // gain no speed, and nothing has been measured: each lets in a file that would be refused, or deletes what it lacks.
+    // Turn one on for a single import whose dry run shows what was meant: journal/stale-exports.md.
     pub replace: Option<KeyRange>,
     /// Do so even if they are most of the range.
     pub force: bool,

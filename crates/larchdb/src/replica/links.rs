@@ -27,8 +27,12 @@ pub struct LinkSettings {
     /// Whether it has been told to [`pause`](Replica::pause).
     pub is_paused: bool,
     /// The most that each link carries, in each direction.
+    // Off by default. A limit leaves room for other traffic on the link; that gain has not been measured. It is off
+    // because a night then takes longer. Set it where a van shares its link: journal/tcp-or-quic.md.
     pub rate: LinkRate,
     /// Where vans reach this depot, if that is not where it listens.
+    // Off by default, since where a depot listens is usually right. It lets other depots' vans fail over to a depot behind
+    // NAT, so set it there. No gain has been measured, and the journal has no entry on it.
     pub public_address: Option<String>,
 }
 

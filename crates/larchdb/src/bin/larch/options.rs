@@ -30,6 +30,8 @@ pub struct Expect {
 pub struct Settles {
     /// Settle the conflict of a key that this writes, replacing all of its sides
     #[arg(long)]
+    // Off by default, because it drops sides that the writer may never have seen. It settles a conflict in the same
+    // write; there is no gain to measure. Give it once the sides have been read: journal/what-a-write-replaces.md.
     pub resolve: bool,
 }
 

@@ -40,6 +40,9 @@ pub struct ServeOptions {
     pub peers: Vec<String>,
     /// A network interface, such as `wlan0`, on which to find neighbours by mDNS and be found by them.
     /// [`listen`](Self::listen) must then be `0.0.0.0` with any port.
+    // Off by default. It lets the vans of a yard share one download without being given each other's addresses: 25 vans
+    // that shared fetched 30 MB in 7 s, against 120 s. It is off because a van's other interfaces are paid for by the
+    // byte, or are not its own network. Turn it on for the yard's interface: journal/vans-that-fall-behind.md.
     pub discover: Option<String>,
 }
 

@@ -66,6 +66,9 @@ pub struct Invite {
     role: Option<Role>,
     /// Replace a replica whose disk was wiped or destroyed, and still take its commits that other vans carry
     #[arg(long)]
+    // Off by default, because whoever has the old disk could go on writing. It spares an operator accepting the old van's
+    // carried commits, which has not been measured. Give it only if that disk is surely gone:
+    // journal/revoked-authors-and-new-keys.md.
     keep_old_key: bool,
     /// Let a member replace its key in place, with `larch rekey`
     #[arg(long)]

@@ -21,6 +21,8 @@ pub struct Recovery {
     action: Option<Action>,
     /// Stop trusting the present key, because it is lost or stolen. Every replica must be told separately
     #[arg(long, global = true)]
+    // Off by default, because a replica that changes its key by mistake stops heeding the fleet's rulings. There is no
+    // gain to measure. Give it when the key is lost or stolen: journal/revoking-a-depot.md.
     replace: bool,
 }
 

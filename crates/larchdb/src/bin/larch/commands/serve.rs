@@ -26,6 +26,9 @@ pub struct Serve {
     discover: Option<String>,
     /// Serve the HTTP API, the status page and metrics at this host:port. `larch token` prints the credential
     #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address, group = "links")]
+    // Off by default. It gives the API, the status page and metrics, and no speed. It is off because even a loopback port
+    // is open to other users and to web pages. Turn it on to monitor a replica, or for clients in other languages:
+    // journal/http-server.md.
     http: Option<String>,
     /// Serve HTTPS with this PEM certificate chain, as any address but loopback must
     #[arg(long, value_name = "FILE", requires_all = ["http", "http_key"])]

@@ -97,6 +97,8 @@ pub struct Backup {
     dir: PathBuf,
     /// Copy even onto a file system, such as exFAT, that lets other users read that key
     #[arg(long)]
+    // Off by default, because whoever reads the key can act as this replica. It only lets a backup go onto such a disk, so
+    // there is no gain to measure. Give it if that disk is locked away. The journal has no entry on it.
     expose_key: bool,
 }
 
