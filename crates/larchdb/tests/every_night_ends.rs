@@ -6,6 +6,7 @@ mod support;
 use std::sync::mpsc;
 use std::thread::spawn;
 
+use larchdb::sync::CloneOptions;
 use larchdb::{Edit, Error, Goal, Replica, Role, Settings};
 use support::*;
 
@@ -92,4 +93,27 @@ fn a_small_commit_crosses_a_link_that_is_cut_sooner() {
     home(&van).save((0..20).map(|n| Edit::put(key(n), noise(n, 1000)))).unwrap();
     tries_over_cuts(&van, &fleet.served.address, [12_000, u64::MAX], drop);
     assert_eq!(main_of(&fleet.depot).root(), main_of(&van).root());
+}
+
+#[test]
+fn trees_cross_a_fast_link_that_is_often_cut() {
+    let fleet = Fleet::with_keys(0);
+    let van = fleet.van("van-1");
+    home(&fleet.depot).save((0..15_000).map(|n| Edit::put(key(n), noise(n, 100)))).unwrap();
+    let tries = tries_over_cuts(&van, &fleet.served.address, [u64::MAX, 200_000], drop);
+    assert!(tries <= 20, "{tries} tries for 1.5 MB");
+    assert_eq!(main_of(&van).root(), main_of(&fleet.depot).root());
+}
+
+#[test]
+fn a_depot_is_cloned_with_a_seed_that_is_ahead_of_its_source() {
+    let fleet = Fleet::with_keys(100);
+    let (van, apart) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));
+    home(&van).put(key(1), "ahead").unwrap();
+    van.sync(&serve(&apart, &[]).address).unwrap();
+    let invitation = fleet.depot.invite("depot-3", Role::Depot).unwrap();
+    let options = CloneOptions { seed: Some(van.dir().into()), ..CloneOptions::default() };
+    let dir = fleet.dir.path().join("depot-3");
+    let cloned = Replica::clone_from(&fleet.served.address, dir, &invitation, options).unwrap();
+    assert_eq!(main_of(&cloned).root(), main_of(&fleet.depot).root());
 }

@@ -137,3 +137,42 @@ fn an_edition_that_fits_in_no_form_is_tried_once_and_comes_when_there_is_room() 
     fleet.sync(&van);
     assert_eq!(main_of(&van).root(), main_of(&fleet.depot).root());
 }
+
+#[test]
+fn a_van_that_was_away_is_given_steps_that_fit() {
+    let (fleet, _disk, van, witness) = fleet_with_records(34);
+    for night in 1..=16 {
+        // Half go to the same keys each night, so one direct step would save bytes.
+        let scattered = (night * 11..RECORDS).step_by(190);
+        publish(&fleet, &witness, records(scattered.chain(0..1000), night));
+    }
+    fleet.sync(&van);
+    assert_eq!(main_of(&van).root(), main_of(&fleet.depot).root());
+    assert_eq!(van.status().unwrap().tree_comparisons, None);
+}
+
+#[test]
+fn one_van_cannot_fill_a_depot() {
+    // With no room of its own, the van sends trees, whose size the depot is not told.
+    for is_van_full in [false, true] {
+        let (disk, vans_disk) = (MemoryDisk::new(), MemoryDisk::new());
+        let depot = in_memory(&disk);
+        let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+        let (faulty, honest) = (fleet.van_on("van-1", &vans_disk), fleet.van("van-2"));
+        for n in 0..6 {
+            home(&faulty).save(photos(n * 8..n * 8 + 8)).unwrap();
+            home(&faulty).commit("").unwrap();
+        }
+        leave_free(&disk, 100 * MIB);
+        is_van_full.then(|| leave_free(&vans_disk, 0));
+        let error = faulty.sync(&fleet.served.address).unwrap_err();
+        assert!(error.to_string().contains("depot-1 has no room for commit"), "{is_van_full} {error}");
+        assert!(photos_at(&fleet.depot) <= 24);
+        home(&honest).put(key(1), noise(1, 1 << 20)).unwrap();
+        fleet.sync(&honest);
+
+        [disk, vans_disk].iter().for_each(|disk| disk.set_capacity(None));
+        fleet.sync(&faulty);
+        assert_eq!(photos_at(&fleet.depot), 48);
+    }
+}

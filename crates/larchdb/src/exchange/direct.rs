@@ -158,7 +158,7 @@ impl Exchange {
             bytes.set(bytes.get() + block.as_ref().map_or(0, |it| it.len() as u64));
             if bytes.get() < budget { block } else { Err(larch_transfer::Error::Other("over budget".into())) }
         });
-        let parcel = match self.shelf.put(blocks) {
+        let parcel = match self.put_within_room(blocks) {
             Err(_) if bytes.get() >= budget => return Ok(None),
             parcel => parcel?,
         };

@@ -120,6 +120,6 @@ impl Exchange {
         }
         // A larger commit may have been packed with the fast codec.
         let repacked = if edits <= LARGEST_STEP { self.repack_as_step(session, base, to)? } else { None };
-        repacked.map_or_else(|| Ok(self.code(|| self.shelf.put(step_blocks(session, edits, base, to)))?), Ok)
+        repacked.map_or_else(|| self.code(|| self.put_within_room(step_blocks(session, edits, base, to))), Ok)
     }
 }

@@ -1,10 +1,14 @@
-//! What a step takes of a van's disk.
+//! What steps and parcels take of a disk.
 
+use larch_transfer::Parcel;
 use serde::{Deserialize, Serialize};
 
+use super::Exchange;
 use super::step::Claim;
 use crate::replica::BYTES_PER_EDIT;
 use crate::{Replica, Result};
+
+type Block = larch_transfer::Result<bytes::Bytes>;
 
 /// A van's disk, in bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -44,5 +48,16 @@ impl Replica {
     /// The largest parcel worth making. A collection would drop one that took more of the disk.
     pub(crate) fn room_for_a_parcel(&self) -> Result<u64> {
         Ok(self.free_bytes()? / 3)
+    }
+}
+
+impl Exchange {
+    /// Puts blocks on the shelf, but gives up before they fill the disk for everything else.
+    pub fn put_within_room(&self, blocks: impl Iterator<Item = Block>) -> Result<Parcel> {
+        let mut room = Some(self.replica.room_for_a_parcel()?);
+        Ok(self.shelf.put(blocks.map(|block| {
+            room = room.and_then(|room| room.checked_sub(block.as_ref().map_or(0, |it| it.len() as u64)));
+            room.map_or(Err(larch_store::Error::Full.into()), |_| block)
+        }))?)
     }
 }

@@ -21,7 +21,10 @@ impl Node {
                     _ => Form::Patched,
                 };
                 let package = self.package(peer, id, form, was_cut).await?;
-                package.iter().for_each(|package| self.push_commit(peer, id, &package.cargo));
+                match &package {
+                    Some(package) => self.push_commit(peer, id, &package.cargo),
+                    None => self.withdraw_offer(peer, id).await?,
+                }
                 encode(&package)
             }
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),

@@ -9,8 +9,8 @@ use larch_trust::{Invitation, Refusal, SecretKey};
 use super::message::{Request, Welcome, ask};
 use super::{Node, Observer};
 pub(super) use crate::exchange::joining::likeness;
-use crate::exchange::joining::{Begun, Cloning, finish_clone, forget_mainline};
-use crate::{Environment, Error, Replica, Result};
+use crate::exchange::joining::{Begun, Cloning, finish_clone};
+use crate::{Environment, Replica, Result};
 
 /// How to clone.
 #[derive(Clone, Default)]
@@ -48,9 +48,6 @@ pub async fn clone_over(
     let node = Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?;
     let exchanged = node.exchange(link).await;
     node.note_visit();
-    if matches!(&exchanged, Err(Error::Shared(error)) if matches!(**error, Error::MissingChange(_))) {
-        forget_mainline(&replica)?;
-    }
     exchanged?;
     finish_clone(&replica, invitation)?;
     Ok(replica)

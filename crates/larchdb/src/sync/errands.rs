@@ -50,6 +50,7 @@ impl Node {
             }
         };
         let done = visit.await;
+        self.put_trees_away().await;
         // Long enough to hand the last messages to the system. The peer's goodbye would cost a round trip.
         timeout(FLUSH, caller.finished()).await.ok();
         self.store_underway().await;

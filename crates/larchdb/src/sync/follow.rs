@@ -31,9 +31,9 @@ pub const STEPS_AHEAD: usize = 48;
 /// A peer that could not supply its mainline may have had a passing fault, or may have become the only source.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
-type Queue = mpsc::Sender<(Step, Parcel, Fetch)>;
-/// A try that failed, with the room that it began with.
-type Failed = (Error, Tried, Room);
+type Queue = mpsc::Sender<(Step, Parcel, Fetch, String)>;
+/// A try that failed, with the room that it began with and the name of the peer that had offered it.
+type Failed = (Error, Tried, Room, String);
 
 /// The queue's downloads end with it, however that happens.
 struct Emptied<'a>(&'a Node);
@@ -55,13 +55,22 @@ impl Node {
             failed = self.queue_steps(queue) => failed?,
         };
         drop(emptied);
-        let Some((error, tried, room)) = failed else { return Ok(()) };
-        self.learn_from(error, tried, room).await
+        let Some((error, tried, room, source)) = failed else { return Ok(()) };
+        let Err(error) = self.learn_from(error, tried, room).await else { return Ok(()) };
+        // A sync that waits for this van to take its mainline would otherwise wait for ever.
+        let waits_on_it = |peer: &Arc<Peer>| peer.is_brief && peer.name() == source;
+        for peer in self.peers().into_iter().filter(waits_on_it) {
+            self.update_peer(&peer, |state| state.failure = Some(Error::Peer(error.to_string()).into()));
+        }
+        Err(error)
     }
 
-    async fn apply_steps(&self, mut queued: mpsc::Receiver<(Step, Parcel, Fetch)>) -> Result<Option<Failed>> {
+    async fn apply_steps(
+        &self,
+        mut queued: mpsc::Receiver<(Step, Parcel, Fetch, String)>,
+    ) -> Result<Option<Failed>> {
         let mut reached = None;
-        while let Some((step, parcel, fetch)) = queued.recv().await {
+        while let Some((step, parcel, fetch, source)) = queued.recv().await {
             let mut room = self.room().await?;
             // A collection may drop any other mainline, such as the one where another depot's chain starts.
             if reached.into_iter().chain([self.view().mainline]).any(|id| step.claim.starts_at(id))
@@ -70,7 +79,7 @@ impl Node {
                 room = self.room().await?;
             }
             if let Err(error) = self.download_and_apply(step, parcel, fetch).await {
-                return Ok(Some((error, Tried::Step(step.claim), room)));
+                return Ok(Some((error, Tried::Step(step.claim), room, source)));
             }
             reached = Some(step.claim.to);
             self.unapplied.lock().pop_front();
@@ -103,11 +112,13 @@ impl Node {
                 continue;
             }
             let last = unapplied.lock().back().map(|step| step.claim.to);
-            if last.is_none()
-                && !view.inbox.is_empty()
-                && self.write(move |node| node.derive_step(&head)).await?
-            {
-                continue;
+            if last.is_none() && !view.inbox.is_empty() {
+                match self.write(move |node| node.derive_step(&head)).await {
+                    Ok(true) => continue,
+                    Ok(false) => {}
+                    Err(error) if error.is_own_fault() => return Err(error),
+                    Err(error) => tracing::debug!(%error, "a step cannot be worked out, so it is downloaded"),
+                }
             }
             let Some(steps) = self.unless_outdone(&peer, head, self.route_from(&peer, last)).await else {
                 continue;
@@ -145,7 +156,7 @@ impl Node {
                     self.unless_outdone(&peer, head, self.fetch_mainline(&peer, head, reason)).await;
                 return Ok(fetched
                     .and_then(Result::err)
-                    .map(|error| (error, Tried::Trees(head.claim.to), room)));
+                    .map(|error| (error, Tried::Trees(head.claim.to), room, peer.name().into())));
             } else {
                 // The steps in hand cost a fifth of what comparing trees would for the same edits.
                 self.until(None, |_| unapplied.lock().is_empty().then_some(())).await;
@@ -171,7 +182,7 @@ impl Node {
         if let Some((parcel, place)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
             let Claim { from, to, .. } = step.claim;
             tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
-            place.send((step, parcel, self.swarm.fetch(parcel, holder.name())));
+            place.send((step, parcel, self.swarm.fetch(parcel, holder.name()), holder.name().into()));
             self.unapplied.lock().push_back(step);
             self.wake();
         }

@@ -31,6 +31,7 @@ mod greeting;
 mod head_start;
 mod health;
 mod housekeeping;
+mod intake;
 mod laggards;
 mod lead;
 mod ledgers;
@@ -64,6 +65,7 @@ mod shortcuts;
 mod sightings;
 mod sockets;
 mod tend;
+mod trees;
 mod underway;
 mod view;
 

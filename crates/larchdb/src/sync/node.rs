@@ -22,6 +22,7 @@ use super::claims::Source;
 use super::coders::Coders;
 use super::directions::Attempts;
 use super::health::Troubles;
+use super::intake::Intake;
 use super::message::Intent;
 use super::missing::Search;
 use super::pacing::Pacing;
@@ -40,6 +41,8 @@ use crate::{Error, Goal, Replica, Result};
 
 /// Other processes write to the replica too, and only polling shows it.
 const POLL_EVERY: Duration = Duration::from_millis(100);
+const MERGING: &str = "merging";
+const PUBLISHING: &str = "publishing";
 pub const FIRST_RETRY: Duration = Duration::from_millis(250);
 pub const LAST_RETRY: Duration = Duration::from_secs(20);
 
@@ -59,6 +62,9 @@ pub struct Shared {
     pub(super) trees: TreeServer,
     pub(super) lent_commits: Arc<LentCommits>,
     pub(super) requests: Requests,
+    pub(super) intake: Intake,
+    /// Each fetch of a tree holds this for reading.
+    pub(super) tree_fetches: Arc<tokio::sync::RwLock<()>>,
     pub(super) peers: Mutex<Vec<Arc<Peer>>>,
     /// Commits that are being fetched, and from whom, so that no second one is asked.
     pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
@@ -136,6 +142,8 @@ impl Node {
             trees: TreeServer::new(replica.store().clone(), Arc::new(find_tree)),
             lent_commits,
             requests: Requests::default(),
+            intake: Intake::default(),
+            tree_fetches: Arc::default(),
             peers: Mutex::default(),
             claims: Mutex::default(),
             carriers: Mutex::default(),
@@ -186,8 +194,8 @@ impl Node {
             self.keep_storing_underway().boxed(),
         ];
         if self.replica.is_depot() {
-            tasks.push(self.retrying("merging", || self.lead_or_replay()).boxed());
-            tasks.push(self.retrying("publishing", || self.publish_steps()).boxed());
+            tasks.push(self.retrying(MERGING, || self.lead_or_replay()).boxed());
+            tasks.push(self.retrying(PUBLISHING, || self.publish_steps()).boxed());
             tasks.push(self.retrying("pacing steps", || self.watch_vans()).boxed());
             tasks.push(self.retrying("joining steps", || self.keep_adding_shortcuts()).boxed());
             tasks.push(self.retrying("seeking commits", || self.list_missing()).boxed());
@@ -227,7 +235,8 @@ impl Node {
     /// Reports a failure, and tells those who wait on the node. Damage starts a search for it, and a repair.
     pub(crate) fn note_failure(&self, task: &'static str, error: Error) {
         self.report_failure(task, &error);
-        if !matches!(error, Error::Net(_)) {
+        // Other tasks fail for one peer's sake, which is no reason to fail another's sync.
+        if error.is_own_fault() || [MERGING, PUBLISHING].contains(&task) {
             let mut failure = self.failure.lock();
             *failure = (failure.0 + 1, Some(error.into()));
         }

@@ -101,6 +101,14 @@ impl Node {
         .await
     }
 
+    /// A merge that was undone may be made again, and its commits are then offered afresh.
+    pub(super) async fn withdraw_offer(&self, peer: &Peer, id: CommitId) -> Result<()> {
+        self.refresh().await?;
+        peer.told.lock().offers.remove(&id);
+        peer.changed.notify_waiters();
+        Ok(())
+    }
+
     /// Encodes a van's new commits before anyone asks, so that an upload starts as soon as a link is open.
     pub(super) async fn pack_ahead(&self) -> Infallible {
         let mut seen = BTreeSet::new();

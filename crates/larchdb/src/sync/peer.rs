@@ -57,6 +57,8 @@ pub struct PeerState {
     /// Commits to pull that have not been started, and those that have.
     pub wanted: BTreeSet<CommitId>,
     pub pulling: BTreeSet<CommitId>,
+    /// How much of the link's traffic had come when commits that travel as trees were last counted.
+    pub counted_as_trees: u64,
     /// Commits that this van offered and that are now here, which it has yet to be told.
     pub taken: Vec<CommitId>,
     /// Commits that it offered and that were barred.
@@ -273,5 +275,24 @@ impl PeerState {
 
     pub fn has_nothing_to_pull(&self) -> bool {
         self.wanted.is_empty() && self.pulling.is_empty()
+    }
+
+    pub fn offers_in_hand(&self) -> Offers {
+        Offers(self.wanted.union(&self.pulling).copied().collect())
+    }
+
+    /// Whether the peer has said that it merged the commit, and so must have it.
+    pub fn has_planned(&self, id: CommitId) -> bool {
+        self.merged_apart.contains(&id) || self.plan.iter().any(|step| step.commits.contains(&id))
+    }
+}
+
+/// The commits that were to be pulled from a peer at one moment. It may go on offering more for ever.
+pub struct Offers(Vec<CommitId>);
+
+impl Offers {
+    pub fn have_ended(&mut self, state: &PeerState) -> bool {
+        while self.0.pop_if(|id| !state.wanted.contains(id) && !state.pulling.contains(id)).is_some() {}
+        self.0.is_empty()
     }
 }

@@ -4,15 +4,12 @@ use std::convert::Infallible;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use larch_store::Session;
-use larch_transfer::fetch_tree;
-use larch_tree::{Hash, Tree};
 use tokio::time::sleep;
 
+use super::Node;
 use super::node::{FIRST_RETRY, LAST_RETRY};
 use super::peer::Peer;
-use super::{Event, Node};
-use crate::history::{Commit, CommitId, Version};
+use crate::history::{Commit, CommitId};
 use crate::replica::inbox;
 use crate::{Error, Result};
 
@@ -27,12 +24,15 @@ impl Node {
             let has_room = pulls.len() < AT_ONCE;
             let next = peer.until(|| {
                 let mut state = peer.state();
-                let id = state.wanted.pop_first()?;
-                Some(state.pulling.insert(id).then_some(id))
+                // One that is offered again may be there now, although the answer on its way says that it is not.
+                let id = *state.wanted.iter().find(|id| !state.pulling.contains(id))?;
+                state.wanted.remove(&id);
+                state.pulling.insert(id);
+                Some(id)
             });
             tokio::select! { biased;
                 Some(()) = pulls.next() => {}
-                id = next, if has_room => pulls.extend(id.map(|id| self.pull(peer, id))),
+                id = next, if has_room => pulls.push(self.pull(peer, id)),
             }
         }
     }
@@ -40,12 +40,16 @@ impl Node {
     async fn pull(&self, peer: &Peer, id: CommitId) {
         let (mut pause, mut is_here) = (FIRST_RETRY, true);
         while let Err(error) = self.claim_and_fetch(peer, id).await {
+            // The peer may have undone the merge that it offered, or know of a twin only from its mainline.
+            if matches!(error, Error::MissingChange(_)) && !peer.state().has_planned(id) {
+                tracing::debug!(?id, peer = peer.name(), "a commit is no longer on offer");
+                is_here = false;
+                break;
+            }
             self.report_failure("fetching a commit", &error);
             let is_final = matches!(error, Error::Refused(_) | Error::MissingChange(_));
             // A van that carried a revoked van's commit has done nothing wrong itself.
-            // Nor has one that knows of a twin only from its mainline.
-            let is_only_listed = matches!(error, Error::MissingChange(_)) && peer.state().twin == Some(id);
-            if !is_only_listed && !peer.state().withheld.contains_key(&id) {
+            if !peer.state().withheld.contains_key(&id) {
                 self.update_peer(peer, |state| state.failure = Some(error.into()));
             }
             if is_final || self.is_brief {
@@ -115,36 +119,5 @@ impl Node {
             }
         }
         Ok(())
-    }
-
-    /// Fetches a tree, and adds the session that keeps it to `sessions`.
-    pub(super) async fn fetch_tree(
-        &self,
-        peer: &Peer,
-        wanted: Hash,
-        have: Tree,
-        sessions: &mut Vec<Session>,
-    ) -> Result<Tree> {
-        let progress = |done, total| self.report(Event::Copying { done, total });
-        let (session, tree) =
-            fetch_tree(self.replica.store(), &peer.caller, wanted, have, self.replica.now(), &progress)
-                .await?;
-        sessions.push(session);
-        Ok(tree)
-    }
-
-    pub(super) async fn fetch_version(
-        &self,
-        peer: &Peer,
-        roots: [Hash; 3],
-        have: Version,
-        sessions: &mut Vec<Session>,
-    ) -> Result<Version> {
-        let mut version = have;
-        // The contents may take hours, and the peer keeps the other trees for less than that.
-        for (tree, wanted) in version.trees_mut().into_iter().zip(roots).rev() {
-            *tree = self.fetch_tree(peer, wanted, *tree, sessions).await?;
-        }
-        Ok(version)
     }
 }

@@ -81,10 +81,12 @@ impl Node {
         let held = HeldCommit { id, commit, signature, arrived, change, ledger, marks };
         let mut arriving = Arriving { held, sessions: vec![session.clone()] };
 
-        let base = match &cargo {
+        let (base, bytes) = match &cargo {
             Cargo::Trees(roots) => return self.take_trees(peer, arriving, *roots).await.map(|()| true),
-            Cargo::Blocks { base, .. } | Cargo::Parcel { base, .. } => *base,
+            Cargo::Blocks { base, blocks } => (*base, blocks.iter().map(|block| block.len() as u64).sum()),
+            Cargo::Parcel { base, parcel } => (*base, parcel.bytes),
         };
+        let share = self.share_of_room(peer, &arriving.held.commit, bytes).await?;
         let Some(mut start) = base.unwrap_or(Base::Nothing).mainline(&session, &arriving.held.commit)? else {
             return Ok(false);
         };
@@ -125,9 +127,11 @@ impl Node {
                 (_, None, Some(around)) => around.unpack(reader, &session, &held.commit),
                 (_, None, None) => Err(held.commit.mismatch("base")),
             })?;
-            node.keep_commit(&session, held, base.map(|base| (base, parcel))).map(|()| true)
+            node.keep_commit(&session, held, base.map(|base| (base, parcel)))
         })
-        .await
+        .await?;
+        share.keep();
+        Ok(true)
     }
 
     /// The values that the commit replaced: this replica's own, mended where the peer's differ.
@@ -156,16 +160,19 @@ impl Node {
         if roots[0] != Version::default().roots() {
             tracing::warn!(id = ?held.id, peer = peer.name(), "a commit comes by comparing trees, since no delta could be used");
         }
-        if let Some(root) = held.commit.marks {
-            held.marks = self.fetch_tree(peer, root, Tree::EMPTY, &mut sessions).await?;
-        }
-        let mine =
-            if held.commit.bulk { current(&sessions[0])?.mainline.version } else { Version::default() };
-        let before = self.fetch_version(peer, roots[0], mine, &mut sessions).await?;
-        let nearest = if before.is_empty() { mine } else { before };
-        let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
+        let fetching = async {
+            let marks = held.commit.marks.unwrap_or(Tree::EMPTY.hash());
+            let marks = self.fetch_tree(peer, marks, Tree::EMPTY, &mut sessions).await?;
+            let mine =
+                if held.commit.bulk { current(&sessions[0])?.mainline.version } else { Version::default() };
+            let before = self.fetch_version(peer, roots[0], mine, &mut sessions).await?;
+            let nearest = if before.is_empty() { mine } else { before };
+            let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
+            Ok((Change { before, after }, marks))
+        };
+        (held.change, held.marks) = self.within_room(peer, &held.commit, fetching).await?;
         self.write(move |node| {
-            let (session, change) = (&sessions[0], Change { before, after });
+            let (session, change) = (&sessions[0], held.change);
             (held.change, held.marks) = if held.commit.bulk {
                 held.commit.check_bulk_change(session, change, held.marks)?
             } else {

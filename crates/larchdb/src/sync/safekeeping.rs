@@ -83,17 +83,19 @@ impl Node {
             let session = node.replica.session()?;
             let depots = node.depots().iter().map(|depot| depot.state().mainline()).collect_vec();
             let Some(held) = node.held_only_here(&session, id, &depots)? else { return Ok(None) };
-            let Some(ends) = around.map(|it| it.mainlines(&session)).transpose()?.flatten() else {
+            let ends = around.map(|it| it.mainlines(&session)).transpose()?.flatten();
+            let refer = |ends| node.cargo_of(node.put_within_room(references(&session, ends, &held)?)?, None);
+            match ends.map(refer) {
+                Some(Ok(cargo)) => Ok(Some(Some(Package::of(held, cargo)))),
+                Some(Err(error)) if !error.is_full_disk() => Err(error),
                 // A bulk commit would then cost each van much of the data over again.
-                return Ok((!held.commit.bulk).then_some(None));
-            };
-            let cargo = node.cargo_of(node.shelf.put(references(&session, ends, &held)?)?, None)?;
-            Ok(Some(Some(Package::of(held, cargo))))
+                _ => Ok((!held.commit.bulk).then_some(None)),
+            }
         });
         let referred = referring.await?;
         drop(turn);
         match referred {
-            // One end has dropped the mainlines to refer to, so it travels as any other commit.
+            // One end has dropped the mainlines to refer to, or this disk is full, so it travels as any other commit.
             Some(None) => self.package(van, id, Form::Patched, false).await,
             referred => Ok(referred.flatten()),
         }

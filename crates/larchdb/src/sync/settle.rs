@@ -9,10 +9,10 @@ use super::Node;
 use super::message::{Request, Settled, ask};
 use super::peer::Peer;
 use super::view::View;
-use crate::Result;
-use crate::exchange::joining::lacking_changes;
+use crate::exchange::joining::{forget_mainline, lacking_changes};
 use crate::history::MainlineId;
 use crate::replica::inbox;
+use crate::{Error, Result};
 
 /// What one exchange did.
 #[derive(Clone, Debug)]
@@ -60,7 +60,7 @@ impl Node {
         let commits_before = self.view().commits;
         let has_branch = self.view().branch.is_some();
         self.until(Some(peer), |_| (peer.state().news_heard > 0).then_some(())).await;
-        self.until_done(peer, |_| peer.state().has_nothing_to_pull()).await?;
+        self.until_pulled(peer).await?;
         if has_branch {
             self.wait_for_twin(peer).await?;
             self.update_branch(true).await?;
@@ -100,7 +100,7 @@ impl Node {
         Ok(Synced {
             peer: peer.name().into(),
             mainline: view.mainline,
-            commits_gained: view.commits - commits_before,
+            commits_gained: view.commits.saturating_sub(commits_before),
             commits_waiting: view.inbox.len(),
             commits_stuck,
             write_off_tags,
@@ -141,23 +141,36 @@ impl Node {
         let Settled { news_sent } = ask::<Result<_, Refusal>>(&peer.caller, &Request::Settle).await??;
         self.until(Some(peer), |_| (peer.state().news_heard >= news_sent).then_some(())).await;
         self.caught_up_with(peer, follows).await?;
-        if self.view().branch.is_none() && self.replica.is_depot() {
-            self.fetch_history(peer).await?;
+        if self.view().branch.is_some() || !self.replica.is_depot() || self.fetch_history(peer).await? {
+            return Ok(());
         }
-        Ok(())
+        // The clone's seed, or an earlier try, has given it a mainline that is ahead of its source.
+        self.write(|node| forget_mainline(&node.replica)).await?;
+        self.update_peer(peer, |state| state.out_of_reach = None);
+        self.caught_up_with(peer, follows).await?;
+        let lacks =
+            || Error::Peer(format!("{} lacks commits of its own mainline; clone another depot", peer.name()));
+        self.fetch_history(peer).await?.then_some(()).ok_or_else(lacks)
     }
 
-    /// A depot holds the change of every commit in its mainline.
-    async fn fetch_history(&self, depot: &Peer) -> Result<()> {
+    /// A depot holds the change of every commit in its mainline. False if the peer does not have them all.
+    async fn fetch_history(&self, depot: &Peer) -> Result<bool> {
+        let mut asked = BTreeSet::new();
         // Mainline may move meanwhile, and bring commits that were never offered.
         loop {
             let lacking = self.work(|node| lacking_changes(&node.replica.session()?)).await?;
-            if lacking.is_empty() {
-                return Ok(());
+            if lacking.is_empty() || lacking.iter().any(|id| asked.contains(id)) {
+                return Ok(lacking.is_empty());
             }
-            self.update_peer(depot, |state| state.wanted.extend(lacking));
-            self.until_done(depot, |_| depot.state().has_nothing_to_pull()).await?;
+            asked = BTreeSet::from_iter(lacking);
+            self.update_peer(depot, |state| state.wanted.extend(&asked));
+            self.until_pulled(depot).await?;
         }
+    }
+
+    async fn until_pulled(&self, peer: &Peer) -> Result<()> {
+        let mut offers = peer.state().offers_in_hand();
+        self.until_done(peer, |_| offers.have_ended(&peer.state())).await
     }
 
     /// Waits until this replica has all that it will take of what the peer has now.
@@ -167,17 +180,17 @@ impl Node {
             (state.mainline(), state.commits())
         };
         self.until_done(peer, |view| {
-            let has_mainline = if follows {
+            if follows {
                 let state = peer.state();
                 let has_tried =
                     |id| id == view.mainline || view.reached.contains(&id) || state.out_of_reach == Some(id);
                 has_tried(target) || has_tried(state.mainline()) || view.commits > commits
             } else {
                 !peer.is_depot() || self.unplanned(peer, view).is_none()
-            };
-            has_mainline && peer.state().has_nothing_to_pull()
+            }
         })
-        .await
+        .await?;
+        self.until_pulled(peer).await
     }
 
     /// The serving end: takes all that the peer offered, and on a depot merges and publishes it. Also says whether
@@ -197,7 +210,7 @@ impl Node {
                 let session = node.replica.session()?;
                 let ready = inbox(&session)?.ready;
                 let ready = node.replica.without_barred(&session, ready)?;
-                Ok::<_, crate::Error>(BTreeSet::from_iter(ready.iter().map(|held| held.id)))
+                Ok::<_, Error>(BTreeSet::from_iter(ready.iter().map(|held| held.id)))
             });
             let ready = ready.await?;
             self.refresh().await?;
@@ -218,7 +231,7 @@ impl Node {
     }
 
     /// Waits for `is_done`, or fails with whatever has gone wrong with the peer's work or the node's.
-    async fn until_done(&self, peer: &Peer, is_done: impl Fn(&View) -> bool) -> Result<()> {
+    async fn until_done(&self, peer: &Peer, mut is_done: impl FnMut(&View) -> bool) -> Result<()> {
         let failures_before = self.failure.lock().0;
         self.until(Some(peer), |view| {
             let is_done = is_done(view);

@@ -40,7 +40,8 @@ impl Node {
                 let is_tended = tended
                     .as_ref()
                     .is_some_and(|(old, word)| is_alike(old, view) && *word == self.mirrored_word());
-                (!is_tended).then_some(())
+                // A save may have come just after the last round had found none.
+                (!is_tended || view.has_saves()).then_some(())
             })
             .await;
             let may_seal = self.wait_to_seal(&mut seals, tended.is_none()).await;

@@ -5,6 +5,7 @@ mod a_hot_keys_history_comes_whole;
 mod a_later_release_is_understood;
 mod a_lone_commit_is_encoded_once;
 mod a_step_is_encoded_as_it_merges;
+mod a_sync_ends_whatever_else_goes_on;
 mod any_number_of_facts_travel;
 mod commits_are_decoded_as_they_arrive;
 mod false_commits_never_block_mainline;

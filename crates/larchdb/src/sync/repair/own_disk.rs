@@ -30,10 +30,10 @@ impl Error {
     pub(crate) fn is_failing_disk(&self) -> bool {
         self.kind() == crate::ErrorKind::Disk && !self.is_full_disk()
     }
-}
 
-fn is_own_fault(error: &Error) -> bool {
-    error.is_on_this_disk() || error.kind() == crate::ErrorKind::Disk
+    pub(crate) fn is_own_fault(&self) -> bool {
+        self.is_on_this_disk() || self.kind() == crate::ErrorKind::Disk
+    }
 }
 
 impl Replica {
@@ -90,7 +90,7 @@ impl Node {
     /// A peer that could not be answered passes that failure back, as if it were its own.
     fn blame_own_disk<T>(&self, outcome: Result<T>) -> Result<T> {
         match (outcome, self.failure.lock().1.clone()) {
-            (Err(error), Some(Failure::Other(own))) if !is_own_fault(&error) && is_own_fault(&own) => {
+            (Err(error), Some(Failure::Other(own))) if !error.is_own_fault() && own.is_own_fault() => {
                 Err(Error::Shared(own))
             }
             (outcome, _) => outcome,
@@ -102,8 +102,10 @@ impl Node {
         let borrow = || self.work(|node| node.replica.store().borrow_reserve());
         let room = borrow().await?;
         self.visit(link, async |peer| {
-            let has_heard = || peer.state().news_heard > 0 && peer.state().has_nothing_to_pull();
-            self.until(Some(peer), |_| has_heard().then_some(())).await;
+            self.until(Some(peer), |_| (peer.state().news_heard > 0).then_some(())).await;
+            // Whatever does not fit here is left with the peer.
+            let mut offers = peer.state().offers_in_hand();
+            self.until(Some(peer), |_| offers.have_ended(&peer.state()).then_some(())).await;
             // Sealing may have to collect, which needs the reserve.
             drop(room);
             // Earlier commits can go even if the saves cannot be sealed.
@@ -127,7 +129,7 @@ impl Node {
         let answer = self.answer(peer, request).await;
         answer.map_err(|error| {
             let reason = error.to_string();
-            if is_own_fault(&error) && is_for_commit {
+            if error.is_own_fault() && is_for_commit {
                 self.note_failure("sending a commit", error);
             }
             reason

@@ -1,0 +1,111 @@
+//! Refusing commits that would take most of this disk's free room. A depot keeps for good whatever it merges.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind::StorageFull};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::Node;
+use super::peer::Peer;
+use crate::history::Commit;
+use crate::{Error, Result};
+
+/// A commit's bytes are stored as its delta, its change, part of mainline and part of a step.
+const COPIES: u64 = 4;
+/// An author's commits count together for this long, or many small ones would do what one large one may not.
+const COUNTED_FOR: Duration = Duration::from_secs(24 * 3600);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// For each author: since when its commits have been counted, and the room that they take.
+#[derive(Default)]
+pub struct Intake(Mutex<BTreeMap<String, (Instant, u64)>>);
+
+impl Intake {
+    fn update(&self, author: &str, change: impl FnOnce(u64) -> u64) -> u64 {
+        let (mut all, now) = (self.0.lock(), Instant::now());
+        let counted = all.entry(author.into()).or_insert((now, 0));
+        if now - counted.0 > COUNTED_FOR {
+            *counted = (now, 0);
+        }
+        counted.1 = change(counted.1);
+        counted.1
+    }
+}
+
+/// Room that is counted against an author. It is given back unless the commit is [kept](Share::keep).
+pub struct Share<'a> {
+    intake: &'a Intake,
+    author: String,
+    bytes: u64,
+}
+
+impl Share<'_> {
+    pub fn keep(mut self) {
+        self.bytes = 0;
+    }
+}
+
+impl Drop for Share<'_> {
+    fn drop(&mut self) {
+        self.intake.update(&self.author, |taken| taken.saturating_sub(self.bytes));
+    }
+}
+
+impl Node {
+    /// Counts a delta of so many bytes, or refuses it. What a depot sends is in mainline, or soon will be.
+    pub(super) async fn share_of_room(&self, peer: &Peer, commit: &Commit, bytes: u64) -> Result<Share<'_>> {
+        let bytes = if peer.is_depot() { 0 } else { bytes.saturating_mul(COPIES) };
+        let share = Share { intake: &self.intake, author: commit.summary.author.clone(), bytes };
+        if bytes > 0 {
+            self.count_intake(commit, bytes).await?;
+        }
+        Ok(share)
+    }
+
+    /// Nobody knows the size of trees beforehand, so they are counted as they come. What has come stays, to resume from.
+    pub(super) async fn within_room<T>(
+        &self,
+        peer: &Peer,
+        commit: &Commit,
+        fetching: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if peer.is_depot() {
+            return fetching.await;
+        }
+        // Mainline shares a bulk commit's trees.
+        let copies = if commit.bulk { COPIES / 2 } else { COPIES };
+        let newly_received = || {
+            let received = peer.caller.traffic().received;
+            received.saturating_sub(std::mem::replace(&mut peer.state().counted_as_trees, received))
+        };
+        newly_received();
+        self.count_intake(commit, 0).await?;
+        let watching = async {
+            loop {
+                sleep(LOOK_EVERY).await;
+                self.count_intake(commit, newly_received().saturating_mul(copies)).await?;
+            }
+        };
+        let fetched =
+            tokio::select! { biased; fetched = fetching => fetched?, refused = watching => return refused };
+        self.count_intake(commit, newly_received().saturating_mul(copies)).await.map(|()| fetched)
+    }
+
+    async fn count_intake(&self, commit: &Commit, bytes: u64) -> Result<()> {
+        let author = &commit.summary.author;
+        let taken = self.intake.update(author, |taken| taken.saturating_add(bytes));
+        let free = self.work(|node| node.replica.free_bytes()).await?;
+        if taken <= free {
+            return Ok(());
+        }
+        let (name, id, needed, free) =
+            (self.replica.name(), commit.id().short(), taken.div_ceil(1 << 20), free >> 20);
+        let reason = format!(
+            "{name} has no room for commit {id}: with it, {author}'s work of the last day needs {needed} MiB there, \
+             and {free} MiB are free; the commit stays with its sender until there is room"
+        );
+        Err(Error::Io(io::Error::new(StorageFull, reason)))
+    }
+}
