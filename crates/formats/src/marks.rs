@@ -15,9 +15,15 @@ const MAX_FIELDS: usize = 1 << 16;
 
 /// The mark that a column holds, however a program has spelt its name.
 pub(crate) fn mark_named(name: &str) -> Option<&'static str> {
-    [STAMP, PROVISIONAL, KEY].into_iter().find(|mark| {
-        name.eq_ignore_ascii_case(mark) || name.eq_ignore_ascii_case(&mark[..mark.len().min(SHAPEFILE_NAME)])
-    })
+    let is_named =
+        |mark: &&str| is_alike(name, mark) || is_alike(name, &mark[..mark.len().min(SHAPEFILE_NAME)]);
+    [STAMP, PROVISIONAL, KEY].into_iter().find(is_named)
+}
+
+/// Whether two names of columns differ at most in their case, and in what stands between their words.
+pub(crate) fn is_alike(name: &str, other: &str) -> bool {
+    let plain = |byte: u8| if b" .-".contains(&byte) { b'_' } else { byte.to_ascii_lowercase() };
+    name.len() == other.len() && name.bytes().map(plain).eq(other.bytes().map(plain))
 }
 
 /// An edit as a file has it.

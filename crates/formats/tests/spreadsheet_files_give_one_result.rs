@@ -131,6 +131,8 @@ fn text_that_a_spreadsheet_would_run_or_change_is_guarded_and_comes_back() {
         "1 1/2",
         "3/4/2007",
         "1:5",
+        " true",
+        "31E1999",
     ];
     let safe = ["7", "1.5", "106-54", "2007-06-06", "10:30", "12A-3", "7 Mill Lane", "a=b", "6\" pipe"];
     for (text, is_risky) in risky.map(|text| (text, true)).into_iter().chain(safe.map(|text| (text, false))) {

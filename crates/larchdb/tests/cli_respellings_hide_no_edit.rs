@@ -165,6 +165,24 @@ fn no_record_lands_under_another_key() {
 }
 
 #[test]
+fn keys_and_whole_values_are_guarded_against_any_respelling() {
+    let larch = Scratch::with_depot();
+    larch.ok("put 2007-06-14 true");
+    assert!(larch.ok("export --format csv").contains("\n'2007-06-14,'true,"));
+    let larch = exported(&[json!({"lot": "2007-06-14"})], "w.csv");
+    assert!(larch.text("w.csv").contains("\n'2007-06-14,"));
+    larch.edit("w.csv", "w.csv", &[("larch_base", "Larch Base")]);
+    changes_nothing(&larch, "w.csv --key lot");
+}
+
+#[test]
+fn an_export_names_the_version_that_it_wrote() {
+    let larch = exported(&[json!({"lot": "a"})], "w.csv");
+    let named: Value = serde_json::from_str(&larch.exits(0, "export --json").1).unwrap();
+    assert_eq!(named["stamp"], larch.json("export -o w.csv")[0]["stamp"]);
+}
+
+#[test]
 fn a_row_of_units_is_no_record() {
     let larch = Scratch::with_depot();
     larch.write("in.csv", "lot,area,front\nid,m2,m\n1,30,5\n2,40,6\n3,50,7\n");
@@ -198,6 +216,7 @@ fn what_numpy_or_a_shapefile_spoils_is_never_saved() {
     for (old, new, cause) in [
         ("[-71.111270123456,42.5]", "\"[0 1 2 ... 9]\"", "NumPy"),
         ("land_use_code", "land_use_c", "shapefile"),
+        ("land_use_code", "Land Use Code", "renames"),
         ("T10:00:00Z", "", "shapefile"),
         (&long, &long[..254], "shapefile"),
     ] {

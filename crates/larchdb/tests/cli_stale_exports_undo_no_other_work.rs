@@ -215,6 +215,40 @@ fn a_row_with_no_stamp_of_its_own_may_only_add_a_key() {
 }
 
 #[test]
+fn a_row_that_has_lost_its_stamp_does_not_bring_back_a_deleted_record() {
+    let larch = parcels();
+    larch.ok("export -o work.csv");
+    larch.ok("delete a1");
+    larch.drop_row("work.csv", "a1,");
+    larch.write("work.csv", larch.text("work.csv") + "a1,Ines,orchard\n");
+    larch.fails(4, "import work.csv --key lot", "for \"a1\"\n");
+}
+
+#[test]
+fn a_new_branch_knows_what_its_source_had_imported() {
+    let larch = parcels();
+    larch.ok("export -o out.csv");
+    larch.edit("out.csv", "work.csv", &[("a1,Ines", "a1,Wen")]);
+    larch.ok("import work.csv --key lot");
+    larch.ok("branch trial");
+    larch.fails(4, "import out.csv --key lot -b trial", "saved before");
+}
+
+#[test]
+fn an_edit_that_was_put_back_by_a_revert_or_lost_can_be_imported_again() {
+    let larch = parcels();
+    larch.ok("commit");
+    larch.ok("export -o work.csv");
+    larch.ok(&format!("put b1 {}", lot("b1", "Omar", "orchard")));
+    larch.ok("commit");
+    larch.edit("work.csv", "work.csv", &[("a1,Ines", "a1,Wen")]);
+    larch.ok("import work.csv --key lot");
+    larch.ok(&format!("revert {}", larch.json("commit")[0]["commit"].as_str().unwrap()));
+    larch.fails(4, "import work.csv --key lot", "--keep-mine");
+    assert_eq!(import(&larch, "work.csv --key lot --keep-mine"), [0, 1, 0, 8, 1, 0]);
+}
+
+#[test]
 fn a_remade_branch_takes_the_files_edits() {
     let larch = parcels();
     larch.ok("export -o work.csv");

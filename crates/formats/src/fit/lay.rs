@@ -10,7 +10,7 @@ use super::{Overlay, Respelt, Shape, value};
 use crate::error::excerpt;
 use crate::json::{Fields, Record, quoted, text_of};
 use crate::key::{id_of, with_line_feeds};
-use crate::marks::SHAPEFILE_NAME;
+use crate::marks::{SHAPEFILE_NAME, is_alike};
 use crate::spelling::{self, Kind, geometry, sheet};
 use crate::{Format, Marks, crs};
 
@@ -65,7 +65,7 @@ impl Laying<'_> {
             let (had, column) = (old.fields.get(name).map(|json| &json[..]), self.shape.field(name));
             let is_new_column = had.is_none() && column.is_none();
             if is_new_column {
-                self.refuse_shortened(name, &old)?;
+                self.refuse_renamed(name, &old)?;
             }
             let cell = Cell {
                 overlay: self.overlay,
@@ -144,18 +144,22 @@ impl Laying<'_> {
         }
     }
 
-    /// A shapefile cuts names short, and numbers those that then clash. An edit would land in a new field.
-    fn refuse_shortened(&self, name: &str, old: &Record) -> Result<(), String> {
+    /// Programs change the case of names, and a shapefile cuts them short and numbers those that then clash. An edit
+    /// would land in a new field.
+    fn refuse_renamed(&self, name: &str, old: &Record) -> Result<(), String> {
         let start = name.trim_end_matches(|last: char| last.is_ascii_digit()).trim_end_matches('_');
         let start = if start.len() + 2 >= SHAPEFILE_NAME { start } else { name };
-        let is_source = |stored: &&str| {
-            stored.len() > SHAPEFILE_NAME && stored.starts_with(start) && !self.overlay.has_column(stored)
+        let is_cut = |stored: &str| {
+            let has_start = || stored.get(..start.len()).is_some_and(|stored| is_alike(stored, start));
+            name.len() == SHAPEFILE_NAME && stored.len() > SHAPEFILE_NAME && has_start()
         };
-        let stored = old.fields.keys().map(|name| &name[..]).chain(self.shape.field_names());
-        match stored.take_while(|_| name.len() == SHAPEFILE_NAME && !self.is_edition).find(is_source) {
+        let is_source =
+            |stored: &&str| (is_alike(name, stored) || is_cut(stored)) && !self.overlay.has_column(stored);
+        let mut stored = old.fields.keys().map(|name| &name[..]).chain(self.shape.field_names());
+        match stored.find(is_source).filter(|_| !self.is_edition) {
             Some(stored) => Err(format!(
-                "{name:?} looks like {stored:?} as a shapefile cuts it short. Give the column its whole name, or \
-                 use a GeoPackage"
+                "the new column {name:?} looks like {stored:?}, as a shapefile or another program renames it. Give \
+                 it its stored name, or keep both columns"
             )),
             None => Ok(()),
         }

@@ -163,7 +163,12 @@ impl<'a> Edits<'a> {
         let Some((base, edited)) = self.records().filter(|_| !earlier.0.contains_key(&WHOLE)) else {
             let value = digest_of(self.edited.map(|value| &value[..]));
             sifted.receipt.note(WHOLE, value);
-            let imported = earlier.0.get(&WHOLE).filter(|_| earlier.0.len() == 1).copied().flatten();
+            let imported = earlier
+                .0
+                .get(&WHOLE)
+                .filter(|_| earlier.0.len() == 1 && self.records().is_none())
+                .copied()
+                .flatten();
             let values = [self.base, self.edited, current].map(|value| value.map(|value| &value[..]));
             if !earlier.is_empty() && self.edited != current && !is_clash(imported, values) {
                 let is_repeat = earlier.0 == [(WHOLE, Some(value))].into();

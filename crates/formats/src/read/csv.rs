@@ -12,6 +12,7 @@ use crate::key::{KeyPattern, with_line_feeds};
 use crate::marks::mark_named;
 use crate::pipeline::{PIECE_BYTES, convert};
 use crate::spelling::date::Orders;
+use crate::spelling::sheet::Guards;
 use crate::{Error, Marks, Result, Stamp};
 
 const MISQUOTED: &str = "a cell starts with a quote, but goes on after the quote that closes it. If the first \
@@ -162,7 +163,8 @@ impl<'a> Columns<'a> {
             *cell = cell.strip_prefix(' ').unwrap_or(cell);
         }
         self.check_shape(&cells)?;
-        let mut marks = Marks::with(stamp);
+        let (mut marks, guards) =
+            (Marks::with(stamp), stamp.map_or(*guards, |it| Guards::of(it.export.format)));
         let Some(pattern) = self.pattern else {
             let [key, value] = [cells[0], cells[1]].map(|cell| guards.take_off(cell).as_bytes());
             return parsed.add(line, key, Some(value), &marks);

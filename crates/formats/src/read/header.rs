@@ -44,11 +44,8 @@ impl Header {
             candidates.extend(rows.iter().skip(declared.iter().count()).map(|(line, cells)| {
                 let stamp =
                     cells.iter().position(|cell| mark_named(&name(cell, Guards::None)) == Some(STAMP));
-                let guards = match (stamp, exported_as) {
-                    (None, _) => Guards::Unknown,
-                    (_, None | Some(Format::Csv)) => Guards::Exported,
-                    _ => Guards::None,
-                };
+                let guards =
+                    stamp.map_or(Guards::Unknown, |_| Guards::of(exported_as.unwrap_or(Format::Csv)));
                 let names: Vec<_> = cells.iter().map(|cell| name(cell, guards)).collect();
                 let column = |field: &str| names.iter().position(|name| name == field.trim());
                 let is_plain = names.starts_with(&["key".into(), "value".into()])

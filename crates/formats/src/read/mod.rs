@@ -273,7 +273,7 @@ impl Intake {
         let overlay = key.filter(|_| !options.as_text).map(|key| Overlay {
             key,
             is_table,
-            was_table: is_table || self.exported_as == Some(Format::Csv),
+            was_table: is_table || exports.keys().any(|export| export.format == Format::Csv),
             columns,
             typed_columns: self.typed_columns,
             date_orders: self.date_orders,

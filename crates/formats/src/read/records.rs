@@ -11,7 +11,7 @@ use crate::json::{self, Object, Record};
 use crate::key::KeyPattern;
 use crate::marks::mark_named;
 use crate::spelling::Kind;
-use crate::{Marks, STAMP, Stamp};
+use crate::{Format, Marks, STAMP, Stamp};
 
 /// What a collection says of its features' coordinate system. It overrules what they say themselves, since
 /// a program that reprojects them copies their own `crs` unread.
@@ -21,7 +21,7 @@ pub(super) enum Declared {
     Other(Box<RawValue>),
 }
 
-/// Adds the record `text`, or notes that it has no id. One that was converted from a CSV export `has_guards`.
+/// Adds the record `text`, or notes that it has no id. With no stamp, it `has_guards` if its file was a CSV export.
 pub(super) fn add(
     parsed: &mut Parsed,
     row: u64,
@@ -49,6 +49,7 @@ pub(super) fn add(
     let stamp = fields.0.iter().find(|(name, _)| mark_named(name) == Some(STAMP));
     let stamp =
         Stamp::in_cell(&json::text_of(stamp.map_or("null", |(_, json)| json.get())).map_err(invalid)?)?;
+    let has_guards = stamp.map_or(has_guards, |stamp| stamp.export.format == Format::Csv);
     let Some(id) = key.map(|key| id(key, fields, &record, stamp, has_guards)).transpose()?.flatten() else {
         let is_property = |field| record.object("properties").is_some_and(|all| all.get(field).is_some());
         if !record.is_feature() && key.is_some_and(|key| key.fields().any(is_property)) {

@@ -1,6 +1,7 @@
 //! Text that a spreadsheet would run or change, and the apostrophe that stops it.
 
 use super::{date, number};
+use crate::Format;
 
 pub(super) const MONTHS: [&str; 12] =
     ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
@@ -10,6 +11,15 @@ const LONGEST_TYPED: usize = 64;
 /// Whether an export puts an apostrophe before `text`.
 pub(crate) fn needs_guard(text: &str) -> bool {
     text.starts_with('\'') || is_at_risk(text)
+}
+
+/// The same for a key or a whole value, in which an import knows no respelling.
+pub(crate) fn needs_guard_whole(text: &str) -> bool {
+    needs_guard(text) || date::is_iso(text) || is_truth(text)
+}
+
+fn is_truth(text: &str) -> bool {
+    ["true", "false"].iter().any(|word| text.eq_ignore_ascii_case(word))
 }
 
 /// What an apostrophe at the start of a table's cell means.
@@ -24,6 +34,11 @@ pub(crate) enum Guards {
 }
 
 impl Guards {
+    /// For a table that was exported in `format`.
+    pub fn of(format: Format) -> Guards {
+        if format == Format::Csv { Guards::Exported } else { Guards::None }
+    }
+
     #[inline]
     pub fn take_off(self, cell: &str) -> &str {
         let Some(rest) = cell.strip_prefix('\'') else { return cell };
@@ -41,6 +56,7 @@ impl Guards {
 fn is_at_risk(text: &str) -> bool {
     text.starts_with(['\t', '\r', '\n'])
         || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+        || (text.trim() != text && is_truth(text.trim()))
         || (text.len() <= LONGEST_TYPED
             && text.bytes().any(|byte| byte.is_ascii_digit())
             && (is_odd_number(text) || is_day_and_month(text.trim()) || is_special_number(text)))
@@ -70,7 +86,7 @@ fn is_special_number(text: &str) -> bool {
             .all(|part| !part.is_empty() && part.bytes().filter(u8::is_ascii_alphabetic).count() < 2);
     let is_date = matches!(parts[..], [_, middle, _] if middle.parse().is_ok_and(|day: u8| day <= 31))
         && !text.contains(char::is_alphabetic);
-    !is_lot || is_date
+    !is_lot || is_date || text.parse::<f64>().is_ok()
 }
 
 fn as_number(text: &str) -> Option<String> {
@@ -103,7 +119,7 @@ fn is_day_and_month(text: &str) -> bool {
 
 /// Whether a program that took the text `old` for a number or a truth would write it as `new`.
 pub(crate) fn may_become(old: &str, new: &str) -> bool {
-    if ["true", "false"].iter().any(|word| old.eq_ignore_ascii_case(word)) {
+    if is_truth(old) {
         return new == old.to_ascii_uppercase();
     }
     let Some((old, value)) = as_number(old).zip(number::parse(new)) else { return false };

@@ -32,6 +32,9 @@ pub(super) fn write(mut writer: Writer<impl Source, impl Write + Send>) -> Resul
         let is_long_key =
             |name: &String, json: &str| *name == table.key && !json.starts_with('"') && json.len() > 11;
         let cell = |name: &String| match cells.get(&name[..]) {
+            Some(json) if *name == table.key && json.starts_with('"') => {
+                guarded(&text_of(json).unwrap_or_default()).into_owned().into()
+            }
             Some(json) if !is_long_key(name, json) => cell(json),
             _ if *name == table.key => key.clone(),
             _ => "".into(),
@@ -48,7 +51,7 @@ fn cell(json: &str) -> Cow<'_, str> {
 }
 
 fn guarded(text: &str) -> Cow<'_, str> {
-    if sheet::needs_guard(text) { format!("'{text}").into() } else { text.into() }
+    if sheet::needs_guard_whole(text) { format!("'{text}").into() } else { text.into() }
 }
 
 /// RFC 4180.

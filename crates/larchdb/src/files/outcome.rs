@@ -114,7 +114,7 @@ impl Judge<'_> {
                 self.merge(row, state, (id, origin, base), history, &mut outcome)?
             }
         }
-        outcome.write.take_if(|side| outcome.joins && state.holds(side));
+        outcome.write.take_if(|side| outcome.joins && !outcome.restates && state.holds(side));
         if let Some(overlay) = self.overlay.filter(|_| row.is_in_file) {
             outcome.has_respellable_id = current.is_some() && is_respellable_id(key);
             let is_added = current.is_none() && outcome.write.is_some() && self.stamp_of(row).is_none();
@@ -153,7 +153,9 @@ impl Judge<'_> {
         let Some((stamp, (id, origin))) = self.stamp_of(row).zip(self.origin_of(row)) else {
             return Ok(match self.first_origin() {
                 _ if row.marks.stamp.is_none() && *self.capacity == Capacity::Anything => Base::Stored,
-                Some((id, origin)) if current.is_none() => Base::Shown(id, origin, None),
+                Some((id, origin)) if current.is_none() && !self.was_shown(key)? => {
+                    Base::Shown(id, origin, None)
+                }
                 None if current.is_none() => Base::Stored,
                 _ => Base::Unproven(Doubt::NoStamp),
             });
@@ -175,6 +177,15 @@ impl Judge<'_> {
             base = write?.iter().flat_map(State::values).flatten().find(|value| is_base(value)).cloned();
         }
         Ok(base.map_or(Base::Unproven(Doubt::UnknownRecord), |base| Base::Shown(id, origin, Some(base))))
+    }
+
+    /// Whether one of the file's exports had the key, so that a row for it has lost its stamp.
+    fn was_shown(&self, key: &[u8]) -> Result<bool> {
+        let covering =
+            self.origins.values().filter_map(|it| it.shown.as_ref()).filter(|it| it.range().contains(key));
+        covering
+            .map(|shown| shown.get(self.session, key))
+            .process_results(|mut all| all.any(|value| value.is_some()))
     }
 
     /// A file may delete a key only if each of its exports that covers the key showed the same for it.
@@ -323,8 +334,10 @@ impl Judge<'_> {
 
     /// For a row that is meant, even if the branch shows its value already.
     fn restate(&self, key: &[u8], state: &State, outcome: &mut Outcome) -> Result<()> {
-        if outcome.write.is_none() && !state.is_conflict() && self.guesses.contains(key)? {
-            (outcome.write, outcome.restates, outcome.joins) = (Some(state.value().cloned()), true, false);
+        let value = outcome.write.clone().unwrap_or_else(|| state.value().cloned());
+        let is_idle = outcome.write.is_none() || (outcome.joins && state.holds(&value));
+        if is_idle && self.guesses.contains(key)? {
+            (outcome.write, outcome.restates, outcome.joins) = (Some(value), true, state.is_conflict());
         }
         Ok(())
     }

@@ -11,17 +11,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::encoding::decode;
-use crate::history::Stored;
+use crate::history::{Stored, tables};
 use crate::replica::HeadEdit;
 use crate::tables::IMPORTS;
 
+/// For each branch.
 const MOST_IMPORTS: usize = 1000;
 
 /// One import of an export.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Returned {
     export: String,
-    branch: String,
     /// The move that saved it. One that changed nothing has that of the move before, which may have made its edits.
     move_number: Option<u64>,
     is_undone: bool,
@@ -36,6 +36,11 @@ impl Stored for Returned {
     }
 }
 
+/// The branch's imports, oldest first. Only the holder of its lock writes them.
+fn imports_of(session: &Session, branch: &str) -> Result<Vec<((String, u64), Returned)>> {
+    IMPORTS.starting_with(session, &[branch.as_bytes(), &[0]].concat()).collect()
+}
+
 /// The receipts of one export on one branch.
 #[derive(Default)]
 pub struct Receipts {
@@ -46,8 +51,8 @@ pub struct Receipts {
 impl Receipts {
     pub fn find(session: &Session, export: ExportId, branch: &str) -> Result<Receipts> {
         let (export, mut found) = (export.to_string(), Receipts::default());
-        for item in IMPORTS.all(session).filter_ok(|(_, it)| it.export == export && it.branch == branch) {
-            match item?.1 {
+        for (_, returned) in imports_of(session, branch)?.into_iter().filter(|(_, it)| it.export == export) {
+            match returned {
                 Returned { is_undone: true, receipts, .. } => found.undone.push(receipts),
                 Returned { receipts, .. } => found.standing = receipts,
             }
@@ -79,49 +84,51 @@ impl Receipts {
 
 /// Stores the receipts of the import that `edit` has just saved.
 pub fn store(edit: &mut HeadEdit, branch: &str, newer: Vec<(ExportId, Tree)>) -> Result<()> {
-    let all: Vec<_> = IMPORTS.all(&edit.session).try_collect()?;
+    let all = imports_of(&edit.session, branch)?;
     let (first, move_number) =
-        (all.last().map_or(0, |(number, _)| number + 1), edit.head.moves.checked_sub(1));
+        (all.last().map_or(0, |((_, number), _)| number + 1), edit.head.moves.checked_sub(1));
     // Those that a later one repeats are only for undo, so they go first.
     let mut seen = BTreeSet::new();
     let (latest, repeated): (Vec<_>, Vec<_>) =
-        all.iter().rev().partition(|(_, it)| !it.is_undone && seen.insert((&it.export, &it.branch)));
-    for (number, _) in latest.into_iter().chain(repeated).skip(MOST_IMPORTS.saturating_sub(newer.len())) {
-        IMPORTS.remove(&mut edit.batch, number);
+        all.iter().rev().partition(|(_, it)| !it.is_undone && seen.insert(&it.export));
+    for (place, _) in latest.into_iter().chain(repeated).skip(MOST_IMPORTS.saturating_sub(newer.len())) {
+        IMPORTS.remove(&mut edit.batch, place);
     }
     for (number, (export, receipts)) in (first..).zip(newer) {
-        let returned = Returned {
-            export: export.to_string(),
-            branch: branch.into(),
-            move_number,
-            is_undone: false,
-            receipts,
-        };
-        IMPORTS.set(&mut edit.batch, &number, &returned);
+        let returned = Returned { export: export.to_string(), move_number, is_undone: false, receipts };
+        IMPORTS.set(&mut edit.batch, &(branch.into(), number), &returned);
     }
     Ok(())
 }
 
 /// Once an import is undone, the same file brings its edits again.
 pub fn forget_move(session: &Session, batch: &mut Batch, branch: &str, move_number: u64) -> Result<()> {
-    for item in
-        IMPORTS.all(session).filter_ok(|(_, it)| it.branch == branch && it.move_number == Some(move_number))
-    {
-        let (number, returned) = item?;
-        IMPORTS.set(batch, &number, &Returned { is_undone: true, ..returned });
+    for (place, returned) in imports_of(session, branch)? {
+        if returned.move_number == Some(move_number) {
+            IMPORTS.set(batch, &place, &Returned { is_undone: true, ..returned });
+        }
     }
     Ok(())
 }
 
 /// A new branch has what was imported into the branch that it is made from, and nothing of an earlier namesake's.
 pub fn start_branch(session: &Session, batch: &mut Batch, name: &str, source: &str) -> Result<()> {
-    let all: Vec<_> = IMPORTS.all(session).try_collect()?;
-    all.iter().filter(|(_, it)| it.branch == name).for_each(|(number, _)| IMPORTS.remove(batch, number));
-    let inherited = all.iter().rev().map(|(_, it)| it).filter(|it| it.branch == source && !it.is_undone);
-    for (number, returned) in
-        (all.last().map_or(0, |(number, _)| number + 1)..).zip(inherited.unique_by(|it| &it.export))
-    {
-        IMPORTS.set(batch, &number, &Returned { branch: name.into(), move_number: None, ..returned.clone() });
+    let earlier = imports_of(session, name)?;
+    earlier.iter().for_each(|(place, _)| IMPORTS.remove(batch, place));
+    let first = earlier.last().map_or(0, |((_, number), _)| number + 1);
+    for ((_, number), returned) in imports_of(session, source)? {
+        IMPORTS.set(batch, &(name.into(), first + number), &Returned { move_number: None, ..returned });
+    }
+    Ok(())
+}
+
+/// Removes the imports of branches that have been deleted.
+pub fn trim(session: &Session, batch: &mut Batch) -> Result<()> {
+    for place in IMPORTS.keys(session)? {
+        if !tables::BRANCHES.has(session, &place.0)? {
+            IMPORTS.expect_unchanged(batch, session, &place)?;
+            IMPORTS.remove(batch, &place);
+        }
     }
     Ok(())
 }

@@ -188,6 +188,7 @@ pub fn trim(replica: &Replica) -> Result<()> {
     for record in session.scan(&BASELINES.name(&())) {
         batch.remove(record?.0);
     }
+    super::receipts::trim(&session, &mut batch)?;
     for (id, shown) in newest_first(&session)? {
         let branch = shown.branch.clone().unwrap_or_else(|| replica.default_branch().into());
         let version = tables::BRANCHES.get(&session, &branch)?.map(|head| head.working.contents);

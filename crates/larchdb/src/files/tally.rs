@@ -100,7 +100,7 @@ impl<'a> Tally<'a> {
             (outcome.is_stale, &mut self.stale),
             (outcome.is_spared, &mut self.spared),
             (outcome.respelt.iter().any(|cell| cell.is_repair), &mut self.repaired),
-            (outcome.joins && outcome.write.is_some(), &mut self.joined),
+            (outcome.joins && outcome.write.is_some() && !outcome.restates, &mut self.joined),
         ];
         lists.into_iter().filter(|(applies, _)| *applies).for_each(|(_, keys)| keys.add(&key));
         if let Some(doubt) = outcome.doubt.filter(|_| self.options.if_stale != IfStale::Overwrite) {
@@ -116,7 +116,7 @@ impl<'a> Tally<'a> {
         }
         let Some(value) = outcome.write.clone().filter(|_| !outcome.restates) else {
             self.counts.unchanged += u64::from(is_in_file || outcome.was_present);
-            return Ok(outcome.write.map(|value| (Edit { key, value }, false)));
+            return Ok(outcome.write.map(|value| (Edit { key, value }, outcome.joins)));
         };
         *match (outcome.was_present, &value) {
             (_, None) => &mut self.counts.deleted,

@@ -210,8 +210,8 @@ schema! {
 
     /// What each export showed, by its id.
     EXPORTS = "export/", String => shown::Shown, Drop;
-    /// What imports of exports have brought, in order.
-    IMPORTS = "import/", u64 => receipts::Returned, Drop;
+    /// What imports of exports have brought to each branch, in order.
+    IMPORTS = "import/", (String, u64) => receipts::Returned, Drop;
     /// What exports showed before their rows had stamps. A collection removes these unread.
     BASELINES = "baseline/", () => (), Drop;
     /// The layouts of imported files.

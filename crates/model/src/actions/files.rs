@@ -8,7 +8,7 @@ use larchdb::files::{ExportOptions, Format, IfStale, ImportOptions, ReadOptions,
 use larchdb::rows::{Row, value_row};
 
 use super::scene::unless_refused;
-use super::writing::note_repeats;
+use super::writing::{note_repeated, note_repeats, note_restated};
 use super::{Scene, Slot};
 use crate::notebook::{File, KEYS};
 use crate::oracle::{Deed, Intent, repeat};
@@ -61,6 +61,9 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     if file.is_table && (!file.rows.values().all(fits_a_table) || (adds_a_row && !has_types)) {
         return Ok(false);
     }
+    if file.is_table && !file.stamps.keys().any(|key| file.rows[key].is_record()) {
+        file.stamps.clear();
+    }
     scene.notebook().file = Some(file.clone());
     let (format, name) = format_and_name(scene, file.is_table);
     let how =
@@ -85,12 +88,17 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let Some(imported) = unless_refused(import(if_stale, false))? else { return Ok(false) };
 
     let after = contents_of(&imported.saved)?;
-    let mut deeds = Vec::new();
+    let (mut deeds, mut meant) = (Vec::new(), Vec::new());
     for key in KEYS {
         let (shown, found) = (&before[key], &after[key]);
         let has_no_stamp =
             file.stamps.is_empty() || (!file.stamps.contains_key(key) && file.rows[key] != Value::Absent);
-        let old = if !file.is_table && has_no_stamp { shown.last() } else { &file.saved[key] };
+        let is_plain = !file.is_table && has_no_stamp;
+        if found == shown && (is_plain || file.rows[key] != file.saved[key]) {
+            let row = Some(&file.rows[key]).filter(|row| shown.0.contains(row));
+            meant.push((key, row.unwrap_or(shown.last()).clone()));
+        }
+        let old = if is_plain { shown.last() } else { &file.saved[key] };
         let [old, new] = [old, &file.rows[key]].map(|value| Sides::from(value.clone()));
         let detail = || format!("a row that went from {old} to {new} took {key} from {shown} to {found}");
         Fault::CameBack.unless(old != new || found == shown, detail)?;
@@ -98,17 +106,21 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         let change = Deed { key: key.into(), intent: Intent::Put, shown: old, written: new };
         deeds.extend(repeat(&change, shown, found, file.is_table)?);
     }
+    let mut repeated = note_restated(scene, &imported.saved, meant)?;
+    repeated.retain(|(key, value)| {
+        *value != Value::Absent && file.rows[key] == *value && !before[key].is_conflict()
+    });
     let notebook = scene.notebook();
+    let has_sealed = imported.saved.origin().commits != notebook.origin.commits;
     notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
     match &deeds[..] {
-        [] if file.saved == file.rows => {}
-        [deed]
-            if deed.intent == Intent::Put && imported.saved.origin().commits == notebook.origin.commits =>
-        {
+        [] if file.saved == file.rows && !has_sealed => {}
+        [deed] if deed.intent == Intent::Put && !has_sealed => {
             notebook.save_import(super::scene::known_key(&deed.key), deed.written.clone(), file.saved);
         }
         _ => note_repeats(scene, &imported.saved, deeds)?,
     }
+    note_repeated(scene, repeated);
     Ok(before != after)
 }
 

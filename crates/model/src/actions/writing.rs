@@ -74,7 +74,7 @@ type Meant = Vec<(&'static str, Value)>;
 
 /// Gives the values that a command was `meant` to leave, and that the sealed branch showed already. Where that was
 /// only a guess, the command has made a commit that joins them.
-fn note_restated(scene: &mut Scene, saved: &Snapshot, mut meant: Meant) -> Checked<Meant> {
+pub fn note_restated(scene: &mut Scene, saved: &Snapshot, mut meant: Meant) -> Checked<Meant> {
     let (replica, notebook) = (scene.replica(), scene.notebook());
     let is_new = |id: &_| !notebook.origin.commits.contains(id);
     if let Some(newest) = saved.origin().commits.pop().filter(is_new) {
@@ -96,7 +96,7 @@ fn note_restated(scene: &mut Scene, saved: &Snapshot, mut meant: Meant) -> Check
     Ok(meant)
 }
 
-fn note_repeated(scene: &mut Scene, repeated: impl IntoIterator<Item = (&'static str, Value)>) {
+pub fn note_repeated(scene: &mut Scene, repeated: impl IntoIterator<Item = (&'static str, Value)>) {
     let sight = scene.notebook().sight.clone();
     repeated.into_iter().for_each(|(key, value)| scene.fleet.witness.note_repeated(key, value, &sight));
 }
