@@ -175,3 +175,24 @@ fn a_replica_with_a_damaged_node_is_upgraded_all_the_same() {
     }
     assert!(damaged > 10);
 }
+
+#[test]
+fn a_van_of_format_1_with_any_wrong_byte_gets_its_work_home() {
+    let night = |van: &MemoryDisk| {
+        let on_disk = Environment { disk: Arc::new(van.clone()), ..environment("any") };
+        let van = open(van).or_else(|_| Replica::salvage_in(on_disk, Path::new(DIR)).and_then(|_| open(van)));
+        let (van, depot) = (van.unwrap(), open(&stored("depot-1")).unwrap());
+        let served = serve(&depot, &[]);
+        assert_eq!(van.repair(&served.address).unwrap().damaged, []);
+        van.sync(&served.address).unwrap();
+        van.gc().unwrap();
+        states(&main_of(&depot))
+    };
+    let (old, expected) = (stored("van-1"), night(&stored("van-1")));
+    for (path, offset, _) in damage::frames(&old) {
+        println!("byte {offset} of {path:?}");
+        let disk = old.copy();
+        disk.flip(&path, offset).unwrap();
+        assert_eq!(night(&disk), expected);
+    }
+}

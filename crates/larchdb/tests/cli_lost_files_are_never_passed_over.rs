@@ -54,3 +54,15 @@ fn a_server_whose_files_are_gone_is_not_healthy() {
         assert_eq!(health(), "503", "{script}");
     }
 }
+
+#[test]
+fn a_bus_error_is_called_a_full_disk() {
+    let scratch = Scratch::with_depot();
+    // Touching a mapped page past the end of its file raises the same signal.
+    let output = scratch.shell(
+        "larch -C depot watch 2>said & until grep -qs watching said; do sleep 0.05; done
+        truncate -s 0 depot/run/store.lock; wait $!",
+    );
+    assert_eq!(output.status.code(), Some(9));
+    assert!(std::fs::read_to_string(scratch.path("said")).unwrap().contains("the disk is full"));
+}

@@ -5,7 +5,7 @@
 mod support;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -13,7 +13,7 @@ use larch_store::{Access, Disk, MemoryDisk};
 use larchdb::bundle::Scope;
 use larchdb::sync::{CloneOptions, clone_over};
 use larchdb::{Bytes, Edit, Environment, Error, Replica, Role};
-use support::damage::is_named;
+use support::damage::{frames, is_named};
 use support::*;
 
 const DIR: &str = "/replica";
@@ -87,21 +87,6 @@ impl Disks {
     fn saved(&self) -> States {
         states(&home(&open(&self.van.copy())).snapshot().unwrap())
     }
-}
-
-/// A place inside each frame of each of the replica's logs, with whether that frame is a node.
-fn frames(disk: &MemoryDisk) -> Vec<(PathBuf, u64, bool)> {
-    let mut found = Vec::new();
-    for path in disk.files().into_iter().filter(|path| path.starts_with("/replica/segments")) {
-        let (bytes, mut at) = (disk.read(&path, u64::MAX).unwrap(), 0);
-        while let Some(tagged @ 0x4000_0000..) =
-            bytes.get(at..).and_then(<[u8]>::first_chunk).copied().map(u32::from_le_bytes)
-        {
-            at += 24 + (tagged % (1 << 30)) as usize;
-            found.extend((at <= bytes.len()).then(|| (path.clone(), at as u64 - 9, tagged >> 30 == 1)));
-        }
-    }
-    found
 }
 
 /// No checksum gives this back.
@@ -333,4 +318,38 @@ fn a_commit_can_be_read_on_a_disk_that_takes_no_writes() {
     assert_eq!(text(&view.snapshot(&commit.short()).unwrap(), &key(7)).unwrap(), "then");
     van.tag("then", &commit.short()).unwrap();
     assert_eq!(text(&open(&disks.van.copy()).snapshot("then").unwrap(), &key(7)).unwrap(), "then");
+}
+
+#[test]
+fn a_lone_depot_fetches_again_a_commit_that_was_ruined_before_it_merged() {
+    let sound = Disks::after_a_day();
+    let (mut day, before) = (Vec::new(), frames(&sound.depot).len());
+    open(&sound.van).write_bundle(&Scope::Commits, &mut day).unwrap();
+    open(&sound.depot).apply_bundle(&day[..]).unwrap();
+    for (path, offset, _) in frames(&sound.depot).into_iter().skip(before).filter(|(.., is_node)| *is_node) {
+        println!("byte {offset} of {path:?}");
+        let disks = sound.copy();
+        scribble(&disks.depot, &path, offset);
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        let served = serve(&depot, &[]);
+        let _van = serve(&van, &[&served.address]);
+        eventually("the day is in mainline", || {
+            let read = |key: &Bytes| main_of(&depot).get(key).ok();
+            sound.saved().iter().all(|(key, sides)| read(key) == Some(sides[0].clone()))
+        });
+    }
+}
+
+#[test]
+fn saves_that_outlive_a_salvage_replace_nothing() {
+    let disks = Disks::new();
+    let van = open(&disks.van);
+    home(&van).put(key(0), "typo").unwrap();
+    let (log, end, _) = frames(&disks.van).pop().unwrap();
+    home(&van).put(key(0), "surveyed").unwrap();
+    let disk = disks.van.copy();
+    disk.open(&log, Access::Write).unwrap().set_len(end + 9).unwrap();
+    let (depot, (van, has_lost)) = (open(&disks.depot), open_or_salvage(&disk));
+    bundle(&van, &depot).unwrap();
+    assert!(has_lost && states(&main_of(&depot))[key(0).as_bytes()].contains(&Some("surveyed".into())));
 }

@@ -14,7 +14,7 @@ use super::rescue::unless_damaged;
 use super::{HeadEdit, Replica, current, held, undo};
 use crate::encoding::digest;
 use crate::history::{BranchHead, CommitId, Summary, plain_record, tables};
-use crate::tables::{DOUBTED, LIFE, SAVE_TIMES};
+use crate::tables::{DOUBTED, LIFE};
 use crate::{Error, Result};
 
 plain_record!(Life);
@@ -219,14 +219,14 @@ impl Replica {
     /// Makes this fresh copy a backup of the moment when the `sealed` branches were sealed. Any saves that
     /// they took after it came later than the call for a backup.
     pub(super) fn finish_backup(&self, sealed: &[String]) -> Result<()> {
-        let (session, mut batch) = (self.session()?, Batch::default());
-        let heads: Vec<_> = tables::BRANCHES.all(&session).try_collect()?;
-        for (name, head) in heads.into_iter().filter(|(name, head)| head.has_saves() && sealed.contains(name))
-        {
-            tables::BRANCHES.set(&mut batch, &name, &BranchHead { working: head.sealed, ..head });
-            SAVE_TIMES.remove(&mut batch, &name);
-            undo::forget(&mut batch, &session, &name)?;
+        for name in tables::BRANCHES.keys(&self.session()?)?.iter().filter(|name| sealed.contains(name)) {
+            let mut edit = HeadEdit::begin_mending(self, name)?;
+            if edit.head.has_saves() {
+                edit.go_back(BranchHead { working: edit.head.sealed, ..edit.head.clone() })?;
+                edit.finish()?;
+            }
         }
+        let (session, mut batch) = (self.session()?, Batch::default());
         LIFE.set(&mut batch, &(), &Life { id: life(&session)?, place: None });
         Ok(session.commit(batch)?)
     }

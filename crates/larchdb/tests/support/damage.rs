@@ -1,7 +1,9 @@
 //! Rot in a replica that is not open.
 #![allow(dead_code)]
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use larch_store::{Disk, MemoryDisk};
 
 /// Spoils nodes all over the largest segment. Collect first: that seals the log, whose frames no peer could mend,
 /// and leaves under a quarter of any segment dead, so some of these nodes are live.
@@ -22,4 +24,19 @@ pub fn is_named(ranges: &str, key: &str) -> bool {
         let bound = |word: &str| range.split_once(word)?.1.split('"').next();
         bound("after \"") < Some(key) && bound("up to \"").is_none_or(|last| key <= last)
     })
+}
+
+/// A place inside each frame of each of the logs in `/replica`, with whether that frame is a node.
+pub fn frames(disk: &MemoryDisk) -> Vec<(PathBuf, u64, bool)> {
+    let mut found = Vec::new();
+    for path in disk.files().into_iter().filter(|path| path.starts_with("/replica/segments")) {
+        let (bytes, mut at) = (disk.read(&path, u64::MAX).unwrap(), 0);
+        while let Some(tagged @ 0x4000_0000..) =
+            bytes.get(at..).and_then(<[u8]>::first_chunk).copied().map(u32::from_le_bytes)
+        {
+            at += 24 + (tagged % (1 << 30)) as usize;
+            found.extend((at <= bytes.len()).then(|| (path.clone(), at as u64 - 9, tagged >> 30 == 1)));
+        }
+    }
+    found
 }

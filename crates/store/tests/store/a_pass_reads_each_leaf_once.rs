@@ -8,6 +8,8 @@ use larch_store::{Batch, Disk, MemoryDisk, Options, OsDisk, Record, Store};
 use larch_tree::{Edit, MemoryNodes, Nodes, Tree};
 use larch_workload::{Kind, Workload};
 
+use crate::support::{entries, new_store, save};
+
 const KEYS: u64 = 100_000;
 
 fn records(kind: Kind) -> impl Iterator<Item = larch_tree::Result<Edit>> {
@@ -66,4 +68,18 @@ fn a_leaf_that_is_slow_to_unpack_waits_for_the_writer_and_no_longer() {
     let is_shared = |nodes: Vec<_>| std::iter::zip(&first, &nodes).all(|(old, new)| Arc::ptr_eq(old, new));
     assert!(is_shared(writer.read_many(&links).unwrap()));
     assert!(!is_shared(writer.read_many(&links).unwrap()));
+}
+
+#[test]
+fn a_batch_keeps_few_of_its_segments_open() {
+    let (disk, store) = new_store();
+    let mut roots = Vec::new();
+    for n in 0..256 {
+        roots.extend(save(&store, &n.to_string(), &entries([n], 0)).unwrap().root());
+        store.collect().unwrap();
+    }
+    let (hooked, store) = crate::hooked_disk::HookedDisk::open_store(&disk, || ());
+    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    one_thread.install(|| store.session().unwrap().read_many(&roots)).unwrap();
+    assert!(hooked.2.load(std::sync::atomic::Ordering::Relaxed) <= 200);
 }

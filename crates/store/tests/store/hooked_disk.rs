@@ -3,6 +3,7 @@
 use std::io::Result;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use larch_store::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, MemoryDisk, SharedWords, Store};
 
@@ -11,7 +12,8 @@ use crate::support::{DIR, TINY};
 /// What to call before a sync, and after it.
 type Hook = Arc<[Box<dyn Fn() + Send + Sync>; 2]>;
 
-pub struct HookedDisk(MemoryDisk, Hook);
+/// Its last field is the most files that were ever open at once.
+pub struct HookedDisk(MemoryDisk, Hook, pub AtomicUsize);
 struct HookedFile(Box<dyn DiskFile>, Hook);
 
 impl HookedDisk {
@@ -27,8 +29,11 @@ impl HookedDisk {
         before_sync: impl Fn() + Send + Sync + 'static,
         after_sync: impl Fn() + Send + Sync + 'static,
     ) -> (Arc<Self>, Store) {
-        let hooked =
-            Arc::new(HookedDisk(disk.clone(), Arc::new([Box::new(before_sync), Box::new(after_sync)])));
+        let hooked = Arc::new(HookedDisk(
+            disk.clone(),
+            Arc::new([Box::new(before_sync), Box::new(after_sync)]),
+            0.into(),
+        ));
         (hooked.clone(), Store::open_with(hooked, Path::new(DIR), TINY).unwrap())
     }
 
@@ -45,6 +50,7 @@ macro_rules! forward {
 
 impl Disk for HookedDisk {
     fn open(&self, path: &Path, access: Access) -> Result<Box<dyn DiskFile>> {
+        self.2.fetch_max(self.open_files() + 1, Relaxed);
         Ok(Box::new(HookedFile(self.0.open(path, access)?, self.1.clone())))
     }
 

@@ -3,6 +3,7 @@
 mod commands;
 mod context;
 mod exit;
+mod full_disk;
 mod memory;
 mod named;
 mod options;
@@ -63,6 +64,7 @@ fn main() -> ExitCode {
     // cannot be raised, the store keeps fewer open.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+    full_disk::exit_on_signal();
     let json = global.json;
     let mut context = Context::new(global);
     let outcome = command.run(&mut context);

@@ -122,11 +122,7 @@ impl Replica {
         for held in &spoilt {
             commits::drop_commit(&mut edit.batch, held, needed.contains(&held.id));
         }
-        // Its whole versions share the damaged nodes.
-        undo::forget(&mut edit.batch, &session, name)?;
-        edit.head = BranchHead { tips: base.tips, sealed: base.sealed, working, ..old };
-        // Trees compare by hash, so the head may look unchanged.
-        tables::BRANCHES.set(&mut edit.batch, &name.into(), &edit.head);
+        edit.go_back(BranchHead { tips: base.tips, sealed: base.sealed, working, ..old })?;
         edit.finish().map(drop)
     }
 }

@@ -2,14 +2,14 @@
 
 use itertools::Itertools;
 use larch_store::{Batch, Later};
-use larch_tree::{Edit, Hash, Tree};
+use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::commits::is_readable;
 use super::ranges::{Gap, around, unreadable};
 use super::{Lost, unless_damaged, with_updates};
 use crate::encoding::digest;
-use crate::history::{BranchHead, Change, Stored, Update, tables};
+use crate::history::{BranchHead, Change, Stored, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, current, days};
 use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, LOST};
 use crate::{Replica, Result};
@@ -59,33 +59,15 @@ impl HeadEdit<'_> {
         for range in around(&gaps) {
             readable = with_updates(&session, readable, change, range)?;
         }
-        self.save_late(Change { before: change.before, after: readable })?;
+        if readable != change.before {
+            self.pick(Change { before: change.before, after: readable }.updates(&session))?;
+        }
         change.before = readable;
         Ok((change, gaps))
     }
-
-    /// A conflict's sides are joined one by one.
-    fn save_late(&mut self, change: Change) -> Result<()> {
-        let session = self.session.clone();
-        for side in 0.. {
-            let now = self.head.working;
-            let edits = change.updates(&session).filter_map_ok(|Update { key, old, new }| {
-                let value = new.values().nth(side)?.clone();
-                let joins =
-                    now.state(&session, &key).map(|it| it != old || it.is_conflict() || new.is_conflict());
-                Some(joins.map(|joins| (Edit { key, value }, joins)))
-            });
-            let mut edits = edits.map(|edit| edit?).peekable();
-            if edits.peek().is_none() {
-                break;
-            }
-            self.write_or_join(edits)?;
-        }
-        Ok(())
-    }
 }
 
-/// The batch that keeps the branches which salvage found after a lost commit.
+/// Keeps the branches which salvage found after a lost commit.
 pub fn keep_later_heads(later: Later, batch: &mut Batch) {
     for (name, record) in later {
         if let Some((branch, record)) = tables::BRANCHES.key_in(&name).zip(record) {

@@ -16,9 +16,9 @@ pub use shared::save_shared;
 pub use trim::trim;
 
 use super::{Branch, HeadEdit, Snapshot, current};
-use crate::history::{Change, CommitId, Stored, Update, Version};
+use crate::history::{BranchHead, Change, CommitId, Stored, Update, Version};
 use crate::streams::batches;
-use crate::tables::{HELD_BY, MOVES, Table};
+use crate::tables::{BRANCHES, HELD_BY, MOVES, Table};
 use crate::{Error, Result};
 
 /// A branch, and the number of one of its moves.
@@ -124,6 +124,16 @@ impl HeadEdit<'_> {
     /// them, so undoing an older save would withdraw their work too, or repeat an undo that they hold.
     pub(crate) fn stop_undo(&mut self) -> Result<()> {
         forget_after_seal(self)
+    }
+
+    /// Gives the branch a head that its moves do not lead to, as a rescue and a backup do. The log of moves goes,
+    /// and storing the edit brings the branch's other records into line, as after an undo.
+    pub(crate) fn go_back(&mut self, head: BranchHead) -> Result<()> {
+        forget(&mut self.batch, &self.session, &self.name)?;
+        self.head = head;
+        // Trees compare by hash, so a head that has only left damaged nodes behind looks unchanged.
+        BRANCHES.set(&mut self.batch, &self.name, &self.head);
+        Ok(())
     }
 }
 

@@ -182,7 +182,7 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
         })
     };
     let exported = match &output {
-        Some(path) => write_whole(path, |file| write(&mut Named::new(file, path)))
+        Some(path) => write_whole(path, |file| write(&mut Named::new(SyncedOnFlush(file), path)))
             .with_context(|| format!("{} was not written", path.display()))?,
         None => {
             let exported = write(&mut Named::new(context.out.raw(), "standard output".as_ref()))?;
@@ -238,6 +238,19 @@ fn format_to_write(path: Option<&Path>) -> Result<Format> {
             extension.display()
         ))
     })
+}
+
+/// An export is flushed before the replica notes it, so one that the disk refuses is never noted.
+struct SyncedOnFlush<'a>(&'a File);
+
+impl Write for SyncedOnFlush<'_> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        if self.0.metadata()?.is_file() { self.0.sync_data() } else { Ok(()) }
+    }
 }
 
 /// Leaves any earlier file as it was unless `fill` succeeds.

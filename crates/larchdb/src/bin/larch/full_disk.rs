@@ -1,0 +1,23 @@
+//! A full disk that the system reports by a signal.
+//!
+//! Processes share a mapped page of the lock file. On a file system that copies on write, changing that page may need
+//! room, and a program that finds none gets `SIGBUS`.
+
+const MESSAGE: &str = "larch: the disk is full or failing, so the replica's lock file cannot be written: \
+    free some space, then try again\n";
+/// That of any failing disk.
+const EXIT_CODE: i32 = 9;
+
+extern "C" fn explain_and_exit(_signal: libc::c_int) {
+    // SAFETY: both calls are allowed in a handler, and `write` is given the length of its text.
+    unsafe {
+        libc::write(libc::STDERR_FILENO, MESSAGE.as_ptr().cast(), MESSAGE.len());
+        libc::_exit(EXIT_CODE)
+    }
+}
+
+/// The write cannot be undone or skipped, so the process must end. That is as safe as any kill.
+pub fn exit_on_signal() {
+    // SAFETY: the handler is a plain function that never returns.
+    unsafe { libc::signal(libc::SIGBUS, explain_and_exit as *const () as libc::sighandler_t) };
+}

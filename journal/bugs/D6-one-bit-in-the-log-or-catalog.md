@@ -1,0 +1,23 @@
+# D6. One bit in the log or the catalog lost sound unsent work
+
+**Found by** the review before this round.
+
+**How it showed.** A flip in the first frame left no way in. One in a superseded commit frame cost 196 later saves. One in the
+catalog stopped `gc`, or hid the branch.
+
+**Cause.** Each had one copy, and salvage cut the log at the first bad frame.
+
+**Fix.** The first frame has a copy in `run/first-frame`, and the catalog is written twice. One wrong byte in a frame or a node is
+found by trying each against the checksum, which also serves stores that have no second copies yet. After worse damage, salvage
+keeps every readable node at its ordinal, and the commits up to the first that is lost. The branches of later commits are handed
+to the replica, which saves their edits again.
+
+**Tests.** `crates/store/tests/store/a_lost_head_or_end_of_the_log_is_noticed.rs` and `the_catalog_has_a_twin.rs`, and the sweeps
+in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+
+**Cost.** A fold writes twice as much, and the catalog takes twice the room. The first fold after an upgrade copies all of it. A
+rotation makes one more write, unsynced. Saves that come back after a lost commit are joins, and so conflicts.
+
+**What failed.** Applying the later commits as they stand could make a state that never was, such as a branch whose tip is not
+stored. The twin at first protected little: compaction removed the dead nodes between the two copies of a leaf, and one run of 20
+bad bytes took both. It now keeps equal nodes a sector apart. Both copies still share a segment, and so its footer.

@@ -1,0 +1,18 @@
+# D7. One bit in a tree that only this replica has stopped it for good
+
+**Found by** the review before this round.
+
+**How it showed.** Damage to a commit's marks stopped all sending, to the order of commits all merging, and to a remembered export
+all collection.
+
+**Cause.** Damage was handled table by table, by hand, so each new tree was a new dead end.
+
+**Fix.** The schema gives each table that holds trees a policy: fetch, rescue or drop. Once no peer has mended a node, every
+droppable record that reaches it goes, unless a record that must stay needs the node too. Marks count as part of a commit.
+
+**Tests.** The sweeps of a van and of a depot in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+
+**Cost.** After a repair that leaves damage, one more walk of the inner nodes.
+
+**What failed.** `verify` names only the first record that reaches a node, so dropping by its list would take a whole pass for
+each old mainline.
