@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::unless_unreadable;
+use crate::log::HEAD;
 use crate::segment::SegmentId;
 use crate::{Access, Disk, DiskFile, Error, FileId, Result};
 
@@ -120,15 +121,10 @@ impl Directory {
         self.sync_root()
     }
 
-    /// Makes every file and name durable. Another program may have copied them here a moment ago.
+    /// Makes the head, every segment and all names durable. Another program may have copied them here a moment ago.
     pub fn sync_everything(&self) -> Result<()> {
-        let own = self.disk.list(&self.root)?.into_iter().filter(|name| ![SEGMENTS, RUN].contains(&&**name));
-        for name in own.chain(self.segments()?.into_iter().map(SegmentId::name)) {
-            match self.disk.open(&self.path(&name), Access::Read) {
-                // Such as `lost+found`.
-                Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {}
-                file => file?.sync()?,
-            }
+        for name in self.segments()?.into_iter().map(SegmentId::name).chain([HEAD.into()]) {
+            self.open(&name, Access::Read)?.sync()?;
         }
         self.sync_segments()?;
         self.sync_root()
