@@ -105,6 +105,19 @@ fn an_edit_that_was_imported_elsewhere_and_corrected_is_not_repeated() {
 }
 
 #[test]
+fn a_row_that_was_added_elsewhere_and_deleted_does_not_come_back() {
+    let (larch, _server, address) = fleet();
+    larch.ok("-C van-1 export -o out.csv");
+    larch.write("work.csv", larch.text("out.csv") + "b1,Wen,pond\n");
+    for line in ["import work.csv --key lot", "delete b1"] {
+        larch.ok(&format!("-C van-1 {line}"));
+        larch.ok(&format!("-C van-1 sync {address}"));
+    }
+    larch.edit("work.csv", "work.csv", &[("b1,Wen", "b1,Kofi")]);
+    larch.fails(4, "import work.csv --key lot", "saved before");
+}
+
+#[test]
 fn a_new_edition_is_asked_for() {
     for replica in ["depot", "van-1"] {
         let (larch, _server, _) = fleet();

@@ -135,8 +135,11 @@ impl<'a> Edits<'a> {
             }
         };
         let Some((base, edited)) = self.records() else {
-            let whole = |side: &Option<Bytes>, is_edited| {
-                side.as_ref() == if is_edited { self.edited } else { self.base }
+            let whole = |side: &Option<Bytes>, is_edited| match (self.base, is_edited) {
+                // A row that was added may have been edited since.
+                (None, true) => side.is_some(),
+                (_, true) => side.as_ref() == self.edited,
+                (base, false) => side.as_ref() == base,
             };
             return if self.base != self.edited {
                 check(WHOLE, &whole)

@@ -132,7 +132,10 @@ impl Import {
             let shown = cell_of(file.shown.get(lot), field);
             let is_taken = shown.is_none() && self.before[lot] != [None].into();
             let edit = self.typed(file, (lot, field)).filter(|typed| *typed != shown);
-            edit.is_none_or(|typed| !is_taken && !written.contains(&(lot, field, typed)))
+            let is_made = |typed| {
+                written.iter().any(|it| (it.0, it.1) == (lot, field) && (it.2 == typed || shown.is_none()))
+            };
+            edit.is_none_or(|typed| !is_taken && !is_made(typed))
         };
         self.at == file.exporter
             && file.delivered_by_any.borrow().is_empty()
