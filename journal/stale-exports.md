@@ -1,5 +1,7 @@
 # Stale exports
 
+The guessing that this entry describes has been replaced by [stamps](stamps-in-exported-rows.md).
+
 ## The problem
 
 A crew exports a district, syncs, edits one row and imports the file. In 0.1 every other row put its old value back, with no

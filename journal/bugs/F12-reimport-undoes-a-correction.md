@@ -1,0 +1,20 @@
+# F12. Importing a file again undid a later correction
+
+**Found by** the review before this round.
+
+**How it showed.** An imported edit was corrected by a one-row file. Importing the first file again put the edit back.
+
+**Cause.** The correction's import became the likeliest origin of the first file.
+
+**Fix.** A receipt shows that the edit has been imported, so it is passed over with a note. If the cell is back at its exported
+value, or only history shows the earlier import, the file is refused.
+
+**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs` and
+`crates/larchdb/tests/cli_exports_of_other_replicas_undo_no_work.rs`: `an_edit_that_has_been_corrected_is_not_repeated`,
+`an_edit_that_was_imported_elsewhere_and_corrected_is_not_repeated`.
+
+**Cost.** Each edited row is looked up in the commits since its export. A replica whose history does not show the edit cannot
+know that it was made.
+
+**What failed.** The first script for this rewrote the file with no stamps, which is now refused at its first import. The tests
+edit the export in place.

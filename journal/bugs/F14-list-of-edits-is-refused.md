@@ -1,0 +1,13 @@
+# F14. A program's list of edits was refused as an old export
+
+**Found by** the review before this round.
+
+**How it showed.** A day's JSON Lines rows were refused because a tenth of them repeated stored values.
+
+**Cause.** That share made a file count as a copy of the data.
+
+**Fix.** JSON Lines rows with no stamp are plain writes.
+
+**Tests.** In `crates/larchdb/tests/cli_exports_of_other_replicas_undo_no_work.rs`: `a_list_of_edits_is_saved_as_it_is`.
+
+**Cost.** A dump whose stamps have been stripped is saved as it is, old values and all, as in 0.1.
