@@ -11,3 +11,6 @@
 **Test.** In `a_guess_is_never_taken_for_a_fact.rs`: `a_save_of_the_guessed_value_arrives` and `whichever_way_it_is_saved`. The model requires a last save even if it seemed to change nothing.
 
 **Cost.** Such a save makes a commit, seals earlier saves, and does not share a sync with other threads. Each commit writes one more small record.
+
+**By field,** an edit of one field was also taken to leave the others as guessed. It now has the mark `whole`, under [rule 1](../rule-1.md):
+`a_record_that_is_saved_over_a_guess_arrives_with_all_its_fields`.

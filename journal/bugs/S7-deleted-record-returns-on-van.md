@@ -11,3 +11,6 @@
 **Test.** In `a_guess_is_never_taken_for_a_fact.rs`: `a_record_that_its_crew_made_edited_and_deleted_stays_deleted`. The model requires that one line of saves shows its last.
 
 **Cost.** None measured. Only the view of a van changes.
+
+**Also.** A tester found that rewinding one side of a conflict never restored what that side had replaced, which hid the crew's own put-back.
+It is now restored unless it is the conflict's base: `a_van_shows_the_earlier_save_that_it_put_a_side_back_to`.

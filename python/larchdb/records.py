@@ -60,10 +60,10 @@ class Change(NamedTuple):
 
 
 class Mark(NamedTuple):
-    """A key whose conflict a commit joined, or for which it withdrew the writes of `commits`."""
+    """A key that a commit joined or wrote whole, or for which it withdrew the writes of `commits`."""
 
     key: bytes
-    mark: Literal["join", "withdraw", "put_back"]
+    mark: Literal["join", "withdraw", "put_back", "whole"]
     commits: tuple[str, ...]
 
 
@@ -112,7 +112,7 @@ class Imported(NamedTuple):
 
     `stale` counts the records in which work since the file's export was kept. `joined` counts those whose
     edit became one side of a conflict, and `joined_keys` has the first thousand of them. `doubted` and
-    `doubted_keys` are the same for those that nothing proved to be edits. `respelt` counts the cells that were
+    `doubted_keys` are the same for those that nothing proved to be edits. `respelt` counts the cells
     taken for another program's spelling. `respelt_cells` has the first ten, or all with `list_respelt`, each
     as its key, its field, the stored text and the file's.
     """

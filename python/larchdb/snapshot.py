@@ -49,7 +49,7 @@ class Version(Ordered):
         return self._now().conflict_count()
 
     def is_provisional(self, key: Data) -> bool:
-        """Whether the key's state is only this van's guess, until a depot has merged a withdrawal of a write to it."""
+        """Whether the key's state is this van's guess at a withdrawal, until a depot has merged that."""
         return self._now().is_provisional(key)
 
     def _keys(self, reverse: bool) -> Iterator[bytes]:

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use larch_store::MemoryDisk;
 use larchdb::bundle::Scope;
 use larchdb::sync::{CloneOptions, clone_over};
-use larchdb::{Environment, Replica, Role};
+use larchdb::{Edit, Environment, Replica, Role};
 use support::*;
 
 fn sides(replica: &Replica, revision: &str, key: &str) -> Vec<String> {
@@ -201,4 +201,38 @@ fn a_restored_depot_voids_the_invitations_from_before_but_no_later_one() {
         assert_eq!(join("van-1", &old).unwrap_err().kind(), larchdb::ErrorKind::Refused);
         join("van-2", &new).unwrap();
     }
+}
+
+#[test]
+fn an_image_is_exposed_though_the_originals_saves_cancelled_out_or_it_commits_first() {
+    for (has_more_work, commits_first) in [(false, false), (false, true), (true, true)] {
+        let fleet = Fleet::with_keys(1);
+        let (original, take_image) = imaged(&fleet, Role::Van);
+        home(&original).put("typo", "x").unwrap();
+        let image = take_image();
+        home(&original).delete("typo").unwrap();
+        if has_more_work {
+            home(&original).put("other", "y").unwrap();
+        }
+        fleet.sync(&original);
+
+        if commits_first {
+            home(&image).commit("").unwrap();
+        }
+        fleet.sync(&image);
+        assert_eq!(sides(&fleet.depot, "main", "typo"), ["-", "x"], "{has_more_work} {commits_first}");
+    }
+}
+
+#[test]
+fn a_merge_that_a_backup_holds_cannot_be_undone() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    let merged = commit_edit(&van.create_branch("trial", "main").unwrap(), Edit::put(key(0), "wrong"));
+    home(&van).merge("trial").unwrap();
+    let restored = backup(&van);
+    assert!(home(&van).undo().unwrap_err().to_string().contains("revert"));
+    home(&van).revert(&merged.short()).unwrap();
+    [&van, &restored].into_iter().for_each(|van| drop(fleet.sync(van)));
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["value 0"]);
 }

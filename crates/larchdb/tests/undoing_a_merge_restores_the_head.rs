@@ -109,7 +109,7 @@ fn or_the_replica_is_a_copy_whose_original_may_have_sent_them() {
     let fleet = Fleet::with_keys(3);
     let van = merged_draft(&fleet, "van-1");
     assert_refused(&home(&van.back_up(fleet.dir.path().join("backup")).unwrap()), "sent");
-    home(&van).undo().unwrap();
+    assert_refused(&home(&van), "sent");
 }
 
 #[test]

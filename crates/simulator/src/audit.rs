@@ -10,7 +10,7 @@ use larch_model::oracle::Sight;
 use larch_trust::PublicKey;
 use larchdb::{CommitId, Hash, KeyRange, MainlineId, Mark, Origin, Replica, Role, Snapshot};
 
-use crate::model::{BranchModel, Change, Commits, Contents, History, Seen};
+use crate::model::{BranchModel, Change, Commits, Contents, Doubt, History, Seen};
 use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
 
@@ -98,6 +98,15 @@ impl Known {
                 made.push((id, change_of(replica, id)?));
             }
             sealed = sealed.or_else(|| branch.under_saves(&origin, &made));
+            // A disk image that learns what it is joins the values of its stale commit, and withdraws that.
+            let mut branch = branch.clone();
+            for (id, _) in made.iter().filter(|_| self.is_copy) {
+                let message = replica.show(&id.to_string())?.entry.summary.message;
+                if let Some((stale, _)) = message.strip_prefix("Saves of ").and_then(|it| it.split_once(' '))
+                {
+                    branch.doubts.push(Doubt::Unpredicted(Some(replica.show(stale)?.entry.id)));
+                }
+            }
             branch.check_sealing(history, replica.name(), self.is_copy, made, &commits)?;
         }
         let unexplained = || Problem::of(Check::SavesSurvive, format!("{name} has saves that nobody made"));

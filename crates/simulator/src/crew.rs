@@ -182,6 +182,16 @@ impl World {
         if !self.audit(index) {
             return Ok(String::new());
         }
+        if let Some(branch) = self.machines[index].replica.as_ref().map(|it| it.branch(name)).transpose()? {
+            let guesses = branch.snapshot()?.guesses()?;
+            if edits
+                .iter()
+                .map(|it| guesses.contains(&it.key))
+                .process_results(|mut all| all.contains(&true))?
+            {
+                return self.save_over_a_guess(index, &branch, edits);
+            }
+        }
         let machine = &mut self.machines[index];
         let (Some(replica), Some(model)) = (&machine.replica, machine.known.branches.get_mut(name)) else {
             return Ok(String::new());

@@ -58,6 +58,14 @@ impl World {
         self.errand(index, branch, None, || import_row(branch, &key, &value), deeds)
     }
 
+    /// A save to a provisional key may make a commit at once. The crew model judges what such saves come to.
+    pub fn save_over_a_guess(&mut self, index: usize, branch: &Branch, edits: Vec<Edit>) -> Result<String> {
+        branch.commit("")?;
+        self.audit(index);
+        let save = || branch.resolving().save(edits).and_then(|_| branch.commit(""));
+        self.unpredicted(index, branch.name(), None, save)
+    }
+
     /// Gives the command a commit of its own, so that its deeds are apart from any saves.
     fn errand(
         &mut self,
@@ -72,8 +80,9 @@ impl World {
         let is_read = self.audit(index);
         let model = self.machines[index].known.branches.get(branch.name());
         let before = model.filter(|it| is_read && it.doubts.is_empty()).map(|it| it.working.clone());
-        // A disk that may fail could leave the command half known.
-        let Some(before) = before.filter(|_| !self.machines[index].is_ailing) else {
+        // A disk that may fail could leave the command half known, and a provisional key can make it two commits.
+        let may_restate = reverted.is_none() && !branch.snapshot()?.guesses()?.is_empty();
+        let Some(before) = before.filter(|_| !self.machines[index].is_ailing && !may_restate) else {
             return self.unpredicted(index, branch.name(), reverted, run);
         };
         let deeds = contents_of(&run()?).and_then(|after| deeds(&before, &after));

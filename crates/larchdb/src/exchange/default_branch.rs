@@ -20,7 +20,7 @@ impl Exchange {
         let replica = &self.replica;
         replica.notice_copy()?;
         let mut edit = HeadEdit::adopting_under(turn, replica, replica.default_branch())?;
-        if edit.head.has_saves() && !may_seal {
+        if edit.has_unsealed()? && !may_seal {
             return Ok(());
         }
         let mainline = current(&edit.session)?.mainline;
@@ -29,8 +29,8 @@ impl Exchange {
             tips.extend(self.own_later_commits(&edit)?);
             note_mirrored(&edit.session, &mut edit.batch, mirrored)?;
         }
-        edit.seal("")?;
-        edit.join(mainline, &tips)?;
+        edit.seal_all()?;
+        edit.follow(mainline, &tips)?;
         if tips.iter().any(|tip| edit.head.tips.contains(tip)) {
             edit.stop_undo()?;
         }

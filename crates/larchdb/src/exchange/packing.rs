@@ -108,8 +108,9 @@ impl Exchange {
         else {
             return Ok(None);
         };
-        let is_uncontested =
-            held.commit.mainline == from.id() && held.ledger == from.ledger && held.commit.rules.is_empty();
+        let is_uncontested = held.commit.mainline == from.id()
+            && held.ledger == from.ledger
+            && held.commit.rules.unknown().is_empty();
         let keeps_conflicts = Version { contents: to.version.contents, ..from.version } == to.version;
         // A parcel that is gone or damaged is no loss, since the step can be encoded.
         let has_only_edits = || {

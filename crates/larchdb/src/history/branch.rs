@@ -8,6 +8,7 @@ use larch_trust::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::change::Measured;
+use super::rules::SoundRecords;
 use super::sight::Sight;
 use super::{Change, Commit, CommitId, HeldCommit, Mainline, Rules, Stored, Summary, Version, view};
 use crate::Result;
@@ -87,7 +88,7 @@ impl BranchHead {
             writes_off,
             certificate: identity.certificate.clone(),
             summary: Summary { edits: counts.edits.max(marks.len()), tally: Some(counts.tally), ..summary },
-            rules: Rules::default(),
+            rules: if merges_fields { Rules::default().with(&SoundRecords) } else { Rules::default() },
             marks: Commit::root_of_marks(marks),
         };
         let (id, signature, arrived) = (commit.id(), commit.sign(identity), commit.summary.sealed());

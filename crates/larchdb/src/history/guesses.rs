@@ -10,8 +10,10 @@ use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::branch::beyond;
-use super::{BranchHead, CommitId, Ledger, Mark, Sight, is_on_a_depot, plain_record};
+use super::settle::may_be_object;
+use super::{BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, is_on_a_depot, plain_record};
 use crate::Result;
+use crate::streams::batches;
 
 /// Those of `tips` and their ancestors that `ledger` lacks, and that withdraw a write which it lists.
 /// A branch keeps this, so that a save need not read every pending commit.
@@ -88,6 +90,24 @@ impl Guesses {
             }
         }
         Ok(false)
+    }
+
+    /// `marks`, with one for each of them that `saves` edit as a record. Its other fields may not be as they seemed.
+    pub(crate) fn mark_whole(&self, saves: Change, marks: Tree) -> Result<Tree> {
+        let is_record = |state: &State| state.values().all(|it| it.as_deref().is_some_and(may_be_object));
+        let is_by_field = |it: &Update| is_record(&it.old) && is_record(&it.new) && !it.new.is_conflict();
+        batches(self.keys(KeyRange::ALL), |key| key.len() + size_of::<Update>()).try_fold(
+            marks,
+            |marks, keys| {
+                let keys = keys?;
+                let edited = saves.updates_of(&self.session, &keys)?.flatten_ok().filter_ok(is_by_field);
+                Mark::add(
+                    &self.session,
+                    marks,
+                    edited.map_ok(|it| (it.key, Mark::Whole)).collect::<Result<Vec<_>>>()?,
+                )
+            },
+        )
     }
 
     /// Those in `range`, ascending.

@@ -9,6 +9,7 @@ use larch_tree::Hash;
 use super::index::{Run, Writers};
 use super::merge_pass::merge_writes;
 use super::replay::Replay;
+use super::rules::SoundRecords;
 use super::sight::Sight;
 use super::version::{WriteContents, write_in};
 use super::{CommitId, HeldCommit, Ledger, Mainline, held, tables};
@@ -174,12 +175,15 @@ fn is_ordinary(held: &HeldCommit) -> bool {
 }
 
 /// The `merged` commits whose keys are settled afresh when `late`, which was written off, turns up. It shows
-/// that its descendants had seen its ancestors, and what had been pending under them.
+/// that its descendants had seen its ancestors, and what had been pending under them. It also accounts for
+/// the fields that later writes carried over from it.
 fn relatives(sight: &Sight, late: &HeldCommit, merged: &[CommitId]) -> Result<Vec<CommitId>> {
     let mut found = Vec::new();
     for &id in merged {
         let is_related = if id.height > late.id.height {
-            sight.descends_from(&*sight.commit(id)?, late.id)?
+            let held = sight.commit(id)?;
+            let rested_on_it = held.commit.rules.has::<SoundRecords>() && sight.saw(id, late.id)?;
+            rested_on_it || sight.descends_from(&held, late.id)?
         } else {
             sight.descends_from(late, id)?
         };

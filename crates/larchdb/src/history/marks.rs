@@ -17,6 +17,8 @@ pub enum Mark {
     Withdraw(Vec<CommitId>),
     /// Withdraws the author's own writes. The new state is the one from before them.
     PutBack(Vec<CommitId>),
+    /// An ordinary write of every field of the record, even those that its branch seemed to show already.
+    Whole,
 }
 
 impl Mark {
@@ -45,18 +47,19 @@ impl Mark {
             Mark::Join => "join",
             Mark::Withdraw(_) => "withdraw",
             Mark::PutBack(_) => "put_back",
+            Mark::Whole => "whole",
         }
     }
 
     /// Whether the key's other writes decide what it leaves, so that the commit's new state need not be the result.
     pub(crate) fn depends_on_others(&self) -> bool {
-        matches!(self, Mark::Join | Mark::Withdraw(_) | Mark::PutBack(_))
+        *self != Mark::Whole
     }
 
     /// The commits whose writes it withdraws.
     pub fn targets(&self) -> &[CommitId] {
         match self {
-            Mark::Join => &[],
+            Mark::Join | Mark::Whole => &[],
             Mark::Withdraw(targets) | Mark::PutBack(targets) => targets,
         }
     }

@@ -58,7 +58,8 @@ impl<'a> KeyReader<'a> {
                 Mark::of(self.sight.session, held.marks, self.key)?,
             ),
         };
-        Ok(Act::new(&held, (old != new).then(|| Update { key: self.key.clone(), old, new }), mark))
+        let act = Act::new(&held, (old != new).then(|| Update { key: self.key.clone(), old, new }), mark);
+        Ok(Act { may_carry_lost_work: act.is_by_field && self.sight.may_carry_lost_work(&held)?, ..act })
     }
 
     /// The key's state in a `version` of `writer`'s change.

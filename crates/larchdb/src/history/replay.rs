@@ -37,7 +37,8 @@ impl<'a> Replay<'a> {
         let mut on_lost_work = BTreeSet::new();
         for held in commits {
             searched.insert(held.id);
-            on_lost_work.extend(is_on_lost_work(sight, held)?.then_some(held.id));
+            let is_doubted = is_on_lost_work(sight, held)? || sight.may_carry_lost_work(held)?;
+            on_lost_work.extend(is_doubted.then_some(held.id));
         }
         Ok(Replay { sight, merged, searched, on_lost_work, beyond: Answers::new([]) })
     }
@@ -45,8 +46,12 @@ impl<'a> Replay<'a> {
     /// The states of ascending keys.
     pub fn settle_all(&self, contests: Vec<Contest>) -> Result<impl Iterator<Item = Result<(Bytes, State)>>> {
         // Withdrawals come in thousands and need their keys' older writers, so one search serves a whole part.
+        // So do writes on lost work.
         let mut marked = Vec::new();
         for contest in &contests {
+            let is_on_lost_work =
+                contest.writes.iter().any(|write| self.on_lost_work.contains(&write.commit));
+            marked.extend(is_on_lost_work.then(|| contest.key().clone()));
             for write in contest.writes.iter().filter(|write| write.update.is_none()) {
                 marked
                     .extend((!self.sight.commit(write.commit)?.marks.is_empty()).then(|| write.key.clone()));

@@ -11,7 +11,7 @@ use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 /// Every rule that this release can merge by. A tag is never used for another rule.
-const KNOWN: &[Known] = &[];
+const KNOWN: &[Known] = &[known::<SoundRecords>()];
 
 /// A commit travels in one message. A rule that has more to say puts it in the commit's marks.
 pub const MOST_RULE_BYTES: usize = 32 << 10;
@@ -22,12 +22,24 @@ pub trait Rule: Serialize + DeserializeOwned {
     const TAG: u32;
 }
 
+/// Rule 1, which every commit that merges by field names. It keeps that from making records which nobody meant:
+///
+/// - A GeoJSON geometry is one value.
+/// - A field that a write carried over from written-off work is that write's own, and so can be disputed.
+/// - A record that would be too large leaves its latest writes as sides.
+/// - A key that is marked [`Whole`](super::Mark::Whole) has all its fields written.
+#[derive(Serialize, Deserialize)]
+pub struct SoundRecords;
+
+impl Rule for SoundRecords {
+    const TAG: u32 = 1;
+}
+
 struct Known {
     tag: u32,
     is_sound: fn(&[u8]) -> bool,
 }
 
-#[allow(dead_code, reason = "no rule has a tag yet")]
 const fn known<R: Rule>() -> Known {
     Known { tag: R::TAG, is_sound: |data| decode::<R>(data).is_ok_and(|rule| encode(&rule) == data) }
 }
@@ -36,8 +48,12 @@ const fn known<R: Rule>() -> Known {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rules(Vec<(u32, Bytes)>);
 
-#[allow(dead_code, reason = "no rule has a tag yet")]
 impl Rules {
+    pub fn has<R: Rule>(&self) -> bool {
+        self.0.iter().any(|(tag, _)| *tag == R::TAG)
+    }
+
+    #[cfg(test)]
     pub fn get<R: Rule>(&self) -> Result<Option<R>> {
         self.0.iter().find(|(tag, _)| *tag == R::TAG).map(|(_, data)| decode(data)).transpose()
     }
@@ -47,12 +63,6 @@ impl Rules {
         self.0.push((R::TAG, encode(rule)));
         self.0.sort();
         self
-    }
-}
-
-impl Rules {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
     }
 
     /// The tags that only a later release knows.

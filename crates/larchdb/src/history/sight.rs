@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::Hash;
+use larch_tree::{Hash, KeyRange};
 use parking_lot::RwLock;
 
 use super::lineage::Lineages;
+use super::rules::SoundRecords;
 use super::{CommitId, HeldCommit, Ledger, tables};
 use crate::{Error, Result};
 
@@ -19,7 +21,13 @@ pub struct Sight<'a> {
     lineages: Lineages,
     listed: Answers<(Hash, CommitId), Listing>,
     within: Option<Ledger>,
+    /// Whether each ledger has merged a commit that `within` has written off.
+    outlived: Answers<Hash, bool>,
+    written_off: Answers<(), Arc<[CommitId]>>,
 }
+
+/// A ledger that is further behind than this is searched for the commits that are written off, and not compared.
+const FURTHEST_COMPARED: u64 = 1024;
 
 /// What a ledger says of a commit.
 #[derive(Clone, Copy, PartialEq)]
@@ -50,7 +58,8 @@ impl<'a> Sight<'a> {
     /// `fresh` are commits that `session` may not hold yet.
     pub fn new(session: &'a Session, fresh: &[HeldCommit]) -> Sight<'a> {
         let commits = Answers::new(fresh.iter().map(|held| (held.id, Some(Arc::new(held.clone())))));
-        Sight { session, commits, lineages: Lineages::default(), listed: Answers::new([]), within: None }
+        let (listed, outlived, written_off) = (Answers::new([]), Answers::new([]), Answers::new([]));
+        Sight { session, commits, lineages: Lineages::default(), listed, within: None, outlived, written_off }
     }
 
     /// Does not look through commits that `ledger` has written off. Some replicas hold those and some
@@ -94,6 +103,25 @@ impl<'a> Sight<'a> {
     /// Whether a commit that was pending under `writer` is written off, so that nobody can say what it wrote.
     pub fn has_lost_ancestor(&self, writer: &HeldCommit) -> Result<bool> {
         if writer.commit.parents.is_empty() { Ok(false) } else { self.lineages.is_broken(self, writer) }
+    }
+
+    /// Whether `writer` names [`SoundRecords`], and its branch held a commit that is written off.
+    pub fn may_carry_lost_work(&self, writer: &HeldCommit) -> Result<bool> {
+        let Some(now) = self.within.filter(|_| writer.commit.rules.has::<SoundRecords>()) else {
+            return Ok(false);
+        };
+        let is_outlived = || {
+            if now.len().abs_diff(writer.ledger.len()) <= FURTHEST_COMPARED {
+                return Ok(!writer.ledger.difference(self.session, now)?.written_off.is_empty());
+            }
+            let lost = self.written_off.get_or((), || {
+                let lost = now.0.range(self.session, KeyRange::ALL).filter_ok(|(_, entry)| entry.is_empty());
+                lost.map(|entry| CommitId::from_bytes(&entry?.0)).collect()
+            })?;
+            let listings = lost.iter().map(|&id| self.listing(writer.ledger, id));
+            listings.process_results(|mut all| all.contains(&Listing::Merged))
+        };
+        Ok(self.outlived.get_or(writer.ledger.hash(), is_outlived)? || self.has_lost_ancestor(writer)?)
     }
 
     /// A branch shows nothing of a commit that its mainline has written off, though 0.1 counted that as seen.

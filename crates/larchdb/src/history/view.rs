@@ -123,10 +123,11 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
         if lacks_a_change && act.old != act.new {
             act.kind = Kind::Put;
         }
-        acts.push(act);
+        // Mainline's value does not say which fields are accounted for, so only a depot can dispute those.
+        acts.push(Act { may_carry_lost_work: false, ..act });
     }
     for &target in &merged_targets {
-        acts.push(reader.act(target)?);
+        acts.push(Act { may_carry_lost_work: false, ..reader.act(target)? });
     }
     acts.sort_by_key(|act| act.id);
     let mut case = Case::new(sight, Some(start), &acts);

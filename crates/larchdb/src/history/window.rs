@@ -64,8 +64,7 @@ impl<'a> Window<'a> {
         }
         self.take_newest(1)?;
         if let Ok(only) = self.acts.values().exactly_one()
-            && only.is_plain()
-            && !is_on_lost_work(self.sight, &*self.sight.commit(only.id)?)?
+            && self.is_taken_at_its_word(only)?
         {
             return Ok(only.new.clone());
         }
@@ -81,18 +80,28 @@ impl<'a> Window<'a> {
                 self.take_newest(wanted)?;
                 wanted *= 2;
             } else {
+                if self.may_carry_lost_work() {
+                    self.search(Ledger::default())?;
+                    self.inside.append(&mut self.outside);
+                }
                 return Ok(self.verdict(start.as_ref())?.0);
             }
         }
+    }
+
+    /// Whether the act is an ordinary write whose states owe nothing to a commit that is written off.
+    fn is_taken_at_its_word(&self, act: &Act) -> Result<bool> {
+        Ok(act.is_plain()
+            && !act.may_carry_lost_work
+            && !is_on_lost_work(self.sight, &*self.sight.commit(act.id)?)?)
     }
 
     /// `None` if the writes before the oldest one are needed after all.
     fn settle_from_oldest(&self) -> Result<Option<State>> {
         let Some(oldest) = self.acts.values().next() else { return Ok(None) };
         // A withdrawn commit that is written off is not inside, but a later old state can carry its fields.
-        let is_sound_start = oldest.is_plain()
-            && self.withdrawn.first().is_none_or(|first| *first > oldest.id)
-            && !is_on_lost_work(self.sight, &*self.sight.commit(oldest.id)?)?;
+        let is_sound_start = self.withdrawn.first().is_none_or(|first| *first > oldest.id)
+            && self.is_taken_at_its_word(oldest)?;
         let verdict = is_sound_start.then(|| self.verdict(Some(&oldest.old))).transpose()?;
         Ok(verdict.and_then(|(state, has_nameless_side)| (!has_nameless_side).then_some(state)))
     }
@@ -117,7 +126,12 @@ impl<'a> Window<'a> {
                 }
             }
         }
-        Ok(self.acts.values().any(|act| act.kind == Kind::PutBack))
+        Ok(self.may_carry_lost_work() || self.acts.values().any(|act| act.kind == Kind::PutBack))
+    }
+
+    /// If so, any older write may be the one that accounts for a field.
+    fn may_carry_lost_work(&self) -> bool {
+        self.acts.values().any(|act| act.may_carry_lost_work)
     }
 
     /// Where the sides of those `writers` parted: the old value of the first write that one of them had not seen.

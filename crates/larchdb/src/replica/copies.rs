@@ -11,6 +11,7 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::rescue::unless_damaged;
+use super::stale_commits::note_sibling;
 use super::{HeadEdit, Replica, current, held, undo};
 use crate::encoding::digest;
 use crate::history::{BranchHead, CommitId, Summary, plain_record, tables};
@@ -164,6 +165,7 @@ impl Replica {
                     DOUBTED.set(&mut batch, &name, &());
                 }
             }
+            strangers.iter().try_for_each(|stranger| note_sibling(&session, &mut batch, &home, stranger))?;
             life = Life { id: life_id((self.environment().random)()), place };
             self.distrust_restored_state(&session, &mut batch)?;
         } else if stored.is_some() {
@@ -202,6 +204,13 @@ impl Replica {
     /// Seals every branch's saves, and returns the branches. A disk that is full must still be backed up, so
     /// there it leaves out those that it could not seal, and their saves are as in any other copy.
     pub(super) fn seal_for_backup(&self) -> Result<Vec<String>> {
+        // A restored backup sends what the default branch has merged, and would never hear of an undo.
+        match self.session_for_sending(|_| true) {
+            Err(error) if error.is_full_disk() => {
+                tracing::warn!(%error, "do not undo a merge that this backup holds")
+            }
+            barred => drop(barred?),
+        }
         let mut sealed = Vec::new();
         let heads: Vec<_> = tables::BRANCHES.all(&self.session()?).try_collect()?;
         for (name, head) in heads {
@@ -235,12 +244,18 @@ impl Replica {
 impl HeadEdit<'_> {
     /// Whether the branch's saves must be [sealed as joins](HeadEdit::seal_doubted) before anything else is done.
     pub(super) fn is_doubted(&self) -> Result<bool> {
-        DOUBTED.has(&self.session, &self.name)
+        Ok(DOUBTED.has(&self.session, &self.name)? || !self.stale_commits()?.is_empty())
     }
 
     pub(super) fn seal_doubted(&mut self) -> Result<()> {
-        self.seal_as_joins("Saves that were found on a copy of the replica")?;
-        DOUBTED.remove(&mut self.batch, &self.name);
+        if DOUBTED.has(&self.session, &self.name)? {
+            self.seal_as_joins("Saves that were found on a copy of the replica")?;
+            DOUBTED.remove(&mut self.batch, &self.name);
+        }
+        for id in self.stale_commits()? {
+            self.seal("")?;
+            self.rejoin(id)?;
+        }
         undo::forget(&mut self.batch, &self.session, &self.name)
     }
 }

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering::Acquire;
 use larch_store::{Appended, Batch, Session};
 use larch_tree::Tree;
 
+use super::mainline::tag_before_write_off;
 use super::save_times::SaveTimes;
-use super::{Lock, Locked, Policy, Replica, Snapshot, undo};
+use super::{Lock, Locked, Policy, Replica, Snapshot, current, undo};
 use crate::history::{
     BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Measured,
-    Sight, State, Summary, Version, Withdrawals, tables,
+    Sight, State, Summary, Version, Withdrawals, held, tables,
 };
 use crate::tables::{FORMER_STATES, SAVE_TIMES, WITHDRAWALS};
 use crate::{Error, Result};
@@ -182,6 +183,18 @@ impl<'a> HeadEdit<'a> {
         self.head.has_saves().then(|| self.commit(message, Vec::new())).transpose()
     }
 
+    /// Whether there are saves, or the default branch has had some since its last commit that cancel out.
+    pub fn has_unsealed(&self) -> Result<bool> {
+        Ok(self.head.has_saves() || self.save_times()?.is_some())
+    }
+
+    /// [`seal`](HeadEdit::seal), before the branch sends or moves. Saves that cancel out make an empty commit, since
+    /// an image of the disk may hold the first of them, and must be able to learn that the crew went on.
+    pub fn seal_all(&mut self) -> Result<Option<CommitId>> {
+        let message = if self.head.has_saves() { "" } else { "Saves that cancelled out" };
+        self.has_unsealed()?.then(|| self.commit(message, Vec::new())).transpose()
+    }
+
     /// Makes a commit even if it changes nothing.
     pub fn commit(&mut self, message: &str, writes_off: Vec<CommitId>) -> Result<CommitId> {
         let stored = FORMER_STATES.get(&self.session, &self.name)?.unwrap_or_default();
@@ -191,7 +204,11 @@ impl<'a> HeadEdit<'a> {
             _ if former.is_empty() => FORMER_STATES.remove(&mut self.batch, &self.name),
             _ => FORMER_STATES.set(&mut self.batch, &self.name, &former),
         }
-        self.commit_measured(message, writes_off, saves, put_backs)
+        let marks = match Policy::read(&self.session)?.merges_fields {
+            true => self.guesses()?.mark_whole(saves.change, put_backs)?,
+            false => put_backs,
+        };
+        self.commit_measured(message, writes_off, saves, marks)
     }
 
     pub(super) fn draft(&self) -> Draft<'_> {
@@ -219,7 +236,7 @@ impl<'a> HeadEdit<'a> {
         }
         let now = self.replica.now();
         let times = self.save_times()?.unwrap_or(SaveTimes::with(None, now));
-        let summary = Summary {
+        let mut summary = Summary {
             author: self.replica.name().into(),
             branch: self.name.clone(),
             message: message.into(),
@@ -228,14 +245,25 @@ impl<'a> HeadEdit<'a> {
         };
         let merges_fields = Policy::read(&self.session)?.merges_fields;
         let before = BranchHead { working: self.head.sealed, ..self.head.clone() };
-        let held = self.head.seal(
-            &self.session,
-            &self.replica.identity(&self.session)?,
-            summary,
-            writes_off,
-            merges_fields,
-            (saves, marks),
-        )?;
+        let (identity, ledger) =
+            (self.replica.identity(&self.session)?, current(&self.session)?.mainline.ledger);
+        let held = loop {
+            let (mut head, saves) = (self.head.clone(), (Measured { ..saves }, marks));
+            let held = head.seal(
+                &self.session,
+                &identity,
+                summary.clone(),
+                writes_off.clone(),
+                merges_fields,
+                saves,
+            )?;
+            // The same work, done again within a second, must not pass for a commit that may have been withdrawn.
+            if !tables::COMMITS.has(&self.session, &held.id)? && !ledger.lists(&self.session, held.id)? {
+                self.head = head;
+                break held;
+            }
+            summary.delay += 1;
+        };
         let (held, is_shared) = (HeldCommit { arrived: now, ..held }, self.is_home());
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
         // An edit's first commit has all the saves.
@@ -268,8 +296,12 @@ impl<'a> HeadEdit<'a> {
         if mainline == self.head.mainline && tips.is_empty() {
             return Ok(());
         }
-        self.seal("")?;
-        self.head = self.head.joined(&self.session, &self.fresh, mainline, tips)?;
+        self.seal_all()?;
+        if let Some(id) = self.unsent_commit_written_off_by(mainline)? {
+            tag_before_write_off(&mut self.batch, id, &self.head);
+        }
+        let all_tips = [tips, &self.own_commits_behind_write_offs(mainline)?].concat();
+        self.head = self.head.joined(&self.session, &self.fresh, mainline, &all_tips)?;
         if self.is_home() && !tips.is_empty() {
             for id in self.pending()? {
                 tables::INBOX.set(&mut self.batch, &id, &());
@@ -278,15 +310,52 @@ impl<'a> HeadEdit<'a> {
         Ok(())
     }
 
+    /// [`join`](HeadEdit::join), for a default branch that keeps up with mainline unasked. It waits if that would
+    /// hide a commit of its own, which mainline will take as soon as it arrives.
+    pub fn follow(&mut self, mainline: Mainline, tips: &[CommitId]) -> Result<()> {
+        if self.unsent_commit_written_off_by(mainline)?.is_some() {
+            Ok(())
+        } else {
+            self.join(mainline, tips)
+        }
+    }
+
+    /// The pending commits that the branch would reach only by way of one that `mainline` has written off.
+    fn own_commits_behind_write_offs(&self, mainline: Mainline) -> Result<Vec<CommitId>> {
+        let (session, mut behind) = (&self.session, Vec::new());
+        if mainline != self.head.mainline {
+            let kept = BranchHead { mainline, ..self.head.clone() }.pending(session, &self.fresh)?;
+            for &id in self.pending()?.difference(&kept) {
+                behind.extend(
+                    (!mainline.ledger.lists(session, id)? && self.is_own_and_unsent(id)?).then_some(id),
+                );
+            }
+        }
+        Ok(behind)
+    }
+
+    fn is_own_and_unsent(&self, id: CommitId) -> Result<bool> {
+        Ok(tables::INBOX.has(&self.session, &id)?
+            && held(&self.session, id)?.author() == self.replica.name()
+            && !self.replica.is_barred(&self.session, id)?)
+    }
+
+    fn unsent_commit_written_off_by(&self, mainline: Mainline) -> Result<Option<CommitId>> {
+        let session = &self.session;
+        for id in if mainline == self.head.mainline { BTreeSet::new() } else { self.pending()? } {
+            if mainline.ledger.has_written_off(session, id)? && self.is_own_and_unsent(id)? {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
     /// When the saves that are not yet a commit were made, if there are any.
     fn save_times(&self) -> Result<Option<SaveTimes>> {
-        let are_old_saves_open = self.original.has_saves() && self.fresh.is_empty();
-        let old = SAVE_TIMES.get(&self.session, &self.name)?.filter(|_| are_old_saves_open);
-        let unchanged = old.filter(|_| self.head.working == self.original.working);
-        Ok(self
-            .head
-            .has_saves()
-            .then(|| unchanged.unwrap_or_else(|| SaveTimes::with(old, self.replica.now()))))
+        let may_be_open = self.fresh.is_empty() && (self.head.has_saves() || self.is_home());
+        let old = may_be_open.then(|| SAVE_TIMES.get(&self.session, &self.name)).transpose()?.flatten();
+        let is_saved = self.head.has_saves() && (old.is_none() || self.head.working != self.original.working);
+        Ok(if is_saved { Some(SaveTimes::with(old, self.replica.now())) } else { old })
     }
 
     /// Makes the edit durable, and returns the branch as it then stood.

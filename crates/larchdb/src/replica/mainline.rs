@@ -9,7 +9,7 @@ use super::{HeadEdit, Lock, Replica, Snapshot};
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, Retained, integrate, tables,
 };
-use crate::tables::{ACCEPTED, LAST_NUMBER, NEXT};
+use crate::tables::{ACCEPTED, LAST_NUMBER, NEXT, SAVE_TIMES};
 use crate::{Error, Result};
 
 /// The most edits in a step of mainline, unless it is one commit. Anything larger is a bulk load.
@@ -51,6 +51,13 @@ pub fn first_step(mut ready: Vec<HeldCommit>, wanted: u64) -> Vec<HeldCommit> {
     });
     ready.truncate(fitting.count().max(1));
     ready
+}
+
+/// Keeps `version`, which has the values of the written-off commit `id`.
+pub(super) fn tag_before_write_off(batch: &mut Batch, id: CommitId, version: &BranchHead) {
+    let tag = format!("{WRITE_OFF_TAG}{}", id.short());
+    tracing::warn!(tag, "a write-off takes values from mainline, so the version before it is tagged");
+    tables::TAGS.set(batch, &tag, version);
 }
 
 impl Replica {
@@ -128,11 +135,14 @@ impl Replica {
     pub(crate) fn seal_default_branch(&self) -> Result<Option<CommitId>> {
         self.notice_copy()?;
         let head = tables::BRANCHES.get(&self.session()?, &self.default_branch().into())?;
-        if head.is_some_and(|head| head.has_saves()) {
-            self.branch(self.default_branch())?.commit("")
-        } else {
-            Ok(None)
+        if !head.is_some_and(|head| head.has_saves())
+            && !SAVE_TIMES.has(&self.session()?, &self.default_branch().into())?
+        {
+            return Ok(None);
         }
+        let mut edit = HeadEdit::begin(self, self.default_branch())?;
+        let sealed = edit.seal_all()?;
+        edit.finish().map(|_| sealed)
     }
 
     /// Merges the commits that `choose` picks as one step, and says how many there were.
@@ -210,9 +220,7 @@ impl Replica {
         self.drop_barred_write_offs(session, batch, &written_off, new.mainline.ledger)?;
         // If it is not, the old mainline may be the last place that has its values.
         if let Some(id) = lost {
-            let tag = format!("{WRITE_OFF_TAG}{}", id.short());
-            tracing::warn!(tag, "a write-off takes values from mainline, so the version before it is tagged");
-            tables::TAGS.set(batch, &tag, &BranchHead::at(old));
+            tag_before_write_off(batch, id, &BranchHead::at(old));
         }
         Ok(())
     }
@@ -226,7 +234,7 @@ impl Replica {
     /// Merges mainline into the default branch.
     pub(crate) fn follow_mainline(&self) -> Result<Snapshot> {
         let mut edit = HeadEdit::begin(self, self.default_branch())?;
-        edit.join(current(&edit.session)?.mainline, &[])?;
+        edit.follow(current(&edit.session)?.mainline, &[])?;
         edit.finish()
     }
 }

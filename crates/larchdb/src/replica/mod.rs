@@ -29,6 +29,7 @@ mod revision;
 pub(crate) mod save_times;
 mod settings;
 mod snapshot;
+mod stale_commits;
 mod status;
 mod transaction;
 mod transfers;

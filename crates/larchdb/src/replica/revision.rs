@@ -4,7 +4,7 @@ use itertools::Itertools;
 use larch_store::Session;
 
 use super::{Replica, Snapshot, current, overnight};
-use crate::history::{BranchHead, CommitId, Mainline, MainlineId, held, tables};
+use crate::history::{BranchHead, CommitId, Mainline, MainlineId, Summary, held, tables};
 use crate::{Error, Result, names};
 
 const SHORTEST_PREFIX: usize = 4;
@@ -107,15 +107,18 @@ pub fn retained(session: &Session, id: MainlineId) -> Result<Option<Mainline>> {
 
 /// `None` if nothing of that branch has ever come here.
 fn crew_commits(session: &Session, branch: &str) -> Result<Option<Vec<CommitId>>> {
+    // A merge makes no commit, so a crew's branch also has those that it made on local branches.
+    let is_of_crew =
+        |it: &Summary| it.branch != names::MAIN && branch.strip_prefix(names::CREW) == Some(&it.author);
     let mut commits = Vec::new();
     for id in tables::INBOX.keys(session)? {
-        if held(session, id)?.commit.summary.branch == branch {
+        if is_of_crew(&held(session, id)?.commit.summary) {
             commits.push(id);
         }
     }
     let merged = current(session)?.mainline.ledger.commits(session, &[]).rev();
     let known = !commits.is_empty()
-        || merged.process_results(|mut all| all.any(|(_, summary)| summary.branch == branch))?;
+        || merged.process_results(|mut all| all.any(|(_, summary)| is_of_crew(&summary)))?;
     Ok(known.then_some(commits))
 }
 

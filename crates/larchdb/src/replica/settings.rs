@@ -10,6 +10,9 @@ use crate::tables::{POLICY, SETTINGS};
 
 plain_record!(Settings, Policy);
 
+/// However wrong a clock is, it leaves editions to count on with.
+const LATEST_TIME: u32 = u32::MAX - (1 << 24);
+
 /// What the fleet as a whole has chosen. The highest edition wins. It is not signed, so only a depot passes it on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Policy {
@@ -49,7 +52,9 @@ impl Replica {
     /// the choice that its author knew, so replicas that hear of it at different times still agree.
     pub fn set_merges_fields(&self, merges_fields: bool) -> Result<()> {
         self.require_depot()?;
-        self.update_policy(|old| Policy { edition: old.edition.saturating_add(1), merges_fields })
+        // A depot that is cut off or restored may not know the last edition, so the clock says which is later.
+        let now = self.now().min(LATEST_TIME.into()) as u32;
+        self.update_policy(|old| Policy { edition: old.edition.saturating_add(1).max(now), merges_fields })
     }
 
     pub(crate) fn update_policy(&self, update: impl FnOnce(Policy) -> Policy) -> Result<()> {

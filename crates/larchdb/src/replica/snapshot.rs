@@ -127,6 +127,19 @@ impl Snapshot {
         self.head.working.state(&self.session, key.as_ref())
     }
 
+    /// This version without its saves, and without the commits that this replica's mainline lacks. Its
+    /// [`diff`](Snapshot::diff) with this version is the work that has yet to reach mainline.
+    pub fn without_unmerged_work(&self) -> Result<Snapshot> {
+        let (session, mainline) = (&self.session, self.head.mainline);
+        let (newest, mut merged) = (super::current(session)?.mainline.ledger, Vec::new());
+        for id in self.head.pending(session, &[])? {
+            merged.extend(newest.has_merged(session, id)?.then_some(id));
+        }
+        let head = BranchHead::at(mainline);
+        let head = if merged.is_empty() { head } else { head.joined(session, &[], mainline, &merged)? };
+        Ok(Snapshot::new(session.clone(), head))
+    }
+
     /// The keys whose states are only this van's guess, until a depot has merged the withdrawal of a write to them.
     /// Saves to them are safe, even of the value that they show.
     pub fn guesses(&self) -> Result<Guesses> {

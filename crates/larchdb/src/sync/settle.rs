@@ -59,6 +59,8 @@ impl Node {
     async fn drive(&self, peer: &Peer, follows: bool) -> Result<Synced> {
         let commits_before = self.view().commits;
         let has_branch = self.view().branch.is_some();
+        let life = || self.work(|node| crate::replica::copies::life(&node.replica.session()?));
+        let life_before = life().await?;
         self.until(Some(peer), |_| (peer.state().news_heard > 0).then_some(())).await;
         self.until_pulled(peer).await?;
         if has_branch {
@@ -76,7 +78,8 @@ impl Node {
         }
         if has_branch {
             self.update_branch(true).await?;
-            if follows && self.speak_up_now(peer).await? {
+            // A disk image that has only now learnt what it is may have had to correct a commit that it just sent.
+            if life().await? != life_before || (follows && self.speak_up_now(peer).await?) {
                 offered = self.view();
                 self.round(peer, follows).await?;
                 self.update_branch(true).await?;

@@ -11,7 +11,7 @@ use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::rescue::unless_damaged;
 use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, Tickets, current, held};
-use crate::tables::HEAD;
+use crate::tables::{HEAD, SAVE_TIMES};
 use crate::{Replica, Result};
 
 /// It holds names and counts and no trees, so it keeps nothing from being collected.
@@ -87,10 +87,10 @@ impl View {
                 mainline: head.mainline.id(),
                 root: head.working.contents.hash(),
                 moves: head.moves,
-                copy_check: head
-                    .has_saves()
-                    .then(|| CopyCheck::despite_damage(&session, &head))
-                    .transpose()?,
+                copy_check: (head.has_saves()
+                    || SAVE_TIMES.has(&session, &replica.default_branch().into())?)
+                .then(|| CopyCheck::despite_damage(&session, &head))
+                .transpose()?,
             })
         });
         let branch = branch.transpose()?;

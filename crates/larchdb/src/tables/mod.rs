@@ -90,9 +90,11 @@ schema! {
     /// For each branch that has many pending commits. A record that is stale or missing costs only time.
     FORMER_STATES = "former/", String => FormerStates, Drop;
     /// For each branch that has pending commits. A record that is stale or missing costs only time.
-    WITHDRAWALS = "withdrawals/", String => Withdrawals;
+    WITHDRAWALS = "withdrawals/", String => Withdrawals, Drop;
     /// Branches whose saves were there when the replica was found to be a copy.
     DOUBTED = "doubted/", String => ();
+    /// Own commits that may hold saves from before a disk image was put back, until they are made joins.
+    STALE_COMMITS = "stale/", CommitId => ();
     /// Where saves were given up to damage, until someone has been told.
     LOST = "lost/", String => rescue::Lost;
     /// Edits that a rescue could not read.

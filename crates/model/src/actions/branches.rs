@@ -43,8 +43,8 @@ pub fn merge(scene: &mut Scene) -> Checked<bool> {
 pub fn adopt(scene: &mut Scene) -> Checked<bool> {
     let source = scene.fleet.machines[scene.peer].replica.default_branch().to_owned();
     let inbox = scene.replica().status()?.inbox;
-    let theirs: Commits =
-        inbox.iter().filter(|entry| entry.summary.branch == source).map(|it| it.id).collect();
+    let crew = scene.fleet.machines[scene.peer].replica.name();
+    let theirs: Commits = inbox.iter().filter(|entry| entry.summary.author == crew).map(|it| it.id).collect();
     if source == scene.replica().default_branch() {
         return Ok(false);
     }

@@ -59,7 +59,10 @@ pub fn revert(scene: &mut Scene) -> Checked<bool> {
     let Some((commit, writes)) = scene.commit() else { return Ok(false) };
     let outcome = scene.handle()?.revert(&commit.to_string());
     let sight = scene.notebook().sight.clone();
-    let is_due = scene.machine().is_depot() && scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
+    // The revert first seals the saves, and one of those may put the commit back.
+    let is_sealed = scene.notebook().contents() == scene.notebook().sealed;
+    let is_due =
+        is_sealed && scene.machine().is_depot() && scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
     let Some(_) = (if is_due { Some(outcome?) } else { unless_refused(outcome)? }) else { return Ok(false) };
     let is_second = scene.fleet.witness.oracle.is_reverted(commit, &sight.all().copied().collect());
     Fault::WrongView.unless(!is_second, || "a commit was reverted a second time".into())?;

@@ -25,6 +25,8 @@ pub fn fields(scene: &mut Scene) -> Checked<bool> {
 pub fn write_off(scene: &mut Scene) -> Checked<bool> {
     let awaited = scene.machine().awaited()?;
     if !awaited.is_empty() {
+        // The write-off is a commit of its own, and no later than that of the saves.
+        scene.seal_errand(Vec::new())?;
         scene.fleet.witness.written_off.extend(&awaited);
         scene.replica().write_off(&awaited)?;
     }

@@ -87,6 +87,10 @@ impl Entry {
             chain: occasion.sight.pending.clone(),
             ..Entry::bare(deed)
         };
+        // A van writes every field of a record that it has only guessed.
+        if entry.grain == Grain::Fields && entry.is_on_a_guess(earlier, |it| &it.takes_back.may) {
+            entry.grain = Grain::Either;
+        }
         let gone = taken_back(earlier, &entry.knew);
         entry.takes_back = entry.targets(earlier, &gone, on_mainline);
         entry.fields = std::array::from_fn(|field| entry.write(earlier, &gone, field));
@@ -106,6 +110,11 @@ impl Entry {
     /// Whether it made a record where there was none. Edits of single fields then rest on its other fields.
     pub fn creates(&self) -> bool {
         self.deed.shown.0.iter().any(|it| !it.is_record()) && self.deed.written.0.iter().any(Value::is_record)
+    }
+
+    /// Whether its branch had a pending withdrawal of a merged write.
+    fn is_on_a_guess(&self, earlier: &[Entry], taken: fn(&Entry) -> &Positions) -> bool {
+        self.pending.iter().any(|&at| !taken(&earlier[at]).is_subset(&self.pending))
     }
 
     /// The crew's own pending writes.
@@ -152,9 +161,7 @@ impl Entry {
         on_mainline: Option<&Sides>,
     ) -> Bounds<usize> {
         // Over a withdrawal of a merged write the branch only guesses, so a save is never a put-back.
-        let is_guess = |taken: fn(&Entry) -> &Positions| {
-            self.pending.iter().any(|&at| !taken(&earlier[at]).is_subset(&self.pending))
-        };
+        let is_guess = |taken| self.is_on_a_guess(earlier, taken);
         if is_guess(|it| &it.takes_back.must) {
             return Bounds::default();
         }

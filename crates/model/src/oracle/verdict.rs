@@ -29,7 +29,11 @@ pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Check
     claims.iter().try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter()))?;
     case.require_last_save(found)?;
     case.require_end_of_line(found)?;
-    if found.is_conflict() && case.has_holes { case.allow_written(found) } else { allow_only(found, &claims) }
+    match found.is_conflict() {
+        true if case.has_holes => case.allow_written(found),
+        true => allow_only(found, &claims),
+        false => allow_only(found, &claims).and_then(|()| case.refuse_written_off(found)),
+    }
 }
 
 pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: Option<&Sides>) -> Checked {
@@ -105,9 +109,7 @@ impl<'a> Case<'a> {
         if !matches!(deed.intent, Intent::Put | Intent::Join) || deed.written.is_conflict() {
             return Ok(());
         }
-        let is_changed = |field: &usize| deed.shown.field(*field) != deed.written.field(*field);
-        let is_kept =
-            self.fields().filter(is_changed).all(|it| deed.written.field(it).0.is_subset(&found.field(it).0));
+        let is_kept = self.fields().all(|it| deed.written.field(it).0.is_subset(&found.field(it).0));
         Fault::Lost.unless(is_kept, || format!("{found}, which lacks the last save, {}", deed.written))
     }
 
@@ -126,6 +128,16 @@ impl<'a> Case<'a> {
         };
         let left = &self.entries[last].deed.written;
         Fault::CameBack.unless(found == left, || format!("{found}, though one line of saves left {left}"))
+    }
+
+    /// No field keeps a value that only a written-off commit gave it, unless a conflict says so.
+    fn refuse_written_off(&self, found: &Sides) -> Checked {
+        self.fields().try_for_each(|field| {
+            let wrote =
+                |&at: &usize| found.field(field).0.is_subset(&self.entries[at].fields[field].values.0);
+            let detail = || format!("{found}, though only a written-off commit wrote {}", found.field(field));
+            Fault::CameBack.unless(self.present.iter().any(wrote), detail)
+        })
     }
 
     /// A write-off excuses a side that was replaced, but not one that never was.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use larch_tree::Hash;
 
 use super::fields::may_be_object;
+use crate::history::rules::SoundRecords;
 use crate::history::{CommitId, HeldCommit, Mark, Side, State, Update};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +30,10 @@ pub struct Act {
     pub cuts_fields: bool,
     /// Whether it writes only the fields that it changes.
     pub is_by_field: bool,
+    /// Whether its commit names [`SoundRecords`].
+    pub keeps_records_sound: bool,
+    /// Whether the fields that it leaves alone may hold the values of commits that are written off.
+    pub may_carry_lost_work: bool,
     /// Such a write replaces all that it had seen.
     pub is_format_1: bool,
 }
@@ -39,12 +44,17 @@ impl Act {
 
     /// `update` is `None` for a key that the commit only marks.
     pub fn new(held: &HeldCommit, update: Option<Update>, mark: Option<Mark>) -> Act {
-        let mut act = Act::draft(held.author(), update, mark);
+        let keeps_records_sound = held.commit.rules.has::<SoundRecords>();
+        // Without the rule, that mark makes no sense.
+        let mark = if mark == Some(Mark::Whole) && !keeps_records_sound { Some(Mark::Join) } else { mark };
+        let is_whole = mark == Some(Mark::Whole);
+        let mut act = Act { keeps_records_sound, ..Act::draft(held.author(), update, mark) };
         act.id = held.id;
         act.is_format_1 = held.commit.is_format_1();
         act.cuts_fields = held.commit.merges_fields && !act.is_format_1;
         act.is_by_field = held.commit.merges_fields
             && act.kind == Kind::Put
+            && !is_whole
             && !act.new.is_conflict()
             && [&act.old, &act.new]
                 .iter()
@@ -58,7 +68,7 @@ impl Act {
             (Some(Mark::Withdraw(_)), _) | (_, None) => Kind::Withdraw,
             (Some(Mark::PutBack(_)), _) => Kind::PutBack,
             (Some(Mark::Join), _) => Kind::Join,
-            (None, _) => Kind::Put,
+            (None | Some(Mark::Whole), _) => Kind::Put,
         };
         let (old, new) = update.map_or((State::Settled(None), State::Settled(None)), |it| (it.old, it.new));
         let targets = mark.map(|mark| mark.targets().to_vec()).unwrap_or_default();
@@ -72,6 +82,8 @@ impl Act {
             targets,
             cuts_fields: false,
             is_by_field: false,
+            keeps_records_sound: false,
+            may_carry_lost_work: false,
             is_format_1: false,
         }
     }

@@ -6,10 +6,11 @@ mod fields;
 mod replacing;
 mod sides;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
 pub use act::{Act, Kind};
+use bytes::Bytes;
 pub use fields::may_be_object;
 use fields::{Fields, Part, Parts};
 use itertools::Itertools;
@@ -40,6 +41,8 @@ pub struct Case<'a> {
     displays: Vec<Vec<Vec<Part>>>,
     /// For each act, its item in `displays`.
     display_of: Vec<usize>,
+    /// If the starting state is a conflict, the value from which its sides parted.
+    base: Option<Option<Bytes>>,
 }
 
 /// What the rules make of a [`Case`].
@@ -54,6 +57,7 @@ pub struct Verdict {
 impl<'a> Case<'a> {
     /// `acts` ascend. With no `start`, something among them has replaced all that came before.
     pub fn new(sight: &'a Sight<'a>, start: Option<&State>, acts: &'a [Act]) -> Case<'a> {
+        let base = start.filter(|state| state.is_conflict()).and_then(State::base);
         let start = start.map(|state| state.sides(None)).unwrap_or_default();
         let written = acts.iter().map(Act::written).collect_vec();
         let (mut shown, mut display_of) = (Vec::new(), Vec::new());
@@ -63,7 +67,7 @@ impl<'a> Case<'a> {
         }
         let mut fields = if acts.iter().any(|act| act.is_by_field || act.cuts_fields) {
             let sides = written.iter().flatten().chain(&start).map(|side| &side.value);
-            Fields::of(sides.chain(shown.iter().flatten()))
+            Fields::of(sides.chain(shown.iter().flatten()), acts.iter().any(|act| act.keeps_records_sound))
         } else {
             Fields::whole()
         };
@@ -90,7 +94,27 @@ impl<'a> Case<'a> {
         for (act, sides) in written.into_iter().enumerate() {
             claims.extend(sides.into_iter().map(|side| claim(Some(act), side)));
         }
-        Case { sight, acts, fields, claims, displays, display_of }
+        let mut case = Case { sight, acts, fields, claims, displays, display_of, base };
+        if acts.iter().any(|act| act.may_carry_lost_work) {
+            case.claim_lost_work();
+        }
+        case
+    }
+
+    /// A field that a write left alone, with a value that no write before it gave, came from a commit that is written
+    /// off. It can be neither trusted nor dropped, so the write that carried it speaks for it.
+    fn claim_lost_work(&mut self) {
+        let mut written = HashSet::new();
+        for Claim { act, parts, covers, .. } in &mut self.claims {
+            let may_carry = act.is_some_and(|act| self.acts[act].may_carry_lost_work);
+            for (at, covers) in parts.iter().copied().enumerate().zip(covers) {
+                if *covers {
+                    written.insert(at);
+                } else {
+                    *covers = may_carry && !written.contains(&at);
+                }
+            }
+        }
     }
 
     /// Takes a withdrawn act out of the starting state, which already includes it. A branch must do this by
@@ -101,6 +125,18 @@ impl<'a> Case<'a> {
         let side = start.clone().find(|&claim| own.contains(&self.claims[claim].parts));
         if let Some(side) = side.filter(|_| start.len() > 1 && !self.acts[act].is_by_field) {
             self.claims.remove(side);
+            // The other sides have replaced the base, and nothing that this one wrote since.
+            let Act { old, .. } = &self.acts[act];
+            let is_restored = |side: &Side| self.base.as_ref().is_some_and(|base| *base != side.value);
+            for side in old
+                .sides(None)
+                .into_iter()
+                .filter(|it| self.acts[act].is_plain() && is_restored(it))
+                .collect_vec()
+            {
+                let (parts, covers) = (self.fields.split(&side.value), vec![true; self.fields.len()]);
+                self.claims.insert(0, Claim { act: None, side, parts, covers });
+            }
             return;
         }
         // A joined record is whole, so if it is not a side it has gone.

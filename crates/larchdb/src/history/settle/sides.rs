@@ -25,7 +25,7 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
     });
     let agreement = Agreement { case, found: found.collect() };
     let disputed = (0..cells.len()).filter(|&field| agreement.found[field].len() > 1).collect_vec();
-    let deciding: BTreeSet<usize> = if disputed.is_empty() {
+    let mut deciding: BTreeSet<usize> = if disputed.is_empty() {
         cells.concat().into_iter().collect()
     } else {
         disputed.iter().flat_map(|&field| cells[field].iter().copied()).collect()
@@ -34,7 +34,7 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
     // The newest spelling of a value is kept.
     let spellings = cells.iter().flatten().chain(&respellings).sorted().rev().dedup();
     let sources = spellings.map(|&it| (&case.claims[it].side.value, &case.claims[it].parts)).collect_vec();
-    let mut values = HashMap::new();
+    let (mut values, mut all_fit) = (HashMap::new(), true);
     let mut with_agreed_fields = |claim: &usize| {
         let own = &case.claims[*claim];
         if case.fields.len() == 1 && !own.parts[0].is_object() {
@@ -43,16 +43,36 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
         let value = values.entry(agreement.applied_to(&own.parts));
         let value = value.or_insert_with_key(|parts| case.fields.join(parts, &sources));
         let fits = value.as_ref().is_none_or(|value| value.len() <= MAX_VALUE);
+        all_fit &= fits;
         Side { value: if fits { value.clone() } else { own.side.value.clone() }, ..own.side.clone() }
     };
-    let sides = deciding.iter().map(&mut with_agreed_fields);
-    let state = State::from_sides(sides.chain(joined.iter().map(|&claim| case.claims[claim].side.clone())));
+    let mut sides = deciding.iter().map(&mut with_agreed_fields).collect_vec();
+    if !all_fit && case.acts.iter().any(|act| act.keeps_records_sound) {
+        deciding = carriers(case, &cells);
+        sides = deciding.iter().map(|&claim| case.claims[claim].side.clone()).collect();
+    }
+    let state = State::from_sides(
+        sides.into_iter().chain(joined.iter().map(|&claim| case.claims[claim].side.clone())),
+    );
     let acts = deciding.union(&joined).filter(|_| state.is_conflict()).map(|&claim| case.claims[claim].act);
     Verdict {
         writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),
         has_nameless_side: acts.clone().any(|act| act.is_none()),
         state,
     }
+}
+
+/// For a record that is too large to merge: the newest claims that, as they stand, hold every field's latest values.
+fn carriers(case: &Case, cells: &[Vec<usize>]) -> BTreeSet<usize> {
+    let part = |claim: usize, field: usize| case.claims[claim].parts[field];
+    let latest = cells.iter().enumerate().flat_map(|(field, cell)| cell.iter().map(move |&it| (it, field)));
+    let mut carriers = BTreeSet::new();
+    for (claim, field) in latest.sorted().rev() {
+        if !carriers.iter().any(|&newer| part(newer, field) == part(claim, field)) {
+            carriers.insert(claim);
+        }
+    }
+    carriers
 }
 
 /// Edits to fields leave the object itself to its creator. A deletion that has replaced every field, by way of those

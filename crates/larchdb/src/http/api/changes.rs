@@ -15,11 +15,9 @@ use crate::{Choice, KeyRange};
 
 pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (replica, query) = (call.replica(), &call.query);
-    let old = match query.text("old") {
-        Some(old) => replica.snapshot(old)?,
-        None => replica.status()?.mainline,
-    };
+    let old = query.text("old").map(|old| replica.snapshot(old)).transpose()?;
     let new = replica.snapshot(query.text("new").unwrap_or(call.branch_name()))?;
+    let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
     lines.come_from(&new);
     reply::set(&mut lines.headers, HeaderName::from_static("larch-old-root"), old.root());
     lines.rows(|| old.diff(&new, query.range()).take(query.limit()).map_ok(|it| update_row(Row::new(), &it)))

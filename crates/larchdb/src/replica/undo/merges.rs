@@ -57,7 +57,7 @@ impl HeadEdit<'_> {
         if mainline == self.head.mainline && tips.is_empty() {
             return Ok(());
         }
-        self.seal("")?;
+        self.seal_all()?;
         let (before, pending_before) = (self.head.clone(), self.pending()?);
         self.join(mainline, tips)?;
         let gained = &self.pending()? - &pending_before;

@@ -94,7 +94,7 @@ impl fmt::Display for Tally {
 
 #[derive(Args)]
 pub struct Diff {
-    /// The version to compare from [default: mainline, which shows the work that it lacks]
+    /// The version to compare from [default: the branch without the work that mainline lacks]
     old: Option<String>,
     /// The version to compare to [default: the branch being worked on]
     new: Option<String>,
@@ -104,11 +104,9 @@ pub struct Diff {
 
 pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<()> {
     let replica = context.replica()?;
-    let old = match old {
-        Some(old) => replica.snapshot(&old)?,
-        None => replica.status()?.mainline,
-    };
+    let old = old.map(|old| replica.snapshot(&old)).transpose()?;
     let new = context.snapshot(&Revision { revision: new })?;
+    let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
     let (updates, guesses) = (old.diff(&new, listing.range.keys()?), new.guesses()?);
     listing.print(&mut context.out, |_| Row::new(), updates, |key| guesses.contains(key)).map(drop)
 }
@@ -148,7 +146,9 @@ pub fn show(context: &mut Context, Show { commit, marks, listing }: Show) -> Res
             )
         });
     } else if !context.out.json && marked.next().is_some() {
-        context.out.note("this commit withdraws writes or joins conflicts; --marks lists those keys");
+        context.out.note(
+            "this commit withdraws writes, joins conflicts or writes records whole; --marks lists those keys",
+        );
     }
     let updates = view.updates(listing.range.keys()?)?;
     listing.print(&mut context.out, |_| Row::new(), updates, |key| view.is_provisional(key)).map(drop)

@@ -1,0 +1,97 @@
+//! A branch shows the work that is its own, all of it and no other.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::sync::Arc;
+
+use larchdb::bundle::Scope;
+use larchdb::{Edit, Environment, KeyRange, Replica, Role};
+use support::*;
+
+fn carry(from: &Replica, scope: &Scope, to: &Replica) {
+    let mut bundle = Vec::new();
+    from.write_bundle(scope, &mut bundle).unwrap();
+    to.apply_bundle(&bundle[..]).unwrap();
+}
+
+fn with_clock(replica: &Replica, now: u64) -> Replica {
+    Replica::open_in(Environment { clock: Arc::new(move || now), ..Environment::default() }, replica.dir())
+        .unwrap()
+}
+
+fn now() -> u64 {
+    (Environment::default().clock)()
+}
+
+#[test]
+fn a_van_shows_its_unsent_save_though_a_depot_has_written_it_off() {
+    let fleet = Fleet::with_keys(1);
+    let (van, other, lost) = (fleet.van("van-1"), fleet.van("van-2"), fleet.join("depot-2", Role::Depot));
+    [&van, &other].into_iter().for_each(|van| drop(fleet.sync(van)));
+    // The other van's work rests on the commit, by way of a depot that is never heard of again.
+    let unsent = commit_edit(&home(&van), Edit::put(key(0), "new"));
+    carry(&van, &Scope::Commits, &lost);
+    carry(&lost, &Scope::Whole, &other);
+    home(&other).put("later", "work").unwrap();
+    carry(&other, &Scope::Commits, &fleet.depot);
+    fleet.depot.write_off(&[unsent]).unwrap();
+
+    carry(&fleet.depot, &Scope::Whole, &van);
+    assert_eq!(text(&main_of(&van), "later").unwrap(), "work");
+    assert_eq!(text(&home(&van).snapshot().unwrap(), &key(0)).unwrap(), "new");
+    home(&van).put(key(0), "newer").unwrap();
+    fleet.sync(&van);
+    let branch = home(&van).snapshot().unwrap();
+    assert_eq!((text(&branch, &key(0)).unwrap(), branch.conflict_count()), ("newer".into(), 0));
+    assert_eq!(branch.root(), main_of(&fleet.depot).root());
+}
+
+#[test]
+fn a_crews_branch_has_what_it_merged_from_a_local_one() {
+    let fleet = Fleet::with_keys(1);
+    let (van, other) = (fleet.van("van-1"), fleet.van("van-2"));
+    van.create_branch("trial", "crew/van-1").unwrap().put(key(0), "tried").unwrap();
+    home(&van).merge("trial").unwrap();
+    carry(&van, &Scope::Commits, &other);
+    assert_eq!(text(&home(&other).merge("crew/van-1").unwrap(), &key(0)).unwrap(), "tried");
+}
+
+#[test]
+fn diff_lists_only_the_work_that_mainline_lacks() {
+    let fleet = Fleet::with_keys(1);
+    let (depot, main) = (&fleet.depot, home(&fleet.depot));
+    let trial = depot.create_branch("trial", "main").unwrap();
+    trial.put("merged", "1").unwrap();
+    main.put("later", "2").unwrap();
+    main.merge("trial").unwrap();
+    let version = trial.put("unmerged", "3").unwrap();
+    let base = version.without_unmerged_work().unwrap();
+    assert_eq!(Vec::from_iter(base.diff(&version, KeyRange::ALL).map(|it| it.unwrap().key)), ["unmerged"]);
+}
+
+#[test]
+fn the_later_choice_of_merging_by_field_wins() {
+    let fleet = Fleet::with_keys(1);
+    let cut_off = fleet.join("depot-2", Role::Depot);
+    [true, false, true].into_iter().for_each(|choice| fleet.depot.set_merges_fields(choice).unwrap());
+    with_clock(&cut_off, now() + 600).set_merges_fields(false).unwrap();
+    fleet.sync(&cut_off);
+    assert!(!cut_off.merges_fields().unwrap());
+    eventually("the first depot hears of it", || !fleet.depot.merges_fields().unwrap());
+}
+
+#[test]
+fn work_that_repeats_a_reverted_commit_at_once_is_a_new_commit() {
+    let fleet = Fleet::with_keys(1);
+    let van = with_clock(&fleet.van("van-1"), now());
+    let merge_a_trial = || {
+        let id = commit_edit(&van.create_branch("trial", "main").unwrap(), Edit::put("k", "B"));
+        home(&van).merge("trial").unwrap();
+        van.delete_branch("trial").unwrap();
+        id
+    };
+    home(&van).revert(&merge_a_trial().short()).unwrap();
+    merge_a_trial();
+    assert_eq!(text(&home(&van).snapshot().unwrap(), "k").unwrap(), "B");
+}

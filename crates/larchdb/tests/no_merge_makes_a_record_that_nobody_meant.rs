@@ -1,0 +1,111 @@
+//! Merging by field, where cutting a record up or taking a write at its word would mix values that do not belong together.
+#![allow(clippy::unwrap_used)]
+
+mod story;
+mod support;
+
+use larchdb::bundle::Scope;
+use larchdb::{CommitId, MAX_VALUE, Replica, Role, State};
+use story::{KEY, Story};
+use support::{home, main_of};
+
+fn sides(replica: &Replica) -> Vec<String> {
+    let text = |value: Option<larchdb::Bytes>| String::from_utf8(value.unwrap().into()).unwrap();
+    match main_of(replica).state(KEY).unwrap() {
+        State::Settled(value) => vec![text(value)],
+        State::Conflict(sides) => sides.into_iter().map(|side| text(side.value)).collect(),
+    }
+}
+
+fn carry(from: &Replica, to: &Replica) {
+    let mut bundle = Vec::new();
+    from.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+    to.apply_bundle(&bundle[..]).unwrap();
+    to.integrate().unwrap();
+}
+
+/// The depot that is returned has heard nothing since `start`.
+fn with_a_second_depot(start: &str) -> (Story, Replica) {
+    let story = Story::tell(true, start, "v1 sync; v2 sync");
+    let second = story.fleet.join("depot-2", Role::Depot);
+    story.fleet.sync(&second);
+    (story, second)
+}
+
+fn write_off(story: &Story, depot: &Replica, names: &[&str]) {
+    let id = |name: &&str| story.fleet.depot.show(&story.commits[*name]).unwrap().entry.id;
+    depot.write_off(&names.iter().map(id).collect::<Vec<CommitId>>()).unwrap();
+}
+
+#[test]
+fn a_written_off_field_that_an_edit_carried_is_disputed_until_its_commit_turns_up() {
+    let (mut story, second) = with_a_second_depot("Ax");
+    story.then("d put Tx as lost; v1 sync; v1 put Ty");
+    carry(&story.replica("v1"), &second);
+    write_off(&story, &second, &["lost"]);
+    assert_eq!(sides(&second), [r#"{"owner":"A","use":"y"}"#, r#"{"owner":"T","use":"y"}"#]);
+
+    story.fleet.sync(&second);
+    second.integrate().unwrap();
+    assert_eq!(sides(&second), [r#"{"owner":"T","use":"y"}"#]);
+}
+
+#[test]
+fn a_write_off_of_other_keys_leaves_edits_to_merge() {
+    let (mut story, second) = with_a_second_depot("Ax");
+    let main = home(&story.fleet.depot);
+    main.put("other", "lost").unwrap();
+    story.commits.insert("lost".into(), main.commit("").unwrap().unwrap().short());
+    story.then("d shows Ax; v1 sync; v2 sync; v1 put Bx; v2 put Ay");
+    ["v1", "v2"].into_iter().for_each(|van| carry(&story.replica(van), &second));
+    write_off(&story, &second, &["lost"]);
+    assert_eq!(sides(&second), [r#"{"owner":"B","use":"y"}"#]);
+}
+
+#[test]
+fn a_revert_after_a_write_off_does_not_mix_a_deleted_record_with_its_successor() {
+    let (mut story, second) = with_a_second_depot("Ao");
+    story.then("d put - as deletion; d put An as creation; v1 sync; v1 put Bn");
+    carry(&story.replica("v1"), &second);
+    write_off(&story, &second, &["deletion", "creation"]);
+    story.then("v1 revert creation; v1 shows Bn");
+    carry(&story.replica("v1"), &second);
+    assert_eq!(sides(&second), [r#"{"owner":"B","use":"n"}"#, r#"{"owner":"B","use":"o"}"#]);
+}
+
+#[test]
+fn a_geometry_is_never_cut() {
+    let feature = |kind, points, lot| {
+        format!(r#"{{"geometry":{{"coordinates":{points},"type":"{kind}"}},"lot":{lot}}}"#)
+    };
+    let (split, moved) =
+        (|lot| feature("MultiPoint", "[[0,0],[1,1]]", lot), |lot| feature("Point", "[0,2]", lot));
+    let edits = format!("v1 put {}; v2 put {}; v3 put {}", split(7), moved(7), feature("Point", "[0,0]", 8));
+    Story::tell(true, &feature("Point", "[0,0]", 7), &edits).ends_as(&format!("{}|{}", moved(8), split(8)));
+}
+
+#[test]
+fn a_record_too_large_to_merge_has_its_latest_writes_as_sides() {
+    let record = |a: &str, b: &str, c| format!(r#"{{"a":"{a}","b":"{b}","c":"{c}"}}"#);
+    let half = "x".repeat(MAX_VALUE / 2);
+    let story = Story::tell(true, &record("z", "z", "old"), "v1 sync; v2 sync; v3 sync");
+    let written = [record(&half, "z", "old"), record("z", &half, "old"), record("z", "z", "new")];
+    for (van, value) in story.vans.values().zip(&written) {
+        home(van).put(KEY, value).unwrap();
+        carry(van, &story.fleet.depot);
+    }
+    assert!(sides(&story.fleet.depot) == written);
+}
+
+#[test]
+fn a_record_that_is_saved_over_a_guess_arrives_with_all_its_fields() {
+    let reverted = "v1 sync; v1 revert mine; v1 shows Ax; v1 put Ay";
+    Story::by_field(&format!("v1 put Bx as mine; {reverted}")).ends_as("Ay");
+    Story::by_field(&format!("v1 put Bx as mine; v2 put Bx; v2 sync; {reverted}")).ends_as("Ay|By");
+}
+
+#[test]
+fn a_van_shows_the_earlier_save_that_it_put_a_side_back_to() {
+    let disputed = "v1 put B; v1 put C; v1 send; v2 put Z; v2 sync";
+    Story::whole(&format!("{disputed}; v1 put B; v1 get; v1 shows B|Z")).ends_as("B|Z");
+}
