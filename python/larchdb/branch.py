@@ -101,12 +101,12 @@ class Branch(Version, Writable):
         among them, and missing ids unless `skip_missing`. A CSV's row of totals is refused unless `totals`
         chooses. Each record is laid over the stored one, unless `as_text`.
 
-        `replace` deletes the keys that the file lacks and its export showed, in the range of `prefix`, `start`
-        and `stop`. It needs `force` to delete most of them. Only what the rows' stamps prove to be edits is
-        saved, and a row that could undo other work is refused. `keep_newer` leaves those rows, `keep_mine`
-        saves them, and `overwrite` saves all that differs from the branch. An edit of a key in conflict joins
-        the conflict, unless `resolve`. With `dry_run` nothing is saved. `list_respelt` lists every cell that
-        is taken for another program's spelling of the stored value.
+        `replace` deletes the keys that the file lacks and its export showed, in the range of `prefix`,
+        `start` and `stop`. It needs `force` to delete most of them. Only what the rows' stamps prove to be
+        edits is saved, and a row that could undo other work is refused. `keep_newer` leaves those rows,
+        `keep_mine` saves them, and `overwrite` saves all that differs from the branch. An edit of a key in
+        conflict joins the conflict, unless `resolve`. With `dry_run` nothing is saved. `list_respelt` lists
+        every cell that is taken for another program's spelling of the stored value.
         """
         choices = (overwrite, keep_newer, keep_mine)
         saving = (replace, (prefix, start, stop), force, dry_run, list_respelt, choices)
