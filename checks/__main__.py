@@ -2,6 +2,7 @@
 
 import argparse
 import importlib.util
+import os
 import shutil
 import sys
 import tempfile
@@ -11,7 +12,7 @@ from pathlib import Path
 from checks.harness.clients import FACES
 from checks.harness.stage import Options
 from checks.run import play, report
-from checks.scenarios import CROWDED, SCENARIOS
+from checks.scenarios import CORES_FOR_A_TURMOIL, CROWDED, SCENARIOS, TURMOILS
 
 
 def main() -> int:
@@ -41,11 +42,14 @@ def main() -> int:
         parser.error("the Python package is missing: run `pip install .`")
     directory = (arguments.keep or Path(tempfile.mkdtemp(prefix="larch-checks-"))).resolve()
     names = arguments.scenarios or list(SCENARIOS)
-    with ProcessPoolExecutor(len(names), max_tasks_per_child=1) as pool:
-        together = [
-            pool.submit(play, name, directory / name, options) for name in names if name not in CROWDED
-        ]
-        kept = [run.result() for run in together]
+    kept: list[bool] = []
+    for group, at_once in (
+        ([name for name in names if name not in (*CROWDED, *TURMOILS)], len(names)),
+        ([name for name in names if name in TURMOILS], len(os.sched_getaffinity(0)) // CORES_FOR_A_TURMOIL),
+    ):
+        with ProcessPoolExecutor(max(1, at_once), max_tasks_per_child=1) as pool:
+            together = [pool.submit(play, name, directory / name, options) for name in group]
+            kept += [run.result() for run in together]
     kept += [play(name, directory / name, options) for name in names if name in CROWDED]
     if not all(kept):
         print(f"Seed {options.seed} broke a promise. The evidence is in {directory}")

@@ -4,7 +4,7 @@ import errno
 import os
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from checks.harness.stage import Stage, eventually
@@ -34,6 +34,10 @@ def small_disk(stage: Stage, name: str, megabytes: int) -> Iterator[Path | None]
     path = stage.directory / name
     with _mounted(stage, path, "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs") as mounted:
         yield path if mounted else None
+
+
+def read_only(stage: Stage, source: Path, path: Path) -> AbstractContextManager[bool]:
+    return _mounted(stage, path, "--bind", "-o", "ro", source)
 
 
 def enlarge(disk: Path, megabytes: int) -> None:
@@ -73,6 +77,11 @@ def filled(disk: Path) -> Iterator[None]:
         ballast.unlink()
         # The room is free for others only once the journal says so.
         _run("sync", disk)
+
+
+def flush(path: Path) -> None:
+    """Writes out all that is cached for the file system that holds `path`."""
+    _run("sync", "--file-system", path)
 
 
 def cut_power(disk: Path) -> None:

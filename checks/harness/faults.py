@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
 
 from checks.harness.replica import Process, Replica
 
@@ -61,3 +62,21 @@ def frozen(processes: Sequence[Process]) -> Iterator[None]:
     finally:
         for process in processes:
             process.send_signal(signal.SIGCONT)
+
+
+def failing_read(number: int) -> list[str]:
+    """The start of a command under which that read of each thread fails once, as on a loose cable."""
+    calls = "pread64,preadv2"
+    return ["strace", "-fqq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:error=EIO:when={number}"]
+
+
+def wrong_clock(offset: str) -> dict[str, str]:
+    """An environment that shifts the date by an offset such as `+3d`. It is empty without `faketime`."""
+    settings = {
+        "FAKETIME": offset,
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_DISABLE_SHM": "1",
+        "NO_FAKE_STAT": "1",
+    }
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    return settings | {"LD_PRELOAD": str(library)} if library else {}

@@ -21,17 +21,22 @@ class Link:
         self, ends: tuple[str, str], target: Callable[[], int | None], rate: float, delay: float
     ) -> None:
         self.ends = ends
-        self.rate = rate
-        self.delay = delay
-        self.cut = False
-        self.silent = False
-        self.cut_every: int | None = None
+        self._shape = (rate, delay)
+        self.mend()
         self.address = ""
         self.bytes = 0
         self.downloaded = 0
         self.hold_at: int | None = None
         self.open = 0
         self._target = target
+
+    def mend(self) -> None:
+        self.rate, self.delay = self._shape
+        self.cut = False
+        self.silent = False
+        self.silent_to_dialler: bool | None = None
+        """Silences one direction: that towards the dialler, or the other."""
+        self.cut_every: int | None = None
 
     async def connect(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         port = self._target()
@@ -79,7 +84,7 @@ class Link:
                 return
             free_at = max(free_at, taken_at + self.delay) + len(chunk) / self.rate
             await asyncio.sleep(free_at - time.monotonic())
-            while self.silent or (to_dialler and self._is_held() and not writer.is_closing()):
+            while self._is_silent(to_dialler) or (to_dialler and self._is_held() and not writer.is_closing()):
                 await asyncio.sleep(0.05)
             chunk = chunk[:allowance]
             self.bytes += len(chunk)
@@ -89,6 +94,9 @@ class Link:
             await writer.drain()
             if allowance is not None and (allowance := allowance - len(chunk)) == 0:
                 raise ConnectionAbortedError
+
+    def _is_silent(self, to_dialler: bool) -> bool:
+        return self.silent or self.silent_to_dialler == to_dialler
 
     def _is_held(self) -> bool:
         return self.hold_at is not None and self.downloaded >= self.hold_at

@@ -51,7 +51,10 @@ class Replica:
         self.token = ""
         self.server: Process | None = None
         self.log = logs / f"{name}.log"
+        self.environment: dict[str, str] = {}
+        """What its processes get beyond the usual."""
         self._program = program
+        self._servers_started = 0
         self._processes: list[Process] = []
         self._latest: dict[threading.Thread, Process] = {}
         self._killed: set[int] = set()
@@ -69,8 +72,8 @@ class Replica:
         return f"{self.name}.{self.life}"
 
     def spawn(self, command: Sequence[str], errors: int | IO[bytes] = subprocess.PIPE) -> Process:
-        pipe = subprocess.PIPE
-        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=errors, env=ENVIRONMENT)
+        pipe, environment = subprocess.PIPE, ENVIRONMENT | self.environment
+        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=errors, env=environment)
         with self._state:
             self._processes = [*self.processes(), process]
             self._latest[threading.current_thread()] = process
@@ -142,13 +145,27 @@ class Replica:
         with self.log.open("ab") as log:
             self.server = self.spawn(command, log)
         ready = threading.Event()
-        threading.Thread(target=self._follow, args=(self.server, self.life, ready), daemon=True).start()
+        self._servers_started += 1
+        following = (self.server, self._servers_started, self.life, ready)
+        threading.Thread(target=self._follow, args=following, daemon=True).start()
         ready.wait(PATIENCE)
 
     def stop(self) -> None:
         self.kill([self.server] if self.server else [])
 
-    def _follow(self, server: Process, life: int, ready: threading.Event) -> None:
+    def abandon_server(self, ending: signal.Signals = signal.SIGKILL) -> None:
+        """Signals the server to end, and does not wait for that."""
+        server, self.server, self.port, self.http_port = self.server, None, None, None
+        if server:
+            self._killed.add(server.pid)
+            server.send_signal(ending)
+
+    def stop_gently(self) -> None:
+        if server := self.server:
+            self.abandon_server(signal.SIGTERM)
+            server.wait(PATIENCE)
+
+    def _follow(self, server: Process, number: int, life: int, ready: threading.Event) -> None:
         assert server.stdout
         ports: dict[str, int] = {}
         for line in server.stdout:
@@ -161,10 +178,10 @@ class Replica:
                     self.port, self.http_port = ports["listening"], ports["http"]
                     ready.set()
             elif news["event"] in ("mainline", "failed", "refused"):
-                self.record.note("serve", self.name, life, **news)
+                self.record.note("serve", self.name, life, server=number, **news)
         if self.server is server:
             self.port = self.http_port = None
-        if self.death(server) == "crashed":
+        if self.death(server) == "crashed" and not (server.returncode == 0 and server.pid in self._killed):
             with self.record.timing(Event("serve", self.name, life)) as event:
                 event.outcome = ERRORS.get(server.returncode, "crashed")
                 event.got = {"message": self.log.read_text(errors="replace")[-600:]}
@@ -207,11 +224,15 @@ class Replica:
         shutil.copytree(self.directory, path)
         return path, copied_at
 
-    def restore(self, copy: tuple[Path, float] | None) -> None:
-        """Kills the server and puts back an old disk, or an empty one. No client may be running."""
+    def restore(self, copy: tuple[Path, float] | None, how: str = "raw") -> None:
+        """Kills the server and puts back an old disk, or an empty one. No client may be running.
+
+        `how` is "backup", "raw" or "image". An image keeps the directory itself, so the replica cannot tell.
+        """
         self.stop()
-        shutil.rmtree(self.directory)
+        for path in self.directory.iterdir() if how == "image" else [self.directory]:
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
         if copy:
-            shutil.copytree(copy[0], self.directory)
-        self.record.note("restore", self.name, self.life, copied_at=copy[1] if copy else 0.0)
+            shutil.copytree(copy[0], self.directory, dirs_exist_ok=True)
+        self.record.note("restore", self.name, self.life, copied_at=copy[1] if copy else 0.0, how=how)
         self.life += 1

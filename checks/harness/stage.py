@@ -86,11 +86,21 @@ class Stage:
         return CommandLine(replica).save({f"{prefix}{n:06}": f"{prefix}{n}" for n in range(keys)}, size)
 
     def link(self, dialler: Replica, listener: Replica, rate: float = 1e9, delay: float = 0.0) -> Link:
-        return self.network.add(Link((dialler.name, listener.name), lambda: listener.port, rate, delay))
+        return self.link_from(dialler.name, listener, rate, delay)
+
+    def link_from(self, place: str, listener: Replica, rate: float = 1e9, delay: float = 0.0) -> Link:
+        return self.network.add(Link((place, listener.name), lambda: listener.port, rate, delay))
 
     def secret(self, replica: Replica, *arguments: str) -> bytes:
+        return self.output(replica, *arguments).strip()
+
+    def output(self, replica: Replica, *arguments: str) -> bytes:
+        """What a command prints without `--json`. No fault kills it."""
         plain = [word for word in replica.command(*arguments) if word != "--json"]
-        return subprocess.run(plain, capture_output=True, check=True, timeout=PATIENCE).stdout.strip()
+        done = subprocess.run(plain, capture_output=True, timeout=PATIENCE)
+        if done.returncode != 0:
+            raise RuntimeError(f"{replica.name}: larch {' '.join(arguments)}: {done.stderr.decode()}")
+        return done.stdout
 
     def read_token(self, replica: Replica) -> None:
         replica.token = self.secret(replica, "token").decode()

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from checks.rules import conflicts, delivery, durable, health, linearizable, versions, watches, waves
+from checks.rules import conflicts, delivery, durable, health, linearizable, turmoil, versions, watches, waves
 from checks.rules.common import Record
 
 RULES: list[Callable[[Record], Iterator[str]]] = [
@@ -22,6 +22,17 @@ RULES: list[Callable[[Record], Iterator[str]]] = [
     delivery.delivered_work_outlives_its_van,
     delivery.a_current_van_has_what_its_depot_had,
     watches.resumed_watches_miss_nothing,
+    turmoil.only_saved_values_show,
+    turmoil.own_writes_show,
+    turmoil.no_stale_reads,
+    turmoil.guards_hold,
+    turmoil.plain_writes_settle_nothing,
+    turmoil.saves_are_whole,
+    turmoil.nothing_is_lost,
+    turmoil.nothing_comes_back,
+    turmoil.mainline_keeps_its_commits,
+    turmoil.current_means_current,
+    turmoil.one_name_one_content,
     health.nothing_fails_without_a_cause,
     health.unfinished_clones_answer_no_reads,
     health.claims_hold,

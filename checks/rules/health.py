@@ -6,18 +6,23 @@ from math import inf
 
 from checks.rules.common import Record, of_kind
 
-ORDINARY = ("ok", "absent", "head_moved", "unknown", "unsent", "peer")
+ORDINARY = ("ok", "absent", "head_moved", "unknown", "unsent", "peer", "declined")
 ANSWERS = {"wait": ["waiting"], "watch": ["expired"]}
 """Errors that are a request's way of saying no. Other rules judge whether it was right to."""
 
 SIGNS_OF_DAMAGE = re.compile("damaged|corrupt|checksum|panic", re.IGNORECASE)
+UNREADABLE_PARCEL = re.compile("parcel [0-9a-f]+ is damaged on this disk")
+"""A parcel is only a copy, so one that cannot be read is dropped and made or fetched again."""
 
 
 def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
     """An `excuse` lists the errors that a replica may give from then on, such as `disk` when it is full."""
     excused: dict[str, list[str]] = {}
     first_restore = min((event.start for event in of_kind(record, "restore")), default=inf)
+    has_failed_reads = any(event.got["fault"] == "fail a read" for event in of_kind(record, "fault"))
     for event in record:
+        if has_failed_reads and UNREADABLE_PARCEL.search(event.got.get("reason", "")):
+            continue
         allowed = excused.get(event.replica, []) + ANSWERS.get(event.kind, [])
         if event.kind == "sync" and event.end > first_restore:
             # A restore can lose commits that later work was built on, and `sync` must then say that it waits.

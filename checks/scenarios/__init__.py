@@ -1,7 +1,10 @@
 """Each scenario drives real processes and leaves a record. It judges nothing itself."""
 
 from collections.abc import Callable
+from functools import partial
 
+from checks.cases import files, history, interfaces, links, mishaps
+from checks.cases.scene import play_cases
 from checks.harness.stage import Stage
 from checks.scenarios import (
     crews,
@@ -20,6 +23,7 @@ from checks.scenarios import (
     rot,
     steps,
     transfers,
+    turmoil,
     watches,
     wipes,
 )
@@ -43,7 +47,23 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "receipts": receipts.run,
     "watches": watches.run,
     "manual": manual.run,
+    "history": partial(play_cases, cases=history.CASES),
+    "links": partial(play_cases, cases=links.CASES),
+    "files": partial(play_cases, cases=files.CASES),
+    "interfaces": partial(play_cases, cases=interfaces.CASES),
+    "mishaps": partial(play_cases, cases=mishaps.CASES),
 }
+
+TURMOILS: dict[str, Callable[[Stage], None]] = {
+    "turmoil": turmoil.run,
+    "turmoil-by-field": turmoil.run_by_field,
+    "turmoil-of-depots": turmoil.run_restoring_all_depots,
+    "turmoil-of-machines": turmoil.run_on_bad_machines,
+}
+"""As many of these run at once as have `CORES_FOR_A_TURMOIL` each."""
+
+CORES_FOR_A_TURMOIL = 6
+SCENARIOS |= TURMOILS
 
 CROWDED = ("fleet", "transfers", "steps")
 """These run alone. Their load lasts as long as they do, so sharing the cores multiplies their work."""

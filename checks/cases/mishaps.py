@@ -1,0 +1,206 @@
+"""Disks that fail, fill up or lose power, programs that hold a lock, and fleets at their very start."""
+
+import shutil
+import threading
+import time
+from collections.abc import Sequence
+
+from checks.cases.scene import Case, Scene, address, one, outcome, put, save, sync, table
+from checks.harness.clients import Python
+from checks.harness.disks import cached_disk, cut_power, read_only, small_disk
+from checks.harness.faults import failing_read
+from checks.harness.replica import ERRORS, PATIENCE, Replica
+from checks.harness.stage import eventually
+
+POWER_CUTS = 12
+FAILED_READS = 40
+
+
+def _under(prefix: Sequence[str], replica: Replica, *arguments: str) -> tuple[str, str]:
+    process = replica.spawn([*prefix, *replica.command(*arguments)])
+    errors = process.communicate(timeout=PATIENCE)[1].decode()
+    return ERRORS.get(process.returncode, "crashed") if process.returncode else "ok", errors
+
+
+def _read_in_a_transaction(program: Python) -> None:
+    for request in ("begin", "end"):
+        program.call(request=request)
+
+
+def empty_fleet(scene: Scene) -> None:
+    """The first night, in which vans meet each other before any of them meets the depot."""
+    vans, right = scene.vans(4), dict[str, str]()
+    for van in vans:
+        save(van, rows := scene.noise(1000, 600, van.name))
+        right |= rows
+    vans[0].serve()
+    sync(vans[0], *vans[1:])
+    vans[0].stop()
+    sync(scene.depot, *reversed(vans), *vans)
+    scene.claim(
+        "vans that lack some work", [van.name for van in vans if table(van, "main") != right], equals=[]
+    )
+
+
+def held_lock(scene: Scene) -> None:
+    if "python" not in scene.stage.options.faces:
+        return
+    depot, van, program = scene.depot, scene.join("van"), Python(scene.depot)
+    program.call(request="begin")
+    put(van, k="A")
+    scene.claim("a sync beside an open transaction", outcome(van, "sync", address(depot)), equals="ok")
+    scene.claim("its work is in mainline", table(van, "main"), equals={"k": "A"})
+    program.call(request="end")
+    scene.claim("the depot's branch follows afterwards", eventually(lambda: "k" in table(depot)), equals=True)
+
+
+def bundles_after_restore(scene: Scene) -> None:
+    depot, van = scene.depot, scene.join("van")
+    out, back, backup = (scene.folder / name for name in ("out", "back", "backup"))
+
+    def round_trip() -> None:
+        van.must("bundle", "create", str(out))
+        scene.claim("the depot takes it", outcome(depot, "bundle", "apply", out), among=["ok", "waiting"])
+        depot.must("bundle", "create", str(back), "--reply-to", str(out))
+        scene.claim("the van takes the reply", outcome(van, "bundle", "apply", back), among=["ok", "waiting"])
+
+    depot.stop()
+    depot.must("backup", str(backup))
+    put(van, monday="A")
+    round_trip()
+    depot.restore((backup, 0.0), "backup")
+    put(van, tuesday="B")
+    for _ in range(3):
+        round_trip()
+    both = {"monday": "A", "tuesday": "B"}
+    scene.claim("bundles bring the lost day back", [table(depot), table(van, "main")], equals=[both, both])
+
+
+def idle_at_a_cut(scene: Scene) -> None:
+    """A program sleeps through a collection, and wakes to read just as another saves."""
+    with cached_disk(scene.stage, "idle-disk") as disk:
+        if not disk or "python" not in scene.stage.options.faces:
+            return
+        replica = scene.found("depot-cut", disk)
+        idle, saver = Python(replica), Python(replica)
+        for number in range(POWER_CUTS):
+            for program in (idle, saver):
+                program.get("k")
+            replica.must("gc")
+            saver.get("k")
+            waking = threading.Timer(0.001 * (number % 4), _read_in_a_transaction, [idle])
+            waking.start()
+            saver.save({f"once/{number}": str(number)})
+            waking.join()
+            replica.kill(replica.processes())
+            cut_power(disk)
+            scene.stage.record.note("fault", replica.name, fault="power cut")
+            scene.claim("confirmed saves", one(replica, "count")["count"], equals=number + 1)
+
+
+def full_van(scene: Scene) -> None:
+    with small_disk(scene.stage, "full-van-disk", 100) as disk:
+        if not disk:
+            return
+        save(scene.depot, scene.noise(2000))
+        van, photos = scene.join("van", disk), 0
+        while outcome(van, "put", f"photo/{photos}", "--file=-", data=scene.chance.randbytes(10**6)) == "ok":
+            photos += 1
+        scene.claim("photos that fit", photos, at_least=20)
+        # Mainline may not fit beside them, but they must leave.
+        scene.claim("a full van's sync", outcome(van, "sync", address(scene.depot)), among=["ok", "disk"])
+        arrived = eventually(lambda: one(scene.depot, "count", "--prefix=photo/")["count"] >= photos)
+        scene.claim("work that is larger than the free room reaches mainline", arrived, equals=True)
+
+
+def failed_reads(scene: Scene) -> None:
+    """Each read of a command fails in turn, once. No stored byte is harmed."""
+    if not shutil.which("strace"):
+        return scene.skip("strace is missing")
+    depot, van, bundle = scene.depot, scene.join("van"), str(scene.folder / "bundle")
+    right: dict[str, str] = {}
+    commands = [
+        ["bundle", "create", bundle],
+        ["gc"],
+        ["sync", address(depot)],
+        ["verify", "--repair-from", address(depot)],
+    ]
+    for number in range(1, FAILED_READS):
+        save(van, rows := scene.noise(200, prefix=f"day-{number}/"))
+        right |= rows
+        van.must("gc")
+        for arguments in commands:
+            result, errors = _under(failing_read(number), van, *arguments)
+            # The loader reads too, before the program starts.
+            if "error while loading shared libraries" not in errors:
+                scene.claim(
+                    f"{arguments[0]} when read {number} fails: {errors}", result, among=["ok", "disk", "peer"]
+                )
+    van.must("verify")
+    sync(depot, van)
+    scene.claim("every edit reaches mainline", table(depot) == right, equals=True)
+
+
+def failed_writes(scene: Scene) -> None:
+    if not shutil.which("strace"):
+        return scene.skip("strace is missing")
+    replica = scene.found("depot-alone")
+    for calls in ("fdatasync,fsync", "pwrite64"):
+        result, errors = _under(
+            ["strace", "-fqq", "-o/dev/null", f"--inject={calls}:error=EIO"], replica, "put", "k", calls
+        )
+        scene.claim(f"a save whose {calls} fails: {errors}", result, equals="disk")
+        put(replica, j=calls)
+        replica.must("verify")
+
+
+def read_only_disk(scene: Scene) -> None:
+    source, view = scene.found("depot-alone"), scene.replica("depot-view")
+    put(source, k="A")
+    with read_only(scene.stage, source.directory, view.directory) as is_mounted:
+        if is_mounted:
+            scene.claim("it reads", table(view), equals={"k": "A"})
+            scene.claim("it verifies", outcome(view, "verify"), equals="ok")
+
+
+def repair(scene: Scene) -> None:
+    claim, depot, van = scene.claim, scene.depot, scene.join("van")
+    save(depot, scene.noise(30_000, 200))
+    sync(depot, van)
+    put(van, unsent="B")
+    van.must("gc")
+    good = table(van)
+    with max((van.directory / "segments").iterdir(), key=lambda path: path.stat().st_size).open(
+        "r+b"
+    ) as file:
+        file.seek(500_000)
+        file.write(b"rot")
+    claim("damage is reported", [outcome(van, "scan"), outcome(van, "verify")], equals=["damaged"] * 2)
+    van.must("verify", "--repair-from", address(depot))
+    claim("a peer mends it", table(van) == good, equals=True)
+    (van.directory / "head").unlink()
+    claim("a lost head is reported", outcome(van, "get", "unsent"), equals="damaged")
+    van.must("salvage")
+    claim("`salvage` keeps every save", table(van) == good, equals=True)
+
+
+def restarts(scene: Scene) -> None:
+    for _ in range(30):
+        scene.depot.abandon_server()
+        scene.depot.serve()
+        scene.claim("`serve` starts straight after a kill", bool(scene.depot.port), equals=True)
+        time.sleep(0.02)
+
+
+CASES: list[Case] = [
+    failed_reads,
+    idle_at_a_cut,
+    full_van,
+    empty_fleet,
+    held_lock,
+    bundles_after_restore,
+    failed_writes,
+    read_only_disk,
+    repair,
+    restarts,
+]

@@ -1,0 +1,156 @@
+"""Which write replaced which, in the record of a turmoil, and what may therefore show.
+
+A `write` has `puts`: for each register the `value` that it gave, and the tokens that it `saw` there.
+A `withdraw` or a `pick` names the write that it is `of`. A `read` or a `checkpoint` shows `registers`.
+"""
+
+from collections import defaultdict
+from math import inf
+
+from checks.record import Event
+from checks.rules.common import Record, grouped, of_kind
+
+Token = str | None
+
+
+def value_of(write: Event, register: str) -> Token:
+    value: Token = write.sent["puts"][register]["value"]
+    return value
+
+
+def seen_by(write: Event, register: str) -> list[Token]:
+    return list(write.sent["puts"][register]["saw"])
+
+
+def rides_along(read: Event, register: str) -> bool:
+    """With two fields in dispute, a side for one of them may have any value for the other."""
+    key, mark, _field = register.partition("#")
+    if not mark:
+        return False
+    shown = read.got["registers"]
+    disputed = [name for name in shown if name.startswith(key + mark) and len(shown[name]) > 1]
+    return register in disputed and len(disputed) > 1
+
+
+class Lineage:
+    def __init__(self, record: Record) -> None:
+        def possible(kind: str) -> list[Event]:
+            return [event for event in of_kind(record, kind) if event.outcome != "declined"]
+
+        self.reads, self.checkpoints = of_kind(record, "read"), of_kind(record, "checkpoint")
+        self._restores, self._waits = of_kind(record, "restore"), of_kind(record, "wait")
+        self._all_writes = possible("write")
+        self.writes: dict[str, list[Event]] = defaultdict(list)
+        """For each register, the writes that may have happened."""
+        self.authors: dict[tuple[str, Token], Event] = {}
+        for write in self._all_writes:
+            for register in write.sent["puts"]:
+                self.writes[register].append(write)
+                self.authors.setdefault((register, value_of(write, register)), write)
+        self._withdrawals = grouped(possible("withdraw"), lambda event: event.sent["of"])
+        self._picks = grouped(possible("pick"), lambda event: event.sent["of"])
+        self._revived: dict[tuple[str, Token], float] = {}
+        self._loose: dict[str, float] = {}
+        """Keys on which any earlier value may show again, and from when."""
+        for write in self._all_writes:
+            self._find_revivals(write)
+
+    def _revive(self, register: str, token: Token, time: float) -> None:
+        self._revived[register, token] = min(time, self._revived.get((register, token), inf))
+
+    def _loosen(self, key: str, time: float) -> None:
+        self._loose[key] = min(time, self._loose.get(key, inf))
+
+    def _find_revivals(self, write: Event) -> None:
+        """Notes from when a value that was replaced may rightly show again."""
+        joins = [pick.start for pick in self._picks[write.sent["id"]]]
+        joins += [write.start] if write.sent.get("keeps_a_side") else []
+        for restore in self._restores:
+            copied = restore.got["copied_at"]
+            # The saves in a raw copy that were not yet a commit become sides.
+            if restore.got["how"] != "backup" and restore.replica == write.replica and write.start < copied:
+                sealed = max((it.start for it in self.checkpoints if it.start < copied), default=0)
+                joins += [restore.start] if sealed < write.end else []
+        for register in write.sent["puts"]:
+            for withdrawal in self._withdrawals[write.sent["id"]]:
+                for token in seen_by(write, register):
+                    self._revive(register, token, withdrawal.start)
+                if write.sent.get("blind") and write.life:
+                    # After a restore, it may have replaced more than it had read.
+                    self._loosen(register, withdrawal.start)
+            for time in joins:
+                self._revive(register, value_of(write, register), time)
+                if "#" in register:
+                    # A joined side stays whole, with its old fields.
+                    self._loosen(register.partition("#")[0], time)
+
+    def may_return(self, register: str, token: Token, time: float) -> bool:
+        key = register.partition("#")[0]
+        return min(self._revived.get((register, token), inf), self._loose.get(key, inf)) < time
+
+    def is_safe(self, event: Event) -> bool:
+        """Whether it was acknowledged, and no loss of a disk excuses losing it."""
+        losses = (
+            restore.start
+            for restore in self._restores
+            if restore.replica == event.replica and restore.start > event.start
+            if restore.got["copied_at"] < event.end
+        )
+        lost = min(losses, default=inf)
+        if not event.ok or lost == inf:
+            return event.ok
+        checkpoint = min((it.start for it in self.checkpoints if it.start > event.end), default=inf)
+        depots_lost = [it.start for it in self._restores if it.replica.startswith("depot")]
+        return checkpoint < lost or any(
+            wait.ok
+            and wait.replica == event.replica
+            and event.end < wait.start
+            and wait.end < lost
+            and not any(wait.start < time < checkpoint for time in depots_lost)
+            for wait in self._waits
+        )
+
+    def is_withdrawn(self, write: Event, time: float) -> bool:
+        return any(it.end < time and self.is_safe(it) for it in self._withdrawals[write.sent["id"]])
+
+    def must_show(self, write: Event, register: str, time: float, at_checkpoint: bool = False) -> bool:
+        is_deletion = value_of(write, register) is None
+        if any(withdrawal.start < time for withdrawal in self._withdrawals[write.sent["id"]]):
+            is_picked = any(it.end < time and self.is_safe(it) for it in self._picks[write.sent["id"]])
+            return at_checkpoint and is_picked and not is_deletion
+        if is_deletion:
+            # Deleting the crew's own value may be a put-back, which is no side.
+            authors = [self.authors.get((register, token)) for token in seen_by(write, register) if token]
+            return bool(authors) and all(author and author.replica != write.replica for author in authors)
+        return True
+
+    def accounts_for(
+        self, first: Event, register: str, shown: list[Token], time: float, good: set[int]
+    ) -> bool:
+        """Whether a write shows, or a chain of writes that each saw the last leads from it to one that does.
+
+        `good` collects the writes for which that is known.
+        """
+        pending, seen = [first], {first.sent["id"]}
+        while pending:
+            write = pending.pop()
+            value = value_of(write, register)
+            deletes_it = value is None and write is not first and not self.is_withdrawn(write, time)
+            if write.sent["id"] in good or value in shown or deletes_it:
+                good.add(first.sent["id"])
+                return True
+            for later in self.writes[register]:
+                is_in_time = later.end > write.start and later.start < time
+                follows = is_in_time and (later.sent.get("blind") or value in seen_by(later, register))
+                if follows and later.sent["id"] not in seen:
+                    seen.add(later.sent["id"])
+                    pending.append(later)
+        return False
+
+    def own_writes(self, read: Event, register: str) -> list[Event]:
+        return [
+            write
+            for write in self.writes[register]
+            if (write.replica, write.life) == (read.replica, read.life)
+            if write.ok and write.end < read.sent["floor"]
+        ]

@@ -1,0 +1,104 @@
+"""Three depots and seven vans, whose crews also undo, revert, merge, export and carry bundles."""
+
+import threading
+import time
+from collections.abc import Mapping
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+
+from checks.harness.disks import cached_disk
+from checks.harness.sides import ByCommand, States
+from checks.harness.stage import Stage
+from checks.turmoil.checkpoint import reach_checkpoint
+from checks.turmoil.crew import Crew
+from checks.turmoil.fleet import DIALS, Fleet, Plot
+from checks.turmoil.operator import Operator
+from checks.turmoil.registers import RECORDS, SHARED
+from checks.turmoil.watcher import Watcher
+
+ROUND_SECONDS = 40
+OPERATORS = 3
+WATCHED = ("depot-2", "van-1", "van-6")
+
+EVERYDAY = {"kill": 8, "freeze": 2, "spoil_links": 5, "pause": 1, "copy": 3, "restore": 4}
+OF_MEMBERS = {"lose_a_depots_work": 1.5, "rekey": 1.5, "revoke": 1, "write_off": 2}
+OF_MACHINES = {"cut_power": 9, "fill_the_disk": 5, "fail_a_read": 5, "hold_the_lock": 3, "set_the_clock": 3}
+
+
+def _found(operator: Operator) -> None:
+    fleet = operator.fleet
+    founder = fleet.depots[0]
+    founder.must("init", "--name", founder.name)
+    founder.must("settings", "--merge-fields", str(fleet.plot.by_field).lower())
+    operator.settle_in(founder)
+    if not fleet.plot.starts_empty:
+        absent: States = {key: [None] for key in RECORDS + SHARED}
+        edits, puts = fleet.registers.plan(operator.chance, absent)
+        with fleet.recording("write", founder, puts=puts):
+            ByCommand(founder).save(edits, None, resolve=False)
+    for replica in fleet.replicas:
+        if replica is not founder:
+            operator.join(replica, founder)
+        fleet.stage.read_token(replica)
+        replica.serve()
+
+
+def _make_trouble(operator: Operator, deadline: float) -> None:
+    while time.monotonic() < deadline:
+        operator.step()
+
+
+def _play(stage: Stage, plot: Plot, disks: Mapping[str, Path]) -> None:
+    fleet = Fleet(stage, plot, disks)
+    operators = [Operator(fleet, stage.random(f"operator {number}")) for number in range(OPERATORS)]
+    chief = operators[0]
+    _found(chief)
+    crews = [
+        Crew(fleet, it, number, stage.random(f"{it.name}/{number}"))
+        for it in fleet.replicas
+        for number in (0, 1)
+    ]
+    watchers = [Watcher(fleet, stage.replicas[name], stage.random(f"watch/{name}")) for name in WATCHED]
+    for _ in range(max(1, round(stage.options.seconds / ROUND_SECONDS))):
+        if not reach_checkpoint(chief):
+            return
+        fleet.doomed = chief.chance.choice(fleet.depots)
+        for depot in fleet.depots if plot.restores_all_depots else []:
+            chief.drop_copies(depot)
+            chief.copy(depot)
+        for crew in crews:
+            stage.repeat(crew.replica, crew.step, 0.25)
+        for watcher in watchers:
+            stage.repeat(watcher.replica, watcher.step, 0.75)
+        deadline = time.monotonic() + ROUND_SECONDS
+        trouble: list[threading.Thread] = [
+            stage.start(partial(_make_trouble, it, deadline)) for it in operators
+        ]
+        for thread in trouble:
+            thread.join()
+        stage.rest()
+    reach_checkpoint(chief)
+
+
+def run(stage: Stage) -> None:
+    _play(stage, Plot(EVERYDAY | OF_MEMBERS | {"replace": 1}), {})
+
+
+def run_by_field(stage: Stage) -> None:
+    _play(stage, Plot(EVERYDAY | OF_MEMBERS | {"replace": 1}, by_field=True), {})
+
+
+def run_restoring_all_depots(stage: Stage) -> None:
+    _play(stage, Plot(EVERYDAY | OF_MEMBERS, restores_all_depots=True), {})
+
+
+def run_on_bad_machines(stage: Stage) -> None:
+    with ExitStack() as mounted:
+        disks = {}
+        for name in DIALS:
+            if not (disk := mounted.enter_context(cached_disk(stage, f"disk-of-{name}"))):
+                return
+            disks[name] = disk
+            stage.record.note("excuse", name, errors=["disk"])
+        _play(stage, Plot(EVERYDAY | OF_MACHINES, starts_empty=True), disks)

@@ -1,0 +1,87 @@
+"""Each rule of a turmoil passes a sound record, and refuses it once that is doctored."""
+
+from collections.abc import Callable
+
+import pytest
+
+from checks.record import Event
+from checks.rules import judge
+from checks.tests.events import note
+
+Events = dict[str, Event]
+
+
+def write(number: int, replica: str, value: str, saw: str | None) -> Event:
+    sent = {"id": number, "guarded": True, "puts": {"k": {"value": value, "saw": [saw]}}}
+    return Event("write", replica, 0, "cli", number, number + 0.5, sent=sent)
+
+
+def checkpoint(start: float) -> Event:
+    return note("checkpoint", start, registers={"k": ["B", "C"]}, mixed={}, commits=["1-a"])
+
+
+def sound() -> Events:
+    shown = {"registers": {"k": ["B"]}, "mixed": {}}
+    return {
+        "a": write(1, "depot", "A", None),
+        "b": write(2, "van-1", "B", "A"),
+        "c": write(3, "van-2", "C", "A"),
+        "read": Event("read", "van-1", 0, "cli", 4, 5, sent={"at": None, "floor": 4}, got=shown),
+        "wait": Event("wait", "van-2", 0, "cli", 6, 7, sent={"until": "current", "depot": "depot"}),
+        "current": note("current", 7, "van-2", during=[5, 7], has=3, depots_had=2),
+        "wipe": note("restore", 8, "van-2", copied_at=0, how="raw"),
+        "end": checkpoint(10),
+        "later": checkpoint(20),
+        "tag": note("content", 21, name="t", digest="x", by="one"),
+        "again": note("content", 22, name="t", digest="x", by="two"),
+        "news": note("serve", 23, commits=5, server=1),
+        "more news": note("serve", 24, commits=5, server=2),
+    }
+
+
+def showing(name: str, *tokens: str) -> Callable[[Events], None]:
+    return lambda events: events[name].got.update(registers={"k": list(tokens)})
+
+
+WITHDRAWAL = Event("withdraw", "van-1", 0, "cli", 6, 7, sent={"of": 2})
+DOCTORINGS: list[tuple[str, Callable[[Events], None]]] = [
+    ("only_saved_values_show", showing("read", "B", "Z")),
+    ("only_saved_values_show", lambda events: vars(events["c"]).update(outcome="declined")),
+    ("own_writes_show", showing("read", "C")),
+    ("no_stale_reads", showing("read", "A", "B")),
+    ("guards_hold", lambda events: vars(events["c"]).update(replica="van-1")),
+    ("plain_writes_settle_nothing", lambda events: events["c"].sent.update(plain_on_conflict=True)),
+    ("saves_are_whole", lambda events: events["read"].got.update(mixed={"g": {"A": 1, "B": 2}})),
+    ("nothing_is_lost", showing("end", "C")),
+    ("nothing_is_lost", showing("end", "B")),
+    ("nothing_comes_back", showing("end", "A", "B", "C")),
+    ("nothing_comes_back", lambda events: events.update(withdrawal=WITHDRAWAL)),
+    ("mainline_keeps_its_commits", lambda events: events["later"].got.update(commits=[])),
+    ("mainline_keeps_its_commits", lambda events: events["more news"].got.update(commits=4)),
+    ("current_means_current", lambda events: events["current"].got.update(has=1)),
+    ("one_name_one_content", lambda events: events["again"].got.update(digest="y")),
+]
+
+
+@pytest.mark.parametrize(("rule", "doctor"), DOCTORINGS)
+def test_a_doctored_record_is_refused(rule: str, doctor: Callable[[Events], None]) -> None:
+    events = sound()
+    assert judge(list(events.values())) == {}
+    doctor(events)
+    assert rule in judge(list(events.values()))
+
+
+def test_a_write_off_excuses_an_extra_side_but_not_an_old_value() -> None:
+    events = sound() | {"write-off": note("fault", 3, "depot", fault="writing off a commit")}
+    showing("read", "A", "B")(events)
+    assert judge(list(events.values())) == {}
+    showing("read", "A")(events)
+    assert "no_stale_reads" in judge(list(events.values()))
+
+
+def test_work_that_was_only_on_a_wiped_van_may_be_lost() -> None:
+    events = sound()
+    events["wait"].outcome = "waiting"
+    for name in ("end", "later"):
+        showing(name, "B")(events)
+    assert judge(list(events.values())) == {}

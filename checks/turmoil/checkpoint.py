@@ -1,0 +1,145 @@
+"""The end of a round: the servers bring all to one mainline, and all that it holds is recorded."""
+
+import re
+import shutil
+import time
+from random import Random
+
+from checks.harness.replica import PATIENCE, Replica
+from checks.harness.sides import ByHttp, States, as_file, command, encoded, key_of, member
+from checks.record import Json
+from checks.turmoil.fleet import Fleet
+from checks.turmoil.operator import Operator
+from checks.turmoil.registers import RECORDS, SHARED, token
+
+SECONDS_BEFORE_ACCEPTING = 10
+SECONDS_BEFORE_REKEYING = 15
+SECONDS_BEFORE_WRITING_OFF = 70
+
+
+def _agree(statuses: dict[Replica, Json]) -> bool:
+    origins = {status[part]["origin"] for status in statuses.values() for part in ("mainline", "branch")}
+    waits = any(status["inbox"] or status["waiting"] for it, status in statuses.items() if it.is_depot)
+    return len(origins) == 1 and not waits
+
+
+def _barred(status: Json) -> list[str]:
+    return re.findall(r"larch accept ([0-9a-f-]+)", " ".join(status["warnings"]))
+
+
+def _accept(fleet: Fleet, depot: Replica) -> None:
+    for commit in _barred(depot.must("status")[0]):
+        depot.must("accept", commit)
+        fleet.record.claim(
+            f"{commit} is barred only after a lost disk, since a rekey takes a member's work along",
+            fleet.has_lost_a_disk,
+            equals=True,
+        )
+
+
+def _write_off_what_is_lost(operator: Operator, depot: Replica, status: Json) -> None:
+    for commit in {commit for waiting in status["waiting"] for commit in waiting["missing"]}:
+        holders = [van.name for van in operator.fleet.vans if van.execute(["show", commit])[0] == "ok"]
+        operator.fleet.record.claim(
+            f"no van holds {commit}, for which {depot.name} waits", holders, equals=[]
+        )
+    operator.write_off_at(depot, "missing")
+
+
+def _converge(operator: Operator) -> bool:
+    """The only help is what the manual prescribes for a lost disk or a replaced key."""
+    fleet, began, rekeyed = operator.fleet, time.monotonic(), set[Replica]()
+    for replica in fleet.replicas:
+        replica.serve()
+        replica.must("resume")
+        replica.must("commit")
+    while True:
+        statuses = {replica: replica.must("status")[0] for replica in fleet.replicas}
+        waited = time.monotonic() - began
+        if _agree(statuses) and not any(_barred(statuses[depot]) for depot in fleet.depots):
+            fleet.record.note("figure", text=f"one mainline {waited:.0f} s after the last fault")
+            return True
+        if waited > PATIENCE:
+            for replica, status in statuses.items():
+                fleet.record.note("standing", replica.name, replica.life, status=status)
+            apart = {
+                it.name: [status["mainline"]["id"][:8], *status["warnings"]]
+                for it, status in statuses.items()
+            }
+            fleet.record.claim("the servers bring all to one mainline", apart, equals=None)
+            return False
+        for replica, status in statuses.items():
+            if replica.is_depot and waited > SECONDS_BEFORE_ACCEPTING:
+                _accept(fleet, replica)
+            if replica.is_depot and waited > SECONDS_BEFORE_WRITING_OFF and fleet.has_lost_a_disk:
+                _write_off_what_is_lost(operator, replica, status)
+            # Its depot forgot it in a restore, and then changed keys.
+            is_forgotten = fleet.plot.restores_all_depots and not replica.is_depot and status["shut_out"]
+            if is_forgotten and waited > SECONDS_BEFORE_REKEYING and replica not in rekeyed:
+                operator.rekey(replica)
+                rekeyed.add(replica)
+        time.sleep(1)
+
+
+def _marks(depot: Replica, commit: str, key: bytes) -> bool:
+    return any(key_of(row) == key for row in depot.must("show", commit, "--marks"))
+
+
+def _compare_histories(fleet: Fleet, key: bytes) -> None:
+    """What a withdrawal or a join did depends on the order of each depot's log. Nothing else may."""
+    histories = {
+        depot: {
+            row["commit"]: (row["author"], member(row, "new"))
+            for row in depot.must("history", "--base64", "-n", "1000000", "--", encoded(key))
+        }
+        for depot in fleet.depots
+    }
+    first, name = histories[fleet.depots[0]], f"history of {key!r} at {fleet.record.now()}"
+    differing = {it for history in histories.values() for it in first if history.get(it) != first[it]}
+    by_order = {commit for commit in differing if _marks(fleet.depots[0], commit, key)}
+    for depot, history in histories.items():
+        fleet.content(
+            name, depot.name, {it: row[:1] if it in by_order else row for it, row in history.items()}
+        )
+
+
+def _compare_with_a_fresh_import(fleet: Fleet, states: States, chance: Random) -> None:
+    fresh, keys = (
+        fleet.stage.found(f"depot-fresh-{next(fleet.numbers)}"),
+        chance.sample(list(states), len(states)),
+    )
+    for half in (keys[::2], keys[1::2]):
+        command(fresh, "import", "-", "--format=jsonl", data=as_file({key: states[key][-1] for key in half}))
+    roots = [replica.must("root")[0]["root"] for replica in (fresh, fleet.depots[0])]
+    fleet.record.claim("a shuffled import has the fleet's root", roots[0], equals=roots[1])
+    shutil.rmtree(fresh.directory)
+
+
+def _read_the_logs(fleet: Fleet) -> None:
+    for replica in fleet.replicas:
+        signs = ["panicked"] if replica.life else ["panicked", "this replica is a copy"]
+        lines = [
+            it for it in replica.log.read_text(errors="replace").splitlines() if any(map(it.count, signs))
+        ]
+        fleet.record.claim(f"{replica.name} logs no panic, and no restore that never was", lines, equals=[])
+
+
+def reach_checkpoint(operator: Operator) -> bool:
+    fleet, chance = operator.fleet, operator.chance
+    _read_the_logs(fleet)
+    if not _converge(operator):
+        return False
+    with fleet.record.timing(fleet.depots[0].event("checkpoint", "http")) as event:
+        for replica in fleet.replicas:
+            view = ByHttp(replica).scan(b"")
+            ending = {view.stamp: token(repr(view.states).encode())}
+            fleet.content(f"the checkpoint at {event.start}", replica.name, ending)
+            replica.run("verify")
+        registers, mixed = fleet.registers.read(view.states)
+        commits = [row["commit"] for row in fleet.depots[0].must("log", "-n", "1000000")]
+        event.got = {"registers": registers, "mixed": mixed, "commits": commits}
+    if view.states:
+        for key in chance.choices(list(view.states), k=5) + SHARED[:15:7] + RECORDS[:1]:
+            _compare_histories(fleet, key)
+        _compare_with_a_fresh_import(fleet, view.states, chance)
+    return True
