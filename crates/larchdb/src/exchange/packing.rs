@@ -47,12 +47,8 @@ impl Exchange {
             }
             // However large a commit is, it may have a thin link to cross.
             let edits = held.commit.summary.edits.min(LARGEST_STEP);
-            let mut room = Some(self.replica.room_for_a_parcel()?);
-            let blocks = sections::blocks(session, edits, self.sections(session, held, base)?).map(|block| {
-                room = room.and_then(|room| room.checked_sub(block.as_ref().map_or(0, |it| it.len() as u64)));
-                room.map_or(Err(larch_store::Error::Full.into()), |_| block)
-            });
-            let parcel = self.shelf.put(blocks)?;
+            let parcel =
+                self.put_within_room(sections::blocks(session, edits, self.sections(session, held, base)?))?;
             let mut batch = Batch::default();
             let made = self.replica.now();
             note_packed(&mut batch, held.id, base, parcel, made);
