@@ -12,7 +12,7 @@ So does a commit of its in the inbox. The heading is not green while any such wo
 
 **Tests.** `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
 
-**Cost.** One more small record for each member. A link that ends costs a write, at most one a second. An offer that is withdrawn marks
+**Cost.** One more small record for each member. A link that ends or offers costs a write, at most one a second. An offer that is withdrawn marks
 the van until it next offers something.
 
 **What failed.** Forgetting the offers when a new link begins was wrong: a link that only asks for a key's history offers nothing.

@@ -7,6 +7,7 @@ from typing import Literal
 
 from . import _native
 from ._mapping import Entries, Writable, pairs, updates
+from ._native import to_bytes
 from .errors import InvalidError
 from .records import Data, Imported
 from .snapshot import Snapshot, Version
@@ -117,12 +118,15 @@ class Branch(Version, Writable):
         edits = (added, changed, deleted, unchanged, stale, joined)
         return Imported(*read, *edits, joined_keys, doubted, doubted_keys, respelt, cells)
 
-    def expecting(self, stamp: str) -> "Branch":
+    def expecting(self, stamp: str | None = None, *, root: str | None = None) -> "Branch":
         """The same branch, whose saves raise `HeadMovedError` unless it still has this `stamp`.
 
         A root will do, except for a key in conflict.
         """
-        return Branch(self._replica, self._path, self.name, self._branch.expecting(stamp))
+        expected = [given for given in (stamp, root) if given is not None]
+        if len(expected) != 1:
+            raise TypeError("expecting() takes one stamp or root")
+        return Branch(self._replica, self._path, self.name, self._branch.expecting(*expected))
 
     def transaction(self, *, resolve: bool = False) -> AbstractContextManager[Transaction]:
         """A `with` block during which no one else can write the branch. Readers do not wait.
@@ -150,6 +154,8 @@ class Branch(Version, Writable):
         """
         if side is not None and (author is not None or side < 0):
             raise InvalidError("give either an author, or a side counted from 0")
+        if any(bound is not None and not to_bytes(bound) for bound in (prefix, start, stop)):
+            raise InvalidError("a bound is empty; to resolve every conflict on that side, leave it out")
         return self._writer().resolve((prefix, start, stop), side if author is None else author)
 
     def commit(self, message: str = "") -> str | None:

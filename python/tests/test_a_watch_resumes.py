@@ -1,5 +1,5 @@
 import pytest
-from larchdb import Branch, Conflicted, ExpiredError, Replica
+from larchdb import Branch, Conflicted, ExpiredError, InvalidError, Replica
 
 
 def test_from_its_cursor_with_a_conflict_that_left_the_root_alone(depot: Replica, main: Branch) -> None:
@@ -16,3 +16,13 @@ def test_from_its_cursor_with_a_conflict_that_left_the_root_alone(depot: Replica
 def test_or_says_that_it_has_expired(main: Branch) -> None:
     with pytest.raises(ExpiredError):
         main.watch(since="0" * 64)
+
+
+def test_an_empty_bound_resolves_nothing(depot: Replica, main: Branch) -> None:
+    depot.create_branch("side")["k"] = "a"
+    main["k"] = "b"
+    main.merge("side")
+    for prefix, start in (("", None), (None, b"")):
+        with pytest.raises(InvalidError, match="empty"):
+            main.resolve(prefix, start=start, stop="z")
+    assert main.resolve() == 1

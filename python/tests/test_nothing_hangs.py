@@ -63,6 +63,21 @@ threading.Thread(target=lambda: {work}, daemon=True).start()
 inside.wait()
 """
 
+IDLE_CHILD = """
+upstream = db.serve("127.0.0.1:0")
+van = larchdb.clone(upstream.address, db.path.parent / "van", db.invite("van-1"))
+server = van.serve("127.0.0.1:0", peers=[upstream.address])
+while not van.status().links.peers:
+    pass
+reader, writer = os.pipe()
+if os.fork() == 0:
+    os.close(writer)
+    os.read(reader, 1)
+    os._exit(0)
+server.stop()
+print(van.status().links.peers, van.serve(server.address).address == server.address)
+"""
+
 
 @contextmanager
 def running(depot: Replica, script: str) -> Iterator[subprocess.Popen[str]]:
@@ -107,3 +122,8 @@ def test_python_exits_cleanly_under_a_daemon_thread(depot: Replica, main: Branch
     with running(depot, EXITING.format(work=work)) as process:
         assert process.wait(timeout=60) == 0
     assert list(main) == [b"before"]
+
+
+def test_an_idle_child_keeps_neither_the_port_nor_the_links(depot: Replica) -> None:
+    with running(depot, IDLE_CHILD) as process:
+        assert process.communicate(timeout=60)[0].split() == ["None", "True"]

@@ -59,7 +59,7 @@ def test_writing_around_a_transaction_is_an_error_not_a_deadlock(depot: Replica,
 
 
 def test_a_stale_root_fails_every_kind_of_save(main: Branch) -> None:
-    stale = main.expecting(main.root)
+    stale = main.expecting(root=main.root)
     stale["a"] = "1"
     for write in (stale.clear, stale.popitem, stale.undo, lambda: stale.update(b="2")):
         with pytest.raises(HeadMovedError):

@@ -150,3 +150,17 @@ fn status_says_the_same_over_http() {
     assert_eq!(asked, printed);
     assert!(asked["warnings"].is_array());
 }
+
+#[test]
+fn a_listing_passes_over_a_name_that_is_deleted_meanwhile() {
+    let larch = Scratch::with_depot();
+    let depot = larchdb::Replica::open(larch.path("depot")).unwrap();
+    let names = Vec::from_iter((0..500).map(|number| format!("tag-{number:03}")));
+    names.iter().for_each(|name| _ = depot.tag(name, "main").unwrap());
+    // The listing is longer than a pipe holds, so it stops in the middle until it is read.
+    let mut listing = larch.command("tag --json").stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(listing.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    depot.delete_tag(&names[499]).unwrap();
+    assert!(lines.count() >= 498 && listing.wait().unwrap().success());
+}

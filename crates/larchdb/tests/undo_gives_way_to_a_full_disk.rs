@@ -14,6 +14,9 @@ fn one_key_overwritten_until_the_disk_is_full_can_be_saved_again() {
     disk.set_capacity(Some(24 << 20));
     let replica = in_memory(&disk);
     let (mut random, mut saved) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), Vec::new());
+    // As under a server, no save collects.
+    let store = larch_store::Store::open(std::sync::Arc::new(disk.clone()), "/depot".as_ref()).unwrap();
+    let _served = store.lock("serve").unwrap();
     for size in [300_000, 5_000] {
         let mut value = vec![0; size];
         let error = loop {
@@ -28,6 +31,38 @@ fn one_key_overwritten_until_the_disk_is_full_can_be_saved_again() {
     replica.gc().unwrap();
     assert_eq!(main_of(&replica).get("photo").unwrap().unwrap(), saved);
     home(&replica).put("photo", vec![1; 300_000]).unwrap();
+}
+
+#[test]
+fn so_can_one_that_thousands_of_small_saves_have_filled() {
+    let disk = MemoryDisk::new();
+    disk.set_capacity(Some(24 << 20));
+    let replica = in_memory(&disk);
+    let store = larch_store::Store::open(std::sync::Arc::new(disk.clone()), "/depot".as_ref()).unwrap();
+    let _served = store.lock("serve").unwrap();
+    let saves = (0..).take_while(|&n| home(&replica).put(key(n % 100), noise(n, 200)).is_ok()).count();
+    assert!(saves > 1500, "{saves}");
+    replica.gc().unwrap();
+    home(&replica).put("photo", noise(0, 4 << 20)).unwrap();
+}
+
+#[test]
+fn a_replica_that_nothing_serves_collects_before_it_is_full() {
+    let disk = MemoryDisk::new();
+    disk.set_capacity(Some(24 << 20));
+    let main = home(&in_memory(&disk));
+    for number in 0..300 {
+        let photo = noise(number, 300_000);
+        match number / 100 {
+            0 => main.put("photo", photo),
+            1 => main.import([Ok(larchdb::Edit::put("photo", photo))]),
+            _ => main.transaction(|it| {
+                it.put("photo", photo);
+                Ok(())
+            }),
+        }
+        .unwrap();
+    }
 }
 
 #[test]

@@ -224,3 +224,47 @@ fn check_proof_marks_a_provisional_value() {
         assert_eq!(larch.json(&line)[0]["conflict"], true);
     }
 }
+
+#[test]
+fn a_cursor_lasts_until_a_collection_through_undo_and_any_number_of_saves() {
+    let replica = support::in_memory(&larch_store::MemoryDisk::new());
+    let main = home(&replica);
+    let mut seen = Vec::new();
+    for number in 0..2300 {
+        let saved = main.put(key(number % 50), number.to_string()).unwrap();
+        if number % 97 == 0 || number % 500 >= 498 {
+            seen.push(saved);
+            seen.push(main.put("typo", number.to_string()).unwrap());
+            main.undo().unwrap();
+        }
+    }
+    let now = main.snapshot().unwrap();
+    for old in &seen {
+        assert_eq!(resumed(&replica, &old.watch_cursor()).unwrap(), updates(old, &now));
+    }
+    replica.gc().unwrap();
+    assert!(matches!(resumed(&replica, &seen[3].watch_cursor()), Err(Error::Expired)));
+}
+
+#[test]
+fn a_cursor_at_a_commit_that_joined_a_conflict_outlasts_a_collection() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    let (crew, trial) = (home(&van), van.create_branch("trial", "main").unwrap());
+    trial.put(key(0), "tried").unwrap();
+    let tried = trial.commit("").unwrap().unwrap();
+    crew.put(key(0), "ours").unwrap();
+    fleet.sync(&van);
+    crew.cherry_pick(&tried.to_string()).unwrap();
+    let seen = ["first", "second", "third"].map(|name| {
+        crew.commit("").unwrap();
+        let seen = crew.snapshot().unwrap();
+        crew.put(name, "1").unwrap();
+        seen
+    });
+    fleet.sync(&van);
+    van.gc().unwrap();
+    for old in &seen {
+        assert_eq!(resumed(&van, &old.watch_cursor()).unwrap(), updates(old, &crew.snapshot().unwrap()));
+    }
+}

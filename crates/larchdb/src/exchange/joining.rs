@@ -199,6 +199,7 @@ fn open_or_create(
     seed: Option<&Path>,
 ) -> Result<(Store, Option<Step>)> {
     crate::replica::require_owner(dir)?;
+    crate::threads::require(crate::threads::FOR_LOCAL_WORK)?;
     let disk = environment.disk.clone();
     Ok(match (Store::open(disk.clone(), dir), seed) {
         (Err(larch_store::Error::NotAStore(_)), None) => (Store::create(disk, dir)?, None),

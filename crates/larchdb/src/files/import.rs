@@ -59,6 +59,9 @@ impl Branch {
         options: &ImportOptions,
         each_row: impl FnMut() -> std::io::Result<()>,
     ) -> Result<Imported> {
+        if !options.dry_run {
+            self.replica.collect_if_filling();
+        }
         // An empty input is far more often a failed pipe than a wish to delete everything.
         if options.replace.is_some() && file.rows == 0 && !options.force {
             return Err(Error::Invalid(format!(

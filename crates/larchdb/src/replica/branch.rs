@@ -106,16 +106,19 @@ impl Branch {
         edits.reverse();
         edits.sort_by(|left, right| left.key.cmp(&right.key));
         edits.dedup_by(|next, kept| next.key == kept.key);
+        self.replica.collect_if_filling();
         self.replica.0.saves.save(Save { branch: self.clone(), sorted: edits })
     }
 
     /// Applies a stream of edits whose keys ascend strictly, in bounded memory. Any error saves nothing.
     pub fn import(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
+        self.replica.collect_if_filling();
         self.update(|edit| edit.write(sorted.into_iter()))
     }
 
     /// Makes the branch hold exactly the values in `sorted`. That writes every key in conflict.
     pub fn replace(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
+        self.replica.collect_if_filling();
         self.update(|edit| {
             let old = edit.head.working.contents;
             let edits = edits_to_match(&edit.session, old, sorted.into_iter());

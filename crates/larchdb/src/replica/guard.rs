@@ -20,7 +20,11 @@ pub struct Terms {
 impl Terms {
     /// Whether a save needs to know nothing of the version that it replaces, and may settle no conflict.
     pub(super) fn are_plain(&self) -> bool {
-        self.expected.is_none() && self.condition.is_none() && !self.resolves
+        !self.have_a_guard() && !self.resolves
+    }
+
+    pub(super) fn have_a_guard(&self) -> bool {
+        self.expected.is_some() || self.condition.is_some()
     }
 }
 

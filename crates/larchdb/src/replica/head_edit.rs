@@ -396,6 +396,7 @@ impl<'a> HeadEdit<'a> {
         if (self.head.mainline, &self.head.tips) != (self.original.mainline, &self.original.tips) {
             self.store_withdrawals()?;
         }
+        self.copy_log_if_due(self.original.moves)?;
         if self.head != self.original || !self.batch.is_empty() {
             let times = self.save_times()?;
             SaveTimes::store(&self.session, &mut self.batch, &self.name, times)?;

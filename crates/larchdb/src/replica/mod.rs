@@ -37,7 +37,7 @@ mod underway;
 pub(crate) mod undo;
 mod upkeep;
 mod wait;
-mod watch;
+pub(crate) mod watch;
 
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use larch_store::{Batch, Collected, OnProgress, Usage};
 
+use super::watch::passed;
 use super::{Lock, Replica, Settings, commit_if_any, current, undo};
 use crate::history::{Retained, tables};
 use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, NEXT, OVERNIGHT};
@@ -20,6 +21,9 @@ const SMALL_DEPOT: u64 = 1 << 30;
 const MOST_VAN_MAINLINES: usize = 64;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
+/// Below this much room, a save looks whether to collect first. It is ample for the largest value.
+const LITTLE_ROOM: u64 = 256 << 20;
+const LEAST_GARBAGE: u64 = 1 << 20;
 
 pub fn days(count: u32) -> u64 {
     u64::from(count) * 24 * 3600
@@ -54,7 +58,26 @@ impl Replica {
         Ok(Collected { freed_bytes: collected.freed_bytes + last.freed_bytes, ..last })
     }
 
+    /// Before a save. A server collects in good time, so this is for a replica that has none.
+    pub(crate) fn collect_if_filling(&self) {
+        let collect = || -> Result<()> {
+            if self.environment().disk.free_bytes(self.dir())? >= LITTLE_ROOM {
+                return Ok(());
+            }
+            let Usage { free_bytes, written_since_collection, .. } = self.store().usage()?;
+            let is_due = written_since_collection >= free_bytes.max(LEAST_GARBAGE);
+            let is_due = is_due && Lock::Serve.try_take(self.store())?.is_some();
+            if is_due {
+                self.gc()?;
+            }
+            Ok(())
+        };
+        // The save may well fit.
+        _ = collect().inspect_err(|error| tracing::warn!(%error, "cannot collect before a save"));
+    }
+
     pub(crate) fn drop_old_history(&self, is_full: bool) -> Result<()> {
+        passed::forget(self)?;
         let (settings, usage, now) = (self.settings()?, self.store().usage()?, self.now());
         let since = |count: u32| if count == 0 { u64::MAX } else { now.saturating_sub(days(count)) };
         let Settings { version_days, change_days } = settings;

@@ -36,6 +36,7 @@ impl Branch {
         &self,
         work: impl FnOnce(&mut Transaction) -> Result<(), E>,
     ) -> Result<Snapshot, E> {
+        self.replica.collect_if_filling();
         let mut edit = self.begin()?;
         let start = Snapshot::new(edit.session.clone(), edit.head.clone());
         let mut transaction = Transaction { start, writes: BTreeMap::new() };

@@ -39,6 +39,7 @@ impl Replica {
     /// Nothing may have it open. If commits were lost, it is then like one restored from an older copy.
     pub fn salvage(dir: impl AsRef<Path>) -> Result<Salvaged> {
         super::require_owner(dir.as_ref())?;
+        crate::threads::require(crate::threads::FOR_LOCAL_WORK)?;
         Replica::salvage_in(Environment::default(), &absolute(dir)?)
     }
 

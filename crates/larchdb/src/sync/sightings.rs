@@ -17,7 +17,7 @@ use crate::{Replica, Result};
 
 /// For a depot's links that stay up. One write covers every member.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
-/// However many links end.
+/// However many links end, or bring offers.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Enough to say that a member has much to deliver.
 const MOST_OFFERS_KEPT: usize = 1024;
@@ -91,7 +91,7 @@ impl Node {
             return;
         }
         self.sight(peer);
-        let Sightings { by_name, offered_on, .. } = &mut *self.sightings.lock();
+        let Sightings { by_name, offered_on, unsaved, save_soon, .. } = &mut *self.sightings.lock();
         let Some(Sighting { offered, .. }) = by_name.get_mut(peer.name()) else { return };
         // Each link is offered all that is left.
         if offered_on.insert(peer.name().into(), peer.since) != Some(peer.since) {
@@ -101,6 +101,8 @@ impl Node {
         while offered.0.len() > MOST_OFFERS_KEPT {
             offered.0.pop_first();
         }
+        unsaved.insert(peer.name().into());
+        save_soon.notify_one();
     }
 
     /// Takes in what other processes have seen since, such as a `sync` beside this server.
@@ -131,7 +133,7 @@ impl Node {
     }
 
     /// Makes durable how its peers stand. [`serve`](Node::serve) does so when a link ends, and on a depot
-    /// every minute. Call it once more before exiting.
+    /// at an offer and every minute. Call it once more before exiting.
     pub fn save_sightings(&self) -> Result<()> {
         self.peers().iter().for_each(|peer| self.sight(peer));
         let mut sightings = self.sightings.lock();

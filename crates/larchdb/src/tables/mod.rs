@@ -107,6 +107,8 @@ schema! {
     REPLACED = "replaced/", CommitId => rescue::Replaced, Drop;
     /// Each branch's moves that can be undone.
     MOVES = "undo/", undo::Place => undo::Move, Drop;
+    /// Versions that have left that log since the last collection, by branch and the store's sequence.
+    PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Drop;
     /// The commit that holds a move, and the moves below it down to the next entry.
     HELD_BY = "undo-held/", undo::Place => CommitId;
     /// A merge can be undone only while it has a record here. Sending its commits removes that.

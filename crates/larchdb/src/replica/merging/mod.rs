@@ -30,6 +30,10 @@ impl Branch {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn merge(&self, revision: &str) -> Result<Snapshot> {
+        // A merge that is refused should not commit its source's saves.
+        if self.terms.have_a_guard() {
+            self.begin()?;
+        }
         let sealed = self.replica.sealed(revision)?;
         let mut edit = HeadEdit::begin_adopting(&self.replica, &self.name)?;
         self.check_expected(&mut edit)?;
@@ -54,12 +58,16 @@ impl Branch {
         let mainline =
             base_for(&session, &candidates, &tips)?.ok_or_else(|| Error::MainlineBehind(revision.into()))?;
         edit.merge(mainline, &tips)?;
-        let merged = edit.finish()?;
+        self.integrated(edit.finish()?)
+    }
 
+    /// On a depot's `main`, integrates the version that was just `made`. A guarded call still gets that version,
+    /// since the next guard would otherwise vouch for work that its caller has not seen.
+    fn integrated(&self, made: Snapshot) -> Result<Snapshot> {
         if self.name != names::MAIN {
-            return Ok(merged);
+            return Ok(made);
         }
-        self.replica.integrate()?;
-        self.snapshot()
+        let main = self.replica.integrate()?.main;
+        Ok(if self.terms.have_a_guard() { made } else { main })
     }
 }

@@ -5,7 +5,7 @@ use larch_tree::KeyRange;
 
 use crate::history::{Change, CommitId, Mark, revert_message, tables};
 use crate::replica::{Branch, HeadEdit, Snapshot, current, undo};
-use crate::{Error, Result, names};
+use crate::{Error, Result};
 
 impl Branch {
     /// Withdraws the writes of `commit`, in a commit of its own. Each key becomes what it would be without
@@ -31,11 +31,7 @@ impl Branch {
     /// ```
     pub fn revert(&self, commit: &str) -> Result<Snapshot> {
         let target = self.replica.show(commit)?.entry.id;
-        let reverted = self.update(|edit| edit.withdraw(target))?;
-        if self.name != names::MAIN {
-            return Ok(reverted);
-        }
-        Ok(self.replica.integrate()?.main)
+        self.integrated(self.update(|edit| edit.withdraw(target))?)
     }
 }
 

@@ -97,6 +97,7 @@ impl Branch {
     /// took back its own later commits.
     pub fn undo(&self) -> Result<Snapshot> {
         self.update(|edit| {
+            edit.keep_for_cursors(vec![edit.head.working]);
             let place = (self.name.clone(), edit.head.moves.wrapping_sub(1));
             let last = MOVES.get(&edit.session, &place)?;
             if let Some(Move { form: Form::Merge(newest), .. }) = last {

@@ -1,5 +1,6 @@
 //! Following a branch as it moves.
 
+pub(crate) mod passed;
 mod resume;
 
 use std::time::{Duration, Instant};

@@ -1,13 +1,13 @@
 //! Watch cursors, and finding again the version that one names.
 //!
 //! A cursor is a version's stamp, then its mainline and newest commits. Those only say where to look:
-//! whatever is found must have the stamp. So a watch stores nothing, and resumes exactly or not at all.
+//! whatever is found must have the stamp. So a watch resumes exactly or not at all.
 
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
 
-use crate::history::{BranchHead, CommitId, Mainline, MainlineId, Version, tables};
+use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Version, tables};
 use crate::proof::stamp_of;
 use crate::replica::revision::{find_commit, retained};
 use crate::replica::{Replica, Snapshot, undo};
@@ -67,7 +67,8 @@ impl Replica {
                 return Ok(Some(BranchHead { working, ..head }));
             }
         }
-        let saved = undo::whole_versions(session, branch)?.into_iter().find(is_it);
+        let saved = undo::whole_versions(session, branch)?.into_iter().find(&is_it);
+        let saved = if saved.is_some() { saved } else { super::passed::find(session, is_it)? };
         Ok(saved.map(|working| BranchHead { working, ..now.head.clone() }))
     }
 
@@ -87,12 +88,38 @@ impl Replica {
             (held.author() == self.name() && held.commit.parents == tips).then(|| vec![id])
         });
         for tips in [Ok(tips.clone())].into_iter().chain(sealing) {
-            match BranchHead::at(mainline).joined(session, &[], mainline, &tips?) {
+            let tips = tips?;
+            let head = BranchHead::at(mainline)
+                .joined(session, &[], mainline, &tips)
+                .and_then(|head| if is_it(&head.working) { Ok(head) } else { self.as_saved(session, head) });
+            match head {
                 Ok(head) if is_it(&head.working) => return Ok(Some(head)),
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
                 _ => {}
             }
         }
         Ok(None)
+    }
+
+    /// `head` as its own branch showed it. There, a side that a save added to a conflict does not name its commit.
+    fn as_saved(&self, session: &Session, head: BranchHead) -> Result<BranchHead> {
+        let (mainline, mut tips, mut saved) = (head.mainline, head.tips.clone(), Vec::new());
+        while let [tip] = tips[..]
+            && let Some(held) = tables::COMMITS.get(session, &tip)?
+            && held.author() == self.name()
+            && held.commit.mainline == mainline.id()
+            && held.marks.is_empty()
+        {
+            saved.push(held.change);
+            tips = held.commit.parents;
+        }
+        if saved.iter().all(Change::is_plain) {
+            return Ok(head);
+        }
+        let mut working = BranchHead::at(mainline).joined(session, &[], mainline, &tips)?.working;
+        for change in saved.iter().rev() {
+            working = working.apply(session, change.updates(session).map_ok(|it| (it.key, it.new)))?;
+        }
+        Ok(BranchHead { working, sealed: working, ..head })
     }
 }

@@ -61,7 +61,11 @@ pub fn tag(context: &mut Context, Name { name, revision, delete }: Name) -> Resu
 fn list(context: &mut Context, kind: &str, names: Vec<String>) -> Result<()> {
     let (replica, current) = (context.replica()?, context.branch_name()?);
     for name in names {
-        print(context, kind, &name, if name == current { "* " } else { "  " }, &replica.snapshot(&name)?)?;
+        match replica.snapshot(&name) {
+            // It has been deleted meanwhile.
+            Err(larchdb::Error::NotFound { .. }) => {}
+            version => print(context, kind, &name, if name == current { "* " } else { "  " }, &version?)?,
+        }
     }
     Ok(())
 }
