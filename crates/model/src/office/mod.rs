@@ -217,8 +217,12 @@ impl Office {
             Manner::Committed => _ = branch.commit("")?,
             Manner::UndoneFirst => {
                 if attempt(&branch, IfStale::default())?.is_ok_and(|done| !done.counts.is_idle()) {
+                    let undone = lots_of(&branch.snapshot()?)?;
                     branch.commit("")?;
                     branch.undo()?;
+                    // Both stay in history as writes.
+                    self.note_writes(&before, &undone);
+                    self.note_writes(&undone, &before);
                 }
             }
             Manner::OnRemadeBranch => {
