@@ -15,3 +15,7 @@ reasonable, and each dropped a day's last copy on a disk that was nearly empty. 
 
 A commit's size is estimated from 16 entries of each of its trees, before compression. An estimate that is too high frees too little, and the next
 collection goes on.
+
+**What it costs a van.** Nothing more with two depots. With one, a van that made ten days of 2,000 edits to 100,000 values of 200 hexadecimal
+digits had 29.8 MB of segments after a collection, and 24.0 MB with `--change-days 0`. That is 290 bytes an edit, in one run. The old budget
+stopped at a thirtieth of the data; now only the disk does.

@@ -14,6 +14,8 @@ use crate::model::{BranchModel, Change, Commits, Contents, Doubt, History, Seen}
 use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
 
+const WRITE_OFF: &str = "Write off lost commits";
+
 /// What a disk is known to hold. A copy of the disk takes a copy of this with it.
 #[derive(Clone, Default)]
 pub struct Known {
@@ -94,7 +96,12 @@ impl Known {
             let own =
                 log.iter().filter(|it| it.summary.branch == name && it.summary.author == replica.name());
             let mut made = Vec::new();
-            for id in own.map(|entry| entry.id).filter(is_new).sorted() {
+            // A write-off is made on mainline alone, after the saves are sealed, and so may be lower than their commit.
+            let write_offs =
+                log.iter().filter(|it| it.summary.message == WRITE_OFF).map(|it| it.id).collect_vec();
+            for id in
+                own.map(|entry| entry.id).filter(is_new).sorted_by_key(|id| (write_offs.contains(id), *id))
+            {
                 made.push((id, change_of(replica, id)?));
             }
             sealed = sealed.or_else(|| branch.under_saves(&origin, &made));
@@ -107,7 +114,7 @@ impl Known {
                     branch.doubts.push(Doubt::Unpredicted(Some(replica.show(stale)?.entry.id)));
                 }
             }
-            branch.check_sealing(history, replica.name(), self.is_copy, made, &commits)?;
+            branch.check_sealing(history, replica.name(), self.is_copy, made, &write_offs, &commits)?;
         }
         let unexplained = || Problem::of(Check::SavesSurvive, format!("{name} has saves that nobody made"));
         let (sight, sealed) = (Sight { merged, pending }, sealed.ok_or_else(unexplained)?);

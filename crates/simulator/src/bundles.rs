@@ -47,7 +47,7 @@ impl World {
     }
 
     /// The four commands of the manual. A fresh reply always fits, and brings a van the maker's mainline.
-    fn exchange_bundles(&mut self, near: usize, far: usize) -> Option<()> {
+    pub fn exchange_bundles(&mut self, near: usize, far: usize) -> Option<()> {
         let out = self.make_bundle(near, &Scope::Commits)?;
         self.apply(far, &out, true)?;
         let back = self.make_bundle(far, &reply_to(&out))?;
@@ -132,7 +132,7 @@ impl World {
 
     fn check_taken(&self, index: usize, carried: &Carried) -> Option<()> {
         let machine = &self.machines[index];
-        let replica = machine.replica.as_ref().filter(|_| !machine.is_ailing)?;
+        let Some(replica) = machine.replica.as_ref().filter(|_| !machine.is_ailing) else { return Some(()) };
         let is_here = |id: &&CommitId| machine.known.commits.contains(id) || holds(replica, **id);
         let lacking =
             carried.unmerged.iter().find(|id| !is_here(id) && !self.machines[carried.maker].has_left);

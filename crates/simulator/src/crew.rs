@@ -217,16 +217,19 @@ impl World {
         if !self.one_in(4) {
             replica.set_settings(&Settings { version_days: 0, change_days: 0 })?;
         }
-        let own = self.history.commits.iter().filter(|(_, commit)| commit.author == replica.name());
         let known = &self.machines[index].known;
         let shared = &known.branches[replica.default_branch()].sealed.commits;
-        let own =
-            own.map(|(id, _)| *id).filter(|id| shared.contains(id) && holds(replica, *id)).collect_vec();
+        let carried = replica.status()?.inbox.into_iter().map(|entry| entry.id);
+        let barred = replica.membership()?.barred.into_iter().map(|it| it.id);
+        let all = shared.iter().chain(known.commits.iter()).copied().chain(carried).chain(barred);
+        let held = all.unique().filter(|id| holds(replica, *id)).collect_vec();
         let collected = replica.gc()?;
 
-        for id in own.into_iter().filter(|id| !holds(replica, *id)) {
-            trace::note("work: a van drops its own change", format_args!("{id:?}"));
-            let needed = if self.has_lost_a_depot { 1 } else { self.plan.depots.min(2) as usize };
+        // Whoever made it, only a second depot lets a copy go, unless the operator has asked to keep no changes.
+        let may_be_alone = self.has_lost_a_depot || self.plan.depots < 2;
+        let needed = if may_be_alone && replica.settings()?.change_days == 0 { 1 } else { 2 };
+        for id in held.into_iter().filter(|id| !holds(replica, *id)) {
+            trace::note("work: a van drops a change", format_args!("{id:?}"));
             let depots = self.history.merged_at.get(&id).map_or(0, |depots| depots.len());
             let detail = || format!("it dropped {id:?}, which only {depots} depots had");
             self.judge(index, Check::ChangesAreKept.require(depots >= needed, detail));

@@ -85,6 +85,13 @@ impl World {
         ((trace::count("node: "), operations), self.connections.iter().map(|it| it.wire.carried()).sum())
     }
 
+    /// Whether an operator could find out about a barred commit, and accept it.
+    fn is_named_at_a_depot(&self, id: CommitId) -> bool {
+        let names_it =
+            |replica: &Replica| replica.membership().is_ok_and(|it| it.barred.iter().any(|it| it.id == id));
+        self.survivors().any(|(_, machine, replica)| machine.role == Role::Depot && names_it(replica))
+    }
+
     fn is_by_revoked(&self, id: &CommitId) -> bool {
         self.machines.iter().any(|it| it.has_left && it.name == self.history.commits[id].author)
     }
@@ -113,6 +120,10 @@ impl World {
             let reasons = [
                 (shut_out.is_some(), "is shut out"),
                 (barred.iter().any(|it| owed.contains(&it.id)), "has barred a commit that it had taken"),
+                (
+                    barred.iter().any(|it| it.is_here && !self.is_named_at_a_depot(it.id)),
+                    "hides a barred commit",
+                ),
                 (!inbox.is_empty(), "has commits that are not merged"),
                 (machine.known.mainline != mainline, "is on another mainline"),
                 (origin.has_saves, "has saves that are not shared"),
@@ -143,7 +154,12 @@ impl World {
             if self.one_in(1 + self.progressed.elapsed().as_secs().min(24) / 8)
                 && let Some(peer) = self.uplink(index)
             {
-                self.sync(index, peer);
+                // Bundles must do all that a sync does, so some vans settle by them alone.
+                if self.plan.carries_bundles && index % 2 == 0 && self.machines[index].role == Role::Van {
+                    self.exchange_bundles(index, peer);
+                } else {
+                    self.sync(index, peer);
+                }
             }
         }
     }

@@ -1,22 +1,20 @@
 //! Taking in a bundle, with the checks that sync makes.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use larch_store::{Batch, Session};
-use larch_tree::Tree;
-use larch_trust::{Certificate, Fact, Role, Roster, Signature};
+use larch_trust::{Certificate, Fact, Role, Roster};
 
+use super::commits::Carried;
 use super::header::{Bundle, Header, Leg};
 use super::safekeeping::Safekept;
 use super::stream::Reader;
-use crate::encoding::decode;
-use crate::exchange::{Exchange, packing::unpack, sections};
-use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
-use crate::replica::{Lock, current, retained};
+use crate::exchange::{Exchange, sections};
+use crate::history::{CommitId, HeldCommit, Mainline, MainlineId, tables};
+use crate::replica::{Holder, Lock, Underway, current, held, inbox, retained};
+use crate::tables::UNKEPT;
 use crate::{Error, Replica, Result};
-
-/// The store limits the bytes of a batch.
-const MOST_IN_A_BATCH: usize = 1024;
 
 /// What [`Replica::apply_bundle`] did.
 #[derive(Clone, Debug)]
@@ -27,6 +25,12 @@ pub struct Applied {
     pub commits_taken: u64,
     /// How many are barred, because their authors are revoked.
     pub commits_refused: u64,
+    /// How many commits cannot merge yet, as [`Synced::commits_stuck`](crate::sync::Synced::commits_stuck) counts them
+    /// for a sync. That includes a bulk load which was left out, because it was made for a mainline that is not here.
+    /// Another round of bundles brings what they need, if its maker holds that.
+    pub commits_stuck: u64,
+    /// Whether the bundle's mainline was left out, because the depot's key that signed it has been revoked or replaced.
+    pub is_mainline_refused: bool,
     /// This replica's mainline afterwards.
     pub mainline: MainlineId,
     /// How many commits that gained.
@@ -57,9 +61,18 @@ impl Replica {
             checked => checked?,
         };
         let before = current(&session)?.mainline;
-        let (ledger, bulk_base, legs_to_skip) = self.find_bases(&session, &header, before)?;
-        let (commits, merged_by_maker) =
-            self.read_commits(&header, &mut reader, &session, ledger, bulk_base)?;
+        // A depot has no use for the mainline. For a van, the commits may be worth having without it.
+        let is_mainline_refused = match header.check_legs(&roster) {
+            Err(refusal) if !self.is_depot() && header.commits == 0 => return Err(refusal),
+            checked => checked.is_err() && !self.is_depot(),
+        };
+        let legs_to_skip = if is_mainline_refused {
+            header.legs.len()
+        } else {
+            self.legs_to_skip(&session, &header, before)?
+        };
+        let Carried { commits, merged_by_maker, left_out } =
+            self.read_commits(&header, &mut reader, &session)?;
         let exchange = Exchange::open_briefly(self)?;
         // A leg is kept only once what follows it has been read, so the last waits for the end of the file.
         let mut unkept: Option<(Session, Mainline, Mainline, &Leg)> = None;
@@ -92,28 +105,58 @@ impl Replica {
         if maker.role() == Role::Depot {
             self.accept_on_word_of(maker.key(), &merged_by_maker)?;
         }
+        let carried = Vec::from_iter(commits.iter().map(|held| held.id));
         let (commits_taken, commits_refused) = self.keep_commits(commits)?;
         if self.is_depot() {
             self.integrate()?;
-        } else {
-            let turn = self.lock(Lock::Branch(self.default_branch()))?;
-            exchange.update_default_branch(&turn, true, None)?;
         }
+        let is_stranded = self.take_outlook(&header, &maker)?;
+        if !self.is_depot() {
+            let turn = self.lock(Lock::Branch(self.default_branch()))?;
+            exchange.update_default_branch(&turn, true)?;
+            if is_stranded {
+                exchange.commit_on_mainline(&turn)?;
+            }
+        }
+        let commits_stuck = left_out + self.count_stuck(&maker, &carried, is_stranded)?;
         let after = current(&self.session()?)?.mainline;
         Ok(Applied {
             bundle: Bundle::describe(&header, &maker),
             commits_taken,
             commits_refused,
+            commits_stuck,
+            is_mainline_refused,
             mainline: after.id(),
             commits_gained: after.ledger.len() - before.ledger.len(),
         })
     }
 
+    /// A depot counts what waits of the `carried` commits, or all that waits if they came from another depot. A van counts
+    /// those of its own that a depot has sent back unmerged, or all its own if the depot lacks what they rest on.
+    fn count_stuck(&self, maker: &Certificate, carried: &[CommitId], is_stranded: bool) -> Result<u64> {
+        let (session, is_from_depot) = (self.session()?, maker.role() == Role::Depot);
+        let (carried, mut stuck) = (BTreeSet::from_iter(carried), 0);
+        if self.is_depot() {
+            let waiting = inbox(&session)?.waiting;
+            return Ok(
+                waiting.iter().filter(|(held, _)| is_from_depot || carried.contains(&held.id)).count() as u64,
+            );
+        }
+        let mut heard = Underway::default();
+        for id in tables::INBOX.keys(&session)? {
+            let is_at_depot = is_from_depot && carried.contains(&id);
+            if is_at_depot {
+                heard.note_holder(id, Holder { name: maker.name().into(), role: Role::Depot });
+            }
+            stuck += u64::from((is_at_depot || is_stranded) && held(&session, id)?.author() == self.name());
+        }
+        heard.store(&session).map(|()| stuck)
+    }
+
     /// A revoked member's last bundle may hold the only copy of an honest day. Nothing that it says is believed, but
     /// its barred commits are kept for an operator to judge.
     fn set_aside(&self, header: &Header, reader: &mut Reader<impl Read>, session: &Session) -> Result<()> {
-        let (ledger, bulk_base, _) = self.find_bases(session, header, current(session)?.mainline)?;
-        let (mut commits, _) = self.read_commits(header, reader, session, ledger, bulk_base)?;
+        let mut commits = self.read_commits(header, reader, session)?.commits;
         let roster = self.roster(session)?;
         commits.retain(|held| roster.check_author(&held.commit.certificate, &held.id.hash.0).is_err());
         self.keep_commits(commits).map(drop)
@@ -132,20 +175,8 @@ impl Replica {
         renewed.map_or(Ok(()), |renewed| self.adopt_certificate(renewed))
     }
 
-    /// The bases of the commits, and how many legs lead only to where this replica has been.
-    fn find_bases(
-        &self,
-        session: &Session,
-        header: &Header,
-        ours: Mainline,
-    ) -> Result<(Ledger, Mainline, usize)> {
-        let ledger = match tables::LEDGERS.get(session, &header.ledger_base)? {
-            Some(kept) => kept.ledger,
-            None if header.ledger_base == Ledger::default().hash() => Ledger::default(),
-            None => return Err(wrong_base("the mainline whose ledger is", header.ledger_base, ours)),
-        };
-        let bulk_base = retained(session, header.bulk_base)?
-            .ok_or_else(|| wrong_base("mainline", header.bulk_base, ours))?;
+    /// How many legs lead only to where this replica has been.
+    fn legs_to_skip(&self, session: &Session, header: &Header, ours: Mainline) -> Result<usize> {
         if self.is_depot() && !header.legs.is_empty() && header.commits == 0 {
             let advice =
                 "depots merge for themselves, so make one with `--reply-to` a bundle from this depot";
@@ -161,70 +192,19 @@ impl Replica {
             Some(leg) if retained(session, leg.from)?.is_none() => {
                 Err(wrong_base("mainline", leg.from, ours))
             }
-            _ => Ok((ledger, bulk_base, skipped)),
+            _ => Ok(skipped),
         }
-    }
-
-    /// The bundle's commits, and which of them the maker had merged.
-    fn read_commits(
-        &self,
-        header: &Header,
-        reader: &mut Reader<impl Read>,
-        session: &Session,
-        mut ledger: Ledger,
-        bulk_base: Mainline,
-    ) -> Result<(Vec<HeldCommit>, Vec<CommitId>)> {
-        let (mut commits, mut merged) = (Vec::new(), Vec::new());
-        for _ in 0..header.commits {
-            let (held, is_merged) = self.read_commit(reader, session, ledger, bulk_base.version)?;
-            ledger = held.ledger;
-            merged.extend(is_merged.then_some(held.id));
-            commits.push(held);
-        }
-        Ok((commits, merged))
-    }
-
-    /// The next commit, and whether the maker had merged it.
-    fn read_commit(
-        &self,
-        reader: &mut Reader<impl Read>,
-        session: &Session,
-        ledger_base: Ledger,
-        bulk_base: Version,
-    ) -> Result<(HeldCommit, bool)> {
-        let item = reader.item()?;
-        let (commit, signature): (Commit, _) = decode(&item)?;
-        // Format 1 ends before this.
-        let is_merged = decode::<(Commit, Signature, bool)>(&item).is_ok_and(|(.., is_merged)| is_merged);
-        commit.check(self.fleet(), &signature)?;
-        let ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, ledger_base.0)?);
-        commit.check_ledger(session, ledger, ledger_base)?;
-        let mut sections = sections::Reader::new(reader.blocks());
-        let (change, marks) = if commit.bulk {
-            let mut apply = |mut version: Version| {
-                for tree in version.trees_mut() {
-                    *tree = sections.apply(session, *tree)?;
-                }
-                Ok::<_, Error>(version)
-            };
-            let before = apply(bulk_base)?;
-            let change = Change { before, after: apply(before)? };
-            commit.check_bulk_change(session, change, sections.apply(session, Tree::EMPTY)?)?
-        } else {
-            unpack(sections, session, Default::default(), &commit)?
-        };
-        Ok((
-            HeldCommit { id: commit.id(), commit, signature, arrived: self.now(), change, ledger, marks },
-            is_merged,
-        ))
     }
 
     /// Stores the commits that are of use here. Returns how many were new and not barred, and how many were barred.
     fn keep_commits(&self, commits: Vec<HeldCommit>) -> Result<(u64, u64)> {
         let (session, mut new, mut taken, mut barred) = (self.session()?, Vec::new(), 0, 0);
         let ledger = current(&session)?.mainline.ledger;
+        let sought = self.sought(&session)?;
         for held in commits {
             let is_barred = match self.admit_commit(held.id, &held.commit) {
+                // The depot that seeks it may have accepted it.
+                Err(Error::Refused(_)) if sought.contains_key(&held.id) => true,
                 Err(Error::Refused(_)) => {
                     barred += 1;
                     continue;
@@ -232,7 +212,9 @@ impl Replica {
                 admitted => admitted?,
             };
             let is_here = if ledger.has_merged(&session, held.id)? {
-                !self.is_depot() || tables::COMMITS.has(&session, &held.id)?
+                let is_wanted =
+                    self.is_depot() || sought.contains_key(&held.id) || UNKEPT.has(&session, &held.id)?;
+                !is_wanted || tables::COMMITS.has(&session, &held.id)?
             } else {
                 tables::INBOX.has(&session, &held.id)?
             };
@@ -240,14 +222,12 @@ impl Replica {
             taken += u64::from(!is_barred && !is_here);
             new.extend((!is_here).then_some(held));
         }
-        // Each comes after those that it needs, so a cut between two batches only leaves work for the next try.
-        new.chunks(MOST_IN_A_BATCH)
-            .try_for_each(|some| self.keep_shared(&session, Batch::default(), some))?;
+        self.keep_shared(&session, Batch::default(), &new)?;
         Ok((taken, barred))
     }
 }
 
-fn wrong_base(kind: &str, base: impl std::fmt::Display, ours: Mainline) -> Error {
+pub(super) fn wrong_base(kind: &str, base: impl std::fmt::Display, ours: Mainline) -> Error {
     Error::Invalid(format!(
         "the bundle was made for {kind} {base}, which this replica does not have; it is at {}. Make a bundle \
          here, and have the other replica answer it with `larch bundle create FILE --reply-to BUNDLE`",

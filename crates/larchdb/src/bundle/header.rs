@@ -6,6 +6,7 @@ use larch_tree::Hash;
 use larch_trust::{Certificate, Fact, FleetId, Role, Roster};
 use serde::{Deserialize, Serialize};
 
+use super::outlook::Outlook;
 use super::stream::Reader;
 use super::trail::Trail;
 use crate::Result;
@@ -35,6 +36,9 @@ pub struct Header {
     /// A van's. It follows the rest in the same item, since format 1 ends before it.
     #[serde(skip)]
     pub trail: Trail,
+    /// It follows the trail. The first bundles of format 2 end before it.
+    #[serde(skip)]
+    pub outlook: Outlook,
 }
 
 /// A delta from one mainline to the one that `step` vouches for.
@@ -49,11 +53,12 @@ impl Header {
         let mut reader = Reader::begin(input)?;
         let item = reader.item()?;
         let (header, rest): (Header, _) = decode_start(&item)?;
-        let trail = if rest.is_empty() { Trail::default() } else { decode(rest)? };
-        Ok((Header { trail, ..header }, reader))
+        let (trail, rest) = if rest.is_empty() { (Trail::default(), rest) } else { decode_start(rest)? };
+        let outlook = if rest.is_empty() { Outlook::default() } else { decode(rest)? };
+        Ok((Header { trail, outlook, ..header }, reader))
     }
 
-    /// Checks the maker and every leg against `roster`, and returns that with the bundle's facts in it.
+    /// Checks the maker against `roster`, and returns that with the bundle's facts in it.
     pub fn check(&self, maker: &Certificate, mut roster: Roster, now: Option<u64>) -> Result<Roster> {
         // A ruling may be what lets the maker back in.
         for ruling in self.facts.iter().filter(|fact| matches!(fact, Fact::Ruled(_))) {
@@ -64,9 +69,12 @@ impl Header {
             roster.learn(fact.clone())?;
         }
         roster.standing(maker)?;
-        // As in sync, the word of a depot that has since been retired is not enough for a mainline.
-        self.legs.iter().try_for_each(|leg| leg.step.check(&roster))?;
         Ok(roster)
+    }
+
+    /// As in sync, the word of a depot that has since been retired is not enough for a mainline.
+    pub fn check_legs(&self, roster: &Roster) -> Result<()> {
+        Ok(self.legs.iter().try_for_each(|leg| leg.step.check(roster))?)
     }
 }
 
@@ -89,6 +97,7 @@ pub struct Bundle {
     pub(super) makers_mainlines: Vec<MainlineId>,
     pub(super) makers_commits: u64,
     pub(super) trail: Trail,
+    pub(super) outlook: Outlook,
 }
 
 impl Bundle {
@@ -111,6 +120,7 @@ impl Bundle {
             makers_mainlines: header.mainlines.clone(),
             makers_commits: header.mainline_commits,
             trail: header.trail.clone(),
+            outlook: header.outlook.clone(),
         }
     }
 }

@@ -5,8 +5,11 @@
 //! [`Replica::apply_bundle`](crate::Replica::apply_bundle) checks it as sync checks a peer. Both stream.
 
 mod apply;
+mod commits;
+mod contents;
 mod facts;
 mod header;
+mod outlook;
 mod safekeeping;
 mod seed;
 mod stream;

@@ -6,13 +6,13 @@ use std::io::{Read, Write};
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 
-use super::header::Leg;
+use super::header::{Bundle, Leg};
 use super::stream::{Reader, Writer};
 use crate::encoding::{decode, encode};
 use crate::exchange::references::{references, resolve_references};
 use crate::exchange::sections::{self, blocks_between};
-use crate::history::{Commit, HeldCommit, Ledger, Mainline, held, tables};
-use crate::replica::{HeadEdit, commit_if_any, current, retained};
+use crate::history::{Commit, CommitId, HeldCommit, Ledger, Mainline, held, tables};
+use crate::replica::{current, on_two_depots, retained};
 use crate::{Replica, Result};
 
 /// A whole bundle seeds new vans, which keep nothing from before their time. So it refers to only this many edits.
@@ -27,25 +27,38 @@ fn ends(session: &Session, legs: &[Leg]) -> Result<Option<(Mainline, Mainline)>>
 /// Commits to keep safe, and the mainlines that they refer to.
 #[derive(Default)]
 pub struct Safekept {
+    /// Highest first.
     commits: Vec<HeldCommit>,
     ends: (Mainline, Mainline),
 }
 
 impl Safekept {
-    pub fn choose(maker: &Replica, session: &Session, legs: &[Leg]) -> Result<Safekept> {
+    pub fn choose(
+        maker: &Replica,
+        session: &Session,
+        legs: &[Leg],
+        request: Option<&Bundle>,
+    ) -> Result<Safekept> {
         let Some((from, to)) = ends(session, legs)?.filter(|_| maker.is_depot()) else {
             return Ok(Safekept::default());
         };
         let (mut commits, mut room) =
             (Vec::new(), if from == Mainline::default() { MOST_IN_A_SEED } else { u64::MAX });
+        // Only a van that names its ledgers can read a bulk commit here.
+        let takes_bulk = request.is_some_and(|it| !it.outlook.ledgers.is_empty());
+        let mirrored = on_two_depots(session, &*maker.roster(session)?)?;
         let gained: Vec<_> = to.ledger.gained_since(session, from.ledger).try_collect()?;
         for (id, summary) in gained.into_iter().rev() {
-            if summary.author == maker.name() && summary.edits <= room {
+            if summary.author == maker.name() && summary.edits <= room && !mirrored.has_merged(session, id)? {
                 room -= summary.edits;
-                commits.extend(Some(held(session, id)?).filter(|held| !held.commit.bulk));
+                commits.extend(Some(held(session, id)?).filter(|held| takes_bulk || !held.commit.bulk));
             }
         }
         Ok(Safekept { commits, ends: (from, to) })
+    }
+
+    pub fn has(&self, id: CommitId) -> bool {
+        self.commits.binary_search_by(|held| id.cmp(&held.id)).is_ok()
     }
 
     pub fn write(&self, writer: &mut Writer<impl Write>, session: &Session) -> Result<()> {
@@ -93,14 +106,14 @@ impl Safekept {
 
     /// Stores those that the van's mainline has merged. The session that they were read with must be alive.
     pub fn keep(&self, van: &Replica) -> Result<()> {
-        let (session, mut batch) = (van.session()?, Batch::default());
+        let (session, mut new) = (van.session()?, Vec::new());
         let ledger = current(&session)?.mainline.ledger;
         for held in &self.commits {
             if ledger.has_merged(&session, held.id)? && !tables::COMMITS.has(&session, &held.id)? {
-                HeadEdit::store_commit(&mut batch, held, false);
+                new.push(held.clone());
             }
         }
-        commit_if_any(&session, batch)
+        van.keep_shared(&session, Batch::default(), &new)
     }
 }
 

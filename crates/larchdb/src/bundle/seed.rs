@@ -29,7 +29,7 @@ impl Seed {
                 roster.trust(ruling.key());
             }
         }
-        header.check(&reader.maker, roster, None)?;
+        header.check_legs(&header.check(&reader.maker, roster, None)?)?;
         let leg = header.legs.pop();
         if header.commits > 0 || leg.as_ref().is_some_and(|leg| leg.from != Mainline::default().id()) {
             let advice = "make one with `larch bundle create FILE --whole`";

@@ -1,4 +1,4 @@
-//! Choosing what goes in a bundle, and writing it.
+//! Writing a bundle.
 
 use std::io::Write;
 
@@ -7,33 +7,30 @@ use larch_store::Session;
 use larch_tree::Tree;
 use larch_trust::{Certificate, Role};
 
+use super::contents::{Contents, choose};
 use super::facts::facts_to_carry;
 use super::header::{Bundle, Header, Leg};
-use super::safekeeping::Safekept;
+use super::outlook::Outlook;
 use super::stream::Writer;
 use super::trail::{Trail, add_step_across_a_fork};
 use crate::encoding::encode;
 use crate::exchange::sections::{self, blocks_between};
-use crate::exchange::step::Step;
 use crate::exchange::{
     Exchange,
     packing::sections_of,
-    route::{Holdings, Steps, likeliest_starts, newest_first},
+    route::{likeliest_starts, newest_first},
 };
-use crate::history::{HeldCommit, Ledger, Mainline, MainlineId, Version, tables};
-use crate::replica::{Lock, Policy, current, held, retained};
-use crate::tables::HEAD;
+use crate::history::{HeldCommit, Ledger, MainlineId, Version};
+use crate::replica::{Lock, Policy, current, retained};
 use crate::{Error, Replica, Result};
 
-/// A ledger up to this size goes whole to an unknown recipient, which then needs nothing to take the commits.
-const SMALL_LEDGER: u64 = 20_000;
 /// How many of its mainlines a bundle names, for the sake of a reply.
 const NAMED_MAINLINES: usize = 16;
 
 /// What a bundle is to carry. All but [`Scope::Whole`] carry the commits that mainline lacks.
 #[derive(Clone, Debug)]
 pub enum Scope {
-    /// Only those commits: a crew's work, on its way to a depot.
+    /// Only those commits, on their way to a depot, and any that depots are known to lack.
     Commits,
     /// All of mainline, which seeds a new replica and suits any van.
     Whole,
@@ -43,28 +40,16 @@ pub enum Scope {
     Reply(Box<Bundle>),
 }
 
-/// A bundle's contents, before they are encoded.
-struct Contents {
-    commits: Vec<HeldCommit>,
-    /// What the recipient is known to have.
-    known: Option<Mainline>,
-    legs: Vec<Leg>,
-}
-
 impl Replica {
     /// Seals the default branch's saves, and writes a bundle to `out`. It is signed but not encrypted.
     pub fn write_bundle(&self, scope: &Scope, out: impl Write) -> Result<Bundle> {
         let exchange = Exchange::open_briefly(self)?;
-        let recipient = match scope {
-            Scope::Reply(bundle) => Some(self.admit_recipient(bundle)?),
-            _ => None,
-        };
+        let request = if let Scope::Reply(request) = scope { Some(&**request) } else { None };
+        let recipient = request.map(|it| self.admit_recipient(it)).transpose()?;
         if self.is_depot() {
             self.integrate()?;
             exchange.publish_all()?;
-            if let Scope::Reply(request) = scope
-                && request.role == Role::Van
-            {
+            if let Some(request) = request.filter(|it| it.role == Role::Van) {
                 add_step_across_a_fork(&exchange, request)?;
             }
         } else {
@@ -79,18 +64,14 @@ impl Replica {
         }
         let session =
             self.despite_full_disk(|| self.session_for_sending(|_| !matches!(scope, Scope::Whole)))?;
-        let Contents { commits, known, legs } = choose(&exchange, &session, scope)?;
+        let Contents { commits, ledger_base: mut ledger, bulk_base, legs, safekept } =
+            choose(&exchange, &session, scope)?;
 
         let mine = current(&session)?.mainline;
-        let has_bulk = commits.iter().any(|held| held.commit.bulk);
-        let bulk_base = if has_bulk { known.unwrap_or(mine) } else { Mainline::default() };
-        let large_ledger = commits.first().map(|held| held.ledger).filter(|it| it.len() > SMALL_LEDGER);
-        let mut ledger =
-            known.map(|it| it.ledger).or(large_ledger).filter(|_| !commits.is_empty()).unwrap_or_default();
-        let is_for_depot = recipient.is_some_and(|it| it.role() == Role::Depot);
+        let is_for_depot = recipient
+            .map_or(self.is_depot() && matches!(scope, Scope::Commits), |it| it.role() == Role::Depot);
         let roster = self.roster(&session)?;
         let newest = recipient.and_then(|old| roster.member(&old.key()).filter(|it| it.certificate != old));
-        let safekept = Safekept::choose(self, &session, &legs)?;
         let header = Header {
             mainlines: likeliest_starts(&session)?
                 .into_iter()
@@ -107,12 +88,13 @@ impl Replica {
             bulk_base: bulk_base.id(),
             legs,
             trail: if self.is_depot() { Trail::default() } else { Trail::behind(&session, mine.ledger)? },
+            outlook: Outlook::of(self, &session, request)?,
         };
 
         let maker = self.identity(&session)?;
         let bundle = Bundle::describe(&header, &maker.certificate);
         let mut writer = Writer::begin(out, maker)?;
-        writer.item(&encode(&(&header, &header.trail)))?;
+        writer.item(&encode(&(&header, &header.trail, &header.outlook)))?;
         for held in &commits {
             write_commit(
                 &mut writer,
@@ -136,77 +118,6 @@ impl Replica {
         self.roster(&session)?.admit(&bundle.certificate, bundle.certificate.key(), now)?;
         Ok(&bundle.certificate)
     }
-}
-
-fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<Contents> {
-    let load = |ids: Vec<_>| ids.into_iter().map(|id| held(session, id)).collect::<Result<Vec<_>>>();
-    let (mut commits, nothing) = (load(tables::INBOX.keys(session)?)?, Mainline::default().id());
-    let (starts, recipient) = match scope {
-        Scope::Commits => return Ok(Contents { commits, known: None, legs: Vec::new() }),
-        Scope::Whole => {
-            commits.clear();
-            (vec![nothing], None)
-        }
-        Scope::Since(start) => (vec![*start], None),
-        Scope::Reply(bundle) => ([&bundle.makers_mainlines[..], &[nothing]].concat(), Some(bundle)),
-    };
-    let known = starts.iter().filter_map(|id| retained(session, *id).transpose()).next().transpose()?;
-    // Depots merge for themselves, so they need the commits and not the mainline.
-    if recipient.is_some_and(|it| it.role == Role::Depot) {
-        let merged =
-            known.unwrap_or_default().ledger.difference(session, current(session)?.mainline.ledger)?.gained;
-        for id in merged {
-            commits.extend(tables::COMMITS.get(session, &id)?);
-        }
-        commits.sort_by_key(|held| held.id);
-        return Ok(Contents { commits, known, legs: Vec::new() });
-    }
-    // A van gets other crews' work from a depot through mainline. Its own it may have lost.
-    commits
-        .retain(|held| !exchange.replica.is_depot() || recipient.is_some_and(|it| it.maker == held.author()));
-    let own_commits = current(session)?.mainline.ledger.len();
-    if recipient.is_some_and(|it| it.makers_commits >= own_commits) {
-        return Ok(Contents { commits, known, legs: Vec::new() });
-    }
-    if let Some(legs) = legs_from_an_older_mainline(exchange, session, &starts)? {
-        return Ok(Contents { commits, known, legs });
-    }
-    for start in starts {
-        if let Some(legs) = legs_from(exchange, session, start)? {
-            return Ok(Contents { commits, known, legs });
-        }
-    }
-    Err(Error::NotRetained("that mainline".into()))
-}
-
-/// One direct leg if this replica still has the trees of `from`, or else the steps that it has stored.
-fn legs_from(exchange: &Exchange, session: &Session, from: MainlineId) -> Result<Option<Vec<Leg>>> {
-    let Some(head) = HEAD.get(session, &())?.filter(|head| head.claim.to != from) else {
-        return Ok(Some(Vec::new()));
-    };
-    if retained(session, from)?.is_some() {
-        return Ok(Some(vec![Leg { from, step: head }]));
-    }
-    let steps = exchange.chain(session, from, head.claim.to)?;
-    Ok(steps.map(legs_of))
-}
-
-/// The stored route, if the cheapest one starts from an older mainline of the recipient's, as after a revert.
-fn legs_from_an_older_mainline(
-    exchange: &Exchange,
-    session: &Session,
-    starts: &[MainlineId],
-) -> Result<Option<Vec<Leg>>> {
-    let starts = starts.iter().copied().filter(|id| *id != Mainline::default().id()).collect_vec();
-    let Some(&newest) = starts.first() else { return Ok(None) };
-    let route = exchange.route_to_head(session, &Holdings { starts, ..Holdings::default() }, Steps::Plain)?;
-    Ok(route
-        .filter(|route| route.start().is_some_and(|start| start != newest))
-        .map(|route| legs_of(route.steps)))
-}
-
-fn legs_of(steps: Vec<Step>) -> Vec<Leg> {
-    steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()
 }
 
 fn write_commit(

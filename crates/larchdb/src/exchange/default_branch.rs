@@ -1,22 +1,13 @@
 //! Merging what has arrived into the default branch: mainline, and a restored van's own later commits.
 
-use larch_store::{Batch, Session};
-
 use super::Exchange;
-use crate::history::{CommitId, KeptLedger, MainlineId, tables};
-use crate::replica::{HeadEdit, Locked, base_for, current, held, retained};
-use crate::tables::MIRRORED;
+use crate::history::{CommitId, tables};
+use crate::replica::{HeadEdit, Locked, base_for, current, held};
 use crate::{Error, Result};
 
 impl Exchange {
     /// Brings the branch up to date, under its lock. If it has saves, that takes `may_seal`.
-    /// `mirrored` is a mainline that a depot says is safe on two depots.
-    pub fn update_default_branch(
-        &self,
-        turn: &Locked,
-        may_seal: bool,
-        mirrored: Option<MainlineId>,
-    ) -> Result<()> {
+    pub fn update_default_branch(&self, turn: &Locked, may_seal: bool) -> Result<()> {
         let replica = &self.replica;
         replica.notice_copy()?;
         let mut edit = HeadEdit::adopting_under(turn, replica, replica.default_branch())?;
@@ -27,7 +18,6 @@ impl Exchange {
         let mut tips = Vec::new();
         if !replica.is_depot() {
             tips.extend(self.own_later_commits(&edit)?);
-            note_mirrored(&edit.session, &mut edit.batch, mirrored)?;
         }
         edit.seal_all()?;
         edit.follow(mainline, &tips)?;
@@ -81,13 +71,4 @@ impl Exchange {
         }
         Ok(later)
     }
-}
-
-fn note_mirrored(session: &Session, batch: &mut Batch, mirrored: Option<MainlineId>) -> Result<()> {
-    let mirrored = mirrored.map(|id| retained(session, id)).transpose()?.flatten();
-    let known = MIRRORED.get(session, &())?.map(|kept| kept.ledger).unwrap_or_default();
-    if let Some(mirrored) = mirrored.filter(|mirrored| mirrored.ledger.len() > known.len()) {
-        MIRRORED.set(batch, &(), &KeptLedger { ledger: mirrored.ledger });
-    }
-    Ok(())
 }

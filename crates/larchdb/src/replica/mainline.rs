@@ -212,6 +212,7 @@ impl Replica {
         let written_off = old.ledger.difference(session, new.mainline.ledger)?.written_off;
         for &id in &written_off {
             if tables::COMMITS.has(session, &id)? {
+                tables::COMMITS.expect_unchanged(batch, session, &id)?;
                 tables::INBOX.set(batch, &id, &());
             } else {
                 lost = Some(id);

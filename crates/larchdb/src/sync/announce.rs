@@ -15,7 +15,6 @@ use super::message::{HEADS_BY_NAME, News, Notice, tell};
 use super::peer::{Peer, Told, UNREACHED};
 use super::view::View;
 use crate::Result;
-use crate::history::MainlineId;
 
 /// How long a van gives its link to a depot to open, before it turns to other vans.
 pub const DEPOT_GRACE: Duration = Duration::from_secs(5);
@@ -89,13 +88,11 @@ impl Node {
 
         let distance = (!self.replica.is_depot() && !peer.is_depot()).then(|| self.distance());
         news.distance = distance.filter(|&links| told.distance.replace(links) != Some(links));
-        if self.replica.is_depot()
-            && !peer.is_depot()
-            && told.mirrored.is_none_or(|(_, at)| at.elapsed() > MIRRORED_EVERY)
-        {
-            news.mirrored = self.mirrored(view).filter(|id| told.mirrored.is_none_or(|(old, _)| old != *id));
-            told.mirrored = news.mirrored.map(|id| (id, Instant::now())).or(told.mirrored);
-        }
+        let is_due =
+            |word: &_| told.mirrored.is_none_or(|(old, at)| old != *word && at.elapsed() > MIRRORED_EVERY);
+        news.mirrored_word = view.mirrored.filter(|word| !peer.is_depot() && is_due(word));
+        news.mirrored = news.mirrored_word.filter(|_| self.replica.is_depot()).map(|word| word.mainline);
+        told.mirrored = news.mirrored_word.map(|word| (word, Instant::now())).or(told.mirrored);
 
         news.addresses = self.untold_addresses(peer, view, &mut told);
         news.intents = self.untold_intents(peer, &mut told);
@@ -185,10 +182,5 @@ impl Node {
         let (own, vans) = (Neighbour { name: self.replica.name(), distance, sent: 0 }, Vec::from_iter(vans));
         let inbox = view.inbox.iter().map(|(id, commit)| (*id, &*commit.author)).collect();
         self.carriers.lock().review(Instant::now(), &own, &vans, &inbox);
-    }
-
-    fn mirrored(&self, view: &View) -> Option<MainlineId> {
-        let is_mirrored = self.depots().iter().any(|depot| depot.state().mainline() == view.mainline);
-        is_mirrored.then_some(view.mainline)
     }
 }

@@ -111,7 +111,8 @@ impl Node {
             offers,
             taken,
             distance,
-            mirrored,
+            mirrored: _,
+            mirrored_word,
             twin,
             policy,
             sought,
@@ -163,7 +164,7 @@ impl Node {
                 state.hear_head(head, has_parcel);
             }
             state.distance = distance.map(|links| links.clamp(1, UNREACHED)).or(state.distance);
-            state.mirrored = mirrored.filter(|_| peer.is_depot()).or(state.mirrored);
+            state.mirrored = mirrored_word.or(state.mirrored);
             if let Some(sought) = sought {
                 state.sought = sought.into_iter().take(MOST_SOUGHT).collect();
             }
@@ -175,6 +176,10 @@ impl Node {
         self.sight_offers(peer, &offers);
         self.carriers.lock().note_taken(peer.name(), &taken);
         self.hear_progress(peer, taken);
+        // It may hang up before the next time that such things are stored.
+        if peer.is_brief && peer.is_depot() {
+            self.store_underway().await;
+        }
         if backlog > MOST_OFFERS {
             Err(Error::Peer(format!("{} offered too many commits", peer.name())))
         } else {

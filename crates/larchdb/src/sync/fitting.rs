@@ -140,6 +140,15 @@ impl Node {
         Ok(true)
     }
 
+    /// Gives up second copies when no way on fits without their room. False if that would not be enough.
+    pub(super) async fn make_room_from_copies(&self, shortage: Shortage) -> Result<bool> {
+        self.write(move |node| {
+            let has_dropped = node.replica.give_up_copies(shortage.needed())?;
+            has_dropped.then(|| node.replica.gc()).transpose().map(|_| has_dropped)
+        })
+        .await
+    }
+
     /// Fails a one-off sync. A server says it once, and is unhealthy until it moves on.
     pub(super) fn say_what_is_needed(&self, shortage: Shortage) -> Result<()> {
         let [needed, free] = [shortage.needed().div_ceil(1 << 20), shortage.room.free >> 20];

@@ -147,6 +147,9 @@ impl Node {
                 Shortage { trees: it.trees.filter(|_| !is_new), ..*it }.may_trees_fit()
             };
             if let Some(shortage) = self.setbacks().shortage_in(room).filter(|it| !is_worth_a_try(it)) {
+                if self.make_room_from_copies(shortage).await? {
+                    continue;
+                }
                 self.say_what_is_needed(shortage)?;
                 self.give_up_on(&peer, head);
             } else if !peer.is_depot() && !self.is_last_resort(&peer).await {

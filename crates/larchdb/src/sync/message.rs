@@ -26,6 +26,7 @@ use crate::exchange::room::Room;
 use crate::exchange::route::OwnWork;
 use crate::exchange::safekeeping::Around;
 use crate::history::{Commit, CommitId, MainlineId};
+use crate::replica::custody::Mirrored;
 use crate::replica::{CopyCheck, Policy, Recovery};
 use crate::{Error, Result};
 
@@ -104,7 +105,7 @@ tagged! {
         5 => taken: Vec<CommitId>,
         /// How many links lie between a van and the nearest depot.
         6 => distance: Option<u8>,
-        /// A mainline that two depots hold, or the only one.
+        /// A mainline that two depots hold, for vans that cannot read `mirrored_word`.
         7 => mirrored: Option<MainlineId>,
         /// A commit in the receiver's name that it did not make, which shows that it is a copy.
         8 => twin: Option<CommitId>,
@@ -121,6 +122,8 @@ tagged! {
         14 => your_head: Option<Hash>,
         /// From a depot: where depots take connections, by their names.
         20 => addresses: Addresses,
+        /// To a van, from any replica.
+        40 => mirrored_word: Option<Mirrored>,
     }
 }
 

@@ -84,22 +84,30 @@ impl Node {
         let mut looked = None;
         loop {
             let question = |view: &View| {
-                let asked = self.sought_upstream();
-                Some((view.sequence, asked)).filter(|(_, asked)| !asked.is_empty())
+                let asked = self.sought_by_anyone(view);
+                Some((view.sequence, self.sought_upstream(), asked)).filter(|(.., asked)| !asked.is_empty())
             };
             looked = self.until(None, |view| Some(question(view)).filter(|now| *now != looked)).await;
-            self.look_for(looked.clone().unwrap_or_default().1).await?;
+            self.look_for_sought().await?;
         }
     }
 
-    pub(super) async fn look_for(&self, asked: BTreeSet<CommitId>) -> Result<()> {
-        let mut search = Search::default();
+    /// A van gives what it holds to any peer that seeks it. It seeks only what it has heard of from the depots' side,
+    /// by link or bundle, so that no list goes round for ever.
+    pub(super) async fn look_for_sought(&self) -> Result<()> {
+        let (mut search, view) = (Search::default(), self.view());
+        let (asked, upstream) = (self.sought_by_anyone(&view), self.sought_upstream());
         if !asked.is_empty() {
             let sorting = self.work(move |node| -> Result<Search> {
                 let session = node.replica.session()?;
                 for id in asked {
-                    let is_here = tables::COMMITS.has(&session, &id)?;
-                    if is_here { &mut search.found } else { &mut search.sought }.insert(id);
+                    if tables::COMMITS.has(&session, &id)? {
+                        search.found.insert(id);
+                    } else if search.sought.len() < MOST_SOUGHT
+                        && (upstream.contains(&id) || view.sought.contains(&id))
+                    {
+                        search.sought.insert(id);
+                    }
                 }
                 Ok(search)
             });
@@ -107,6 +115,11 @@ impl Node {
         }
         self.set_search(search);
         Ok(())
+    }
+
+    fn sought_by_anyone(&self, view: &View) -> BTreeSet<CommitId> {
+        let peers = self.peers().into_iter().flat_map(|peer| peer.state().sought.clone());
+        peers.chain(view.sought.iter().copied()).collect()
     }
 
     pub(super) fn sought_upstream(&self) -> BTreeSet<CommitId> {

@@ -20,6 +20,7 @@ mod claims;
 mod clone;
 mod coders;
 mod conversation;
+mod custody;
 mod dialling;
 pub(crate) mod directions;
 mod errands;

@@ -16,6 +16,7 @@ use super::message::{Ability, Intent, PlanStep};
 use super::roster_news::ToldFacts;
 use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId};
+use crate::replica::custody::Mirrored;
 use crate::{Error, Result};
 
 /// The distance of a van that knows no way to a depot.
@@ -51,7 +52,11 @@ pub struct PeerState {
     /// The heads that led up to it, one after another, whose parcels the peer had.
     pub earlier_heads: VecDeque<Step>,
     pub distance: Option<u8>,
-    pub mirrored: Option<MainlineId>,
+    /// Its word of what two depots have, until that is stored.
+    pub mirrored: Option<Mirrored>,
+    /// What is stored of its mainline, and of the commits that it seeks.
+    pub noted_mainline: Option<MainlineId>,
+    pub noted_sought: Option<BTreeSet<CommitId>>,
     /// A commit that the peer says another copy of this replica made, until it is here too.
     pub twin: Option<CommitId>,
     /// Commits to pull that have not been started, and those that have.
@@ -100,7 +105,7 @@ pub struct Told {
     pub intended: u64,
     pub coming: Vec<Step>,
     pub distance: Option<u8>,
-    pub mirrored: Option<(MainlineId, Instant)>,
+    pub mirrored: Option<(Mirrored, Instant)>,
     pub policy: crate::replica::Policy,
     pub twin: Option<CommitId>,
     pub sought: BTreeSet<CommitId>,

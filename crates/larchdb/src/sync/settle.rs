@@ -11,7 +11,7 @@ use super::peer::Peer;
 use super::view::View;
 use crate::exchange::joining::{forget_mainline, lacking_changes};
 use crate::history::MainlineId;
-use crate::replica::inbox;
+use crate::replica::{OwnWork, inbox};
 use crate::{Error, Result};
 
 /// What one exchange did.
@@ -95,6 +95,7 @@ impl Node {
             self.take_for_safekeeping(&[peer]).await?;
         }
         let commits_stuck = if has_depot_merged { self.count_stuck(&offered).await? } else { 0 };
+        self.store_underway().await;
         let write_off_tags = self.work(|node| node.replica.write_off_tags()).await?;
         let view = self.view();
         // The peer notes how this replica stood at parting.
@@ -118,14 +119,11 @@ impl Node {
         if has_twin { self.caught_up_with(peer, !self.replica.is_depot()).await } else { Ok(()) }
     }
 
-    /// A van's own commits that were `offered` and have not come back in mainline. A depot can tell for itself.
+    /// A van's own commits, and those that it has merged, that were `offered` and have not come back in mainline. A depot can tell for itself.
     async fn count_stuck(&self, offered: &View) -> Result<usize> {
         if !self.replica.is_depot() {
-            let view = self.view();
-            return Ok(offered
-                .inbox_of(self.replica.name())
-                .filter(|id| view.inbox.contains_key(id))
-                .count());
+            let own = self.work(|node| OwnWork::read(&node.replica, &node.replica.session()?)).await?;
+            return Ok(own.commits.keys().filter(|id| offered.inbox.contains_key(id)).count());
         }
         self.work(|node| {
             let session = node.replica.session()?;
@@ -138,7 +136,7 @@ impl Node {
         if self.replica.is_depot() && !follows {
             self.write(|node| node.publish_all()).await?;
         } else {
-            self.look_for(self.sought_upstream()).await?;
+            self.look_for_sought().await?;
         }
         self.announce(peer, &self.view());
         let Settled { news_sent } = ask::<Result<_, Refusal>>(&peer.caller, &Request::Settle).await??;
@@ -207,7 +205,13 @@ impl Node {
             is_sealed = self.update_branch_unless_held(true).await?;
         }
         self.caught_up_with(peer, !self.replica.is_depot()).await?;
-        if self.replica.is_depot() && !self.is_brief {
+        if !self.replica.is_depot() {
+            // The peer hangs up on the answer, so nothing can be left to the tasks that would do it later.
+            self.look_for_sought().await?;
+            if peer.is_depot() && peer.lacks_some_of(&self.view()) {
+                self.offer_everything(peer).await?;
+            }
+        } else if !self.is_brief {
             self.wake();
             let ready = self.work(|node| {
                 let session = node.replica.session()?;
@@ -229,6 +233,9 @@ impl Node {
             if may_wait && self.claims.lock().is_empty() {
                 self.seek(self.missing().await?);
             }
+        }
+        if peer.is_brief {
+            self.note_custody(peer).await.ok();
         }
         Ok((Settled { news_sent: self.announce(peer, &self.view()) }, is_sealed))
     }

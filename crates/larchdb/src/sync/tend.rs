@@ -12,7 +12,6 @@ use super::budget::Budget;
 use super::peer::{Peer, VAN_PATIENCE};
 use super::view::View;
 use crate::Result;
-use crate::history::MainlineId;
 use crate::replica::Locked;
 
 /// Commits cost bytes for the whole fleet, so a crew that keeps saving makes one a minute.
@@ -29,7 +28,7 @@ impl Node {
     pub(super) async fn tend_branch(&self) -> Result<()> {
         self.let_peers_speak().await;
         let mut seals = Budget::new(SEAL_BURST, SEAL_EVERY);
-        let mut tended: Option<(Arc<View>, Option<MainlineId>)> = None;
+        let mut tended: Option<Arc<View>> = None;
         let is_alike = |old: &View, new: &View| {
             old.sequence == new.sequence
                 || (old.mainline, old.branch) == (new.mainline, new.branch)
@@ -37,17 +36,15 @@ impl Node {
         };
         loop {
             self.until(None, |view| {
-                let is_tended = tended
-                    .as_ref()
-                    .is_some_and(|(old, word)| is_alike(old, view) && *word == self.mirrored_word());
+                let is_tended = tended.as_ref().is_some_and(|old| is_alike(old, view));
                 // A save may have come just after the last round had found none.
                 (!is_tended || view.has_saves()).then_some(())
             })
             .await;
             let may_seal = self.wait_to_seal(&mut seals, tended.is_none()).await;
-            let before = (self.view(), self.mirrored_word());
+            let before = self.view();
             self.update_branch(may_seal).await?;
-            self.rest(&before.0).await;
+            self.rest(&before).await;
             // Anything that came meanwhile is left for the next round.
             tended = Some(before);
         }
@@ -114,14 +111,9 @@ impl Node {
         (self.replica.is_depot() || peers.iter().any(has_spoken)) && !peers.iter().any(is_sending_twin)
     }
 
-    fn mirrored_word(&self) -> Option<MainlineId> {
-        let view = self.view();
-        self.depots().iter().filter_map(|depot| depot.state().mirrored).find(|id| view.reached.contains(id))
-    }
-
     /// A server seals saves on a full disk too, so that they can be sent. A one-off sync has its own way to do that.
     pub(super) fn update_branch_under(&self, turn: &Locked, may_seal: bool) -> Result<()> {
-        match self.update_default_branch(turn, may_seal, self.mirrored_word()) {
+        match self.update_default_branch(turn, may_seal) {
             Err(error) if error.is_full_disk() && may_seal && !self.is_brief && self.view().has_saves() => {
                 self.replica.seal_on_full_disk(turn)
             }

@@ -42,6 +42,11 @@ impl Node {
     pub(super) async fn store_underway(&self) {
         let mut heard = std::mem::take(&mut *self.underway.lock());
         let peers = self.peers();
+        for peer in &peers {
+            if let Err(error) = self.note_custody(peer).await {
+                tracing::debug!(%error, "cannot note who has which commits");
+            }
+        }
         if self.replica.is_depot() && peers.iter().any(|peer| !peer.state().has_nothing_to_pull()) {
             for commit in self.needed().await.unwrap_or_default() {
                 let sender = peers.iter().find(|peer| {

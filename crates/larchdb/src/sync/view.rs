@@ -9,6 +9,7 @@ use larch_trust::Roster;
 
 use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
+use crate::replica::custody::Mirrored;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, Tickets, current, held};
 use crate::tables::{HEAD, SAVE_TIMES};
@@ -31,6 +32,9 @@ pub struct View {
     pub barred: Vec<CommitId>,
     /// Barred commits that a depot has accepted, and that are not here.
     pub accepted: Vec<CommitId>,
+    pub mirrored: Option<Mirrored>,
+    /// On a van, the commits that depots were last heard to lack.
+    pub sought: BTreeSet<CommitId>,
     pub roster: Arc<Roster>,
     pub policy: Policy,
     pub links: LinkSettings,
@@ -105,6 +109,8 @@ impl View {
             reached: Arc::new(reached),
             has_fork,
             inbox,
+            mirrored: Mirrored::read(&session, &roster)?,
+            sought: replica.sought(&session)?.into_keys().collect(),
             barred: barred.iter().filter(|it| it.is_here).map(|it| it.id).collect(),
             accepted: barred.iter().filter(|it| it.is_accepted && !it.is_here).map(|it| it.id).collect(),
             roster,

@@ -186,8 +186,14 @@ schema! {
     LENT = "lent/", MainlineId => Retained, Drop;
     /// The times that a van has had to compare trees for want of a delta.
     COMPARISONS = "tree-comparisons", () => no_delta::TreeComparisons;
-    /// On a van: the newest ledger known to be on two depots.
+    /// The newest ledger known to be on two depots.
     MIRRORED = "mirrored", () => KeptLedger, Drop;
+    /// The depot's word for that. Larch 0.2 had none, and counted a lone depot as two.
+    MIRRORED_WORD = "two-depots", () => custody::Mirrored;
+    /// On a depot: what it has in common with each other depot.
+    DEPOTS_AT = "depot-at/", String => custody::InCommon, Drop;
+    /// On a van: the commits that each replica has last said that depots lack.
+    SOUGHT = "sought/", String => custody::Sought;
     /// On a van: the depots' own commits that its mainline has, and that it has yet to take a second copy of.
     UNKEPT = "unkept/", CommitId => ();
     /// The ledger up to which Larch 0.2 had asked for those. [`UNKEPT`] goes on from there.

@@ -67,6 +67,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         offers: vec![id],
         distance: Some(2),
         mirrored: Some(from),
+        mirrored_word: None,
         twin: Some(id),
         policy: Policy::read(&session).ok(),
         sought: Some([id].into()),

@@ -113,6 +113,7 @@ impl BranchModel {
         author: &str,
         is_copy: bool,
         made: Vec<(CommitId, Change)>,
+        write_offs: &[CommitId],
         now: &Commits,
     ) -> Checked {
         // An image of a disk that seals the same saves as its original makes the very same commit.
@@ -153,6 +154,9 @@ impl BranchModel {
                 history.oracle.record(occasion, deed, held);
             }
 
+            if write_offs.contains(&id) {
+                saw = mainline.map(|it| it.commits.clone()).unwrap_or_default();
+            }
             let inherited = saw.iter().flat_map(|id| history.commits[id].follows.iter().chain([id]));
             let mut follows: BTreeSet<_> = inherited.copied().collect();
             // A write-off changes nothing. Later commits follow what it names, should that turn up.

@@ -5,16 +5,20 @@
 //! decides that.
 
 mod dropping;
+mod mirrors;
 mod room;
+mod sought;
 
 use larch_store::{Batch, Session};
 use larch_trust::{Role, Roster};
 use serde::{Deserialize, Serialize};
 
+pub use self::mirrors::{InCommon, Mirrored, on_two_depots};
+pub use self::sought::{Hops, Sought};
 use super::{Replica, commit_if_any};
 use crate::Result;
 use crate::history::{CommitId, Ledger, plain_record};
-use crate::tables::{ASKED_UP_TO, COMMITS, GIVEN_UP, IDENTITY, MIRRORED, UNKEPT};
+use crate::tables::{ASKED_UP_TO, COMMITS, GIVEN_UP, IDENTITY, UNKEPT};
 
 plain_record!(GivenUp);
 
@@ -39,12 +43,6 @@ impl MissingCopies {
         let awaited = UNKEPT.keys(session)?.len() as u64;
         Ok(MissingCopies { awaited, given_up: GIVEN_UP.get(session, &())?.map_or(0, |it| it.commits) })
     }
-}
-
-/// The commits that two depots are known to have. A lone depot is not two.
-pub fn on_two_depots(session: &Session, roster: &Roster) -> Result<Ledger> {
-    let mirrored = MIRRORED.get(session, &())?.filter(|_| !has_one_depot(roster));
-    Ok(mirrored.map(|kept| kept.ledger).unwrap_or_default())
 }
 
 impl Replica {

@@ -28,12 +28,13 @@ impl Replica {
         Ok(usage.free_bytes >= least_free(&usage))
     }
 
-    /// Drops as few copies as will leave the disk its usual room, and at least `wanted_free` bytes. Call it when
+    /// Drops as few copies as will leave the disk its usual room, and `wanted_free` bytes if they can. Call it when
     /// garbage has just been collected, and collect again if it says that it dropped any.
     pub(crate) fn give_up_copies(&self, wanted_free: u64) -> Result<bool> {
         let usage = self.store().usage()?;
-        let shortfall = wanted_free.max(least_free(&usage)).saturating_sub(usage.free_bytes);
-        if shortfall == 0 {
+        let [usual, wanted] =
+            [least_free(&usage), wanted_free].map(|free| free.saturating_sub(usage.free_bytes));
+        if usual.max(wanted) == 0 {
             return Ok(false);
         }
         let droppable = self.drop_commits(&BTreeSet::new())?;
@@ -44,6 +45,8 @@ impl Replica {
             copies.push(Copy { id, reason, bytes });
         }
         drop(session);
+        let is_in_reach = wanted <= copies.iter().map(|it| it.bytes).sum();
+        let shortfall = if is_in_reach { usual.max(wanted) } else { usual };
         let chosen = choose(copies, shortfall, NEGLIGIBLE_BYTES.max(usage.disk_bytes / NEGLIGIBLE_SHARE));
         if !chosen.is_empty() {
             self.drop_commits(&chosen)?;

@@ -10,10 +10,12 @@ use larch_trust::{PublicKey, Refusal, Roster};
 
 use crate::history::{Commit, CommitId, HeldCommit, Inbox, Ledger, held, plain_record, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, current};
-use crate::tables::{ACCEPTED, BARRED};
+use crate::tables::{ACCEPTED, BARRED, UNKEPT};
 use crate::{Error, Integrated, Replica, Result};
 
 plain_record!(Author, PublicKey);
+/// The store limits the bytes of a batch.
+const MOST_IN_A_BATCH: usize = 1024;
 
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Author(String);
@@ -152,7 +154,13 @@ impl Replica {
         let session = self.session()?;
         let (roster, ledger) = (self.roster(&session)?, current(&session)?.mainline.ledger);
         let mut has_barred = false;
-        for held in commits {
+        for (place, held) in commits.iter().enumerate() {
+            if place > 0 && place % MOST_IN_A_BATCH == 0 {
+                holding.commit(std::mem::take(&mut batch))?;
+            }
+            if UNKEPT.has(&session, &held.id)? {
+                UNKEPT.remove(&mut batch, &held.id);
+            }
             let is_barred = self.bar_to(&session, &roster, held.id, &held.commit)?.is_some();
             HeadEdit::store_commit(&mut batch, held, !is_barred && !ledger.has_merged(&session, held.id)?);
             if is_barred {

@@ -13,7 +13,7 @@ use larchdb::{Barred, MainlineId, Replica, Role};
 use super::files::write_whole;
 use super::write::print_save;
 use crate::context::Context;
-use crate::exit::invalid;
+use crate::exit::{Waiting, invalid};
 use crate::named::Named;
 use crate::output::{Row, progress, show};
 
@@ -113,12 +113,21 @@ fn apply(context: &mut Context, file: &Path) -> Result<()> {
                 .note(format_args!("commit {id} by {author} is barred; `larch status` says what to do"));
         }
     }
-    let Applied { bundle, commits_taken, commits_refused, mainline, commits_gained } = applied?;
+    let Applied {
+        bundle,
+        commits_taken,
+        commits_refused,
+        commits_stuck,
+        is_mainline_refused,
+        mainline,
+        commits_gained,
+    } = applied?;
     let row = Row::new()
         .with("maker", &bundle.maker)
         .text("mainline", mainline)
         .with("commits_taken", commits_taken);
     let row = row.with("commits_refused", commits_refused).with("commits_gained", commits_gained);
+    let row = row.with("commits_stuck", commits_stuck).with("mainline_refused", is_mainline_refused);
     let [taken, gained] = [commits_taken, commits_gained].map(|count| show::count(count, "commit"));
     let done = format!("Applied the bundle of {}: {taken} taken, {gained} new in mainline", bundle.maker);
     let branch = replica.default_branch();
@@ -128,6 +137,19 @@ fn apply(context: &mut Context, file: &Path) -> Result<()> {
             "mainline does not take {} by revoked members",
             show::count(commits_refused, "commit")
         ));
+    }
+    if is_mainline_refused {
+        context.out.note(
+            "its mainline is left out, because a depot's key that signed it has been revoked or replaced",
+        );
+    }
+    if commits_stuck > 0 {
+        let stuck = show::count(commits_stuck, "commit");
+        return Err(Waiting(format!(
+            "{stuck} cannot merge yet: this was built on work that a depot lacks, or that a revoked member made. Nothing is \
+             lost. Finish this round of bundles and make another, which carries what is lacking; `larch status` on the \
+             depot names that work"
+        )).into());
     }
     Ok(())
 }

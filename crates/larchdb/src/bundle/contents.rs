@@ -1,0 +1,190 @@
+//! Choosing what goes in a bundle.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::Session;
+use larch_trust::Role;
+
+use super::header::{Bundle, Leg};
+use super::safekeeping::Safekept;
+use super::write::Scope;
+use crate::exchange::Exchange;
+use crate::exchange::route::{Holdings, Steps};
+use crate::exchange::step::Step;
+use crate::history::{CommitId, HeldCommit, Ledger, Mainline, MainlineId, tables};
+use crate::replica::custody::InCommon;
+use crate::replica::{current, held, on_two_depots, retained};
+use crate::tables::{DEPOTS_AT, HEAD};
+use crate::{Error, Replica, Result};
+
+/// A bundle's contents, before they are encoded.
+#[derive(Default)]
+pub struct Contents {
+    pub commits: Vec<HeldCommit>,
+    /// A ledger that the recipient is known to have. With none, the first commit's goes whole.
+    pub ledger_base: Ledger,
+    /// What the trees of bulk commits are deltas from.
+    pub bulk_base: Mainline,
+    pub legs: Vec<Leg>,
+    pub safekept: Safekept,
+}
+
+pub fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<Contents> {
+    let (maker, nothing) = (&exchange.replica, Mainline::default().id());
+    let (starts, request) = match scope {
+        Scope::Commits => return for_anyone(maker, session),
+        Scope::Whole => (vec![nothing], None),
+        Scope::Since(start) => (vec![*start], None),
+        Scope::Reply(request) if request.role == Role::Depot => return for_depot(maker, session, request),
+        Scope::Reply(request) => (request.makers_mainlines.clone(), Some(&**request)),
+    };
+    let known = starts.iter().filter_map(|id| retained(session, *id).transpose()).next().transpose()?;
+    let legs = choose_legs(exchange, session, starts, request)?;
+    let safekept = Safekept::choose(maker, session, &legs, request)?;
+    let mut ids = BTreeSet::new();
+    if !maker.is_depot() && !matches!(scope, Scope::Whole) {
+        ids = bound_for_depots(maker, session)?;
+        ids.extend(request.iter().flat_map(|it| it.outlook.sought.keys()));
+    } else if let Some(request) = request {
+        // A van gets other crews' work from a depot through mainline. Its own it may have lost.
+        for id in tables::INBOX.keys(session)? {
+            ids.extend((held(session, id)?.author() == request.maker).then_some(id));
+        }
+        let (mirrored, own) =
+            (on_two_depots(session, &*maker.roster(session)?)?, current(session)?.mainline.ledger);
+        for &id in request.outlook.unkept.iter().filter(|id| !safekept.has(**id)) {
+            let is_only_here = own.has_merged(session, id)? && !mirrored.has_merged(session, id)?;
+            ids.extend((is_only_here && !tables::BULK.has(session, &id)?).then_some(id));
+        }
+    }
+    let known = known.unwrap_or_default();
+    Ok(Contents { legs, safekept, ..Contents::of(session, ids, known.ledger, known)? })
+}
+
+impl Contents {
+    /// Those of `ids` that are here.
+    fn of(
+        session: &Session,
+        ids: BTreeSet<CommitId>,
+        ledger: Ledger,
+        mainline: Mainline,
+    ) -> Result<Contents> {
+        let commits: Vec<_> =
+            ids.iter().filter_map(|id| tables::COMMITS.get(session, id).transpose()).try_collect()?;
+        Ok(Contents {
+            ledger_base: if commits.is_empty() { Ledger::default() } else { ledger },
+            bulk_base: if commits.iter().any(|held| held.commit.bulk) {
+                mainline
+            } else {
+                Mainline::default()
+            },
+            commits,
+            ..Contents::default()
+        })
+    }
+}
+
+/// What a sync would offer to any depot: the inbox, barred commits, and those that depots are said to lack.
+fn bound_for_depots(maker: &Replica, session: &Session) -> Result<BTreeSet<CommitId>> {
+    let mut ids = BTreeSet::from_iter(tables::INBOX.keys(session)?);
+    ids.extend(maker.barred(session)?.iter().map(|it| it.id));
+    ids.extend(maker.sought(session)?.keys());
+    Ok(ids)
+}
+
+fn merged_since(session: &Session, common: Ledger) -> Result<Vec<CommitId>> {
+    current(session)?.mainline.ledger.gained_since(session, common).map_ok(|(id, _)| id).try_collect()
+}
+
+fn mainline_or_nothing(session: &Session, id: Option<MainlineId>) -> Result<Mainline> {
+    Ok(id.map(|id| retained(session, id)).transpose()?.flatten().unwrap_or_default())
+}
+
+/// For a recipient that is not known. A depot adds all that any other depot may lack of its mainline.
+fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
+    let mut ids = bound_for_depots(maker, session)?;
+    let mut bulk_base = current(session)?.mainline;
+    let roster = maker.roster(session)?;
+    let mut bases = Vec::new();
+    for depot in roster.depots().filter(|it| maker.is_depot() && it.name() != maker.name()) {
+        let common = DEPOTS_AT.get(session, &depot.name().into())?.unwrap_or_default();
+        ids.extend(merged_since(session, common.ledger)?);
+        bases.push(common.mainline);
+    }
+    let bulk = tables::BULK.keys(session)?;
+    let seeks_bulk = |it: &crate::replica::custody::Sought| bulk.iter().any(|id| it.commits.contains_key(id));
+    bases.extend(maker.sought_by_each(session)?.iter().filter(|it| seeks_bulk(it)).map(|it| it.in_common));
+    for base in bases {
+        bulk_base =
+            std::cmp::min_by_key(mainline_or_nothing(session, base)?, bulk_base, |it| it.ledger.len());
+    }
+    Contents::of(session, ids, Ledger::default(), bulk_base)
+}
+
+/// Depots merge for themselves, so they need the commits and not the mainline.
+fn for_depot(maker: &Replica, session: &Session, request: &Bundle) -> Result<Contents> {
+    let common = InCommon::among(session, &request.makers_mainlines, &request.outlook.ledgers)?;
+    let mut ids = bound_for_depots(maker, session)?;
+    ids.extend(merged_since(session, common.ledger)?);
+    ids.extend(request.outlook.sought.keys());
+    Contents::of(session, ids, common.ledger, mainline_or_nothing(session, common.mainline)?)
+}
+
+/// The way to this replica's mainline, unless the maker of `request` is there or beyond.
+fn choose_legs(
+    exchange: &Exchange,
+    session: &Session,
+    mut starts: Vec<MainlineId>,
+    request: Option<&Bundle>,
+) -> Result<Vec<Leg>> {
+    let own = current(session)?.mainline;
+    let is_shorter = request.is_none_or(|it| it.makers_commits < own.ledger.len());
+    if let Some(request) = request {
+        if request.makers_commits > own.ledger.len() || starts.contains(&own.id()) {
+            return Ok(Vec::new());
+        }
+        // A ledger of the same length has gained a commit that was written off, or else is of a fork. Only the
+        // recipient can tell, and that is not worth all of mainline.
+        starts.extend(is_shorter.then(|| Mainline::default().id()));
+    }
+    if let Some(legs) = legs_from_an_older_mainline(exchange, session, &starts)? {
+        return Ok(legs);
+    }
+    for start in starts {
+        if let Some(legs) = legs_from(exchange, session, start)? {
+            return Ok(legs);
+        }
+    }
+    if is_shorter { Err(Error::NotRetained("that mainline".into())) } else { Ok(Vec::new()) }
+}
+
+/// One direct leg if this replica still has the trees of `from`, or else the steps that it has stored.
+fn legs_from(exchange: &Exchange, session: &Session, from: MainlineId) -> Result<Option<Vec<Leg>>> {
+    let Some(head) = HEAD.get(session, &())?.filter(|head| head.claim.to != from) else {
+        return Ok(Some(Vec::new()));
+    };
+    if retained(session, from)?.is_some() {
+        return Ok(Some(vec![Leg { from, step: head }]));
+    }
+    let steps = exchange.chain(session, from, head.claim.to)?;
+    Ok(steps.map(legs_of))
+}
+
+/// The stored route, if the cheapest one starts from an older mainline of the recipient's, as after a revert.
+fn legs_from_an_older_mainline(
+    exchange: &Exchange,
+    session: &Session,
+    starts: &[MainlineId],
+) -> Result<Option<Vec<Leg>>> {
+    let starts = starts.iter().copied().filter(|id| *id != Mainline::default().id()).collect_vec();
+    let Some(&newest) = starts.first() else { return Ok(None) };
+    let route = exchange.route_to_head(session, &Holdings { starts, ..Holdings::default() }, Steps::Plain)?;
+    Ok(route
+        .filter(|route| route.start().is_some_and(|start| start != newest))
+        .map(|route| legs_of(route.steps)))
+}
+
+fn legs_of(steps: Vec<Step>) -> Vec<Leg> {
+    steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()
+}

@@ -1,0 +1,257 @@
+//! Rounds of bundles bring back what a depot has lost, report what waits, and work between any two replicas.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use larchdb::bundle::{Applied, Bundle, Scope};
+use larchdb::{Edit, KeyRange, MissingCopies, Replica, Role, Settings, Whereabouts};
+use support::*;
+
+fn bundle(from: &Replica, scope: Scope) -> Vec<u8> {
+    let mut file = Vec::new();
+    from.write_bundle(&scope, &mut file).map(|_| file).unwrap()
+}
+
+fn reply_to(file: &[u8]) -> Scope {
+    Scope::Reply(Box::new(Bundle::read(file).unwrap()))
+}
+
+/// The four commands of the manual. Gives what was applied at `far`, and then at `near`.
+fn round(near: &Replica, far: &Replica) -> [Applied; 2] {
+    let out = bundle(near, Scope::Commits);
+    [far.apply_bundle(&out[..]).unwrap(), near.apply_bundle(&bundle(far, reply_to(&out))[..]).unwrap()]
+}
+
+fn stuck(round: [Applied; 2]) -> [u64; 2] {
+    round.map(|applied| applied.commits_stuck)
+}
+
+fn backup_of(fleet: &Fleet) -> Replica {
+    fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap()
+}
+
+fn mainline(replica: &Replica) -> larchdb::MainlineId {
+    main_of(replica).origin().mainline
+}
+
+#[test]
+fn the_first_round_reports_a_lost_commit_and_the_second_brings_it_back() {
+    for (has_new_work, is_the_offices) in [(true, false), (false, false), (true, true), (false, true)] {
+        let fleet = Fleet::with_keys(3);
+        let (van, restored) = (fleet.van("van"), backup_of(&fleet));
+        home(if is_the_offices { &fleet.depot } else { &van }).put("monday", "work").unwrap();
+        assert_eq!(stuck(round(&van, &fleet.depot)), [0, 0]);
+        van.gc().unwrap();
+        if has_new_work {
+            home(&van).put("tuesday", "work").unwrap();
+        }
+        let expected = states(&home(&van).snapshot().unwrap());
+
+        assert_eq!(stuck(round(&van, &restored)), [u64::from(has_new_work), 1]);
+        assert_ne!(van.transfers().unwrap().unwrap().work, Whereabouts::InMainline);
+        assert_eq!(stuck(round(&van, &restored)), [0, 0]);
+        assert_eq!((states(&main_of(&restored)), mainline(&van)), (expected, mainline(&restored)));
+        assert_eq!(Bundle::read(&bundle(&van, Scope::Commits)[..]).unwrap().commits, 0);
+    }
+}
+
+#[test]
+fn a_lost_commit_comes_back_through_a_van_that_never_had_it() {
+    for (is_far_linked, is_near_linked) in [(false, false), (true, false), (false, true)] {
+        let fleet = Fleet::with_keys(3);
+        let ([near, far], restored) = (["near", "far"].map(|name| fleet.van(name)), backup_of(&fleet));
+        home(&far).put("monday", "work").unwrap();
+        fleet.sync(&far);
+        fleet.sync(&near);
+        home(&near).put("tuesday", "work").unwrap();
+        let visit_depot = || match is_near_linked {
+            true => near.sync(&serve(&restored, &[]).address).unwrap().commits_stuck as u64,
+            false => stuck(round(&near, &restored))[1],
+        };
+
+        assert_eq!(visit_depot(), 1);
+        match is_far_linked {
+            true => drop(near.sync(&serve(&far, &[]).address).unwrap()),
+            false => drop(round(&near, &far)),
+        }
+        assert_eq!(visit_depot(), 0);
+        assert!(["monday", "tuesday"].iter().all(|day| text(&main_of(&restored), day).is_some()));
+    }
+}
+
+#[test]
+fn a_bulk_import_comes_back() {
+    let fleet = Fleet::with_keys(3);
+    let (van, restored) = (fleet.van("van"), backup_of(&fleet));
+    home(&fleet.depot).save((0..110_000).map(|n| Edit::put(key(n), "imported"))).unwrap();
+    for depot in [&fleet.depot, &restored, &restored] {
+        round(&van, depot);
+    }
+    assert_eq!(main_of(&restored).root(), main_of(&fleet.depot).root());
+}
+
+#[test]
+fn a_van_asks_for_the_depots_commits_that_came_by_way_of_another_van() {
+    let fleet = Fleet::with_keys(3);
+    let ([van, neighbour], restored) = (["van", "neighbour"].map(|name| fleet.van(name)), backup_of(&fleet));
+    home(&fleet.depot).put("office", "work").unwrap();
+    round(&neighbour, &fleet.depot);
+    round(&van, &neighbour);
+    assert_eq!(van.status().unwrap().missing_copies.awaited, 1);
+    for depot in [&fleet.depot, &restored, &restored] {
+        round(&van, depot);
+    }
+    assert_eq!(van.status().unwrap().missing_copies, MissingCopies::default());
+    assert_eq!(text(&main_of(&restored), "office").unwrap(), "work");
+}
+
+#[test]
+fn a_barred_commit_is_carried_to_the_depot() {
+    let fleet = Fleet::with_keys(3);
+    let [dead, carrier] = ["dead", "carrier"].map(|name| fleet.van(name));
+    let day = commit_edit(&home(&dead), Edit::put("day", "work"));
+    round(&dead, &carrier);
+    fleet.depot.revoke("dead").unwrap();
+    carrier.apply_bundle(&bundle(&fleet.depot, Scope::Whole)[..]).unwrap();
+    carrier.gc().unwrap();
+    assert_eq!(round(&carrier, &fleet.depot)[0].commits_refused, 1);
+    assert_eq!(text(&fleet.depot.accept(&[day]).unwrap().main, "day").unwrap(), "work");
+}
+
+#[test]
+fn a_reply_brings_the_mainline_in_which_a_written_off_commit_has_turned_up() {
+    let fleet = Fleet::with_keys(3);
+    let ([van, late], restored) = (["van", "late"].map(|name| fleet.van(name)), backup_of(&fleet));
+    let monday = commit_edit(&home(&late), Edit::put("monday", "work"));
+    fleet.sync(&late);
+    fleet.sync(&van);
+    home(&van).put("tuesday", "work").unwrap();
+    round(&van, &restored);
+    restored.write_off(&[monday]).unwrap();
+    round(&van, &restored);
+    assert_eq!(text(&main_of(&van), "monday"), None);
+
+    restored.apply_bundle(&bundle(&late, reply_to(&bundle(&restored, Scope::Commits)))[..]).unwrap();
+    round(&late, &restored);
+    round(&late, &restored);
+    round(&van, &restored);
+    assert_eq!(text(&main_of(&van), "monday").unwrap(), "work");
+}
+
+#[test]
+fn a_day_is_taken_from_a_bundle_whose_mainline_a_replaced_key_signed() {
+    let fleet = Fleet::with_keys(3);
+    let [asker, van] = ["asker", "van"].map(|name| fleet.van(name));
+    let question = bundle(&asker, Scope::Commits);
+    home(&fleet.depot).put("office", "work").unwrap();
+    fleet.sync(&van);
+    home(&van).put("day", "work").unwrap();
+    let answer = bundle(&van, reply_to(&question));
+    let Fleet { depot, served, dir: _dir } = fleet;
+    drop(served);
+    let depot = depot.rekey().unwrap();
+
+    asker.apply_bundle(&bundle(&depot, Scope::Commits)[..]).unwrap();
+    let applied = asker.apply_bundle(&answer[..]).unwrap();
+    assert_eq!((applied.commits_taken, applied.is_mainline_refused, applied.commits_gained), (1, true, 0));
+    assert!(!depot.apply_bundle(&answer[..]).unwrap().is_mainline_refused);
+    assert_eq!(text(&main_of(&depot), "day").unwrap(), "work");
+}
+
+#[test]
+fn one_round_between_depots_goes_both_ways_and_carries_only_what_differs() {
+    let fleet = Fleet::with_keys(3);
+    let save = |depot: &Replica, count: usize, value: &str| {
+        for n in 0..count {
+            home(depot).put(format!("{} {n}", depot.name()), value).unwrap();
+            depot.integrate().unwrap();
+        }
+    };
+    save(&fleet.depot, 100, "old");
+    let second = fleet.join("depot-2", Role::Depot);
+    fleet.van("van");
+    let Fleet { depot: first, served, dir: _dir } = fleet;
+    drop(served);
+
+    for (turn, (near, far)) in
+        [(&first, &second), (&first, &second), (&second, &first)].into_iter().enumerate()
+    {
+        [near, far].iter().for_each(|depot| save(depot, 20, &turn.to_string()));
+        let carried = round(near, far).map(|applied| applied.bundle.commits);
+        assert_eq!((mainline(near), near.members().unwrap()), (mainline(far), far.members().unwrap()));
+        assert!(carried.iter().all(|&commits| commits <= 80), "round {turn} carried {carried:?}");
+    }
+}
+
+#[test]
+fn a_depot_that_never_had_a_vans_mainline_takes_its_day_at_any_age() {
+    let disk = larch_store::MemoryDisk::new();
+    let depot = in_memory(&disk);
+    let restored = in_memory(&disk.copy());
+    for n in 0..20_010 {
+        home(&depot).put(key(n), "office").unwrap();
+        home(&depot).commit("").unwrap();
+        if n % 50 == 0 {
+            depot.integrate().unwrap();
+        }
+    }
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+    let van = fleet.van("van");
+    home(&van).put("day", "work").unwrap();
+    let applied = restored.apply_bundle(&bundle(&van, Scope::Commits)[..]).unwrap();
+    assert_eq!((applied.commits_taken, applied.commits_stuck), (1, 1));
+}
+
+#[test]
+fn a_bulk_load_for_an_unknown_mainline_holds_back_no_other_commit() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    home(&fleet.depot).put("office", "work").unwrap();
+    let second = fleet.join("depot-2", Role::Depot);
+    second.set_settings(&Settings { version_days: 0, ..second.settings().unwrap() }).unwrap();
+    second.gc().unwrap();
+    commit_edit(&home(&van), Edit::put("day", "work"));
+    home(&van).save((0..110_000).map(|n| Edit::put(key(n), "imported"))).unwrap();
+
+    assert_eq!(stuck(round(&van, &second))[0], 1);
+    assert_eq!(text(&main_of(&second), "day").unwrap(), "work");
+    assert_eq!(stuck(round(&van, &second)), [0, 0]);
+    assert_eq!(text(&main_of(&second), &key(9)).unwrap(), "imported");
+}
+
+#[test]
+fn word_of_what_two_depots_have_reaches_a_van_through_vans_and_lapses_with_either_depot() {
+    for (by_bundle, is_retired) in [(true, false), (false, false), (true, true)] {
+        let fleet = Fleet::with_keys(3);
+        let (second, [relay, far]) =
+            (fleet.join("depot-2", Role::Depot), ["relay", "far"].map(|name| fleet.van(name)));
+        fleet.join("depot-3", Role::Depot);
+        far.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+        let meet = |near: &Replica, far: &Replica| match by_bundle {
+            true => drop(round(near, far)),
+            false => drop(near.sync(&serve(far, &[]).address).unwrap()),
+        };
+        let day = commit_edit(&home(&far), Edit::put("day", "work")).to_string();
+        let is_kept = || {
+            far.gc().unwrap();
+            far.show(&day).is_ok_and(|it| it.updates(KeyRange::ALL).is_ok())
+        };
+        let Fleet { depot, served, dir: _dir } = fleet;
+        drop(served);
+        for (near, far) in
+            [(&far, &relay), (&relay, &depot), (&far, &relay), (&relay, &depot), (&far, &relay)]
+        {
+            meet(near, far);
+        }
+        assert!(is_kept(), "only one depot has it");
+
+        round(&depot, &second);
+        meet(&relay, &depot);
+        meet(&far, &relay);
+        if is_retired {
+            depot.revoke("depot-2").unwrap();
+            meet(&far, &depot);
+        }
+        assert_eq!(is_kept(), is_retired);
+    }
+}
