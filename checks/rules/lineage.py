@@ -39,6 +39,9 @@ class Lineage:
 
         self.reads, self.checkpoints = of_kind(record, "read"), of_kind(record, "checkpoint")
         self._restores, self._waits = of_kind(record, "restore"), of_kind(record, "wait")
+        self._write_offs = [
+            it.start for it in of_kind(record, "fault") if it.got["fault"] == "writing off a commit"
+        ]
         self._all_writes = possible("write")
         self.writes: dict[str, list[Event]] = defaultdict(list)
         """For each register, the writes that may have happened."""
@@ -87,6 +90,22 @@ class Lineage:
     def may_return(self, register: str, token: Token, time: float) -> bool:
         key = register.partition("#")[0]
         return min(self._revived.get((register, token), inf), self._loose.get(key, inf)) < time
+
+    def has_written_off(self, since: float, until: float) -> bool:
+        return any(since < time < until for time in self._write_offs)
+
+    def may_be_tagged(self, write: Event, time: float) -> bool:
+        """Whether a depot's restore may have lost it from mainline, and a write-off followed.
+
+        Its van then has it only in a tag, until the commit is back. The next checkpoint must still show it.
+        """
+        return any(
+            restore.replica.startswith("depot")
+            and write.start < restore.start
+            and self.has_written_off(restore.start, time)
+            and not any(restore.start < checkpoint.start < time for checkpoint in self.checkpoints)
+            for restore in self._restores
+        )
 
     def is_safe(self, event: Event) -> bool:
         """Whether it was acknowledged, and no loss of a disk excuses losing it."""

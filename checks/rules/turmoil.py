@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from itertools import pairwise
-from math import inf
 
 from checks.record import Event
 from checks.rules.common import Record, grouped, of_kind
@@ -28,19 +27,19 @@ def own_writes_show(record: Record) -> Iterator[str]:
     for read in lineage.reads:
         for register, shown in read.got["registers"].items():
             for write in lineage.own_writes(read, register)[-1:]:
-                is_due = lineage.must_show(write, register, read.end)
+                is_due = lineage.must_show(write, register, read.end) and not lineage.may_be_tagged(
+                    write, read.end
+                )
                 if is_due and not lineage.accounts_for(write, register, shown, read.end, set()):
                     yield f"{register} shows {shown} on {_where(read)}, which hides {write}"
 
 
 def no_stale_reads(record: Record) -> Iterator[str]:
     lineage = Lineage(record)
-    write_offs = (it.start for it in of_kind(record, "fault") if it.got["fault"] == "writing off a commit")
-    first_write_off = min(write_offs, default=inf)
     for read in lineage.reads:
         for register, shown in read.got["registers"].items():
             # What a written-off commit replaced is a side until that turns up, as checkpoints verify.
-            if len(shown) > 1 and read.end > first_write_off:
+            if len(shown) > 1 and lineage.has_written_off(0, read.end):
                 continue
             # By field, a branch may show extra sides until mainline has merged them.
             is_provisional = "#" in register and len(shown) > 1 and read.sent["at"] != "main"

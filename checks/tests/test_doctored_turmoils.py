@@ -79,6 +79,14 @@ def test_a_write_off_excuses_an_extra_side_but_not_an_old_value() -> None:
     assert "no_stale_reads" in judge(list(events.values()))
 
 
+def test_a_write_off_hides_a_vans_own_write_only_after_a_depots_restore() -> None:
+    events = sound() | {"write-off": note("fault", 3, "depot", fault="writing off a commit")}
+    showing("read", "C")(events)
+    assert "own_writes_show" in judge(list(events.values()))
+    events["restore"] = note("restore", 2.8, "depot", copied_at=1.8, how="backup")
+    assert judge(list(events.values())) == {}
+
+
 def test_work_that_was_only_on_a_wiped_van_may_be_lost() -> None:
     events = sound()
     events["wait"].outcome = "waiting"
