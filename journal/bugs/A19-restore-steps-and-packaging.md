@@ -4,10 +4,12 @@
 
 **How it showed.** A backup with another owner could not be verified. `cargo package --workspace` failed.
 
-**Cause.** A step was missing from the manual. An unpublished crate was depended on by version.
+**Cause.** A step was missing from the manual. Cargo cannot package a crate that depends on one with `publish = false`.
 
-**Fix.** The step is there, and the version is gone.
+**Fix.** The step is there. `larch-workload` and `larch-model`, on which other crates depend, can be published.
 
-**Tests.** The review's script follows the steps. Packaging was run once, and has no test.
+**Tests.** The review's script follows the steps. `cargo package --workspace --no-verify --offline` was run once, and has no test.
 
-**Cost.** None.
+**Cost.** A release of the whole workspace would include those two crates.
+
+**What failed.** Dropping the dependency's version, as the review advised, only moved the failure to `larch-fleet`.
