@@ -36,10 +36,12 @@ mod ports;
 mod proof;
 mod replica;
 pub mod rows;
+mod stored_conflict;
 mod streams;
 pub mod sync;
 mod tables;
 mod threads;
+mod work;
 
 pub use bytes::Bytes;
 pub use environment::Environment;
@@ -57,6 +59,7 @@ pub use replica::{
     Member, Membership, MissingCopies, Origin, Overnight, Recovered, Remaining, Replica, Settings, Snapshot,
     Status, Transaction, Transfers, Verified, Wait, Waiting, Watch, Whereabouts, Writes,
 };
+pub use stored_conflict::StoredConflict;
 
 // Tests that need private parts, to forge what a peer sends. They share the other tests' fleet.
 #[cfg(test)]

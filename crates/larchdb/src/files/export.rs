@@ -36,7 +36,7 @@ impl Replica {
         progress: impl Fn(u64) + Sync,
     ) -> Result<Exported> {
         let (from, range) = (self.snapshot(revision)?, &options.range);
-        let has_conflicts = from.conflicts(range.clone()).next().transpose()?.is_some();
+        let has_conflicts = from.stored_conflicts(range.clone()).next().transpose()?.is_some();
         let mut source = Selection::new(&from, range.clone());
         (source.has_conflicts, source.progress) = (has_conflicts, &progress);
         let (mut left_out, mut left_out_count) = (Vec::new(), 0);

@@ -70,30 +70,60 @@ pub fn write(key: &[u8], sides: &Sides, mut put_long: impl FnMut(Bytes, Bytes)) 
 }
 
 pub fn read(nodes: &dyn Nodes, long_sides: Tree, entry: &[u8]) -> Result<State> {
-    let (entry, _) = assemble(nodes, long_sides, entry)?;
-    require_distinct(long_values(&entry))?;
-    let (mut sides, mut base) = (Vec::new(), None);
-    for (mut labels, value) in entry {
-        let value = match value {
+    let Unloaded { sides, base } = Unloaded::read(nodes, long_sides, entry)?;
+    let mut base_value = None;
+    let mut load = |(side, stored): (Side, SideValue)| {
+        let is_base = base.as_ref() == Some(&stored);
+        let value = stored.load(nodes, long_sides)?;
+        if is_base {
+            base_value = Some(value.clone());
+        }
+        Ok(Side { value, ..side })
+    };
+    let state = State::from_sides(sides.into_iter().map(&mut load).collect::<Result<Vec<_>>>()?);
+    let base = base.map(|base| base_value.map_or_else(|| base.load(nodes, long_sides), Ok)).transpose()?;
+    Ok(state.with_base(base))
+}
+
+/// A conflict whose long values have not been read.
+pub struct Unloaded {
+    /// Each side's labels, and its value.
+    pub sides: Vec<(Side, SideValue)>,
+    pub base: Option<SideValue>,
+}
+
+impl Unloaded {
+    pub fn read(nodes: &dyn Nodes, long_sides: Tree, entry: &[u8]) -> Result<Unloaded> {
+        let (entry, _) = assemble(nodes, long_sides, entry)?;
+        require_distinct(long_values(&entry))?;
+        let (mut sides, mut base) = (Vec::new(), None);
+        for (mut labels, value) in entry {
+            if labels == [BASE] {
+                base = Some(value);
+                continue;
+            }
+            if labels.pop_if(|label| label == BASE_AND_SIDE).is_some() {
+                base = Some(value.clone());
+            }
+            let (authors, commits) =
+                labels.into_iter().partition_map(|label| match label.strip_prefix(NOT_AN_AUTHOR) {
+                    Some(commit) => Either::Right(commit.to_owned()),
+                    None => Either::Left(label),
+                });
+            sides.push((Side { value: None, authors, commits }, value));
+        }
+        Ok(Unloaded { sides, base })
+    }
+}
+
+impl SideValue {
+    pub fn load(self, nodes: &dyn Nodes, long_sides: Tree) -> Result<Option<Bytes>> {
+        Ok(match self {
             SideValue::Absent => None,
             SideValue::Inline(value) => Some(value),
             SideValue::Long(name) => Some(long(nodes, long_sides, name)?),
-        };
-        if labels == [BASE] {
-            base = Some(value);
-            continue;
-        }
-        if labels.pop_if(|label| label == BASE_AND_SIDE).is_some() {
-            base = Some(value.clone());
-        }
-        let (authors, commits) =
-            labels.into_iter().partition_map(|label| match label.strip_prefix(NOT_AN_AUTHOR) {
-                Some(commit) => Either::Right(commit.to_owned()),
-                None => Either::Left(label),
-            });
-        sides.push(Side { value, authors, commits });
+        })
     }
-    Ok(State::from_sides(sides).with_base(base))
 }
 
 /// The names of all that `entry` has in the tree of long sides.

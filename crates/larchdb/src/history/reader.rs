@@ -52,18 +52,19 @@ impl<'a> KeyReader<'a> {
             Some(Update { old, new, .. }) => {
                 (self.shrink_by(writer, old.clone()), self.shrink_by(writer, new.clone()), None)
             }
-            None => (
-                self.state_in(writer, held.change.before)?,
-                self.state_in(writer, held.change.after)?,
-                Mark::of(self.sight.session, held.marks, self.key)?,
-            ),
+            None => {
+                let new = self.state_in(writer, held.change.after, false)?;
+                // Each join finds a conflict of its own, and remembering them all would undo `Act::slimmed`.
+                let old = self.state_in(writer, held.change.before, !new.is_conflict())?;
+                (old, new, Mark::of(self.sight.session, held.marks, self.key)?)
+            }
         };
         let act = Act::new(&held, (old != new).then(|| Update { key: self.key.clone(), old, new }), mark);
         Ok(Act { may_carry_lost_work: act.is_by_field && self.sight.may_carry_lost_work(&held)?, ..act })
     }
 
     /// The key's state in a `version` of `writer`'s change.
-    fn state_in(&self, writer: CommitId, version: Version) -> Result<State> {
+    fn state_in(&self, writer: CommitId, version: Version, may_recur: bool) -> Result<State> {
         let nodes = self.sight.session;
         let Some(entry) = version.conflicts.get_unloaded(nodes, self.key)? else {
             return Ok(self.shrink_by(writer, State::Settled(version.contents.get(nodes, self.key)?)));
@@ -76,7 +77,9 @@ impl<'a> KeyReader<'a> {
             return Ok(known.clone());
         }
         let state = self.shrink_by(writer, version.conflict(nodes, &entry.load(nodes)?)?);
-        self.conflicts.borrow_mut().insert(name, state.clone());
+        if may_recur {
+            self.conflicts.borrow_mut().insert(name, state.clone());
+        }
         Ok(state)
     }
 

@@ -148,6 +148,13 @@ impl State {
         State::from_sides(sides.concat()).with_base(self.base())
     }
 
+    /// This state without the sides that have the ascending `values`. It keeps its base.
+    pub(crate) fn without(&self, values: &[&Option<Bytes>]) -> State {
+        let State::Conflict(sides) = self else { return self.clone() };
+        let rest = sides.iter().filter(|side| values.binary_search(&&side.value).is_err());
+        State::from_sides(rest.cloned()).with_base(self.base())
+    }
+
     /// The base of a conflict that grows out of this state.
     pub(crate) fn base(&self) -> Option<Option<Bytes>> {
         match self {

@@ -18,6 +18,10 @@ use super::{
 use crate::streams::{batches, join};
 use crate::{Error, Result};
 
+/// A key that has had a value many times is put back to one of the last few, or not at all. Each try settles all of
+/// the key's pending writes, and an older one could work only where the newer ones were not put-backs themselves.
+const MOST_TRIES: usize = 4;
+
 /// A branch's pending commits, on which `author` is about to make one more.
 pub struct Draft<'a> {
     sight: Sight<'a>,
@@ -85,14 +89,16 @@ impl<'a> Draft<'a> {
 
     fn put_back(&self, update: Update, writers: &[CommitId]) -> Result<Option<(Bytes, Mark)>> {
         let reader = KeyReader::new(&self.sight, &update.key);
-        let (acts, saved) = (acts(&reader, writers)?, reader.shrink(update.new));
+        let acts: Vec<_> = writers.iter().map(|&id| reader.act(id).map(Act::slimmed)).try_collect()?;
+        let saved = reader.shrink(update.new);
         // Over a withdrawal of a merged write, the branch cannot tell what one more would leave.
         for act in &acts {
             if lists_any(self.sight.session, self.head.mainline.ledger, &act.targets)? {
                 return Ok(None);
             }
         }
-        for first in self.own(&acts).rev().filter(|act| act.is_plain() && act.old.reads_like(&saved)) {
+        let returns_to = |act: &&Act| act.is_plain() && act.old.reads_like(&saved);
+        for first in self.own(&acts).rev().filter(returns_to).take(MOST_TRIES) {
             let mark =
                 Mark::PutBack(self.own(&acts).map(|act| act.id).filter(|id| *id >= first.id).collect());
             let gives_saved = |acts| -> Result<bool> {
@@ -101,7 +107,7 @@ impl<'a> Draft<'a> {
             // A write that has come to the branch since may seem to replace mainline's value, and yet not have seen it.
             let mut earlier = Vec::new();
             for act in &acts {
-                if mark.targets().contains(&act.id) || self.sight.saw(first.id, act.id)? {
+                if mark.targets().binary_search(&act.id).is_ok() || self.sight.saw(first.id, act.id)? {
                     earlier.push(act.clone());
                 }
             }

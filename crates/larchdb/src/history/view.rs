@@ -54,7 +54,7 @@ pub fn with_commits(
                 |id: &CommitId| sight.commit(*id).map(|it| it.commit.merges_fields || !it.marks.is_empty());
             reader.keeps_objects =
                 writers.iter().map(may_split).process_results(|mut all| all.contains(&true))?;
-            let acts = writers.into_iter().map(|id| reader.act(id)).try_collect()?;
+            let acts = writers.into_iter().map(|id| reader.act(id).map(Act::slimmed)).try_collect()?;
             Ok((contest.key().clone(), reader.restore(state(&reader, mainline, start, acts)?)?))
         }))
     };

@@ -203,3 +203,19 @@ pub fn conflict_row_with_origins(conflict: &Conflict) -> Row {
         .into_iter()
         .fold(row, |row, base| row.row("base", value_row(Row::new(), base.as_ref())))
 }
+
+/// Adds a conflict's sides to `row` one at a time, as [`Row::write_rows`] does, with its origins if they are wanted.
+pub fn write_sides<E: From<crate::Error>>(
+    row: Row,
+    conflict: &crate::StoredConflict,
+    with_origins: bool,
+    write: impl FnMut(Vec<u8>) -> Result<(), E>,
+) -> Result<Row, E> {
+    let sides = conflict.sides().map(|side| {
+        let side = side?;
+        Ok(if with_origins { side_row(&side).with("commits", &side.commits) } else { side_row(&side) })
+    });
+    let row = row.write_rows("sides", sides, write)?;
+    let base = if with_origins { conflict.base()? } else { None };
+    Ok(base.into_iter().fold(row, |row, base| row.row("base", value_row(Row::new(), base.as_ref()))))
+}

@@ -63,6 +63,26 @@ impl Row {
         row
     }
 
+    /// [`rows`](Row::rows), for a list that may not fit in memory. The JSON so far goes to `write`, and the rest of it
+    /// is the result.
+    pub fn write_rows<E>(
+        self,
+        name: &str,
+        rows: impl IntoIterator<Item = Result<Row, E>>,
+        mut write: impl FnMut(Vec<u8>) -> Result<(), E>,
+    ) -> Result<Row, E> {
+        let mut start = self.named(name).0;
+        start.push(b'[');
+        write(start)?;
+        for (index, inner) in rows.into_iter().enumerate() {
+            if index > 0 {
+                write(b",".into())?;
+            }
+            write(inner?.finish())?;
+        }
+        Ok(Row(b"]".into()))
+    }
+
     /// The JSON, with no line ending.
     pub fn finish(mut self) -> Vec<u8> {
         self.0.extend_from_slice(if self.0.is_empty() { b"{}" } else { b"}" });

@@ -55,7 +55,9 @@ impl Base {
 pub fn is_tiny(session: &Session, held: &HeldCommit) -> bool {
     let mut room = Some(8 * size_of::<MainlineId>());
     let mut fits = |update: Result<Update>| {
-        room = room.zip(update.ok()).and_then(|(room, update)| room.checked_sub(encode(&update).len()));
+        // A heavy one is not encoded to find that out, which would double the memory that it takes.
+        let light = update.ok().filter(|update| update.weight() < 8 << 10);
+        room = room.zip(light).and_then(|(room, update)| room.checked_sub(encode(&update).len()));
         room.is_some()
     };
     !held.commit.bulk && held.change.updates(session).all(&mut fits)

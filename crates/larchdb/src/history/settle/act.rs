@@ -99,6 +99,17 @@ impl Act {
         self.kind == Kind::Join || self.kind == Kind::Put && self.new.is_conflict() && !self.is_format_1
     }
 
+    /// The same act to the rules, without the sides that it merely kept. Each join records the whole conflict, so
+    /// holding them all would take the square of their number.
+    pub fn slimmed(self) -> Act {
+        if !self.adds_sides() || self.is_format_1 {
+            return self;
+        }
+        // Two stay, so that both states are still conflicts.
+        let kept = Vec::from_iter(self.old.values().filter(|value| self.new.holds(value)).skip(2));
+        Act { old: self.old.without(&kept), new: self.new.without(&kept), ..self }
+    }
+
     /// The values that it gives the key.
     pub(super) fn written(&self) -> Vec<Side> {
         let mut sides = if self.kind == Kind::Withdraw { Vec::new() } else { self.new.sides(None) };

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::fields::Part;
 use super::{Case, Kind};
-use crate::Result;
+use crate::{Result, work};
 
 /// Whose knowledge a question is answered with: one act's, or with `None` all that the case has.
 type Viewer = Option<usize>;
@@ -50,11 +50,12 @@ impl<'a> Judge<'a> {
     pub fn latest(&self, field: usize) -> Result<Vec<usize>> {
         let replaced =
             self.replaced_by(field, 0..self.case.acts.len(), |act| Ok(!self.is_void(act, field, None)?))?;
+        let writers = self.standing.iter().copied().filter(|&act| self.case.covers(act, field)).collect_vec();
         let mut latest = Vec::new();
         for (position, claim) in self.case.claims.iter().enumerate() {
             if claim.covers[field]
                 && !replaced.contains(&position)
-                && claim.act.map_or(Ok(true), |act| self.counts(act, field))?
+                && claim.act.map_or(Ok(true), |act| self.counts(act, field, &writers))?
             {
                 latest.push(position);
             }
@@ -63,7 +64,8 @@ impl<'a> Judge<'a> {
     }
 
     /// A put-back says nothing of its own, unless somebody built on the edit without knowing that it was put back.
-    fn counts(&self, act: usize, field: usize) -> Result<bool> {
+    /// `writers` are the standing writes to `field`.
+    fn counts(&self, act: usize, field: usize, writers: &[usize]) -> Result<bool> {
         if self.is_void(act, field, None)? {
             return Ok(false);
         }
@@ -78,12 +80,8 @@ impl<'a> Judge<'a> {
         let keeps_object = own.iter().any(|claim| claim.parts[field].is_object());
         let fields = if keeps_object { field..field + 1 } else { self.case.fields.within(field) };
         let Some(&oldest) = targets.first() else { return Ok(false) };
-        let later = self.standing_after(oldest).iter().copied();
+        let later = after(if fields.len() == 1 { writers } else { &self.standing }, oldest);
         self.is_built_on(&targets, fields, later, |other| Ok(!self.case.saw(other, act)?))
-    }
-
-    fn standing_after(&self, act: usize) -> &[usize] {
-        &self.standing[self.standing.partition_point(|&other| other <= act)..]
     }
 
     /// Whether a builder among `later` replaces one of `targets` at one of `fields`. Both lists ascend.
@@ -96,6 +94,7 @@ impl<'a> Judge<'a> {
         later: impl Iterator<Item = usize>,
         is_builder: impl Fn(usize) -> Result<bool>,
     ) -> Result<bool> {
+        let later = later.inspect(|_| work::note(1));
         let mut found = later.filter_map(|act| is_builder(act).map(|is| is.then_some(act)).transpose());
         let mut builders = Vec::new();
         loop {
@@ -122,6 +121,7 @@ impl<'a> Judge<'a> {
         is_chosen: impl Fn(usize) -> Result<bool>,
     ) -> Result<HashSet<usize>> {
         let case = self.case;
+        work::note(acts.len());
         let mut replaced = HashSet::new();
         // The writes that replace things, by what they were shown, and which of those displays have each part.
         let mut active: HashMap<usize, Vec<usize>> = HashMap::new();
@@ -198,7 +198,7 @@ impl<'a> Judge<'a> {
             return Ok(self.believers.borrow()[&creation].binary_search(&viewer).is_err());
         }
         if !self.staying.borrow().contains_key(&creation) {
-            let later = self.standing_after(act).iter().copied();
+            let later = after(&self.standing, act);
             let stays =
                 self.creation_stays(creation, later, |other| Ok(!self.is_void(act, object, Some(other))?))?;
             self.staying.borrow_mut().insert(creation, stays);
@@ -240,6 +240,11 @@ impl<'a> Judge<'a> {
         }
         Ok(())
     }
+}
+
+/// Those of the ascending `acts` that come after `act`.
+fn after(acts: &[usize], act: usize) -> impl Iterator<Item = usize> {
+    acts[acts.partition_point(|&other| other <= act)..].iter().copied()
 }
 
 /// The positions of the acts that `act` withdraws.

@@ -29,7 +29,7 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
         && guesses.is_empty()
         && limit == usize::MAX
         && version.count(range.clone())? >= LEAST_PARALLEL_KEYS
-        && version.conflicts(range.clone()).next().is_none()
+        && version.stored_conflicts(range.clone()).next().is_none()
         && let Ok(_turn) = call.shared.parallel_scans.try_acquire()
     {
         let line = |text: &mut Vec<u8>, key: &[u8], value: &[u8]| {

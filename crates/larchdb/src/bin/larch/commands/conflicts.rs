@@ -1,11 +1,12 @@
 //! Open conflicts: `conflicts` and `resolve`.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use clap::{ArgGroup, Args};
-use larchdb::{Choice, Conflict, ErrorKind, KeyRange};
+use larchdb::{Choice, ErrorKind, KeyRange};
 
 use super::write::print_save;
 use crate::context::Context;
@@ -26,15 +27,21 @@ pub struct List {
 
 pub fn list(context: &mut Context, List { revision, range, origins }: List) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
-    for conflict in snapshot.conflicts(range.keys()?) {
-        let conflict = conflict?;
-        let text = || format!("{}{}", OneLine(&conflict.key), show::sides(&conflict.sides));
-        if origins {
-            let row = || larchdb::rows::conflict_row_with_origins(&conflict);
-            context.out.emit(row, || format!("{}{}", text(), show::origins(&conflict)))?;
+    for conflict in snapshot.stored_conflicts(range.keys()?) {
+        let (conflict, is_json, out) = (conflict?, context.out.json, context.out.raw());
+        if is_json {
+            let row = Row::new().bytes("key", &conflict.key);
+            let rest =
+                show::write_sides(row, &conflict, origins, |piece| anyhow::Ok(out.write_all(&piece)?))?;
+            out.write_all(&rest.finish())?;
         } else {
-            context.out.emit(|| show::conflict_row(&conflict), text)?;
+            write!(out, "{}", OneLine(&conflict.key))?;
+            show::write_side_lines(out, conflict.sides(), usize::MAX)?;
+            if origins {
+                show::write_origins(out, &conflict)?;
+            }
         }
+        writeln!(out)?;
     }
     if context.out.is_terminal && !context.out.json {
         context.out.note(match snapshot.conflict_count() {
@@ -90,11 +97,11 @@ pub fn resolve(
     let choice = side.map(|side| Choice::Side(side.get() - 1)).or(author.map(Choice::Author));
     let (resolved, saved) = branch.resolve(range.clone(), &choice.unwrap_or(Choice::Provisional))?;
     if resolved == 0 {
-        if let Some(Conflict { key, sides }) = saved.conflicts(range).next().transpose()? {
+        if let Some(conflict) = saved.stored_conflicts(range).next().transpose()? {
             return Err(invalid(format!(
                 "no side fits that choice. \"{}\" has:{}",
-                OneLine(key),
-                show::sides(&sides)
+                OneLine(&conflict.key),
+                show::sides_in_brief(&conflict)?
             )));
         } else if let Some(key) = key {
             let message = format!("\"{}\" is not in conflict on {}", OneLine(key), branch.name());

@@ -23,7 +23,7 @@ pub struct Prove {
 pub fn prove(context: &mut Context, Prove { key, revision }: Prove) -> Result<()> {
     let (key, snapshot) = (key.bytes()?, context.snapshot(&revision)?);
     let proof = BASE64_STANDARD.encode(snapshot.prove(&key)?.to_bytes());
-    let in_conflict = snapshot.state(&key)?.is_conflict();
+    let in_conflict = snapshot.stored_conflict(&key)?.is_some();
     let row = show::source_row(Row::new().bytes("key", &key), &snapshot);
     context.out.emit(|| show::marked(row, in_conflict).with("proof", &proof), || &proof)?;
     if !context.out.json {

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use anyhow::Result;
 use clap::Args;
 use larch_formats::fold_parts;
+use larchdb::ErrorKind;
 use larchdb::files::Selection;
-use larchdb::{ErrorKind, State};
 
 use crate::context::Context;
 use crate::exit::{failure, from_formats};
@@ -23,8 +23,8 @@ pub struct Get {
 
 pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
     let (key, snapshot) = (key.bytes()?, context.snapshot(&revision)?);
-    let (state, is_provisional) = (snapshot.state(&key)?, snapshot.is_provisional(&key)?);
-    let Some(value) = state.value() else {
+    let (conflict, is_provisional) = (snapshot.stored_conflict(&key)?, snapshot.is_provisional(&key)?);
+    let Some(value) = snapshot.get(&key)? else {
         let message = format!("{} has no key \"{}\"", context.revision_name(&revision)?, OneLine(&key));
         let message = if is_provisional { format!("{message} ({})", show::PROVISIONAL) } else { message };
         context.out.name_source(&snapshot);
@@ -32,18 +32,22 @@ pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
     };
     let out = &mut context.out;
     if out.json {
-        let row = show::provisional(show::state_row(Row::new().bytes("key", &key), &state), is_provisional);
-        return out.emit(|| show::source_row(row, &snapshot), || "");
+        let mut row =
+            show::marked(show::value_row(Row::new().bytes("key", &key), Some(&value)), conflict.is_some());
+        if let Some(conflict) = &conflict {
+            row = show::write_sides(row, conflict, false, |piece| anyhow::Ok(out.raw().write_all(&piece)?))?;
+        }
+        return out.emit(|| show::source_row(show::provisional(row, is_provisional), &snapshot), || "");
     }
-    out.raw().write_all(value)?;
+    out.raw().write_all(&value)?;
     if out.is_terminal && !value.ends_with(b"\n") {
         writeln!(out.raw())?;
     }
     if is_provisional {
         out.note(format_args!("this value is {}; `larch sync` settles it", show::PROVISIONAL));
     }
-    if let State::Conflict(sides) = &state {
-        let sides = show::sides(sides);
+    if let Some(conflict) = &conflict {
+        let sides = show::sides_in_brief(conflict)?;
         out.note(format_args!(
             "this key is in conflict, and the value is provisional. Settle it with `larch resolve`{sides}"
         ));
@@ -77,7 +81,7 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     if !scan.reverse
         && scan.limit.is_none()
         && guesses.is_empty()
-        && snapshot.conflicts(range.clone()).next().is_none()
+        && snapshot.stored_conflicts(range.clone()).next().is_none()
     {
         let source = Selection::new(&snapshot, range);
         let line =

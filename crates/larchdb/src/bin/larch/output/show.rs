@@ -1,12 +1,15 @@
 //! The text and the JSON of the things that several commands print.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
+use std::io::Write;
 
+use anyhow::Result;
 use indicatif::HumanCount;
 use itertools::Itertools;
 use larch_formats::json::{FieldChange, changed_fields};
 pub use larchdb::rows::*;
-use larchdb::{Bytes, LogEntry, Side, Snapshot, State, Update};
+use larchdb::{Bytes, LogEntry, Side, Snapshot, State, StoredConflict, Update};
 
 use super::OneLine;
 
@@ -50,32 +53,53 @@ pub fn value(value: Option<&Bytes>) -> OneLine<&[u8]> {
 }
 
 /// Lines that say where a conflict came from: its base, and the commits behind each side.
-pub fn origins(larchdb::Conflict { sides, .. }: &larchdb::Conflict) -> impl Display {
-    fmt::from_fn(move |out| {
-        if let Some(base) = sides.base() {
-            write!(out, "\n    base: {}", OneLine(base.as_deref().unwrap_or(b"(absent)")))?;
-        }
-        let mut named = (1..).zip(sides).filter(|(_, side)| !side.commits.is_empty());
-        named.try_for_each(|(number, side)| {
-            write!(out, "\n    commits of side {number}: {}", OneLine(side.commits.join(", ")))
-        })
-    })
+pub fn write_origins(out: &mut impl Write, conflict: &StoredConflict) -> Result<()> {
+    if let Some(base) = conflict.base()? {
+        write!(out, "\n    base: {}", OneLine(base.as_deref().unwrap_or(b"(absent)")))?;
+    }
+    for (number, commits) in (1..).zip(conflict.commits()).filter(|(_, commits)| !commits.is_empty()) {
+        write!(out, "\n    commits of side {number}: {}", OneLine(commits.join(", ")))?;
+    }
+    Ok(())
 }
 
-/// A line for each side, numbered as `resolve --side` takes them, and then the fields that they disagree on.
-pub fn sides(sides: &[Side]) -> impl Display {
-    fmt::from_fn(move |out| {
-        for (number, side) in (1..).zip(sides) {
-            let authors = if side.authors.is_empty() { "unknown".into() } else { side.authors.join(", ") };
-            write!(out, "\n    side {number} ({}): {}", OneLine(authors), value(side.value.as_ref()))?;
+/// A line for each side, numbered as `resolve --side` takes them, and then the fields that they disagree on. Only
+/// the `longest` bytes of a value are given.
+pub fn write_side_lines(
+    out: &mut impl Write,
+    sides: impl Iterator<Item = larchdb::Result<Side>>,
+    longest: usize,
+) -> Result<()> {
+    let (mut fields, mut last) = (BTreeSet::new(), None::<Bytes>);
+    for (number, side) in (1..).zip(sides) {
+        let side = side?;
+        let authors = if side.authors.is_empty() { "unknown".into() } else { side.authors.join(", ") };
+        write!(out, "\n    side {number} ({}): ", OneLine(authors))?;
+        match &side.value {
+            Some(long) if long.len() > longest => {
+                write!(out, "{}... ({})", OneLine(&long[..longest]), count(long.len() as u64, "byte"))?
+            }
+            short => write!(out, "{}", value(short.as_ref()))?,
         }
-        let pairs = sides.iter().filter_map(|side| side.value.as_ref()).tuple_windows();
-        let fields = pairs.filter_map(|(a, b)| changed_fields(a, b)).flatten().map(|field| field.path);
-        match fields.sorted().dedup().join(", ") {
-            fields if fields.is_empty() => Ok(()),
-            fields => write!(out, "\n    fields that differ: {}", OneLine(fields)),
-        }
-    })
+        let changed = last.as_ref().zip(side.value.as_ref()).and_then(|(a, b)| changed_fields(a, b));
+        fields.extend(changed.into_iter().flatten().map(|field| field.path));
+        last = side.value;
+    }
+    if !fields.is_empty() {
+        write!(out, "\n    fields that differ: {}", OneLine(fields.iter().join(", ")))?;
+    }
+    Ok(())
+}
+
+/// The same lines for a message, where a long value would help nobody.
+pub fn sides_in_brief(conflict: &StoredConflict) -> Result<String> {
+    side_lines(conflict.sides(), 1024)
+}
+
+fn side_lines(sides: impl Iterator<Item = larchdb::Result<Side>>, longest: usize) -> Result<String> {
+    let mut text = Vec::new();
+    write_side_lines(&mut text, sides, longest)?;
+    Ok(String::from_utf8(text)?)
 }
 
 /// Two long texts, such as outlines, cut down to the place where they begin to differ.
@@ -107,7 +131,8 @@ pub fn update(update: &Update) -> impl Display {
     fmt::from_fn(move |out| {
         let key = OneLine(&update.key);
         if let State::Conflict(conflict) = &update.new {
-            return write!(out, "! {key}\t(conflict){}", sides(conflict));
+            let sides = side_lines(conflict.iter().cloned().map(Ok), usize::MAX).map_err(|_| fmt::Error)?;
+            return write!(out, "! {key}\t(conflict){sides}");
         }
         let resolved = if update.old.is_conflict() { "\t(conflict resolved)" } else { "" };
         let (old, new) = (value(update.old.value()), value(update.new.value()));

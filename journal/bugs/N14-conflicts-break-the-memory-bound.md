@@ -1,0 +1,23 @@
+# N14: conflicts broke the bound on memory
+
+Found by the review before this round. **Part of it is still open.**
+
+**How it showed.** With 8 sides of 48 MiB, `get` took 2,082 MiB. A conflict that 1,000 imports had joined was 170 KB, and merging one more
+row took a depot 353 MiB.
+
+**Causes and fixes.**
+
+- `get` loaded every side, and copied them all into its note, twice. `conflicts` loaded them all, and so did `scan`, `prove` and `export`,
+  just to learn that there was a conflict. They now use `StoredConflict`, which reads one side at a time, and a note cuts a long value short.
+- Each join records the whole conflict as its old and new state, and a merge held all of those. `Act::slimmed` drops the sides that a
+  join merely kept, which no rule looks at. The reader no longer remembers the conflicts that joins found.
+- Packing a commit encoded each update to see whether it was tiny, which doubled it.
+
+**What is open.** A commit or a merge that changes a conflict still holds its sides once, and so do `diff`, `show`, `resolve`, HTTP's
+JSON answers and Python's `Conflict`. `checks/open_bugs/settling-a-wide-conflict-holds-every-side.sh` shows it. Short stand-ins for sides, as
+`KeyReader` has, do not carry over: a stored conflict is sorted by its real values, so writing one would need a sort on disk. That was
+thought through, and not tried. The *time* to merge a join is also still the square of the joins, since each recorded conflict is decoded.
+
+**Cost.** `get` and `resolve` show only the first 1,024 bytes of a side in their messages. `conflicts` gives them whole, as before.
+
+**Tests.** `crates/larchdb/tests/conflicts_fit_in_memory.rs`.
