@@ -112,9 +112,14 @@ impl Commit {
 
     /// Checks everything about a received commit that needs neither its change nor its ledger.
     pub fn check(&self, fleet: FleetId, signature: &Signature) -> Result<()> {
-        let Summary { author, branch, message, .. } = &self.summary;
         self.certificate.check(fleet)?;
         self.certificate.verify(self.purpose(), &self.id().hash.0, signature)?;
+        self.check_form()
+    }
+
+    /// The same without the signatures. A replica checks its own commits so, and seals none that peers would refuse.
+    pub fn check_form(&self) -> Result<()> {
+        let Summary { author, branch, message, .. } = &self.summary;
         if author != self.certificate.name() {
             return Err(Refusal::BadSignature.into());
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Acquire;
 
+use itertools::Itertools;
 use larch_store::{Appended, Batch, Session};
 use larch_tree::Tree;
 
@@ -10,8 +11,8 @@ use super::mainline::tag_before_write_off;
 use super::save_times::SaveTimes;
 use super::{Lock, Locked, Policy, Replica, Snapshot, current, undo};
 use crate::history::{
-    BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, KeptLedger, MAX_MESSAGE, Mainline, Measured,
-    Sight, State, Summary, Version, Withdrawals, held, tables,
+    BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, KeptLedger, MAX_MESSAGE, MOST_PARENTS,
+    Mainline, Measured, Sight, State, Summary, Version, Withdrawals, held, tables,
 };
 use crate::tables::{FORMER_STATES, SAVE_TIMES, WITHDRAWALS};
 use crate::{Error, Result};
@@ -247,6 +248,11 @@ impl<'a> HeadEdit<'a> {
         let before = BranchHead { working: self.head.sealed, ..self.head.clone() };
         let (identity, ledger) =
             (self.replica.identity(&self.session)?, current(&self.session)?.mainline.ledger);
+        // An edit's first commit has all the saves.
+        let has_the_moves = self.fresh.is_empty();
+        while self.head.tips.len() + writes_off.len() > MOST_PARENTS {
+            self.gather_tips(&summary)?;
+        }
         let held = loop {
             let (mut head, saves) = (self.head.clone(), (Measured { ..saves }, marks));
             let held = head.seal(
@@ -264,18 +270,35 @@ impl<'a> HeadEdit<'a> {
             }
             summary.delay += 1;
         };
-        let (held, is_shared) = (HeldCommit { arrived: now, ..held }, self.is_home());
-        HeadEdit::store_commit(&mut self.batch, &held, is_shared);
-        // An edit's first commit has all the saves.
-        if self.fresh.is_empty() {
-            undo::note_held(self, held.id)?;
+        let id = self.keep_own(held)?;
+        if has_the_moves {
+            undo::note_held(self, id)?;
         }
-        self.fresh.push(held.clone());
         // A marked key need not take the state that was saved for it.
         if !marks.is_empty() {
-            self.head = before.joined(&self.session, &self.fresh, before.mainline, &[held.id])?;
+            self.head = before.joined(&self.session, &self.fresh, before.mainline, &[id])?;
         }
-        Ok(held.id)
+        Ok(id)
+    }
+
+    /// Puts an empty commit in the place of as many tips as a commit may name. The saves stay as they are.
+    fn gather_tips(&mut self, summary: &Summary) -> Result<()> {
+        let rest = self.head.tips.split_off(self.head.tips.len().min(MOST_PARENTS));
+        let mut part = BranchHead { working: self.head.sealed, ..self.head.clone() };
+        let summary = Summary { message: "Gather merged commits".into(), ..summary.clone() };
+        let (identity, nothing) = (self.replica.identity(&self.session)?, part.saves(&self.session)?);
+        let held = part.seal(&self.session, &identity, summary, Vec::new(), false, (nothing, Tree::EMPTY))?;
+        self.head.tips = rest.into_iter().merge([self.keep_own(held)?]).collect();
+        Ok(())
+    }
+
+    fn keep_own(&mut self, held: HeldCommit) -> Result<CommitId> {
+        held.commit.check_form()?;
+        let (id, is_shared) = (held.id, self.is_home());
+        let held = HeldCommit { arrived: self.replica.now(), ..held };
+        HeadEdit::store_commit(&mut self.batch, &held, is_shared);
+        self.fresh.push(held);
+        Ok(id)
     }
 
     /// Stores a commit. One that `is_shared` goes in the inbox too.
