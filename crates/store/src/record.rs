@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result};
 
 const MAX_BATCH: usize = 256 << 20;
+/// So many small changes are far below that.
+const LONG_BATCH: usize = 8192;
 /// More than any encoded tree, length or sequence number takes.
 const FIELD_BYTES: usize = 64;
 
@@ -60,6 +62,12 @@ impl Batch {
     /// Whether it changes nothing. It may still have expectations.
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()
+    }
+
+    /// Takes the changes so far, once they are many. A task that grows with history commits these as it goes, since
+    /// one batch has a limit. Its changes then do not take effect together.
+    pub fn take_if_long(&mut self) -> Option<Batch> {
+        (self.changes.len() >= LONG_BATCH).then(|| std::mem::take(self))
     }
 
     pub(crate) fn trees(&self) -> impl Iterator<Item = &Tree> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::step::Step;
 use crate::encoding::digest;
-use crate::history::{CommitId, Mainline, Stored, Version, plain_record, tables};
+use crate::history::{CommitId, Mainline, Run, Stored, Version, plain_record, tables};
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
 use crate::tables::{HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS};
 use crate::{Environment, Error, Hash, Replica, Result, bundle, names};
@@ -158,6 +158,9 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
     if replica.is_depot() && !lacking_changes(&session)?.is_empty() {
         return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
     }
+    if replica.is_depot() {
+        Run::fill_in(&session, current(&session)?.mainline.ledger)?;
+    }
     JOINING.remove(&mut batch, &());
     LIKENESS.remove(&mut batch, &());
     JOINED_WITH.set(&mut batch, &(), &digest_of(invitation));
@@ -182,8 +185,11 @@ pub fn forget_mainline(replica: &Replica) -> Result<()> {
     let _turn = replica.lock(Lock::Mainline)?;
     let (session, mut batch) = (replica.session()?, Batch::default());
     let contents = current(&session)?.mainline.version.contents;
+    for id in tables::COMMITS.keys(&session)? {
+        tables::INBOX.set(&mut batch, &id, &());
+        batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
+    }
     LIKENESS.set(&mut batch, &(), &Likeness { contents });
-    tables::COMMITS.keys(&session)?.iter().for_each(|id| tables::INBOX.set(&mut batch, id, &()));
     tables::MAINLINE.remove(&mut batch, &());
     HEAD.remove(&mut batch, &());
     tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));

@@ -105,6 +105,7 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         } else {
             PACKED.remove(&mut batch, &id);
             dropped.insert(packed.parcel.id);
+            batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
         }
     }
 
@@ -126,11 +127,13 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         } else if strays.insert(id) && idle_since.is_none() {
             STRAYS.set(&mut batch, &id, &now);
             STRAY_BYTES.set(&mut batch, &id, &bytes);
+            batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
         }
     }
     for id in STRAYS.keys(&session)?.iter().filter(|id| !strays.contains(id)) {
         STRAYS.remove(&mut batch, id);
         STRAY_BYTES.remove(&mut batch, id);
+        batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
     }
     commit_if_any(&session, batch)?;
     if is_full {

@@ -8,16 +8,19 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::sight::Sight;
-use super::writes::Write;
-use super::{Change, CommitId, HeldCommit, Stored, tables};
-use crate::{Error, Result};
+use super::writes::{Write, batches_of_writes};
+use super::{Change, CommitId, HeldCommit, Ledger, Stored, held, tables};
+use crate::{Error, Result, work};
 
 /// So many fit in an entry of a leaf.
 const WRITES_PER_PAGE: usize = 256;
+/// About a night of a large fleet.
+const COMMITS_PER_CLONED_RUN: usize = 1024;
 
 /// The writes of `commits`, as pages in key order. A page stands under its last key. It holds the fingerprint
 /// of each write's key, and then the position of each write's commit in the list. A bulk load has no pages,
@@ -44,6 +47,32 @@ fn fingerprint(key: &[u8]) -> Fingerprint {
 impl Run {
     pub(super) fn new(commits: Vec<CommitId>) -> Run {
         Run { commits, pages: Tree::EMPTY }
+    }
+
+    /// Those of steps come first, from the newest.
+    fn all(session: &Session) -> impl Iterator<Item = Result<Run>> {
+        let cloned = tables::CLONED_RUNS.all(session).map_ok(|(_, run)| run);
+        tables::RUNS.all(session).map_ok(|(_, run)| run).chain(cloned)
+    }
+
+    /// Stores runs for the commits of `ledger` that have none, as a clone's have not. It can be cut and run again.
+    pub fn fill_in(session: &Session, ledger: Ledger) -> Result<()> {
+        let indexed: BTreeSet<_> = Run::all(session).map_ok(|run| run.commits).flatten_ok().try_collect()?;
+        let rest = ledger.commits(session, &[]).filter_ok(|(id, _)| !indexed.contains(id));
+        // A bulk commit's change is whole trees, which are as quick to search as a run.
+        let rest = rest.map(|entry| held(session, entry?.0)).filter_ok(|held| !held.commit.bulk);
+        for commits in &rest.chunks(COMMITS_PER_CLONED_RUN) {
+            let commits: Vec<_> = commits.try_collect()?;
+            let (mut run, mut batch) =
+                (Run::new(commits.iter().map(|held| held.id).collect()), Batch::default());
+            for parts in batches_of_writes(session, &commits) {
+                let pages = parts?.iter().flat_map(|part| run.pages_of(part)).collect_vec();
+                run.extend(session, pages.into_iter())?;
+            }
+            tables::CLONED_RUNS.set(&mut batch, &commits[0].id, &run);
+            session.commit(batch)?;
+        }
+        Ok(())
     }
 
     /// The bytes that a position takes: none if there is one commit.
@@ -167,9 +196,9 @@ impl Writers {
     /// The same for those of `commits` that this replica holds. Also returns the others.
     pub fn among_held(sight: &Sight, mut commits: BTreeSet<CommitId>) -> Result<(Writers, Vec<CommitId>)> {
         let (mut runs, mut unindexed) = (Vec::new(), Vec::new());
-        let mut newest_first = tables::RUNS.all(sight.session);
+        let mut newest_first = Run::all(sight.session);
         while !commits.is_empty()
-            && let Some((_, run)) = newest_first.next().transpose()?
+            && let Some(run) = newest_first.next().transpose()?
         {
             match run.commits.iter().filter(|id| commits.remove(id)).count() {
                 0 => {}
@@ -208,6 +237,7 @@ impl Writers {
                 }
             }
         }
+        work::note(self.runs.len() + self.unindexed.len());
         for commit in &self.unindexed {
             for (writers, is_writer) in found.iter_mut().zip(commit.touches(sight.session, sorted_keys)?) {
                 writers.extend(is_writer.then_some(commit.id));

@@ -40,9 +40,6 @@ pub struct CopyCheck {
 }
 
 impl CopyCheck {
-    /// Bounds what one greeting can make a peer read.
-    const MOST_COMMITS: usize = 100_000;
-
     pub fn of(session: &Session, head: &BranchHead) -> Result<CopyCheck> {
         Ok(CopyCheck { life: life(session)?, height: head.mainline.ledger.next_height(session, &head.tips)? })
     }
@@ -53,11 +50,11 @@ impl CopyCheck {
         Ok(unless_damaged(CopyCheck::of(session, head))?.unwrap_or(unanswerable))
     }
 
-    /// A commit that shows `author` to be a copy.
+    /// A commit that shows `author` to be a copy. It may be any since the asker's, however long ago that was.
     pub fn answer(self, session: &Session, author: &str) -> Result<Option<CommitId>> {
         let inbox = tables::INBOX.keys(session)?.into_iter().rev().take_while(|id| id.height >= self.height);
         let inbox = inbox.map(|id| Ok((id, held(session, id)?.commit.summary)));
-        let merged = current(session)?.mainline.ledger.commits(session, &[]).rev().take(Self::MOST_COMMITS);
+        let merged = current(session)?.mainline.ledger.commits(session, &[]).rev();
         for item in inbox.chain(merged) {
             let (id, summary) = item?;
             if id.height < self.height {

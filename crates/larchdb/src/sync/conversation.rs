@@ -180,7 +180,8 @@ impl Node {
         if peer.is_brief && peer.is_depot() {
             self.store_underway().await;
         }
-        if backlog > MOST_OFFERS {
+        // All of history may be wanted from a depot, by a clone or by one that is far behind.
+        if backlog > MOST_OFFERS && !peer.is_depot() {
             Err(Error::Peer(format!("{} offered too many commits", peer.name())))
         } else {
             Ok(())

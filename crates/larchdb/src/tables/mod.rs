@@ -80,6 +80,8 @@ schema! {
     /// A depot's index of who wrote each key, under the complement of the mainline's number so
     /// that the newest comes first.
     RUNS = "run/", u64 => Run, Drop;
+    /// The same for the commits that a depot was cloned with, under the first of each run.
+    CLONED_RUNS = "cloned-run/", CommitId => Run, Drop;
 
     // Branches, by name.
 

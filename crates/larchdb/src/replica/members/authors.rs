@@ -83,12 +83,14 @@ impl Replica {
         for id in ACCEPTED.keys(&session)? {
             if ledger.has_merged(&session, id)? {
                 ACCEPTED.remove(&mut batch, &id);
+                batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
             }
         }
         for &id in commits {
             if !ledger.has_merged(&session, id)? && !self.is_accepted(&session, id)? {
                 ACCEPTED.set(&mut batch, &id, &depot);
                 unbar(&session, &mut batch, id)?;
+                batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
             }
         }
         commit_if_any(&session, batch)
