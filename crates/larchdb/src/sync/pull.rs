@@ -48,6 +48,14 @@ impl Node {
             }
             self.report_failure("fetching a commit", &error);
             let is_final = matches!(error, Error::Refused(_) | Error::MissingChange(_));
+            let error = match error {
+                Error::MissingChange(_) => Error::Peer(format!(
+                    "{} no longer has commit {}, which it had merged",
+                    peer.name(),
+                    id.short()
+                )),
+                error => error,
+            };
             // A van that carried a revoked van's commit has done nothing wrong itself.
             if !peer.state().withheld.contains_key(&id) {
                 self.update_peer(peer, |state| state.failure = Some(error.into()));
