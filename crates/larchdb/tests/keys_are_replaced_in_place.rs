@@ -84,6 +84,32 @@ fn a_depot_replaces_its_own_key_and_keeps_its_members() {
 }
 
 #[test]
+fn an_expired_van_gets_no_reply_and_its_carried_work_waits_for_its_new_key() {
+    let fleet = Fleet::with_keys(10);
+    let (expired, mut relay) = (fleet.van("expired"), fleet.van("relay"));
+    let Fleet { mut depot, served, dir } = fleet;
+    drop(served);
+    for years in [2, 4, 6] {
+        (depot, relay) = (years_on(&depot, years), years_on(&relay, years));
+        relay.sync(&serve(&depot, &[]).address).unwrap();
+    }
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+
+    home(&expired).put(key(1), "late").unwrap();
+    let request = expired.write_bundle(&Scope::Commits, Vec::new()).unwrap();
+    let reply = fleet.depot.write_bundle(&Scope::Reply(Box::new(request)), Vec::new());
+    assert!(reply.unwrap_err().to_string().contains("has expired"));
+    expired.sync(&serve(&relay, &[]).address).unwrap();
+    fleet.sync(&relay);
+    assert_eq!(text(&main_of(&fleet.depot), &key(1)).unwrap(), "value 1");
+    assert_eq!(fleet.depot.membership().unwrap().barred[0].author, "expired");
+
+    let invitation = fleet.depot.invite_keeping_old_key("expired", Role::Van).unwrap();
+    expired.rekey_from(&fleet.served.address, &invitation).unwrap();
+    assert_eq!(text(&main_of(&fleet.depot), &key(1)).unwrap(), "late");
+}
+
+#[test]
 fn an_expired_van_follows_the_errors_advice() {
     let fleet = Fleet::with_keys(10);
     let van = fleet.van("van-1");

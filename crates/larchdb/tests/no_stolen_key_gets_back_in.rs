@@ -240,16 +240,16 @@ impl World {
     }
 
     /// One round of the manual's steps. Returns whether every honest member was in, and nothing was left to do.
-    fn follow_the_manual(&mut self) -> bool {
+    fn follow_the_manual(&mut self, round: usize) -> bool {
         let safe = self.machines[SAFE].replica.clone();
         let (before, others) = (safe.members().unwrap(), self.honest().into_iter().filter(|&it| it != SAFE));
         let refused = others.filter(|&member| self.meet(member, SAFE).is_none()).collect_vec();
-        // A revocation is repeated only if the word of it has been lost.
+        // A revocation is repeated only if the word of it has been lost, or cannot get here.
         for lost in 0..self.machines.len() {
             let Machine { replica, is_lost, .. } = &self.machines[lost];
             let keys = before.iter().filter(|it| it.name == replica.name() && !it.revoked);
             let is_forgotten = *is_lost && !self.machines[SAFE].has_heard.contains(&lost);
-            if refused.is_empty() && is_forgotten && keys.count() > 0 {
+            if (refused.is_empty() || round > 2) && is_forgotten && keys.count() > 0 {
                 self.revoke(SAFE, lost);
             }
         }
@@ -269,14 +269,15 @@ impl World {
 
     fn end(&mut self) {
         // A restored depot may have forgotten a stolen member, which only a new key for that depot shuts out.
-        if (0..self.machines.len()).any(|it| self.machines[it].is_lost && !self.knows(SAFE, it)) {
+        let known = self.machines[SAFE].replica.members().unwrap().into_iter().map(|it| it.key).collect_vec();
+        if self.machines.iter().any(|it| it.is_lost && !known.contains(&key_of(&it.replica))) {
             for depot in self.honest().into_iter().filter(|&it| self.machines[it].was_restored).collect_vec()
             {
                 self.machines[depot].invited = None;
                 self.rekey(depot);
             }
         }
-        let mut calm_rounds = (0..12).map(|_| self.follow_the_manual()).tuple_windows();
+        let mut calm_rounds = (0..12).map(|round| self.follow_the_manual(round)).tuple_windows();
         let has_settled = calm_rounds.any(|(first, second)| first && second);
         assert!(has_settled, "some honest member never got back in: {:#?}", self.told);
         let depots = self

@@ -157,6 +157,13 @@ impl Certificate {
         self.expires().saturating_sub(LIFETIME)
     }
 
+    pub(crate) fn require_unexpired(&self, now: Option<u64>) -> Result<(), Refusal> {
+        if now.is_some_and(|now| now > self.expires()) {
+            return Err(Refusal::Expired { name: self.name().into() });
+        }
+        Ok(())
+    }
+
     /// Whether a depot should issue a fresh one.
     pub fn due_for_renewal(&self, now: u64) -> bool {
         self.expires().saturating_sub(now) < LIFETIME - RENEW_AFTER

@@ -367,9 +367,12 @@ fn a_new_key_adopts_only_its_own_members_listed_commits() {
     ];
     for order in facts.iter().permutations(3) {
         let mut roster = fleet.hear(order);
-        assert_eq!([1, 2].map(|n| roster.check_author(&old.certificate, &[n; 32]).is_ok()), [true, false]);
+        assert_eq!(
+            [1, 2].map(|n| roster.check_author(&old.certificate, &[n; 32], None).is_ok()),
+            [true, false]
+        );
         revoke(&mut roster, fleet.get("d1"), &new);
-        assert!(roster.check_author(&old.certificate, &[1; 32]).is_err());
+        assert!(roster.check_author(&old.certificate, &[1; 32], None).is_err());
     }
 }
 

@@ -158,7 +158,7 @@ impl Replica {
     fn set_aside(&self, header: &Header, reader: &mut Reader<impl Read>, session: &Session) -> Result<()> {
         let mut commits = self.read_commits(header, reader, session)?.commits;
         let roster = self.roster(session)?;
-        commits.retain(|held| roster.check_author(&held.commit.certificate, &held.id.hash.0).is_err());
+        commits.retain(|held| roster.check_author(&held.commit.certificate, &held.id.hash.0, None).is_err());
         self.keep_commits(commits).map(drop)
     }
 

@@ -17,6 +17,10 @@ const LATEST_TIME: u32 = u32::MAX - (1 << 24);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Policy {
     edition: u32,
+    // Off by default. With it, edits to different fields of one JSON record merge with no conflict; how many conflicts
+    // that saves has not been measured. It is off because Larch cannot know that a record's fields are independent. Turn
+    // it on where they are. Merging a key that 800 crews wrote took 53 ms, against 56 ms without:
+    // journal/what-a-write-replaces.md.
     pub merges_fields: bool,
 }
 

@@ -120,9 +120,12 @@ impl Node {
         let withheld = peer.until(|| Some(peer.state().withheld.clone()).filter(|it| !it.is_empty())).await;
         sleep(LOOK_FOR_ACCEPTED_EVERY).await;
         for (id, author) in withheld {
-            if self.view().roster.check_author(&author, &id.hash.0).is_ok()
-                || self.work(move |node| node.replica.is_accepted(&node.replica.session()?, id)).await?
-            {
+            let may_merge = move |node: &Node| -> Result<bool> {
+                let (replica, session) = (&node.replica, node.replica.session()?);
+                let bar = replica.bar_to_author(&session, &node.view().roster, id, &author)?;
+                Ok(bar.is_none() || replica.is_accepted(&session, id)?)
+            };
+            if self.work(may_merge).await? {
                 self.update_peer(peer, |state| state.withheld.remove(&id).map(|_| state.wanted.insert(id)));
             }
         }

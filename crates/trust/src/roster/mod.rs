@@ -150,7 +150,13 @@ impl Roster {
     }
 
     /// Refuses the commit with this hash unless its `author` may write, or the same member's new key has adopted it.
-    pub fn check_author(&self, author: &Certificate, commit: &[u8; 32]) -> Result<(), Refusal> {
+    /// Only depots pass `now`.
+    pub fn check_author(
+        &self,
+        author: &Certificate,
+        commit: &[u8; 32],
+        now: Option<u64>,
+    ) -> Result<(), Refusal> {
         author.require_enforced()?;
         let is_heir = |place: &usize| match &*self.log[*place] {
             Fact::Adopted(it) => {
@@ -161,7 +167,11 @@ impl Roster {
             _ => false,
         };
         let is_adopted = || self.adopted.get(author.name()).is_some_and(|places| places.iter().any(is_heir));
-        self.standing(author).or_else(|refusal| if is_adopted() { Ok(()) } else { Err(refusal) })
+        // The commit may be older than its author's latest renewal.
+        let renewed = self.member(&author.key()).filter(|it| !it.revoked).map(|it| it.certificate);
+        let latest = renewed.filter(|it| it.expires() > author.expires()).unwrap_or(author);
+        let may_write = self.standing(author).and_then(|()| latest.require_unexpired(now));
+        may_write.or_else(|refusal| if is_adopted() { Ok(()) } else { Err(refusal) })
     }
 
     /// The revocations that count here.
@@ -215,10 +225,7 @@ impl Roster {
         self.authenticate(certificate, proven)?;
         self.standing(certificate)?;
         certificate.require_enforced()?;
-        if now.is_some_and(|now| now > certificate.expires()) {
-            return Err(Refusal::Expired { name: certificate.name().into() });
-        }
-        Ok(())
+        certificate.require_unexpired(now)
     }
 
     /// What outlives the revocation of a depot: the grants and revocations that it is known to have signed,

@@ -6,7 +6,7 @@
 //! operator accepts it. Without the second, a depot that merged it before hearing could never agree with the rest.
 
 use larch_store::{Batch, Session};
-use larch_trust::{PublicKey, Refusal, Roster};
+use larch_trust::{Certificate, PublicKey, Refusal, Roster};
 
 use crate::history::{Commit, CommitId, HeldCommit, Inbox, Ledger, held, plain_record, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, current};
@@ -20,7 +20,7 @@ const MOST_IN_A_BATCH: usize = 1024;
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Author(String);
 
-/// A commit of a revoked key, which waits for an operator to accept it or write it off.
+/// A commit of a revoked or expired key, which waits for an operator to accept it or write it off.
 #[derive(Clone, Debug)]
 pub struct Barred {
     /// The commit.
@@ -36,7 +36,7 @@ pub struct Barred {
 impl Barred {
     pub(super) fn warning(&self, is_depot: bool) -> String {
         let Barred { id, author, is_here, is_accepted } = self;
-        let why = format!("A commit by {author} is barred, since its key is revoked");
+        let why = format!("A commit by {author} is barred, since its key is revoked or has expired");
         match (is_depot, is_accepted, is_here) {
             (true, true, _) => format!(
                 "A commit by {author} has been accepted, but has not arrived. It merges when a replica that holds it \
@@ -120,10 +120,26 @@ impl Replica {
         id: CommitId,
         commit: &Commit,
     ) -> Result<Option<Refusal>> {
-        let Err(refusal) = roster.check_author(&commit.certificate, &id.hash.0) else { return Ok(None) };
+        let Some(refusal) = self.bar_to_author(session, roster, id, &commit.certificate)? else {
+            return Ok(None);
+        };
         // A replica that is shut out keeps its own work, for when it is let back in.
         let is_own = commit.certificate.key() == self.identity(session)?.certificate.key();
         Ok((!is_own && !self.is_accepted(session, id)?).then_some(refusal))
+    }
+
+    /// Why the commit is barred, unless an operator or another depot has let it through.
+    pub(crate) fn bar_to_author(
+        &self,
+        session: &Session,
+        roster: &Roster,
+        id: CommitId,
+        author: &Certificate,
+    ) -> Result<Option<Refusal>> {
+        // One that came in time does not expire while it waits.
+        let now = self.time_for_expiry(&self.identity(session)?.certificate, None);
+        let now = if now.is_some() && tables::INBOX.has(session, &id)? { None } else { now };
+        Ok(roster.check_author(author, &id.hash.0, now).err())
     }
 
     /// Says whether a commit that has just come, by link or bundle, is barred. Such a commit is still taken, but only

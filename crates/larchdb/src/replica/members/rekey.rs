@@ -6,6 +6,7 @@ use larch_store::Session;
 use larch_trust::{Fact, Identity, SecretKey};
 
 use crate::history::{held, tables};
+use crate::replica::custody::on_two_depots;
 use crate::replica::{Lock, Locked, current};
 use crate::tables::{IDENTITY, TURNED_AWAY};
 use crate::{Error, Replica, Result};
@@ -66,9 +67,12 @@ impl Replica {
         }
         // The one depot that merged a van's commit may yet be restored from before that.
         if !self.is_depot() {
-            let ledger = current(session)?.mainline.ledger;
+            let (ledger, safe) =
+                (current(session)?.mainline.ledger, on_two_depots(session, &*self.roster(session)?)?);
             for id in tables::COMMITS.keys(session)? {
-                unsent.extend(ledger.has_merged(session, id)?.then_some(id));
+                unsent.extend(
+                    (ledger.has_merged(session, id)? && !safe.has_merged(session, id)?).then_some(id),
+                );
             }
         }
         let own = |id| Ok((held(session, id)?.author() == self.name()).then_some(id.hash.0));

@@ -54,6 +54,9 @@ pub struct Import {
     settles: Settles,
     /// Which of the records that share an id to keep [default: refuse the file]
     #[arg(long, value_parser = PossibleValuesParser::new(["first", "last"]).map(|name| keep(&name)))]
+    // This, `skip_missing` and `totals` are off by default, because each guesses which rows matter. They let in a file
+    // that would be refused; there is no gain to measure. Give one after reading the rows that the refusal names:
+    // journal/records-from-files.md.
     keep: Option<Keep>,
     /// Leave out records that have no id [default: refuse the file]
     #[arg(long)]
@@ -63,6 +66,8 @@ pub struct Import {
     totals: Option<Totals>,
     /// Store each record just as the file has it, with CSV cells as text [default: lay it over the stored one]
     #[arg(long, visible_alias = "exact")]
+    // Off by default, because another program's respellings would then be saved as edits. It keeps a file's exact text,
+    // and no gain has been measured. Give it where the spelling is the data: journal/telling-edits-from-respellings.md.
     as_text: bool,
     /// The file's format [default: by its extension, or else its contents]
     #[arg(long, value_parser = format())]
