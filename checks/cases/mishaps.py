@@ -167,17 +167,22 @@ def repair(scene: Scene) -> None:
     claim, depot, van = scene.claim, scene.depot, scene.join("van")
     save(depot, scene.noise(30_000, 200))
     sync(depot, van)
-    put(van, unsent="B")
     van.must("gc")
     good = table(van)
-    with max((van.directory / "segments").iterdir(), key=lambda path: path.stat().st_size).open(
-        "r+b"
-    ) as file:
-        file.seek(500_000)
-        file.write(b"rot")
+    segment = max((van.directory / "segments").iterdir(), key=lambda path: path.stat().st_size)
+    # Some of the file is history, which a scan does not read.
+    for spot in range(500_000, segment.stat().st_size - 500_000, 200_000):
+        with segment.open("r+b") as file:
+            file.seek(spot)
+            file.write(b"rot")
+        if outcome(van, "scan") != "ok":
+            break
+        claim("a scan that meets no damage is right", table(van) == good, equals=True)
     claim("damage is reported", [outcome(van, "scan"), outcome(van, "verify")], equals=["damaged"] * 2)
     van.must("verify", "--repair-from", address(depot))
     claim("a peer mends it", table(van) == good, equals=True)
+    put(van, unsent="B")
+    good["unsent"] = "B"
     (van.directory / "head").unlink()
     claim("a lost head is reported", outcome(van, "get", "unsent"), equals="damaged")
     van.must("salvage")
