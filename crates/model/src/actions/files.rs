@@ -56,13 +56,12 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let Some(mut file) = scene.notebook().file.clone() else { return Ok(false) };
     file.rows.insert(key, Value::spelled(word, &file.rows[key]));
     // A new row's cells are only text, unless a stored record shows their types.
-    let adds_a_row = KEYS.iter().any(|key| file.rows[key].is_record() && !file.saved[key].is_record());
+    let adds_a_row = KEYS.iter().any(|key| {
+        file.rows[key].is_record() && !(file.saved[key].is_record() && file.stamps.contains_key(key))
+    });
     let has_types = before.values().any(|shown| shown.0.iter().all(Value::is_record));
     if file.is_table && (!file.rows.values().all(fits_a_table) || (adds_a_row && !has_types)) {
         return Ok(false);
-    }
-    if file.is_table && !file.stamps.keys().any(|key| file.rows[key].is_record()) {
-        file.stamps.clear();
     }
     scene.notebook().file = Some(file.clone());
     let (format, name) = format_and_name(scene, file.is_table);
@@ -110,6 +109,10 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     repeated.retain(|(key, value)| {
         *value != Value::Absent && file.rows[key] == *value && !before[key].is_conflict()
     });
+    // A table that has been imported with no stamp left is no longer its export.
+    if file.is_table && !file.stamps.keys().any(|key| file.rows[key].is_record()) {
+        file.stamps.clear();
+    }
     let notebook = scene.notebook();
     let has_sealed = imported.saved.origin().commits != notebook.origin.commits;
     notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
