@@ -14,3 +14,14 @@ fn a_row_that_joins_an_existing_side_outlives_the_undo_of_a_later_save() {
 fn a_rewritten_row_is_not_taken_for_an_addition_to_an_older_export() {
     ends("j=Byp", "records; v1 tabulate; d1 set j ..q; v1 sync d1; v1 tabulate; v1 reimport j Byp");
 }
+
+#[test]
+fn a_removed_row_conflicts_with_a_value_that_a_table_cannot_hold() {
+    ends("j=-|T", "records; v2 put j A..; v2 tabulate; v2 sync d1; d1 set j T; v2 sync d1; v2 reimport j -");
+}
+
+#[test]
+fn a_table_that_has_lost_every_stamp_may_add_a_key() {
+    let emptied = "records; v2 tabulate; v2 reimport k -; v2 set k .x.";
+    ends("j=Axp", &format!("{emptied}; v2 reimport j ..q; v2 set j -; v2 reimport j Axp"));
+}

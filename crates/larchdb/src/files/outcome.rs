@@ -199,7 +199,11 @@ impl Judge<'_> {
             });
         }
         let mut base = Base::Spared;
-        for (&id, origin) in self.origins.iter().filter(|(_, origin)| fits(&origin.capacity)) {
+        for (&id, origin) in self.origins {
+            let may_delete = fits(&origin.capacity);
+            if !may_delete && (origin.shown.is_none() || self.if_stale == IfStale::Overwrite) {
+                continue;
+            }
             let Some(shown) = &origin.shown else { return Ok(Base::Unproven(Doubt::UnknownExport)) };
             if !shown.range().contains(key) && self.if_stale == IfStale::Overwrite {
                 return Ok(Base::Stored);
@@ -211,6 +215,10 @@ impl Judge<'_> {
             }
             let value =
                 shown.get(self.session, key)?.filter(|value| is_covered && origin.capacity.holds(key, value));
+            // A record that was shown, and has since become something else, is a clash like any other.
+            if !may_delete && value.is_none() {
+                continue;
+            }
             match &base {
                 Base::Shown(.., other) if *other != value => return Ok(Base::Unproven(Doubt::UnknownExport)),
                 Base::Shown(..) => {}

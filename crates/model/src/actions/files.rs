@@ -92,8 +92,10 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         let (shown, found) = (&before[key], &after[key]);
         let has_no_stamp =
             file.stamps.is_empty() || (!file.stamps.contains_key(key) && file.rows[key] != Value::Absent);
-        let is_plain = !file.is_table && has_no_stamp;
-        if found == shown && (is_plain || file.rows[key] != file.saved[key]) {
+        // A table with no stamp at all is no export, and may add any key.
+        let is_added = file.stamps.is_empty() && *shown == Value::Absent.into();
+        let is_plain = if file.is_table { is_added } else { has_no_stamp };
+        if found == shown && ((is_plain && !file.is_table) || file.rows[key] != file.saved[key]) {
             let row = Some(&file.rows[key]).filter(|row| shown.0.contains(row));
             meant.push((key, row.unwrap_or(shown.last()).clone()));
         }

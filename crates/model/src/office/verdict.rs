@@ -158,8 +158,8 @@ impl Import {
             let is_made =
                 is_committed && self.refusal.is_none() && is(&self.before, shown) && is(&self.after, value);
             let delivery = Delivery { at: self.at, value, committed: is_made.then_some(self.syncs[self.at]) };
-            // A new row that was declined has left no trace, so taking it out again has nothing to take back.
-            if !is_declined || shown.is_some() {
+            // An addition or a deletion that was declined has left no trace, so there is nothing to take back.
+            if !is_declined || shown.and(value).is_some() {
                 file.delivered_by_any.borrow_mut().entry(cell).or_default().push(delivery);
             }
             if !is_declined {
