@@ -11,6 +11,8 @@ at once, which is more than the manual advised. After each failure the same step
 none as large is tried until there is more room. If the delta itself is what does not fit, the van compares trees, which needs no room for one. If
 that fails too, it says once how much it needs. The manual now advises 2.5 times a clone.
 
+A one-off sync also moves the crew's branch along when room is short. The branch kept the version that it rested on, so 60 nights' steps filled the disk as one step had.
+
 **Tests.** The last three in `tests/transfers_fit_the_disk.rs`.
 
 **Cost.** A van with little room downloads each night's step, and not the smaller direct one. An edition may be downloaded twice, as a delta and then as trees.

@@ -72,6 +72,15 @@ impl Node {
         let mut reached = None;
         while let Some((step, parcel, fetch, source)) = queued.recv().await {
             let mut room = self.room().await?;
+            // The crew's branch keeps the mainline that it rests on, and a one-off sync moves it only at the end.
+            let view = self.view();
+            if self.is_brief
+                && room.lack_for(&step.claim) > 0
+                && view.branch.is_some_and(|branch| branch.mainline != view.mainline)
+                && let Err(error) = self.update_branch_unless_held(false).await
+            {
+                tracing::debug!(%error, "the branch is not moved to make room");
+            }
             // A collection may drop any other mainline, such as the one where another depot's chain starts.
             if reached.into_iter().chain([self.view().mainline]).any(|id| step.claim.starts_at(id))
                 && self.make_room(room.most_for(&step.claim), room.free).await
