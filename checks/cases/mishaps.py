@@ -169,9 +169,10 @@ def repair(scene: Scene) -> None:
     sync(depot, van)
     van.must("gc")
     good = table(van)
-    segment = max((van.directory / "segments").iterdir(), key=lambda path: path.stat().st_size)
-    # Some of the file is history, which a scan does not read.
-    for spot in range(500_000, segment.stat().st_size - 500_000, 200_000):
+    segments = sorted((van.directory / "segments").iterdir())
+    spots = [(spot, it) for it in segments for spot in range(500_000, it.stat().st_size - 500_000, 200_000)]
+    # Some of those hold history, which a scan does not read.
+    for spot, segment in sorted(spots):
         with segment.open("r+b") as file:
             file.seek(spot)
             file.write(b"rot")
