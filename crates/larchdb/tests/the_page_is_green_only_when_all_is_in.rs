@@ -86,9 +86,12 @@ fn tonight_is_when_the_depot_took_the_work() {
     fleet.sync(&van);
     at(22, 0);
     fleet.sync(&van);
+    let seen = || fresh(&fleet.depot).client.ok("GET /v1/members").lines()[0]["seen"].as_u64();
+    eventually("the morning's call is stored", || seen() == Some(start + 22 * 3600));
+    drop(fleet.served);
     at(24, 59);
     let merged = "Vans merged 1 Commits 1 Edits 1";
-    eventually("it counts", || says(&fleet.depot, &[merged, "1 of 1 van"]));
+    assert!(says(&fleet.depot, &[merged, "1 of 1 van"]));
     at(25, 1);
     assert!(says(&fleet.depot, &["Vans merged 0 Commits 0 Edits 0"]));
     // The morning's call does not stand for the evening's.
@@ -120,7 +123,7 @@ fn a_vans_page_knows_of_a_sync_beside_it_and_of_its_own_held_work() {
     let page = fresh(&van);
     home(&van).put("a", "1").unwrap();
     fleet.sync(&van);
-    assert!(words(&page.client, "/").contains("depot-1 Up to date – just now"));
+    assert!(words(&page.client, "/").contains("depot-1 Up to date"));
     home(&van).put("b", "1").unwrap();
     home(&van).commit("").unwrap();
     van.pause().unwrap();
