@@ -261,9 +261,13 @@ impl World {
         self.rule(SAFE);
         for &member in &refused {
             if self.meet(member, SAFE).is_none() {
-                self.invite(member, SAFE).and_then(|()| self.rekey(member));
+                // If it is another depot that refuses this one, the refusal says to get a new key from it.
+                let is_refuser = round % 4 == 3 && self.machines[member].replica.role() == Role::Depot;
+                let (refused, inviter) = if is_refuser { (SAFE, member) } else { (member, SAFE) };
+                self.invite(refused, inviter).and_then(|()| self.rekey(refused));
             }
         }
+        self.told.push(format!("the operator's round {round} began with {refused:?} refused"));
         refused.is_empty() && before == safe.members().unwrap()
     }
 

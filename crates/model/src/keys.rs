@@ -12,8 +12,8 @@ pub struct Keys {
     pub spent: BTreeSet<PublicKey>,
     /// Keys that a depot revoked, and that a ruling may bring back.
     pub revoked: BTreeSet<PublicKey>,
-    /// The keys that a depot revoked under each name.
-    pub revoked_as: BTreeMap<String, BTreeSet<PublicKey>>,
+    /// For each name, the keys that were revoked under it, each with the key of the depot that did it.
+    pub revoked_as: BTreeMap<String, Vec<(PublicKey, PublicKey)>>,
     /// Whether anybody has used the recovery key.
     pub has_ruling: bool,
 }

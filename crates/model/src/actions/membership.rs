@@ -17,8 +17,11 @@ pub fn rekey(scene: &mut Scene) -> Checked<bool> {
     }
     // A revocation covers a key that took the name at a depot which had not heard of it.
     let (keys, out) = (&scene.fleet.witness.keys, depot.members(|it| it.revoked)?);
-    let has_heard = |key| depot.has_revoked.contains(key) || out.contains(key) && !keys.spent.contains(key);
-    let is_heir = keys.revoked_as.get(machine.replica.name()).is_some_and(|all| !all.iter().all(has_heard));
+    let all = keys.revoked_as.get(machine.replica.name()).map_or(&[][..], Vec::as_slice);
+    // That a key is out there shows that the depot has heard only if nothing else could have put it out.
+    let is_sole_cause =
+        |key| !keys.spent.contains(key) && all.iter().filter(|(it, _)| it == key).count() == 1;
+    let is_heir = !all.iter().all(|(key, by)| *by == issuer || out.contains(key) && is_sole_cause(key));
     replace_key(scene, is_heir, |scene| {
         let machines = &scene.fleet.machines;
         (issuer, machines[scene.name].rekey_at(&machines[scene.peer]))
@@ -70,7 +73,7 @@ pub fn revoke(scene: &mut Scene) -> Checked<bool> {
     let name = machines[scene.peer].replica.name();
     let heirs = machines.values().filter(|it| it.replica.name() == name && !known.contains(&it.key()));
     keys.revoked.extend(heirs.map(|it| it.key()).chain([key]));
-    keys.revoked_as.entry(name.into()).or_default().insert(key);
+    keys.revoked_as.entry(name.into()).or_default().push((key, machines[scene.name].key()));
     scene.fleet.witness.keys.spend_heirs(key, &known);
     scene.machine().has_revoked.insert(key);
     Ok(true)
