@@ -45,7 +45,7 @@ fn a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work() {
         "fields; v2 set j C..; v1 put j ..q; v2 send d1; v2 set j ..q; v2 sync d2; v1 sync d2; v1 set j ..q";
     ends("j=-|Axq", &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v1 load d1; v1 set j -"));
     let disputed = "fields; v1 set k .y.; d2 set k Byp; v1 sync d2; d2 set k .._; v1 set k ..q; v1 load d2";
-    ends("k=Ayp|By_|Byq|Cyq", &format!("{disputed}; v1 send d1; d1 write-off; v1 revert 3; d1 put k C.."));
+    ends("k=Cy_|Cyq", &format!("{disputed}; v1 send d1; d1 write-off; v1 revert 3; d1 set k C.."));
 }
 
 #[test]
