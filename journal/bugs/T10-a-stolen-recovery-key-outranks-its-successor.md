@@ -6,7 +6,7 @@ Found by the review before this round.
 
 **Cause.** Greetings compared the ranks of rulings by different keys, so the new one was never sent.
 
-**Fix.** A greeting says which key made its ruling and which is trusted. A new key's first ruling also starts afresh: it used to carry on all that the thief had decided.
+**Fix.** A greeting says which key made its ruling and which is trusted. A new key's first ruling also drops the old one's reinstatements, which may be a thief's.
 
 **Cost.** After a lost key is replaced, the next ruling must name again any member that an earlier one had reinstated.
 

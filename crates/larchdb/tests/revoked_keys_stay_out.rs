@@ -161,6 +161,100 @@ fn revoking_a_name_covers_a_key_that_it_took_elsewhere_and_not_the_van_that_repl
     }
 }
 
+fn rekey(member: &Replica, depot: &Replica, served: &Served) -> Replica {
+    let invitation = depot.invite_keeping_old_key(member.name(), member.role()).unwrap();
+    member.rekey_from(&served.address, &invitation).unwrap()
+}
+
+fn tell(from: &Replica, to: &Replica) {
+    to.apply_bundle(&bundle(from, Scope::Commits)[..]).unwrap();
+}
+
+/// A van, a second depot, and a third that is stolen. All know each other.
+fn with_a_thief() -> (Fleet, [Replica; 3]) {
+    let fleet = Fleet::with_keys(1);
+    let (van, d2, thief) = (fleet.van("v1"), fleet.join("d2", Role::Depot), fleet.join("thief", Role::Depot));
+    fleet.sync(&d2);
+    (fleet, [van, d2, thief])
+}
+
+#[test]
+fn an_heir_that_is_out_on_a_thiefs_word_is_reported_and_its_own_ruling_lets_it_in() {
+    let (fleet, [_, d2, thief]) = with_a_thief();
+    let d2 = rekey(&d2, &fleet.depot, &fleet.served);
+    thief.revoke("d2").unwrap();
+    fleet.sync(&thief);
+    fleet.depot.revoke("thief").unwrap();
+    assert!(is_revoked(d2.sync(&fleet.served.address)));
+
+    d2.revoke("thief").unwrap();
+    d2.recover(&recovery_key(&fleet.depot), &[]).unwrap();
+    fleet.sync(&d2);
+
+    let (fleet, [van, _, thief]) = with_a_thief();
+    let gossip = fleet.van("gossip");
+    rekey(&van, &fleet.depot, &fleet.served);
+    fleet.depot.revoke("thief").unwrap();
+    thief.revoke("v1").unwrap();
+    tell(&thief, &gossip);
+    fleet.sync(&gossip);
+    let warnings = fleet.depot.membership().unwrap().warnings;
+    assert!(warnings.iter().any(|it| it.contains("v1 is shut out on the word of thief")), "{warnings:?}");
+}
+
+#[test]
+fn an_heirs_revocation_spares_the_invitation_for_its_replacement() {
+    let (fleet, [van, d2, _]) = with_a_thief();
+    rekey(&van, &fleet.depot, &fleet.served);
+    d2.revoke("v1").unwrap();
+    let (invitation, dir) = (d2.invite("v1", Role::Van).unwrap(), fleet.dir.path().join("new"));
+    (0..2).for_each(|_| _ = fleet.sync(&d2));
+    Replica::clone_from(&serve(&d2, &[]).address, dir, &invitation, CloneOptions::default()).unwrap();
+}
+
+#[test]
+fn a_ruling_keeps_the_vans_of_its_depots_earlier_key_and_not_the_heir_of_a_revoked_van() {
+    let (fleet, [van, d2, thief]) = with_a_thief();
+    let (invitation, dir) = (d2.invite("own", Role::Van).unwrap(), fleet.dir.path().join("own"));
+    let own =
+        Replica::clone_from(&serve(&d2, &[]).address, dir, &invitation, CloneOptions::default()).unwrap();
+    let stolen = rekey(&van, &d2, &serve(&d2, &[]));
+    let d2 = d2.rekey().unwrap();
+    thief.revoke("d2").unwrap();
+    tell(&thief, &d2);
+    fleet.depot.revoke("v1").unwrap();
+    fleet.depot.revoke("thief").unwrap();
+    tell(&fleet.depot, &d2);
+
+    d2.recover(&recovery_key(&fleet.depot), &[]).unwrap();
+    let served = serve(&d2, &[]);
+    own.sync(&served.address).unwrap();
+    assert!(is_revoked(stolen.sync(&served.address)));
+}
+
+#[test]
+fn a_thiefs_hidden_van_outlasts_neither_his_new_key_nor_a_new_recovery_key() {
+    for by_ruling in [false, true] {
+        let (fleet, [van, _, thief]) = with_a_thief();
+        let (invitation, dir) = (thief.invite("puppet", Role::Van).unwrap(), fleet.dir.path().join("puppet"));
+        let puppet =
+            Replica::clone_from(&serve(&thief, &[]).address, dir, &invitation, CloneOptions::default());
+        let (puppet, thief) = (puppet.unwrap(), thief.rekey().unwrap());
+        tell(&thief, &van);
+        fleet.sync(&van);
+        fleet.depot.revoke(&if by_ruling { thief.key().to_string() } else { "thief".into() }).unwrap();
+        if by_ruling {
+            fleet.depot.recover(&recovery_key(&fleet.depot), &[]).unwrap();
+            fleet.depot.create_recovery_key(fleet.dir.path().join("second"), true).unwrap();
+            fleet.depot.recover(&recovery_key(&fleet.depot), &[]).unwrap();
+        }
+        assert!(matches!(
+            puppet.sync(&fleet.served.address),
+            Err(Error::Refused(Refusal::IssuerRevoked { .. }))
+        ));
+    }
+}
+
 #[test]
 fn a_seed_from_a_revoked_depot_gives_no_mainline() {
     let fleet = Fleet::with_keys(10);

@@ -6,7 +6,7 @@ use crate::adoption::COMMITS_PER_ADOPTION;
 use crate::certificate::Mark;
 use crate::keys::{digest, shorten};
 use crate::restriction::Terms;
-use crate::revocation::SPARES_NAMESAKES;
+use crate::revocation::{SPARES_NAMESAKES, following};
 use crate::{
     Adoption, Certificate, Endorsement, Fact, Invitation, PublicKey, Refusal, Restriction, Revocation, Role,
     Roster, Ruling, SecretKey, Signature, check_name,
@@ -63,13 +63,18 @@ impl Identity {
     /// Revokes a member, and any [heir](Roster::heirs) to its name that `roster` does not know. If it is a depot,
     /// the admissions and revocations of its that `roster` knows stay good, and no others.
     pub fn revoke(&self, who: &Certificate, roster: &Roster) -> Result<Fact, Refusal> {
-        let namesakes = roster.members().filter(|it| !it.revoked && it.certificate.name() == who.name());
+        let namesakes = roster.members().filter(|it| it.certificate.name() == who.name());
         self.revoke_keeping(who, roster, namesakes.map(|it| it.certificate.mark()))
     }
 
-    /// Revokes an heir. The revocation that missed it covers the others, so this one spares its namesakes.
-    pub fn revoke_heir(&self, who: &Certificate, roster: &Roster) -> Result<Fact, Refusal> {
-        self.revoke_keeping(who, roster, [SPARES_NAMESAKES])
+    /// Revokes an heir. The `cause` that missed it covers the others, so this one spares its namesakes.
+    pub fn revoke_heir(
+        &self,
+        who: &Certificate,
+        cause: &Revocation,
+        roster: &Roster,
+    ) -> Result<Fact, Refusal> {
+        self.revoke_keeping(who, roster, [SPARES_NAMESAKES, following(&shorten(cause.id()))])
     }
 
     fn revoke_keeping(

@@ -5,11 +5,16 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Mark;
-use crate::keys::{Digest, digest, joined};
+use crate::keys::{Digest, digest, joined, shorten};
 use crate::{Certificate, FleetId, Identity, Refusal, Signature};
 
 /// Among the kept, this says that a revocation does not cover other keys with the member's name.
 pub(crate) const SPARES_NAMESAKES: Mark = *b"spares namesakes";
+
+/// Among the kept, this says which revocation an heir's follows from.
+pub(crate) fn following(cause: &Mark) -> Mark {
+    shorten(digest("larch 2 cause", &[cause]))
+}
 
 /// Revokes one key.
 ///
@@ -68,12 +73,14 @@ impl Revocation {
         certificate.rests_on(|depot| depot == self.who.key(), |mark| self.keeps(mark))
     }
 
+    /// Whether it covers the member's name, and not only this key.
+    pub fn covers_name(&self) -> bool {
+        !self.is_retirement() && !self.keeps(&SPARES_NAMESAKES)
+    }
+
     /// Whether `member` is another key with the revoked name, which the revoker had not heard of.
     pub(crate) fn misses(&self, member: &Certificate) -> bool {
-        member.name() == self.who.name()
-            && !self.is_retirement()
-            && !self.keeps(&SPARES_NAMESAKES)
-            && !self.keeps(&member.mark())
+        self.covers_name() && member.name() == self.who.name() && !self.keeps(&member.mark())
     }
 
     pub(crate) fn keeps(&self, mark: &Mark) -> bool {

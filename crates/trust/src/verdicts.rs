@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::certificate::{Link, Mark};
+use crate::revocation::following;
 use crate::ruling::Decision;
 use crate::{Certificate, PublicKey, Refusal, Revocation, Ruling};
 
@@ -17,6 +18,8 @@ pub type Marked = Arc<(Mark, Revocation)>;
 #[derive(Clone, Debug, Default)]
 pub struct Verdicts {
     pub ruling: Option<Arc<Ruling>>,
+    /// All that cover a name, by that name, whether they count or not.
+    of_names: BTreeMap<String, Vec<Marked>>,
     /// By the key that they revoke.
     in_force: BTreeMap<PublicKey, Vec<Marked>>,
     /// Grants that fell, each with the revoked depots that it fell with. Renewing one does not bring it back.
@@ -33,9 +36,27 @@ impl Verdicts {
     }
 
     pub fn weigh(&mut self, new: Marked) {
+        if new.1.covers_name() {
+            self.of_names.entry(new.1.who().name().into()).or_default().push(new.clone());
+        }
         if self.is_upheld(&new) || !self.is_overruled(&new) {
             self.in_force.entry(new.1.who().key()).or_default().push(new);
         }
+    }
+
+    /// The revocation that an heir's follows from. The depot that signed the heir's only passed that word on.
+    fn cause_of(&self, revocation: &Revocation) -> Option<&Marked> {
+        let of_name = self.of_names.get(revocation.who().name()).filter(|_| !revocation.covers_name())?;
+        of_name.iter().find(|cause| revocation.keeps(&following(&cause.0)))
+    }
+
+    pub fn on_word_of<'a>(&'a self, revocation: &'a Revocation) -> &'a Certificate {
+        self.cause_of(revocation).map_or(revocation.by(), |cause| cause.1.by())
+    }
+
+    /// Whether a depot has revoked this very key, and that is beyond doubt.
+    pub fn is_firmly_revoked(&self, key: PublicKey) -> bool {
+        self.of(key).any(|it| !it.1.is_retirement() && self.is_firm(it))
     }
 
     pub fn is_in_force(&self, revocation: &Marked) -> bool {
@@ -56,7 +77,9 @@ impl Verdicts {
         let by = revocation.1.by();
         revocation.1.is_retirement()
             || self.is_upheld(revocation)
-            || (self.outlives(by.key(), || [revocation.0]) && self.check_chain(by).is_ok())
+            || (self.outlives(by.key(), || [revocation.0])
+                && self.check_chain(by).is_ok()
+                && self.cause_of(&revocation.1).is_none_or(|cause| self.is_firm(cause)))
     }
 
     /// Remembers a certificate's grant if its chain is broken. Returns whether that was news.
@@ -102,8 +125,9 @@ impl Verdicts {
     /// revocations that it knew, and those by keys that it has out, but not a later word from a depot in good standing.
     fn outlives<M: IntoIterator<Item = Mark>>(&self, depot: PublicKey, marks: impl Fn() -> M) -> bool {
         let keeper = || self.decision().filter(|it| marks().into_iter().any(|mark| it.kept.contains(&mark)));
-        let is_overridden =
-            |it: &Marked| keeper().is_some_and(|ruled| self.is_upheld(it) || ruled.shuts_out(it.1.by()));
+        let is_overridden = |it: &Marked| {
+            keeper().is_some_and(|ruled| self.is_upheld(it) || ruled.shuts_out(self.on_word_of(&it.1)))
+        };
         (self.decision().is_none_or(|it| !it.revoked.contains(&depot)) || keeper().is_some())
             && self.of(depot).all(|it| marks().into_iter().any(|mark| it.1.keeps(&mark)) || is_overridden(it))
     }
@@ -133,7 +157,11 @@ impl Verdicts {
 
     fn is_overruled(&self, revocation: &Marked) -> bool {
         let (mark, revocation) = &**revocation;
-        self.decision()
-            .is_some_and(|it| it.quashed.contains(mark) || it.shields(revocation.who(), revocation.by()))
+        self.decision().is_some_and(|it| {
+            it.quashed.contains(mark)
+                || [revocation.by(), self.on_word_of(revocation)]
+                    .iter()
+                    .any(|by| it.shields(revocation.who(), by))
+        })
     }
 }

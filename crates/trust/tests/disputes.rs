@@ -188,7 +188,12 @@ fn a_revocation_covers_the_namesakes_that_came_before_it_unknown_to_its_signer()
     let (admission, unaware) = (Fact::Admitted(newer.clone()), fleet.revocation("d2", "v1"));
     let informed = fleet.get("d2").revoke(&fleet.get("v1").certificate, &fleet.hear([&admission])).unwrap();
     let heirs = |first: &Fact, then: &Fact| {
-        fleet.hear([first, then]).heirs(&fleet.hear([first])).into_iter().cloned().collect_vec()
+        fleet
+            .hear([first, then])
+            .heirs(&fleet.hear([first]))
+            .into_iter()
+            .map(|(heir, _)| heir.clone())
+            .collect_vec()
     };
     assert_eq!(heirs(&admission, &unaware), [newer]);
     for (first, then) in

@@ -179,17 +179,35 @@ impl Roster {
         self.revocations.iter().filter(|it| self.verdicts.is_in_force(it)).map(|it| &it.1)
     }
 
-    /// The keys in good standing that the revocations since `earlier` cover, though they do not name them: those
+    /// The keys that the revocations since `earlier` cover though they do not name them, each with its cause: those
     /// that had a revoked member's name already, unknown to its revoker.
-    pub fn heirs(&self, earlier: &Roster) -> Vec<&Certificate> {
+    pub fn heirs(&self, earlier: &Roster) -> Vec<(&Certificate, &Revocation)> {
         let news = Vec::from_iter(self.in_force_since(earlier));
         if news.is_empty() {
             return Vec::new();
         }
         let is_shielded = |heir, by| self.verdicts.decision().is_some_and(|it| it.shields(heir, by));
-        let members = self.members().filter(|it| !it.revoked).map(|it| it.certificate);
-        let members = members.filter(|it| earlier.about.contains_key(&it.key()));
-        members.filter(|heir| news.iter().any(|it| it.misses(heir) && !is_shielded(heir, it.by()))).collect()
+        let cause = |heir| news.iter().find(|it| it.misses(heir) && !is_shielded(heir, it.by())).copied();
+        // One that is out only by its chain would come back with its depot.
+        let is_named = |member| matches!(self.standing(member), Err(Refusal::Revoked { .. }));
+        let members =
+            self.members().map(|it| it.certificate).filter(|it| earlier.about.contains_key(&it.key()));
+        members.filter_map(|heir| Some((heir, cause(heir)?))).filter(|(heir, _)| !is_named(heir)).collect()
+    }
+
+    /// The depot whose word a revocation is. For an heir's, that is the one that revoked its name.
+    pub fn on_word_of<'a>(&'a self, revocation: &'a Revocation) -> &'a Certificate {
+        self.verdicts.on_word_of(revocation)
+    }
+
+    /// Whether a depot has revoked this very key, and that is not [disputed](Roster::disputed).
+    pub fn is_firmly_revoked(&self, key: PublicKey) -> bool {
+        self.verdicts.is_firmly_revoked(key)
+    }
+
+    /// Whether the key has revoked itself.
+    pub fn is_retired(&self, key: PublicKey) -> bool {
+        self.revocations.iter().any(|it| it.1.who().key() == key && it.1.is_retirement())
     }
 
     /// The revocations that count, and that this roster has learned since it was `earlier`.

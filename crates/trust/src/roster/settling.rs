@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Roster;
 use crate::ruling::Decision;
 use crate::verdicts::{Marked, Verdicts};
-use crate::{Certificate, Fact, PublicKey, RecoveryKey, Refusal, Role, Ruling};
+use crate::{Certificate, Fact, PublicKey, RecoveryKey, Refusal, Revocation, Role, Ruling};
 
 impl Roster {
     /// The key whose rulings count here.
@@ -78,18 +78,29 @@ impl Roster {
         if recovery.fleet != self.fleet || Some(recovery.public()) != self.recovery_key {
             return Err(Refusal::OtherRecoveryKey);
         }
-        // An earlier key may have been replaced because it was stolen, so nothing that it decided is carried on.
+        let mut decision = self.verdicts.decision().cloned().unwrap_or_else(|| Decision::new(self.fleet));
         let earlier = self.verdicts.ruling.clone().filter(|it| it.key == recovery.public());
-        let mut decision =
-            earlier.as_ref().map_or_else(|| Decision::new(self.fleet), |it| it.decision.clone());
+        // An earlier key may have been replaced because it was stolen, so only whom it kept out is carried on.
+        if earlier.is_none() {
+            (decision.number, decision.quashed) = (0, BTreeSet::new());
+            self.revocations.iter().for_each(|it| _ = decision.kept.remove(&it.0));
+        }
         let known = Vec::from_iter(self.known().chain([depot]));
         let before = Verdicts::under(earlier, &self.revocations, &[]);
         // A thief may have granted a key other terms since, so its first certificate stands for it.
         let named = reinstated.iter().filter_map(|key| self.certificates(key).next());
         let favoured = Vec::from_iter(named.chain([depot]));
         let is_favoured = |key| favoured.iter().any(|it| it.key() == key);
-        let (upheld, quashed): (Vec<&Marked>, Vec<_>) =
-            self.revocations.iter().partition(|it| before.is_in_force(it) && !is_favoured(it.1.who().key()));
+        // A favoured depot's earlier keys stay out by their retirements, which then say whom they had admitted.
+        let is_own_past = |it: &Revocation| {
+            let is_earlier_key = |own: &&Certificate| {
+                own.name() == it.who().name() && own.chain().any(|(by, _)| by == it.who().key())
+            };
+            !it.is_retirement() && favoured.iter().any(is_earlier_key) && self.is_retired(it.who().key())
+        };
+        let counts =
+            |it: &&Marked| before.is_in_force(it) && !is_favoured(it.1.who().key()) && !is_own_past(&it.1);
+        let (upheld, quashed): (Vec<&Marked>, Vec<_>) = self.revocations.iter().partition(counts);
 
         decision.revoked.retain(|key| !is_favoured(*key));
         decision.quashed.extend(quashed.iter().map(|it| it.0));

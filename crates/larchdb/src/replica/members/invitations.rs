@@ -30,9 +30,11 @@ pub struct Invited {
 
 impl Invited {
     /// A depot that is restored from a copy forgets which invitations were used, but hears who has joined.
+    /// If that member was then revoked, the revocation has made this lapse.
     fn has_lapsed(&self, roster: &Roster, joiner: PublicKey, now: u64) -> bool {
         now.abs_diff(self.made) > days(INVITATION_DAYS)
-            || keys_called(roster, &self.name).any(|key| key != joiner && !self.replaces.contains(&key))
+            || keys_called(roster, &self.name)
+                .any(|key| key != joiner && !self.replaces.contains(&key) && !roster.is_revoked(&key))
     }
 }
 

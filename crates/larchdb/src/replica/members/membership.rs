@@ -91,7 +91,7 @@ impl Replica {
         }
         if self.is_depot() {
             warnings.extend(roster.disputed().map(|it| {
-                let (by, who, key) = (it.by().name(), it.who().name(), it.who().key());
+                let (by, who, key) = (roster.on_word_of(it).name(), it.who().name(), it.who().key());
                 format!(
                     "{who} is shut out on the word of {by}, which is itself revoked, so a thief may have said it. \
                      `larch revoke {key}` confirms it, and `larch recover FILE --reinstate {key}` lets it in"

@@ -107,11 +107,15 @@ impl Replica {
             }
             let own = identity.certificate.key();
             let others = named.iter().filter(|key| **key != own).filter_map(|key| roster.member(key));
-            // One that is out only on a revoked depot's word needs a firmer one.
-            let is_disputed =
-                |key| !roster.is_revoked(&own) && roster.disputed().any(|it| it.who().key() == key);
-            let (mut chosen, out): (Vec<_>, Vec<_>) =
-                others.partition(|it| !it.revoked || is_disputed(it.certificate.key()));
+            // One that is out only by its chain, or on a revoked depot's word, may come back. And a depot's retirement
+            // lists the members that stay, which its thief may have chosen.
+            let needs_revoking = |it: &larch_trust::Member| {
+                let key = it.certificate.key();
+                let is_past =
+                    roster.is_retired(key) && (it.certificate.role() == Role::Van || named.contains(&own));
+                !is_past && !roster.is_firmly_revoked(key)
+            };
+            let (mut chosen, out): (Vec<_>, Vec<_>) = others.partition(needs_revoking);
             if chosen.is_empty() && named.contains(&own) {
                 let advice = "do it at another depot, or replace its key with `larch rekey`";
                 return Err(Error::Invalid(format!("a depot cannot revoke itself; {advice}")));
@@ -185,17 +189,18 @@ impl Replica {
         before: &Roster,
         after: &Roster,
     ) -> Result<Vec<Fact>> {
-        let revoked = after.in_force_since(before).filter(|it| !it.is_retirement());
+        let revoked = after.in_force_since(before).filter(|it| it.covers_name());
         let names = BTreeSet::from_iter(revoked.map(|it| it.who().name()));
         if names.is_empty() {
             return Ok(Vec::new());
         }
         invitations::lapse_unused(session, batch, |name| names.contains(name))?;
         let identity = self.identity(session)?;
-        let heirs = after.heirs(before).into_iter().filter(|heir| heir.key() != identity.certificate.key());
-        let revoke = |heir: &Certificate| {
+        let heirs =
+            after.heirs(before).into_iter().filter(|(heir, _)| heir.key() != identity.certificate.key());
+        let revoke = |(heir, cause): (&Certificate, _)| {
             tracing::warn!(name = heir.name(), key = %heir.key(), "revoking a key, since its name was revoked elsewhere");
-            Ok(identity.revoke_heir(heir, after)?)
+            Ok(identity.revoke_heir(heir, cause, after)?)
         };
         heirs.map(revoke).collect()
     }

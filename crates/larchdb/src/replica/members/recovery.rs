@@ -132,7 +132,7 @@ impl Replica {
             after.learn(ruling.clone())?;
             after.standing(&own)?;
             let is_out = roster.standing(&own).is_err();
-            let mut accusers = roster.in_force().filter(|it| is_out && it.shuts_out(&own)).map(|it| it.by());
+            let mut accusers = roster.in_force().filter(|it| is_out && it.shuts_out(&own)).map(|it| roster.on_word_of(it));
             match accusers.find(|it| after.standing(it).is_ok() && !reinstated.contains(&own.key())) {
                 Some(accuser) => Err(Error::Invalid(format!(
                     "{0} revoked this depot, and would stay in the fleet; if it is stolen, run `larch revoke {0}` \
@@ -144,15 +144,17 @@ impl Replica {
             }
         })?;
         let reinstated = after.members().filter(|it| !it.revoked && before.is_revoked(&it.certificate.key()));
-        let on_their_word =
-            after.in_force().filter(|it| !it.is_retirement() && after.standing(it.by()).is_err());
-        let put_out = after.members().filter(|it| it.revoked && !before.is_revoked(&it.certificate.key()));
+        let doubtful = after
+            .in_force()
+            .filter(|it| !it.is_retirement() && after.standing(after.on_word_of(it)).is_err());
+        let doubtful = Vec::from_iter(doubtful);
+        let still_revoked = after.members().filter(|it| it.revoked).map(|it| it.certificate).filter(|it| {
+            !before.is_revoked(&it.key()) || doubtful.iter().any(|revocation| revocation.shuts_out(it))
+        });
         Ok(Recovered {
             depots: sorted_names(after.depots()),
             reinstated: sorted_names(reinstated.map(|it| it.certificate)),
-            still_revoked: sorted_names(
-                on_their_word.map(|it| it.who()).chain(put_out.map(|it| it.certificate)),
-            ),
+            still_revoked: sorted_names(still_revoked),
         })
     }
 
