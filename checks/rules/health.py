@@ -19,9 +19,10 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
     """An `excuse` lists the errors that a replica may give from then on, such as `disk` when it is full."""
     excused: dict[str, list[str]] = {}
     first_restore = min((event.start for event in of_kind(record, "restore")), default=inf)
-    has_failed_reads = any(event.got["fault"] == "fail a read" for event in of_kind(record, "fault"))
+    failed_reads = [event.start for event in of_kind(record, "fault") if event.got["fault"] == "fail a read"]
+    first_failed_read = min(failed_reads, default=inf)
     for event in record:
-        if has_failed_reads and UNREADABLE_PARCEL.search(event.got.get("reason", "")):
+        if event.end > first_failed_read and UNREADABLE_PARCEL.search(event.got.get("reason", "")):
             continue
         allowed = excused.get(event.replica, []) + ANSWERS.get(event.kind, [])
         if event.kind == "sync" and event.end > first_restore:

@@ -42,6 +42,7 @@ class Lineage:
         self._write_offs = [
             it.start for it in of_kind(record, "fault") if it.got["fault"] == "writing off a commit"
         ]
+        self._tags = of_kind(record, "write-off tags")
         self._all_writes = possible("write")
         self.writes: dict[str, list[Event]] = defaultdict(list)
         """For each register, the writes that may have happened."""
@@ -94,11 +95,22 @@ class Lineage:
     def has_written_off(self, since: float, until: float) -> bool:
         return any(since < time < until for time in self._write_offs)
 
-    def may_be_tagged(self, write: Event, time: float) -> bool:
-        """Whether a depot's restore may have lost it from mainline, and a write-off followed.
+    def is_set_aside(self, write: Event, register: str, read: Event) -> bool:
+        """Whether a write-off may have taken it from what was read. A branch must then leave it in a tag."""
+        if not self._may_be_written_off(write, read.end):
+            return False
+        later = (it for it in self._tags if (it.replica, it.life) == (read.replica, read.life))
+        tags = next((it for it in later if it.start > read.end), None)
+        # Tags are read at the next checkpoint, which this disk may not have lived to see.
+        if tags is None or read.sent["at"] == "main":
+            return True
+        return any(
+            self.accounts_for(write, register, version.get(register, [None]), tags.start, set())
+            for version in tags.got["versions"]
+        )
 
-        Its van then has it only in a tag, until the commit is back. The next checkpoint must still show it.
-        """
+    def _may_be_written_off(self, write: Event, time: float) -> bool:
+        """Whether a depot's restore and a write-off followed it. The next checkpoint must still show it."""
         return any(
             restore.replica.startswith("depot")
             and write.start < restore.start

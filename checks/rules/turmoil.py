@@ -27,9 +27,8 @@ def own_writes_show(record: Record) -> Iterator[str]:
     for read in lineage.reads:
         for register, shown in read.got["registers"].items():
             for write in lineage.own_writes(read, register)[-1:]:
-                is_due = lineage.must_show(write, register, read.end) and not lineage.may_be_tagged(
-                    write, read.end
-                )
+                is_due = lineage.must_show(write, register, read.end)
+                is_due = is_due and not lineage.is_set_aside(write, register, read)
                 if is_due and not lineage.accounts_for(write, register, shown, read.end, set()):
                     yield f"{register} shows {shown} on {_where(read)}, which hides {write}"
 

@@ -84,7 +84,11 @@ def test_a_write_off_hides_a_vans_own_write_only_after_a_depots_restore() -> Non
     showing("read", "C")(events)
     assert "own_writes_show" in judge(list(events.values()))
     events["restore"] = note("restore", 2.8, "depot", copied_at=1.8, how="backup")
+    events["tags"] = note("write-off tags", 10, "van-1", versions=[{"k": ["B"]}])
     assert judge(list(events.values())) == {}
+    for versions in ([], [{"k": ["A"]}]):
+        events["tags"].got.update(versions=versions)
+        assert "own_writes_show" in judge(list(events.values()))
 
 
 def test_work_that_was_only_on_a_wiped_van_may_be_lost() -> None:

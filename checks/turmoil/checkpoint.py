@@ -3,6 +3,8 @@
 import re
 import shutil
 import time
+from collections.abc import Iterable, Mapping
+from itertools import combinations, dropwhile
 from random import Random
 
 from checks.harness.replica import PATIENCE, Replica
@@ -81,12 +83,29 @@ def _converge(operator: Operator) -> bool:
         time.sleep(1)
 
 
-def _marks(depot: Replica, commit: str, key: bytes) -> bool:
-    return any(key_of(row) == key for row in depot.must("show", commit, "--marks"))
+def _depends_on_order(depot: Replica, commit: str, key: bytes) -> bool:
+    marks = depot.must("show", commit, "--marks")
+    return any(key_of(row) == key and row["mark"] != "whole" for row in marks)
+
+
+def _before(commit: str, newest_first: Iterable[str]) -> set[str]:
+    return set(dropwhile(lambda it: it != commit, newest_first))
+
+
+def _is_explained_by_order(commit: str, key: bytes, histories: Mapping[Replica, Iterable[str]]) -> bool:
+    """Whether the commit withdraws or joins, and these two depots merged it after different writes."""
+    one, other = histories
+    if not _depends_on_order(one, commit, key):
+        return False
+    if _before(commit, histories[one]) != _before(commit, histories[other]):
+        return True
+    # A history leaves out a withdrawal that changed nothing.
+    logs = [_before(commit, (row["commit"] for row in it.must("log", "-n", "1000000"))) for it in histories]
+    return any(_depends_on_order(one, it, key) for it in logs[0] ^ logs[1])
 
 
 def _compare_histories(fleet: Fleet, key: bytes) -> None:
-    """What a withdrawal or a join did depends on the order of each depot's log. Nothing else may."""
+    """What a withdrawal or a join did depends on which writes a depot merged before it. Nothing else may."""
     histories = {
         depot: {
             row["commit"]: (row["author"], member(row, "new"))
@@ -94,13 +113,22 @@ def _compare_histories(fleet: Fleet, key: bytes) -> None:
         }
         for depot in fleet.depots
     }
-    first, name = histories[fleet.depots[0]], f"history of {key!r} at {fleet.record.now()}"
-    differing = {it for history in histories.values() for it in first if history.get(it) != first[it]}
-    by_order = {commit for commit in differing if _marks(fleet.depots[0], commit, key)}
-    for depot, history in histories.items():
-        fleet.content(
-            name, depot.name, {it: row[:1] if it in by_order else row for it, row in history.items()}
-        )
+    for depots in combinations(fleet.depots, 2):
+        pair = {depot: histories[depot] for depot in depots}
+        first, second = pair.values()
+        differing = {it for it in first.keys() & second.keys() if first[it] != second[it]}
+        by_order = {commit for commit in differing if _is_explained_by_order(commit, key, pair)}
+        name = f"history of {key!r} at {fleet.record.now()}, on {[it.name for it in depots]}"
+        for depot, history in pair.items():
+            fleet.content(
+                name, depot.name, {it: row[:1] if it in by_order else row for it, row in history.items()}
+            )
+
+
+def _read_the_write_off_tags(fleet: Fleet, replica: Replica) -> None:
+    tags = [row["tag"] for row in replica.must("tag") if row["tag"].startswith("before-write-off-")]
+    versions = [fleet.registers.read(ByHttp(replica).scan(b"", tag).states)[0] for tag in tags]
+    fleet.record.note("write-off tags", replica.name, replica.life, versions=versions)
 
 
 def _compare_with_a_fresh_import(fleet: Fleet, states: States, chance: Random) -> None:
@@ -135,6 +163,7 @@ def reach_checkpoint(operator: Operator) -> bool:
             ending = {view.stamp: token(repr(view.states).encode())}
             fleet.content(f"the checkpoint at {event.start}", replica.name, ending)
             replica.run("verify")
+            _read_the_write_off_tags(fleet, replica)
         registers, mixed = fleet.registers.read(view.states)
         commits = [row["commit"] for row in fleet.depots[0].must("log", "-n", "1000000")]
         event.got = {"registers": registers, "mixed": mixed, "commits": commits}
