@@ -10,11 +10,12 @@ use larch_model::oracle::Sight;
 use larch_trust::PublicKey;
 use larchdb::{CommitId, Hash, KeyRange, MainlineId, Mark, Origin, Replica, Role, Snapshot};
 
-use crate::model::{BranchModel, Change, Commits, Contents, Doubt, History, Seen};
+use crate::model::{BranchModel, Change, Commits, Contents, History, Made, Purpose, Seen};
 use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
 
 const WRITE_OFF: &str = "Write off lost commits";
+const RESTATING: &str = "Provisional values that were saved as they stood";
 
 /// What a disk is known to hold. A copy of the disk takes a copy of this with it.
 #[derive(Clone, Default)]
@@ -95,26 +96,12 @@ impl Known {
             let is_new = |id: &CommitId| !history.commits.contains_key(id);
             let own =
                 log.iter().filter(|it| it.summary.branch == name && it.summary.author == replica.name());
-            let mut made = Vec::new();
+            let new = own.map(|entry| entry.id).filter(is_new);
+            let mut made: Vec<_> = new.map(|id| read_made(replica, id, self.is_copy)).try_collect()?;
             // A write-off is made on mainline alone, after the saves are sealed, and so may be lower than their commit.
-            let write_offs =
-                log.iter().filter(|it| it.summary.message == WRITE_OFF).map(|it| it.id).collect_vec();
-            for id in
-                own.map(|entry| entry.id).filter(is_new).sorted_by_key(|id| (write_offs.contains(id), *id))
-            {
-                made.push((id, change_of(replica, id)?));
-            }
-            sealed = sealed.or_else(|| branch.under_saves(&origin, &made));
-            // A disk image that learns what it is joins the values of its stale commit, and withdraws that.
-            let mut branch = branch.clone();
-            for (id, _) in made.iter().filter(|_| self.is_copy) {
-                let message = replica.show(&id.to_string())?.entry.summary.message;
-                if let Some((stale, _)) = message.strip_prefix("Saves of ").and_then(|it| it.split_once(' '))
-                {
-                    branch.doubts.push(Doubt::Unpredicted(Some(replica.show(stale)?.entry.id)));
-                }
-            }
-            branch.check_sealing(history, replica.name(), self.is_copy, made, &write_offs, &commits)?;
+            made.sort_by_key(|it| (it.purpose == Purpose::WritesOff, it.id));
+            sealed = sealed.or_else(|| branch.under_saves(&origin, &made, &contents));
+            branch.check_sealing(history, replica.name(), self.is_copy, made, origin.has_saves, &commits)?;
         }
         let unexplained = || Problem::of(Check::SavesSurvive, format!("{name} has saves that nobody made"));
         let (sight, sealed) = (Sight { merged, pending }, sealed.ok_or_else(unexplained)?);
@@ -161,6 +148,27 @@ impl Known {
 /// Whether the replica has the commit's change.
 pub fn holds(replica: &Replica, id: CommitId) -> bool {
     replica.show(&id.to_string()).is_ok_and(|commit| commit.base().is_some())
+}
+
+fn read_made(replica: &Replica, id: CommitId, is_copy: bool) -> Checked<Made> {
+    let commit = replica.show(&id.to_string())?;
+    let written = || -> larchdb::Result<Contents> {
+        commit.updates_as_made(KeyRange::ALL)?.map_ok(|it| (it.key, (&it.new).into())).try_collect()
+    };
+    let message = commit.entry.summary.message.as_str();
+    let purpose = match message.strip_prefix("Saves of ").and_then(|it| it.split_once(' ')) {
+        Some((stale, _)) if is_copy => {
+            let stale = replica.show(stale)?.entry.id;
+            match commit.marks(KeyRange::ALL)?.next().transpose()? {
+                Some((_, Mark::Join)) => Purpose::Rejoins(stale, written()?),
+                _ => Purpose::Withdraws(stale),
+            }
+        }
+        _ if message == RESTATING => Purpose::Restates(written()?),
+        _ if message == WRITE_OFF => Purpose::WritesOff,
+        _ => Purpose::Seals,
+    };
+    Ok(Made { id, change: change_of(replica, id)?, purpose })
 }
 
 /// The keys whose values a commit changed. A join leaves the old sides beside its own, and is a write even if the

@@ -24,3 +24,20 @@ fn a_copied_resolution_is_a_side_beside_a_later_write() {
         },
     );
 }
+
+#[test]
+fn an_image_that_commits_first_turns_its_stale_writes_into_sides() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..12,
+        "an image corrects its commit",
+        async |world, _| {
+            then(world, 10.0, |_| ()).await;
+            let edits = vec![Edit::put("key", "a"), Edit::put("other", "a")];
+            then(world, 5.0, |it| (it.save(1, "crew/van-1", edits).unwrap(), it.back_up(1))).await;
+            then(world, 10.0, |it| (it.commit(1, "key", "b"), it.sync(1, 0))).await;
+            then(world, 30.0, |it| it.restore(1)).await;
+            then(world, 10.0, |it| (it.commit(1, "later", "c"), it.sync(1, 0))).await;
+        },
+    );
+}

@@ -1,5 +1,7 @@
 //! What crews do at their machines.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use larch_model::Value;
 use larchdb::{Bytes, Choice, CommitId, Edit, Error, KeyRange, Replica, Role, Settings};
@@ -182,16 +184,18 @@ impl World {
         if !self.audit(index) {
             return Ok(String::new());
         }
-        if let Some(branch) = self.machines[index].replica.as_ref().map(|it| it.branch(name)).transpose()? {
-            let guesses = branch.snapshot()?.guesses()?;
-            if edits
-                .iter()
-                .map(|it| guesses.contains(&it.key))
-                .process_results(|mut all| all.contains(&true))?
-            {
-                return self.save_over_a_guess(index, &branch, edits);
+        let Some(replica) = &self.machines[index].replica else { return Ok(String::new()) };
+        let branch = replica.branch(name)?;
+        let meant: BTreeMap<_, _> =
+            edits.iter().map(|it| (it.key.clone(), Value::read(it.value.as_ref()))).collect();
+        // Restating seals earlier saves, and one audit cannot follow both that and this save.
+        if !self.restatable(index, &branch, meant.clone())?.is_empty() {
+            branch.commit("")?;
+            if !self.audit(index) {
+                return Ok(String::new());
             }
         }
+        let restated = self.expect_restating(index, &branch, meant)?;
         let machine = &mut self.machines[index];
         let (Some(replica), Some(model)) = (&machine.replica, machine.known.branches.get_mut(name)) else {
             return Ok(String::new());
@@ -209,6 +213,7 @@ impl World {
         replica.branch(name)?.resolving().save(edits)?;
         model.doubts.pop();
         model.acknowledge(expected);
+        self.check_restated(index, name, &restated);
         Ok(detail)
     }
 

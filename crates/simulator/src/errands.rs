@@ -2,7 +2,7 @@
 
 use larch_model::oracle::{Deed, Intent, repeat};
 use larch_model::{Sides, Value, import_row};
-use larchdb::{Branch, CommitId, Edit, Result, Snapshot};
+use larchdb::{Branch, Bytes, CommitId, Edit, Result, Snapshot};
 
 use crate::audit::contents_of;
 use crate::model::{BranchModel, Contents, Doubt, sides};
@@ -28,7 +28,7 @@ impl World {
             };
             Ok(writes.into_iter().map(deed).collect())
         };
-        self.errand(index, branch, Some(commit), || branch.revert(&commit.to_string()), withdraw)
+        self.errand(index, branch, Some(commit), Vec::new(), || branch.revert(&commit.to_string()), withdraw)
     }
 
     pub fn pick(&mut self, index: usize, branch: &Branch, commit: CommitId) -> Result<String> {
@@ -41,7 +41,13 @@ impl World {
             return self.unpredicted(index, branch.name(), None, || pick().and_then(|_| branch.commit("")));
         }
         let by_field = self.plan.merges_fields;
-        self.errand(index, branch, None, pick, |before, after| repeat_all(&changes, before, after, by_field))
+        let meant = changes.iter().flat_map(|change| {
+            let is_written = |it: &&Value| !change.written.is_conflict() || !change.shown.0.contains(it);
+            change.written.0.iter().filter(is_written).map(|value| (change.key.clone(), value.clone()))
+        });
+        self.errand(index, branch, None, meant.collect(), pick, |before, after| {
+            repeat_all(&changes, before, after, by_field)
+        })
     }
 
     pub fn import(&mut self, index: usize, branch: &Branch, Edit { key, value }: Edit) -> Result<String> {
@@ -55,15 +61,14 @@ impl World {
                 false,
             )
         };
-        self.errand(index, branch, None, || import_row(branch, &key, &value), deeds)
-    }
-
-    /// A save to a provisional key may make a commit at once. The crew model judges what such saves come to.
-    pub fn save_over_a_guess(&mut self, index: usize, branch: &Branch, edits: Vec<Edit>) -> Result<String> {
-        branch.commit("")?;
-        self.audit(index);
-        let save = || branch.resolving().save(edits).and_then(|_| branch.commit(""));
-        self.unpredicted(index, branch.name(), None, save)
+        self.errand(
+            index,
+            branch,
+            None,
+            vec![(key.clone(), value.clone())],
+            || import_row(branch, &key, &value),
+            deeds,
+        )
     }
 
     /// Gives the command a commit of its own, so that its deeds are apart from any saves.
@@ -72,6 +77,7 @@ impl World {
         index: usize,
         branch: &Branch,
         reverted: Option<CommitId>,
+        meant: Vec<(Bytes, Value)>,
         run: impl FnOnce() -> Result<Snapshot>,
         deeds: impl FnOnce(&Contents, &Contents) -> Checked<Vec<Deed>>,
     ) -> Result<String> {
@@ -80,15 +86,16 @@ impl World {
         let is_read = self.audit(index);
         let model = self.machines[index].known.branches.get(branch.name());
         let before = model.filter(|it| is_read && it.doubts.is_empty()).map(|it| it.working.clone());
-        // A disk that may fail could leave the command half known, and a provisional key can make it two commits.
-        let may_restate = reverted.is_none() && !branch.snapshot()?.guesses()?.is_empty();
-        let Some(before) = before.filter(|_| !self.machines[index].is_ailing && !may_restate) else {
+        // A disk that may fail could leave the command half known.
+        let Some(before) = before.filter(|_| !self.machines[index].is_ailing) else {
             return self.unpredicted(index, branch.name(), reverted, run);
         };
+        let restated = self.expect_restating(index, branch, meant)?;
         let deeds = contents_of(&run()?).and_then(|after| deeds(&before, &after));
         let deeds = self.judge(index, deeds).unwrap_or_default();
         let detail = format!("{:?}", Vec::from_iter(deeds.iter().map(|deed| (&deed.key, &deed.intent))));
         self.with_branch(index, branch.name(), |model| model.errand = deeds);
+        self.check_restated(index, branch.name(), &restated);
         Ok(detail)
     }
 
@@ -111,7 +118,7 @@ impl World {
         saved.map(|_| String::new())
     }
 
-    fn with_branch(&mut self, index: usize, name: &str, change: impl FnOnce(&mut BranchModel)) {
+    pub fn with_branch(&mut self, index: usize, name: &str, change: impl FnOnce(&mut BranchModel)) {
         self.machines[index].known.branches.get_mut(name).map(change);
     }
 }

@@ -236,3 +236,30 @@ fn a_van_with_little_room_collects_between_steps() {
         },
     );
 }
+
+/// The write-off and the commit of the saves are equally high, so either may come first in the log.
+#[test]
+fn a_write_off_keeps_a_depots_unsealed_saves() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..8,
+        "writes off beside saves",
+        async |world, variation| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 5.0, |it| (it.back_up(0), it.commit(0, "lost", "value"))).await;
+            then(world, 10.0, |it| it.sync(1, 0)).await;
+            then(world, 0.0, |it| (it.collect_a_day_later(1), it.commit(1, "later", "value"))).await;
+            then(world, 10.0, |it| it.restore(0)).await;
+            for value in 0..3 {
+                then(world, 5.0, |it| it.commit(0, "key", value)).await;
+            }
+            then(world, 10.0, |it| it.sync(1, 0)).await;
+            then(world, 5.0, |it| {
+                it.save(0, "main", vec![Edit::put("unsealed", variation.to_string())]).unwrap();
+                let written_off = it.write_off(0, "operator: writes off beside saves", |_| true);
+                it.judge(0, written_off);
+            })
+            .await;
+        },
+    );
+}

@@ -24,6 +24,7 @@ mod machine;
 mod membership;
 mod model;
 mod nights;
+mod restating;
 mod revoked;
 mod salvage;
 mod scenario;
@@ -42,9 +43,11 @@ use tokio::task::LocalSet;
 pub use trace::{Outcome, Verbosity};
 pub use violation::{Check, Violation};
 
-/// Runs one seed on this thread.
+/// Runs one seed, on one thread.
 pub fn run(seed: u64, verbosity: Verbosity) -> Outcome {
-    simulate(verbosity, || scenario::play(seed))
+    // Larch shares a large save among its pool's threads, whose timing no seed decides.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("one more thread can start");
+    pool.install(|| simulate(verbosity, || scenario::play(seed)))
 }
 
 /// Runs one seed's bad nights on this thread, and weighs each van's bytes.

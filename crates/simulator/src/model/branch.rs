@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
-use larch_model::Sides;
 use larch_model::oracle::{Deed, Intent, Occasion, Sight};
+use larch_model::{Sides, Value};
 use larchdb::{Bytes, CommitId, Origin};
 
 use super::{Commit, Commits, Contents, History, sides};
@@ -33,6 +33,26 @@ pub enum Doubt {
 /// Each key's state before and after.
 pub type Change = BTreeMap<Bytes, (Sides, Sides)>;
 
+/// A commit that is new to the fleet.
+pub struct Made {
+    pub id: CommitId,
+    pub change: Change,
+    pub purpose: Purpose,
+}
+
+/// What a commit says that it is for. Each has its own check.
+#[derive(PartialEq)]
+pub enum Purpose {
+    Seals,
+    WritesOff,
+    /// It joins these values, which a command gave to provisional keys that showed them already.
+    Restates(Contents),
+    /// A disk image joins these values of its stale commit.
+    Rejoins(CommitId, Contents),
+    /// Its next commit withdraws the stale one's writes to the same keys.
+    Withdraws(CommitId),
+}
+
 #[derive(Clone)]
 pub struct BranchModel {
     /// The branch when it last had no saves.
@@ -42,6 +62,8 @@ pub struct BranchModel {
     pub doubts: Vec<Doubt>,
     /// What a revert, a cherry-pick or an import has just committed, in place of saves.
     pub errand: Vec<Deed>,
+    /// The values that commands have given to provisional keys which showed them already.
+    pub restated: Vec<(Bytes, Value)>,
     /// Whether the crew has tried to delete it.
     pub may_vanish: bool,
     /// Whether the crew has tried to undo, which takes a merge's commits off it again.
@@ -51,7 +73,15 @@ pub struct BranchModel {
 impl BranchModel {
     pub fn new(sealed: Seen) -> BranchModel {
         let (working, doubts, errand) = (sealed.contents.clone(), Vec::new(), Vec::new());
-        BranchModel { sealed, working, doubts, errand, may_vanish: false, may_shrink: false }
+        BranchModel {
+            sealed,
+            working,
+            doubts,
+            errand,
+            restated: Vec::new(),
+            may_vanish: false,
+            may_shrink: false,
+        }
     }
 
     pub fn has_moved(&self, origin: &Origin) -> bool {
@@ -96,24 +126,30 @@ impl BranchModel {
     ///
     /// An undo of a sealed save can do both in one step: it withdraws the keys that go back to their state before
     /// the commit, and saves the others. The crew commits those next, unless the disk fails first.
-    pub fn under_saves(&self, origin: &Origin, made: &[(CommitId, Change)]) -> Option<Contents> {
+    /// A save that restates a provisional key commits that key alone, which changes nothing that the branch shows.
+    pub fn under_saves(&self, origin: &Origin, made: &[Made], found: &Contents) -> Option<Contents> {
+        (origin.mainline == self.sealed.origin.mainline).then_some(())?;
+        let changing = made.iter().filter(|it| !matches!(it.purpose, Purpose::Restates(_))).collect_vec();
+        if changing.is_empty() && !self.restated.is_empty() && self.candidates().contains(found) {
+            return Some(self.sealed.contents.clone());
+        }
         let is_explained = self.unpredicted().next().is_some() && !made.is_empty();
-        (is_explained && origin.mainline == self.sealed.origin.mainline).then_some(())?;
+        is_explained.then_some(())?;
         trace::note("work: a command leaves saves on its commits", "");
         let mut contents = self.sealed.contents.clone();
-        let changes = made.iter().flat_map(|(_, change)| change);
+        let changes = changing.iter().flat_map(|it| &it.change);
         contents.extend(changes.map(|(key, (_, new))| (key.clone(), new.clone())));
         Some(contents)
     }
 
-    /// A branch that moved has first sealed its saves. `made` are its commits that are new to the fleet.
+    /// A branch that moved has first sealed its saves, unless `under_saves` has found that it rightly keeps them.
     pub fn check_sealing(
         &self,
         history: &mut History,
         author: &str,
         is_copy: bool,
-        made: Vec<(CommitId, Change)>,
-        write_offs: &[CommitId],
+        made: Vec<Made>,
+        keeps_saves: bool,
         now: &Commits,
     ) -> Checked {
         // An image of a disk that seals the same saves as its original makes the very same commit.
@@ -131,18 +167,55 @@ impl BranchModel {
         let has_repeated = is_copy && now.difference(&self.sealed.commits).any(is_repeat);
         let (mut sight, mut saw) = (self.sealed.sight.clone(), self.sealed.commits.clone());
         let mut shown = self.sealed.contents.clone();
-        if made.is_empty() && !has_repeated && self.unpredicted().next().is_none() {
+        let sealing = made.iter().find(|it| it.purpose == Purpose::Seals).map(|it| it.id);
+        if sealing.is_none() && !has_repeated && !keeps_saves && self.unpredicted().next().is_none() {
             self.deeds_of_saves(&Change::new(), is_copy)?;
             history.oracle.judge_unsealed(&self.errand, &sight)?;
         }
-        for (number, (id, change)) in made.into_iter().enumerate() {
+        let mut rejoined = Contents::new();
+        for Made { id, change, purpose } in made {
             trace::note("work: a commit is made", format_args!("{id:?} {}", describe(&change)));
-            let deeds = match number {
-                0 if !self.errand.is_empty() => self.errand.clone(),
-                _ if self.unpredicted().next().is_some() => {
+            let is_first = sealing == Some(id);
+            let deeds = match &purpose {
+                Purpose::Restates(values) => {
+                    trace::note("work: a provisional value is restated", "");
+                    joins(values, &shown, |key, value| {
+                        self.unpredicted().next().is_some()
+                            || self.restated.contains(&(key.clone(), value.clone()))
+                    })?
+                }
+                Purpose::Rejoins(stale, values) => {
+                    trace::note("work: an image corrects its commit", "");
+                    let rivals = history
+                        .commits
+                        .iter()
+                        .filter(|(id, it)| id.height == stale.height && it.author == author);
+                    let rivals = rivals.map(|(id, _)| id).collect_vec();
+                    Check::SavesSurvive.require(rivals.len() > 1 && rivals.contains(&stale), || {
+                        format!("it took {stale:?} for stale, though no original made a commit in its place")
+                    })?;
+                    rejoined = values.clone();
+                    joins(values, &shown, |key, value| {
+                        history
+                            .oracle
+                            .writes_of(*stale)
+                            .any(|it| it.key == key && it.written.0.contains(value))
+                    })?
+                }
+                Purpose::Withdraws(stale) => {
+                    let withdraw = |key: Bytes| {
+                        let shown = sides(&shown, &key).clone();
+                        Deed { key, intent: Intent::Revert(*stale), shown, written: Sides::default() }
+                    };
+                    std::mem::take(&mut rejoined).into_keys().map(withdraw).collect()
+                }
+                _ if is_first && !self.errand.is_empty() => self.errand.clone(),
+                Purpose::Seals if self.unpredicted().next().is_some() => {
                     self.unknown_deeds(history, &sight, &shown, &change)
                 }
-                0 if !(has_repeated && change.is_empty()) => self.deeds_of_saves(&change, is_copy)?,
+                _ if is_first && !(has_repeated && change.is_empty()) => {
+                    self.deeds_of_saves(&change, is_copy)?
+                }
                 _ => Check::SavesSurvive
                     .require(change.is_empty(), || describe(&change))
                     .map(|()| Vec::new())?,
@@ -154,7 +227,7 @@ impl BranchModel {
                 history.oracle.record(occasion, deed, held);
             }
 
-            if write_offs.contains(&id) {
+            if purpose == Purpose::WritesOff {
                 saw = mainline.map(|it| it.commits.clone()).unwrap_or_default();
             }
             let inherited = saw.iter().flat_map(|id| history.commits[id].follows.iter().chain([id]));
@@ -166,9 +239,11 @@ impl BranchModel {
             history.commits.insert(id, Commit { author: author.into(), saw: saw.clone(), follows });
             Rc::make_mut(&mut saw).insert(id);
             sight.pending.insert(id);
-            shown.extend(change.into_iter().map(|(key, (_, new))| (key, new)));
+            if purpose == Purpose::Seals {
+                shown.extend(change.into_iter().map(|(key, (_, new))| (key, new)));
+            }
         }
-        Ok(())
+        Check::SavesSurvive.require(rejoined.is_empty(), || "an image left its stale writes standing".into())
     }
 
     /// The saves that a commit seals. It has all of them and no more, though a copy's may be joins.
@@ -216,6 +291,19 @@ impl BranchModel {
         }
         deeds
     }
+}
+
+/// Joins that Larch makes of its own accord. Each must be of a value that the branch shows, and that `is_due`.
+fn joins(values: &Contents, shown: &Contents, is_due: impl Fn(&Bytes, &Value) -> bool) -> Checked<Vec<Deed>> {
+    let join = |(key, written): (&Bytes, &Sides)| {
+        let shown = sides(shown, key).clone();
+        let is_right = written.0.iter().all(|value| shown.0.contains(value) && is_due(key, value));
+        Check::SavesSurvive.require(is_right, || {
+            format!("it joined {written} to {} unasked, where it showed {shown}", key.escape_ascii())
+        })?;
+        Ok(Deed { key: key.clone(), intent: Intent::Join, shown, written: written.clone() })
+    };
+    values.iter().map(join).collect()
 }
 
 fn difference(old: &Contents, new: &Contents) -> Change {

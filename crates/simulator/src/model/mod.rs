@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::LazyLock;
 
-pub use branch::{BranchModel, Change, Doubt, Seen};
+pub use branch::{BranchModel, Change, Doubt, Made, Purpose, Seen};
 use itertools::Itertools;
 use larch_model::oracle::{Grain, Oracle};
 use larch_model::{Sides, Value};
