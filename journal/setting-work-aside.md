@@ -5,7 +5,7 @@ cable, and in `bundle create` it has no peer that might mend a node. So whatever
 
 A rescue therefore keeps two versions in a record: the one that it left the branch with, and the one that the branch had. Their
 difference is exactly what is missing. Each `sync`, `bundle create`, repair and scrub reads as much of that difference as it can, and
-saves it as a cherry-pick would. A key that has changed meanwhile becomes a conflict. Salvage uses the same record for the branches that
+saves it as a cherry-pick would. Once the branch has moved, it comes back as joins. Salvage uses the same record for the branches that
 it finds after a lost commit.
 
 Such a record reaches damaged nodes, which would stop every collection and backup. So the store knows one prefix, `aside/`. It marks

@@ -293,6 +293,98 @@ fn a_correction_outlives_a_damaged_commit_that_had_been_sent() {
     }
 }
 
+/// Runs `check` on the van and its depot after each way in which failing reads make a bundle leave edits out.
+fn after_passing_errors(sound: &Disks, check: impl Fn(&Replica, &Replica)) {
+    let mut losses = 0;
+    for (path, offset, _) in frames(&sound.van).into_iter().filter(|(.., is_node)| *is_node) {
+        println!("from byte {offset} of {path:?}");
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        van.tag("any", "main").unwrap();
+        let is_hit = |(file, at, is_node): &(_, u64, bool)| *is_node && *file == path && *at >= offset;
+        frames(&sound.van)
+            .iter()
+            .filter(|it| is_hit(it))
+            .for_each(|it| disks.van.spoil(&path, it.1).unwrap());
+        if bundle(&van, &depot).is_ok() && van.report_lost_edits().is_err() {
+            disks.van.heal();
+            check(&van, &depot);
+            losses += 1;
+        }
+    }
+    assert!(losses > 0);
+}
+
+#[test]
+fn edits_that_come_back_replace_no_later_save() {
+    let sound = Disks::new();
+    home(&open(&sound.van)).save([Edit::put(key(0), "meadow"), Edit::put("shed", "new")]).unwrap();
+    for undoes in [false, true] {
+        after_passing_errors(&sound, |van, depot| {
+            let crew = home(van);
+            crew.save([Edit::put(key(0), "meadow"), Edit::put("shed", "new")]).unwrap();
+            if undoes {
+                crew.undo().unwrap();
+            } else {
+                crew.commit("").unwrap();
+                crew.save([Edit::put(key(0), "surveyed"), Edit::delete("shed")]).unwrap();
+            }
+            night(van, &serve(depot, &[]).address);
+            let arrived = states(&main_of(depot));
+            assert!(arrived[key(0).as_bytes()].contains(&Some("surveyed".into())));
+            assert!(arrived.get(&b"shed"[..]).is_none_or(|sides| sides.contains(&None)));
+        });
+    }
+}
+
+#[test]
+fn a_correction_comes_back_with_the_edits_that_were_set_aside() {
+    let sound = Disks::new();
+    let van = open(&sound.van);
+    home(&van).save(["right", "slip", "wrong"].map(|key| Edit::put(key, "first"))).unwrap();
+    bundle(&van, &open(&sound.depot)).unwrap();
+    home(&van).save([Edit::put("slip", "second"), Edit::delete("wrong")]).unwrap();
+    for goes_on in [false, true] {
+        after_passing_errors(&sound, |van, depot| {
+            if goes_on {
+                home(van).put("other", "work").unwrap();
+            }
+            night(van, &serve(depot, &[]).address);
+            let arrived = states(&main_of(depot));
+            for (key, value) in [("right", Some("first")), ("slip", Some("second")), ("wrong", None)] {
+                let sides = arrived.get(key.as_bytes()).cloned().unwrap_or(vec![None]);
+                assert!(sides.contains(&value.map(Bytes::from)), "{key}: {sides:?}");
+                assert!(goes_on || sides.len() == 1, "{key}: {sides:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn an_old_mainline_outlives_a_repair_that_could_not_read_it() {
+    let sound = Disks::new();
+    let (depot, start) = (open(&sound.depot), frames(&sound.depot).len());
+    let roots = ["first", "second"].map(|value| {
+        home(&depot).put(key(7), value).unwrap();
+        depot.integrate().unwrap();
+        main_of(&depot).root().to_string()
+    });
+    // A peer that has neither of them.
+    let peer = open(&sound.sibling);
+    let served = serve(&peer, &[]);
+    for (path, offset, _) in frames(&sound.depot).into_iter().skip(start).filter(|(.., is_node)| *is_node) {
+        println!("byte {offset} of {path:?}");
+        let disk = sound.depot.copy();
+        let depot = open(&disk);
+        depot.tag("any", "main").unwrap();
+        disk.spoil(&path, offset).unwrap();
+        depot.repair(&served.address).unwrap();
+        disk.heal();
+        depot.gc().unwrap();
+        assert_eq!(text(&depot.snapshot(&roots[0]).unwrap(), &key(7)).unwrap(), "first");
+    }
+}
+
 #[test]
 fn an_init_that_is_cut_short_can_be_run_again() {
     for operation in 0.. {

@@ -81,6 +81,7 @@ fn send(fleet: &Fleet, van: &Replica, by_bundle: bool) -> larchdb::Result<()> {
 /// Spoils one byte after another of what only the van has, and gives what each sending said and left out.
 fn for_each_spoilt_byte(
     rounds: u64,
+    wrong_bytes: u64,
     prepare: impl Fn(&Replica),
     check: impl Fn(larchdb::Result<()>, Vec<String>),
 ) {
@@ -90,8 +91,7 @@ fn for_each_spoilt_byte(
         let largest = own.iter().max_by_key(|path| disk.file_len(path).unwrap()).unwrap();
         let offset = disk.file_len(largest).unwrap() * round * 24 / (25 * rounds);
         if round % 3 == 0 { disk.spoil(largest, offset) } else { disk.flip(largest, offset) }.unwrap();
-        // One wrong byte would be corrected by its checksum.
-        disk.flip(largest, offset + 1).unwrap();
+        (1..wrong_bytes).for_each(|more| disk.flip(largest, offset + more).unwrap());
         let store = Store::open(Arc::new(disk.copy()), Path::new("/van")).unwrap();
         if store.session().unwrap().scan(b"").any(|record| record.is_err()) {
             continue;
@@ -108,6 +108,15 @@ fn for_each_spoilt_byte(
     }
 }
 
+/// A repair corrects one wrong byte by its checksum, and cannot correct two.
+fn costs_nothing(prepare: impl Fn(&Replica)) {
+    for wrong_bytes in [1, 2] {
+        for_each_spoilt_byte(24, wrong_bytes, &prepare, |sent, missing| {
+            assert_eq!((sent.unwrap(), missing), ((), vec![]))
+        });
+    }
+}
+
 fn commit(van: &Replica) {
     home(van).commit("a day").unwrap();
 }
@@ -121,7 +130,7 @@ fn save_a_thousand_times(van: &Replica) {
 #[test]
 fn rot_in_saves_or_their_commit_costs_nothing_while_undo_has_them() {
     for prepare in [|_: &Replica| (), commit] {
-        for_each_spoilt_byte(24, prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
+        costs_nothing(prepare);
     }
 }
 
@@ -131,21 +140,23 @@ fn rot_in_a_commit_costs_nothing_while_the_branch_has_its_values() {
         commit(van);
         save_a_thousand_times(van);
     };
-    for_each_spoilt_byte(24, prepare, |sent, missing| assert_eq!((sent.unwrap(), missing), ((), vec![])));
+    costs_nothing(prepare);
 }
 
 #[test]
 fn rot_in_the_only_copy_costs_a_range_which_is_named() {
     let losses = std::cell::Cell::new(0);
-    // Most of these bytes are in the two copies of the catalog.
-    for_each_spoilt_byte(48, save_a_thousand_times, |sent, missing| {
+    let check = |sent, missing: Vec<String>| {
         let Err(Error::EditsLost(named)) = sent else {
             return assert_eq!((sent.unwrap(), missing), ((), vec![]));
         };
         assert!(missing.iter().all(|key| is_named(&named, key)), "{missing:?} {named}");
         losses.set(losses.get() + usize::from((1..EDITS / 4).contains(&missing.len())));
-    });
+    };
+    // Most of these bytes are in the two copies of the catalog.
+    for_each_spoilt_byte(48, 2, save_a_thousand_times, check);
     assert!(losses.get() > 5);
+    for_each_spoilt_byte(24, 1, save_a_thousand_times, check);
 }
 
 /// One to three bytes anywhere in what only the van has. Its day also deletes keys, the last ones among them.

@@ -415,6 +415,7 @@ impl<'a> HeadEdit<'a> {
     fn take_batch(&mut self) -> Result<Batch> {
         if self.head.moves < self.original.moves {
             crate::files::forget_move(&self.session, &mut self.batch, &self.name, self.head.moves)?;
+            self.doubt_set_aside()?;
         }
         if (self.head.mainline, &self.head.tips) != (self.original.mainline, &self.original.tips) {
             self.store_withdrawals()?;

@@ -139,7 +139,8 @@ pub fn find_mainline(session: &Session, digits: &str) -> Result<Option<Mainline>
     if digits.len() < SHORTEST_PREFIX {
         return Ok(None);
     }
-    let mut all: Vec<_> = tables::RETAINED.all(session).map_ok(|(_, retained)| retained).try_collect()?;
+    let kept = tables::RETAINED.all(session).chain(crate::tables::RETAINED_ASIDE.all(session));
+    let mut all: Vec<_> = kept.map_ok(|(_, retained)| retained).try_collect()?;
     all.sort_by_key(|retained| std::cmp::Reverse(retained.number));
     let matching_hash = |mainline: &Mainline| {
         [mainline.id().0, mainline.version.contents.hash()]

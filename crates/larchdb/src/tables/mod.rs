@@ -33,7 +33,7 @@ enum IfDamaged {
     Fetch,
     /// What can be read of it is kept, and the rest is made again or set aside: see [`rescue`].
     Rescue,
-    /// It is removed. The replica makes it again, or does without.
+    /// It is removed, or [set aside](rescue::set_aside). The replica makes it again, or does without.
     Drop,
 }
 
@@ -107,6 +107,12 @@ schema! {
     HEADS_ASIDE = "aside/head/", String => BranchHead;
     /// This replica's commits that a rescue has turned back into saves.
     REPLACED = "replaced/", CommitId => rescue::Replaced, Drop;
+    /// Those of them whose keys could not all be read.
+    UNREAD_COMMITS = "aside/unread/", CommitId => rescue::Unread;
+    /// Records of [`REPLACED`] that could not be read.
+    REPLACED_ASIDE = "aside/replaced/", CommitId => rescue::Replaced;
+    /// Old mainlines that could not be read whole. Only readers use them. Here `arrived` is when each was set aside.
+    RETAINED_ASIDE = "aside/retained/", MainlineId => Retained;
     /// Each branch's moves that can be undone.
     MOVES = "undo/", undo::Place => undo::Move, Drop;
     /// Versions that have left that log since the last collection, by branch and the store's sequence.

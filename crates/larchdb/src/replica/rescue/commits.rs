@@ -17,7 +17,7 @@ use crate::history::{
 };
 use crate::replica::{HeadEdit, Lock, commit_if_any, held, retained, undo};
 use crate::streams::batches;
-use crate::tables::{COMMITS_ASIDE, REPLACED};
+use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, REPLACED, REPLACED_ASIDE, UNREAD_COMMITS};
 use crate::{Replica, Result};
 
 /// The keys on which saves have taken a commit's place. It need not have written them all.
@@ -33,7 +33,64 @@ impl Stored for Replaced {
     }
 }
 
+/// A commit that was [`Replaced`] while some of its keys could not be read.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unread {
+    pub(super) time: u64,
+    #[serde(skip)]
+    pub(super) change: Change,
+    /// What the branch showed then, with the crew's corrections.
+    #[serde(skip)]
+    pub(super) working: Version,
+}
+
+impl Stored for Unread {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.change.trees_mut().chain(self.working.trees_mut()).collect()
+    }
+}
+
 impl Replica {
+    pub(super) fn take_back_replaced(&self, id: CommitId) -> Result<()> {
+        let mut edit = HeadEdit::begin(self, self.default_branch())?;
+        let session = edit.session.clone();
+        let Some(Replaced { keys: aside }) = REPLACED_ASIDE.get(&session, &id)? else { return Ok(()) };
+        let keys = REPLACED.get(&session, &id)?.map_or(Tree::EMPTY, |replaced| replaced.keys);
+        let keys =
+            keys.apply(&session, aside.range(&session, KeyRange::ALL).map_ok(|(key, _)| Edit::put(key, "")))?;
+        REPLACED.set(&mut edit.batch, &id, &Replaced { keys });
+        REPLACED_ASIDE.remove(&mut edit.batch, &id);
+        edit.finish().map(drop)
+    }
+
+    /// Adds the keys that could not be read to those on which a commit is [`Replaced`].
+    pub(super) fn finish_replacing(&self, id: CommitId) -> Result<()> {
+        let mut edit = HeadEdit::begin(self, self.default_branch())?;
+        let session = edit.session.clone();
+        let Some(Unread { change, working, .. }) = UNREAD_COMMITS.get(&session, &id)? else { return Ok(()) };
+        // A commit that has arrived is itself what holds its uncorrected edits, since those were not saved again.
+        let (replaced, has_arrived) = (REPLACED.get(&session, &id)?, edit.has(id)?);
+        let is_waiting =
+            EDITS_ASIDE.all(&session).process_results(|mut all| all.any(|(_, it)| it.branch == edit.name))?;
+        if is_waiting {
+            return Ok(());
+        }
+        let mut keys = replaced.map_or(Tree::EMPTY, |replaced| replaced.keys);
+        for batch in batches(change.updates(&session), Update::weight) {
+            let (batch, mut more) = (batch?, Vec::new());
+            let states = working.states(&session, &batch.iter().map(|it| it.key.clone()).collect_vec())?;
+            for (update, state) in batch.into_iter().zip(states) {
+                if !has_arrived || !state?.reads_like(&update.new) {
+                    more.push(Ok(Edit::put(update.key, "")));
+                }
+            }
+            keys = keys.apply(&session, more)?;
+        }
+        REPLACED.set(&mut edit.batch, &id, &Replaced { keys });
+        UNREAD_COMMITS.remove(&mut edit.batch, &id);
+        edit.finish().map(drop)
+    }
+
     /// Makes this replica's damaged changes again. Those that it holds for others are set aside, to be fetched anew.
     pub(super) fn rebuild_commits(&self, losses: Losses) -> Result<()> {
         let _commits = self.lock(Lock::Commits)?;
@@ -60,12 +117,16 @@ impl Replica {
 }
 
 impl HeadEdit<'_> {
+    fn has(&self, id: CommitId) -> Result<bool> {
+        Ok(self.head.mainline.ledger.has_merged(&self.session, id)? || self.pending()?.contains(&id))
+    }
+
     /// Withdraws each commit that a rescue has replaced with saves, and that has reached the branch all the same.
     pub(crate) fn withdraw_replaced(&mut self) -> Result<()> {
         let (session, mut arrived) = (self.session.clone(), Vec::new());
         for item in REPLACED.all(&session) {
             let (id, replaced) = item?;
-            if self.head.mainline.ledger.has_merged(&session, id)? || self.pending()?.contains(&id) {
+            if self.has(id)? {
                 arrived.push((id, replaced.keys));
             }
         }

@@ -17,10 +17,10 @@ use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
 use ranges::{Gap, around, unreadable};
 
-pub(crate) use self::commits::Replaced;
+pub(crate) use self::commits::{Replaced, Unread};
 use super::{HeadEdit, Replica, undo};
 use crate::history::{BranchHead, Change, Update, Version, plain_record, tables};
-use crate::tables::{LOST, REPLACED};
+use crate::tables::{LOST, REPLACED, UNREAD_COMMITS};
 use crate::{Error, Result};
 
 /// Whether a rescue may go on without what it cannot read. A peer that is in reach is asked first.
@@ -114,9 +114,13 @@ impl Replica {
             let replaced = Replaced { keys: keys_of(&session, changes, &gaps)? };
             spoilt.iter().for_each(|held| REPLACED.set(&mut edit.batch, &held.id, &replaced));
             named.extend(commits::unknown_keys(&session, &spoilt, saves)?);
+            for held in spoilt.iter().filter(|_| !named.is_empty()) {
+                let unread = Unread { time: self.now(), change: held.change, working: old.working };
+                UNREAD_COMMITS.set(&mut edit.batch, &held.id, &unread);
+            }
         }
         if !named.is_empty() {
-            edit.set_aside(Change { before: working, after: old.working }, named)?;
+            edit.set_aside(Change { before: working, after: old.working }, named, Some(edit.moment()?))?;
         }
         let needed = pending_on_others(&session, name)?;
         for held in &spoilt {

@@ -9,9 +9,11 @@ use super::commits::is_readable;
 use super::ranges::{Gap, around, unreadable};
 use super::{Lost, unless_damaged, with_updates};
 use crate::encoding::digest;
-use crate::history::{BranchHead, Change, Stored, tables};
-use crate::replica::{HeadEdit, Lock, commit_if_any, current, days};
-use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, LOST};
+use crate::history::{BranchHead, Change, MainlineId, Stored, Update, tables};
+use crate::replica::{HeadEdit, Lock, commit_if_any, copies, current, days};
+use crate::tables::{
+    COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, LOST, REPLACED_ASIDE, RETAINED_ASIDE, UNREAD_COMMITS,
+};
 use crate::{Replica, Result};
 
 /// Edits keep two whole versions, which cost more with each night.
@@ -20,12 +22,22 @@ const KEPT_DAYS: u32 = 45;
 /// What a branch lacks: the difference between the version that it was left with, and the one that it had.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Edits {
-    branch: String,
+    pub(super) branch: String,
     time: u64,
     /// As they were named in [`Lost`].
     gaps: Vec<Gap>,
+    /// Only while the branch is still there can none of the keys have been written since.
+    left_at: Option<Moment>,
     #[serde(skip)]
     change: Change,
+}
+
+/// Where a branch stands. Its values would not do, since a key that was written and put back looks untouched.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Moment {
+    life: u32,
+    mainline: MainlineId,
+    moves: u64,
 }
 
 impl Stored for Edits {
@@ -35,8 +47,27 @@ impl Stored for Edits {
 }
 
 impl HeadEdit<'_> {
+    pub(super) fn moment(&self) -> Result<Moment> {
+        let (mainline, moves) = (self.head.mainline.id(), self.head.moves);
+        Ok(Moment { life: copies::life(&self.session)?, mainline, moves })
+    }
+
+    /// For an undo, which can return the branch to a [`Moment`] that it had left.
+    pub(in crate::replica) fn doubt_set_aside(&mut self) -> Result<()> {
+        for item in EDITS_ASIDE.all(&self.session).filter_ok(|(_, edits)| edits.branch == self.name) {
+            let (id, edits) = item?;
+            EDITS_ASIDE.set(&mut self.batch, &id, &Edits { left_at: None, ..edits });
+        }
+        Ok(())
+    }
+
     /// Keeps a change that is unreadable in `gaps`, and names those as lost.
-    pub(super) fn set_aside(&mut self, change: Change, gaps: Vec<Gap>) -> Result<()> {
+    pub(super) fn set_aside(
+        &mut self,
+        change: Change,
+        gaps: Vec<Gap>,
+        left_at: Option<Moment>,
+    ) -> Result<()> {
         let Lost(earlier) = LOST.get(&self.session, &self.name)?.unwrap_or_default();
         LOST.set(&mut self.batch, &self.name, &Lost([earlier, gaps.clone()].concat()));
         if change.before == change.after {
@@ -46,21 +77,26 @@ impl HeadEdit<'_> {
         EDITS_ASIDE.set(
             &mut self.batch,
             &id,
-            &Edits { branch: self.name.clone(), time: self.replica.now(), gaps, change },
+            &Edits { branch: self.name.clone(), time: self.replica.now(), gaps, left_at, change },
         );
         Ok(())
     }
 
-    /// Saves all that can be read of `change`, and returns the rest with its gaps. Where a key has changed since, the
-    /// two values are a conflict.
-    fn take_back(&mut self, mut change: Change) -> Result<(Change, Vec<Gap>)> {
+    /// Saves all that can be read of `change`, and returns the rest with its gaps. Where a key has changed since, or
+    /// `may_be_stale`, the two values are a conflict.
+    fn take_back(&mut self, mut change: Change, may_be_stale: bool) -> Result<(Change, Vec<Gap>)> {
         let session = self.session.clone();
         let (gaps, mut readable) = (unreadable(&session, change.before, change.after)?, change.before);
         for range in around(&gaps) {
             readable = with_updates(&session, readable, change, range)?;
         }
         if readable != change.before {
-            self.pick(Change { before: change.before, after: readable }.updates(&session))?;
+            // With no old value to replace, a pick joins.
+            let doubted = |update: Update| match may_be_stale && !update.new.is_conflict() {
+                true => Update { old: update.new.clone(), ..update },
+                false => update,
+            };
+            self.pick(Change { before: change.before, after: readable }.updates(&session).map_ok(doubted))?;
         }
         change.before = readable;
         Ok((change, gaps))
@@ -87,6 +123,12 @@ impl Replica {
             let (id, edits) = item?;
             unless_damaged(self.take_back_edits(id, &edits.branch))?;
         }
+        for id in REPLACED_ASIDE.keys(&session)? {
+            unless_damaged(self.take_back_replaced(id))?;
+        }
+        for id in UNREAD_COMMITS.keys(&session)? {
+            unless_damaged(self.finish_replacing(id))?;
+        }
         for item in COMMITS_ASIDE.all(&session) {
             let (id, held) = item?;
             if is_readable(&session, &held)? {
@@ -109,7 +151,8 @@ impl Replica {
         }
         let mut edit = HeadEdit::begin(self, branch)?;
         let Some(edits) = EDITS_ASIDE.get(&edit.session, &id)? else { return Ok(()) };
-        let (rest, _) = edit.take_back(edits.change)?;
+        let may_be_stale = edits.left_at != Some(edit.moment()?);
+        let (rest, _) = edit.take_back(edits.change, may_be_stale)?;
         if rest.before == rest.after {
             EDITS_ASIDE.remove(&mut edit.batch, &id);
             let Lost(mut untold) = LOST.get(&edit.session, &edit.name)?.unwrap_or_default();
@@ -120,7 +163,8 @@ impl Replica {
             }
             tracing::warn!(branch, "saves that could not be read can be now, and are back on their branch");
         } else if rest != edits.change {
-            EDITS_ASIDE.set(&mut edit.batch, &id, &Edits { change: rest, ..edits });
+            let left_at = (!may_be_stale).then_some(edit.moment()?);
+            EDITS_ASIDE.set(&mut edit.batch, &id, &Edits { change: rest, left_at, ..edits });
         }
         edit.finish().map(drop)
     }
@@ -137,9 +181,9 @@ impl Replica {
         let Some(later) = HEADS_ASIDE.get(&edit.session, name)? else { return Ok(()) };
         let is_untouched = self.is_fresh_copy(&edit.session)? && later.mainline == edit.head.mainline;
         let before = if is_untouched { edit.head.working } else { later.mainline.version };
-        let (rest, gaps) = edit.take_back(Change { before, after: later.working })?;
+        let (rest, gaps) = edit.take_back(Change { before, after: later.working }, false)?;
         if rest.before != rest.after {
-            edit.set_aside(rest, gaps)?;
+            edit.set_aside(rest, gaps, None)?;
         }
         HEADS_ASIDE.remove(&mut edit.batch, name);
         edit.finish().map(drop)
@@ -151,6 +195,12 @@ impl Replica {
         let is_old = |time: u64| time < self.now().saturating_sub(days(KEPT_DAYS));
         for item in EDITS_ASIDE.all(&session).filter_ok(|(_, edits)| is_tight || is_old(edits.time)) {
             EDITS_ASIDE.remove(&mut batch, &item?.0);
+        }
+        for item in UNREAD_COMMITS.all(&session).filter_ok(|(_, unread)| is_tight || is_old(unread.time)) {
+            UNREAD_COMMITS.remove(&mut batch, &item?.0);
+        }
+        for item in RETAINED_ASIDE.all(&session).filter_ok(|(_, old)| is_tight || is_old(old.arrived)) {
+            RETAINED_ASIDE.remove(&mut batch, &item?.0);
         }
         for item in COMMITS_ASIDE.all(&session).filter_ok(|(_, held)| is_old(held.arrived)) {
             COMMITS_ASIDE.remove(&mut batch, &item?.0);

@@ -1,10 +1,11 @@
 //! Dropping damaged records that a replica can do without, so that they stop no merge, collection or backup.
 
-use larch_store::{Batch, Damage};
+use larch_store::{Batch, Damage, Session};
 
 use super::commits::pending_on_others;
-use crate::history::tables;
+use crate::history::{Retained, tables};
 use crate::replica::{Lock, commit_if_any, held};
+use crate::tables::{REPLACED, REPLACED_ASIDE, RETAINED_ASIDE};
 use crate::{Replica, Result};
 
 impl Replica {
@@ -32,9 +33,27 @@ impl Replica {
             match kept_commit(&name) {
                 Some(id) if pending.contains(&id) => {}
                 Some(id) => self.set_commit_aside(&mut batch, held(&latest, id)?),
-                None => batch.remove(name),
+                None => {
+                    self.set_spare_aside(&latest, &mut batch, &name)?;
+                    batch.remove(name);
+                }
             }
         }
         commit_if_any(&latest, batch)
+    }
+
+    /// A read error may pass, so the spares that hold data or a correction are kept.
+    fn set_spare_aside(&self, session: &Session, batch: &mut Batch, name: &[u8]) -> Result<()> {
+        if let Some(id) = tables::RETAINED.key_in(name)
+            && let Some(retained) = tables::RETAINED.get(session, &id)?
+        {
+            RETAINED_ASIDE.set(batch, &id, &Retained { arrived: self.now(), ..retained });
+        }
+        if let Some(id) = REPLACED.key_in(name)
+            && let Some(replaced) = REPLACED.get(session, &id)?
+        {
+            REPLACED_ASIDE.set(batch, &id, &replaced);
+        }
+        Ok(())
     }
 }

@@ -2,9 +2,11 @@
 
 mod own_disk;
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use larch_store::Damage;
+use larch_tree::Hash;
 use tokio::time::{Instant, timeout};
 
 use super::Node;
@@ -19,6 +21,22 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 fn in_use(damaged: &[Damage]) -> usize {
     damaged.iter().filter(|damage| !damage.record.starts_with(larch_store::SET_ASIDE.as_bytes())).count()
+}
+
+/// Ends rounds of mending on a disk that takes a node and then cannot read it either.
+#[derive(Default)]
+struct Rounds {
+    seen: HashSet<Hash>,
+    left: usize,
+}
+
+impl Rounds {
+    /// Whether there is damage, and it is less than in the last round or has a node that none had.
+    fn is_worth_another(&mut self, damaged: &[Damage]) -> bool {
+        let (seen, left) = (self.seen.len(), std::mem::replace(&mut self.left, damaged.len()));
+        self.seen.extend(damaged.iter().map(|damage| damage.link.hash));
+        !damaged.is_empty() && (damaged.len() < left || self.seen.len() > seen)
+    }
 }
 
 impl Node {
@@ -65,7 +83,8 @@ impl Node {
 
     /// Deals with the damage that no peer has mended, the least costly way first, and returns the rest.
     pub(super) async fn rescue(&self, mut damaged: Vec<Damage>) -> Result<Vec<Damage>> {
-        while !damaged.is_empty() {
+        let mut rounds = Rounds::default();
+        while rounds.is_worth_another(&damaged) {
             let batch = damaged.clone();
             if self.work(move |node| node.replica.store().mend_from_within(&batch)).await? == 0 {
                 break;
@@ -96,7 +115,8 @@ impl Node {
 
     /// Returns the damage that is left. A damaged node hides any below it, so this goes round until nothing more mends.
     pub(super) async fn repair_from(&self, peer: &Peer, mut damaged: Vec<Damage>) -> Result<Vec<Damage>> {
-        while !damaged.is_empty() {
+        let mut rounds = Rounds::default();
+        while rounds.is_worth_another(&damaged) {
             match larch_transfer::repair(self.replica.store(), &peer.caller, &damaged).await? {
                 0 => break,
                 nodes => tracing::info!(nodes, peer = peer.name(), "repaired"),
@@ -104,5 +124,31 @@ impl Node {
             damaged = self.find_damage().await?;
         }
         Ok(damaged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larch_tree::{Edit, Tree};
+
+    use super::*;
+
+    #[test]
+    fn mending_goes_on_only_while_it_gets_somewhere() {
+        let disk = std::sync::Arc::new(larch_store::MemoryDisk::new());
+        let environment = crate::Environment { disk, ..Default::default() };
+        let replica = crate::Replica::init_in(environment, "/replica".as_ref(), "depot").unwrap();
+        let session = replica.session().unwrap();
+        let damage = |key: &'static str| {
+            let root = Tree::EMPTY.apply(&session, [Ok(Edit::put(key, ""))]).unwrap();
+            Damage { link: root.root().unwrap(), root, path: Vec::new(), record: "any".into() }
+        };
+        let mut rounds = Rounds::default();
+        for (keys, goes_on) in
+            [(&["a", "b"][..], true), (&["b"], true), (&["c", "d"], true), (&["c", "d"], false)]
+        {
+            let damaged = Vec::from_iter(keys.iter().copied().map(damage));
+            assert_eq!(rounds.is_worth_another(&damaged), goes_on, "{keys:?}");
+        }
     }
 }
