@@ -6,7 +6,7 @@
 
 **Cause.** Every object was cut into fields, and nobody disputed `type`.
 
-**Fix.** An object with `type` and either `coordinates` or `geometries` is never cut. It is part of [rule 1](../rule-1.md).
+**Fix.** A write to any member of an object with `type` and either `coordinates` or `geometries` writes them all. It is part of [rule 1](../rule-1.md).
 
 **Test.** In `no_merge_makes_a_record_that_nobody_meant.rs`: `a_geometry_is_never_cut`.
 

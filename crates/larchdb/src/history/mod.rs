@@ -46,7 +46,7 @@ pub use records::{held, is_on_a_depot};
 pub use rewind::rewind;
 #[cfg(test)]
 pub use rules::Rule;
-pub use rules::Rules;
+pub use rules::{Rules, SoundRecords};
 pub use sight::Sight;
 pub use state::{Side, Sides, State};
 pub use summary::{Counts, Summary, Tally};

@@ -24,7 +24,7 @@ pub trait Rule: Serialize + DeserializeOwned {
 
 /// Rule 1, which every commit that merges by field names. It keeps that from making records which nobody meant:
 ///
-/// - A GeoJSON geometry is one value.
+/// - A write to one member of a GeoJSON geometry writes them all.
 /// - A field that a write carried over from written-off work is that write's own, and so can be disputed.
 /// - A record that would be too large leaves its latest writes as sides.
 /// - A key that is marked [`Whole`](super::Mark::Whole) has all its fields written.

@@ -33,6 +33,7 @@ impl Node {
                 encode(&self.package_for_safekeeping(peer, id, around).await?)
             }
             Request::Route { from, arrived, own_work, room, mut failed } => {
+                self.check_may_clone(peer).await?;
                 let starts = from.into_iter().take(MOST_HOLDINGS).collect();
                 let arrived = arrived.into_iter().take(MOST_HOLDINGS).collect();
                 failed.truncate(MOST_HOLDINGS);
@@ -61,10 +62,16 @@ impl Node {
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(move |node| node.part_of_write(id, key, part)).await?)
             }
-            Request::Settle => encode(&match self.settle(peer).await {
-                Err(Error::Refused(refusal)) => Err(refusal),
-                settled => Ok(settled?.0),
-            }),
+            Request::Settle => {
+                // A clone whose seed has this very mainline asks for no route, and has no head to announce.
+                if peer.state().head.is_none() {
+                    self.check_may_clone(peer).await?;
+                }
+                encode(&match self.settle(peer).await {
+                    Err(Error::Refused(refusal)) => Err(refusal),
+                    settled => Ok(settled?.0),
+                })
+            }
             Request::Join { .. } => return Err(Error::Malformed("request: a member asked to join".into())),
         })
     }

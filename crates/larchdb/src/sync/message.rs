@@ -70,7 +70,9 @@ pub const HEADS_BY_NAME: Ability = "heads";
 pub const COMMITS_AS_TREES: Ability = "trees";
 /// Swaps [`Notice::Facts`].
 pub const FACT_PAGES: Ability = "facts";
-pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES, FACT_PAGES];
+/// Merges by [`SoundRecords`](crate::history::SoundRecords).
+pub const RULE_1: Ability = "rule 1";
+pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES, FACT_PAGES, RULE_1];
 
 tagged! {
     pub struct Hello {

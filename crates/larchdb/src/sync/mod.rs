@@ -40,6 +40,7 @@ mod lend;
 pub(crate) mod message;
 mod missing;
 mod node;
+mod older_depots;
 mod orders;
 mod overview;
 mod pacing;

@@ -19,6 +19,7 @@ mod protocol_2_keeps_its_bytes;
 mod put_backs_cost_no_square;
 mod rogue;
 mod rogue_vans_hold_nobody_up;
+mod rule_1_meets_older_releases;
 mod steps_apply_as_they_arrive;
 #[path = "../../tests/support/mod.rs"]
 mod support;

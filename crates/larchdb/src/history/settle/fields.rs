@@ -45,7 +45,6 @@ struct Field {
 /// Every field that some values have. Field 0 is the whole value.
 pub struct Fields {
     list: Vec<Field>,
-    keeps_geometries: bool,
     texts: HashMap<Bytes, usize>,
     /// Every crew that resolves a conflict was shown the same sides, so each is cut only once.
     cut: HashMap<Option<Bytes>, Parts>,
@@ -60,26 +59,20 @@ pub fn may_be_object(text: &[u8]) -> bool {
     text.trim_ascii_start().starts_with(b"{")
 }
 
-/// The members of `text`, if it is an object that may be cut. A geometry's coordinates mean nothing without its type.
-fn members(text: &Bytes, keeps_geometries: bool) -> Option<Vec<(String, Bytes)>> {
+/// The members of `text`, if it is an object.
+fn members(text: &Bytes) -> Option<Vec<(String, Bytes)>> {
     let Object(members) = may_be_object(text).then(|| Object::parse(text).ok())??;
-    let has = |wanted| members.iter().any(|(name, _)| name == wanted);
-    if keeps_geometries && has("type") && (has("coordinates") || has("geometries")) {
-        return None;
-    }
     let in_order = members.into_iter().sorted_by_key(|(_, value)| value.get().as_ptr());
     Some(in_order.map(|(name, value)| (name.into_owned(), text.slice_ref(value.get().as_bytes()))).collect())
 }
 
 impl Shape {
-    fn add(&mut self, text: &Bytes, depth: usize, keeps_geometries: bool) {
-        let Some(members) = (depth < MOST_DEPTH).then(|| members(text, keeps_geometries)).flatten() else {
-            return;
-        };
+    fn add(&mut self, text: &Bytes, depth: usize) {
+        let Some(members) = (depth < MOST_DEPTH).then(|| members(text)).flatten() else { return };
         let known = self.0.get_or_insert_default();
         for (name, text) in members {
             let place = known.len();
-            known.entry(name).or_insert((place, Shape::default())).1.add(&text, depth + 1, keeps_geometries);
+            known.entry(name).or_insert((place, Shape::default())).1.add(&text, depth + 1);
         }
     }
 
@@ -96,14 +89,14 @@ impl Shape {
 impl Fields {
     /// Values are not cut at all.
     pub fn whole() -> Fields {
-        Fields::of([].iter(), false)
+        Fields::of([].iter())
     }
 
-    pub fn of<'a>(values: impl Iterator<Item = &'a Option<Bytes>>, keeps_geometries: bool) -> Fields {
+    pub fn of<'a>(values: impl Iterator<Item = &'a Option<Bytes>>) -> Fields {
         let (mut shape, mut list) = (Shape::default(), Vec::new());
-        values.flatten().unique().for_each(|text| shape.add(text, 0, keeps_geometries));
+        values.flatten().unique().for_each(|text| shape.add(text, 0));
         shape.list(String::new(), None, &mut list);
-        Fields { list, keeps_geometries, texts: HashMap::new(), cut: HashMap::new() }
+        Fields { list, texts: HashMap::new(), cut: HashMap::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -152,14 +145,18 @@ impl Fields {
         (0..self.len()).map(at).collect()
     }
 
+    /// Whether `parts` have a GeoJSON geometry at `field`. Its coordinates mean nothing without its type.
+    pub fn is_geometry(&self, parts: &Parts, field: usize) -> bool {
+        let has =
+            |name| self.inside(field).any(|it| self.list[it].name == name && parts[it] != Part::Missing);
+        parts[field].is_object() && has("type") && (has("coordinates") || has("geometries"))
+    }
+
     /// Each field that is not outside `value`, with its text, and whether that is an object.
     fn texts_of(&self, value: &Option<Bytes>) -> Vec<(usize, Option<Bytes>, bool)> {
         let (mut found, mut next) = (Vec::new(), vec![(0, value.clone())]);
         while let Some((field, text)) = next.pop() {
-            let members = text
-                .as_ref()
-                .filter(|_| self.list[field].is_split)
-                .and_then(|text| members(text, self.keeps_geometries));
+            let members = text.as_ref().filter(|_| self.list[field].is_split).and_then(members);
             found.push((field, text, members.is_some()));
             if let Some(mut members) = members.map(HashMap::<_, _>::from_iter) {
                 next.extend(self.inside(field).map(|inner| (inner, members.remove(&self.list[inner].name))));

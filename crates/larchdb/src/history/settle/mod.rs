@@ -67,7 +67,7 @@ impl<'a> Case<'a> {
         }
         let mut fields = if acts.iter().any(|act| act.is_by_field || act.cuts_fields) {
             let sides = written.iter().flatten().chain(&start).map(|side| &side.value);
-            Fields::of(sides.chain(shown.iter().flatten()), acts.iter().any(|act| act.keeps_records_sound))
+            Fields::of(sides.chain(shown.iter().flatten()))
         } else {
             Fields::whole()
         };
@@ -98,7 +98,25 @@ impl<'a> Case<'a> {
         if acts.iter().any(|act| act.may_carry_lost_work) {
             case.claim_lost_work();
         }
+        case.claim_whole_geometries();
         case
+    }
+
+    /// Under rule 1, a write to any member of a geometry speaks for them all. Older writes to the key keep their meaning.
+    fn claim_whole_geometries(&mut self) {
+        for Claim { act, parts, covers, .. } in &mut self.claims {
+            if act.is_some_and(|act| self.acts[act].keeps_records_sound) {
+                for field in (0..parts.len()).filter(|&field| self.fields.is_geometry(parts, field)) {
+                    let members = &mut covers[self.fields.within(field)][1..];
+                    let is_written = members.contains(&true);
+                    members.fill(is_written);
+                }
+            }
+        }
+    }
+
+    fn keeps_records_sound(&self, claim: usize) -> bool {
+        self.claims[claim].act.is_some_and(|act| self.acts[act].keeps_records_sound)
     }
 
     /// A field that a write left alone, with a value that no write before it gave, came from a commit that is written
@@ -188,7 +206,11 @@ impl<'a> Case<'a> {
     /// The fields that must all be as `act` left them, in `parts`, before `field` can be taken for its work. An
     /// object that it created stays once it has been edited, and any two values that are no objects lack the same fields.
     fn written_with(&self, act: usize, parts: &Parts, field: usize) -> Range<usize> {
-        let is_whole = |outer: &usize| !parts[*outer].is_object() || self.creates(act, *outer);
+        let is_whole = |&outer: &usize| {
+            !parts[outer].is_object()
+                || self.creates(act, outer)
+                || self.acts[act].keeps_records_sound && self.fields.is_geometry(parts, outer)
+        };
         self.fields.around(field).find(is_whole).map_or(field..field + 1, |outer| self.fields.within(outer))
     }
 

@@ -23,7 +23,7 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
     let found = cells.iter().enumerate().map(|(field, cell)| {
         cell.iter().map(|&claim| case.claims[claim].parts[field]).sorted().dedup().collect_vec()
     });
-    let agreement = Agreement { case, found: found.collect() };
+    let agreement = Agreement { case, cells: &cells, found: found.collect() };
     let disputed = (0..cells.len()).filter(|&field| agreement.found[field].len() > 1).collect_vec();
     let mut deciding: BTreeSet<usize> = if disputed.is_empty() {
         cells.concat().into_iter().collect()
@@ -47,7 +47,7 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
         Side { value: if fits { value.clone() } else { own.side.value.clone() }, ..own.side.clone() }
     };
     let mut sides = deciding.iter().map(&mut with_agreed_fields).collect_vec();
-    if !all_fit && case.acts.iter().any(|act| act.keeps_records_sound) {
+    if !all_fit && cells.iter().flatten().any(|&claim| case.keeps_records_sound(claim)) {
         deciding = carriers(case, &cells);
         sides = deciding.iter().map(|&claim| case.claims[claim].side.clone()).collect();
     }
@@ -93,11 +93,23 @@ fn drop_hollow_objects(case: &Case, cells: &mut [Vec<usize>]) {
 
 struct Agreement<'a> {
     case: &'a Case<'a>,
+    cells: &'a [Vec<usize>],
     /// The distinct parts at each field.
     found: Vec<Vec<Part>>,
 }
 
 impl Agreement<'_> {
+    /// Whether a write under rule 1 is among the latest in every member of a geometry at `field`. Its side then has
+    /// all that is agreed there, so the other sides need not borrow any.
+    fn is_whole_geometry(&self, field: usize) -> bool {
+        let (case, members) = (self.case, &self.cells[self.case.fields.within(field)][1..]);
+        members.first().into_iter().flatten().any(|&claim| {
+            case.keeps_records_sound(claim)
+                && case.fields.is_geometry(&case.claims[claim].parts, field)
+                && members.iter().all(|cell| cell.binary_search(&claim).is_ok())
+        })
+    }
+
     /// One side's parts, with every field that nobody disputes as its latest writes have it.
     fn applied_to(&self, own: &Parts) -> Parts {
         let (mut parts, mut next) = (vec![Part::Outside; own.len()], vec![0]);
@@ -105,6 +117,11 @@ impl Agreement<'_> {
             let agreed = self.found[field].iter().filter(|part| **part != Part::Outside).exactly_one().ok();
             // Whether an object is there at all stays in question while any field inside it does.
             let is_open = self.case.fields.within(field).skip(1).any(|inner| self.found[inner].len() > 1);
+            if is_open && own[field].is_object() && self.is_whole_geometry(field) {
+                let span = self.case.fields.within(field);
+                parts[span.clone()].copy_from_slice(&own[span]);
+                continue;
+            }
             parts[field] = match agreed {
                 Some(&agreed) if !is_open || own[field] == Part::Outside => agreed,
                 _ if own[field] == Part::Outside => Part::Missing,

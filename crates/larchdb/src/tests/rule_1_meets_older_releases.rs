@@ -1,0 +1,95 @@
+//! Commits from before rule 1 keep their meaning beside newer ones, and a depot without the rule is given no mainline.
+
+use super::rogue::{Rogue, forge};
+use super::support::*;
+use crate::bundle::Scope;
+use crate::history::Rules;
+use crate::sync::message::{Request, Settled, ask};
+use crate::{Bytes, Replica, Role, State};
+
+fn feature(kind: &str, at: u8, owner: &str) -> String {
+    format!(r#"{{"geometry":{{"type":"{kind}","coordinates":[{at}]}},"owner":"{owner}"}}"#)
+}
+
+fn fleet_with_vans<const N: usize>() -> (Fleet, [Replica; N]) {
+    let fleet = Fleet::with_keys(1);
+    fleet.depot.set_merges_fields(true).unwrap();
+    home(&fleet.depot).put("k", feature("Polygon", 1, "A")).unwrap();
+    let vans = std::array::from_fn(|n| fleet.van(&format!("van-{n}")));
+    (fleet, vans)
+}
+
+fn send(fleet: &Fleet, van: &Replica) {
+    let mut bundle = Vec::new();
+    van.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+    fleet.depot.apply_bundle(&bundle[..]).unwrap();
+}
+
+fn put(fleet: &Fleet, van: &Replica, value: String) {
+    home(van).put("k", value).unwrap();
+    send(fleet, van);
+}
+
+fn put_without_the_rule(fleet: &Fleet, van: &Replica, value: String) {
+    home(van).resolving().put("k", value).unwrap();
+    forge(van, |_, held| {
+        held.commit.rules = Rules::default();
+        Ok(())
+    });
+    send(fleet, van);
+}
+
+fn sides(fleet: &Fleet) -> Vec<Bytes> {
+    match main_of(&fleet.depot).state("k").unwrap() {
+        State::Settled(value) => vec![value.unwrap()],
+        State::Conflict(sides) => sides.into_iter().map(|side| side.value.unwrap()).collect(),
+    }
+}
+
+#[test]
+fn a_late_edit_leaves_an_older_resolution_standing() {
+    let (fleet, [splits, moves, late]) = fleet_with_vans();
+    put_without_the_rule(&fleet, &splits, feature("MultiPolygon", 4, "A"));
+    put_without_the_rule(&fleet, &moves, feature("Polygon", 2, "A"));
+    fleet.sync(&splits);
+    put_without_the_rule(&fleet, &splits, feature("MultiPolygon", 3, "A"));
+    put(&fleet, &late, feature("Polygon", 1, "B"));
+    assert_eq!(sides(&fleet), [feature("MultiPolygon", 3, "B")]);
+}
+
+#[test]
+fn a_revert_returns_to_an_older_clean_merge() {
+    let (fleet, [retypes, moves]) = fleet_with_vans();
+    put_without_the_rule(&fleet, &retypes, feature("LineString", 1, "A"));
+    put_without_the_rule(&fleet, &moves, feature("Polygon", 2, "A"));
+    let main = home(&fleet.depot);
+    main.put("k", feature("LineString", 2, "B")).unwrap();
+    let edit = main.commit("").unwrap().unwrap();
+    fleet.depot.integrate().unwrap();
+    main.revert(&edit.to_string()).unwrap();
+    fleet.depot.integrate().unwrap();
+    assert_eq!(sides(&fleet), [feature("LineString", 2, "A")]);
+}
+
+#[test]
+fn an_older_edit_borrows_no_type_from_a_newer_one() {
+    let (fleet, [retypes, moves]) = fleet_with_vans();
+    put(&fleet, &retypes, feature("LineString", 1, "A"));
+    put_without_the_rule(&fleet, &moves, feature("Polygon", 2, "A"));
+    assert_eq!(sides(&fleet), [feature("LineString", 1, "A"), feature("Polygon", 2, "A")]);
+}
+
+#[test]
+fn a_depot_without_the_rule_cannot_clone_even_when_the_setting_is_off_again() {
+    let (fleet, [van]) = fleet_with_vans();
+    put(&fleet, &van, feature("Polygon", 2, "A"));
+    fleet.depot.set_merges_fields(false).unwrap();
+    let older = fleet.join("depot-2", Role::Depot);
+    let served = serve(&fleet.depot, &[]);
+    let Rogue { link, runtime } = Rogue::connect(&older, &served.address);
+    let route = Request::Route { from: vec![], arrived: vec![], own_work: None, room: None, failed: vec![] };
+    for request in [route, Request::Settle] {
+        let refusal = runtime.block_on(ask::<Settled>(&link.caller, &request)).err().unwrap();
+        assert!(refusal.to_string().contains("merge by rule 1"), "{refusal}");
+    }
+}
