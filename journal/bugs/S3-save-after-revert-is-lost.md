@@ -12,5 +12,5 @@
 
 **Cost.** Such a save makes a commit, seals earlier saves, and does not share a sync with other threads. Each commit writes one more small record.
 
-**By field,** an edit of one field was also taken to leave the others as guessed. It now has the mark `whole`, under [rule 1](../rule-1.md):
-`a_record_that_is_saved_over_a_guess_arrives_with_all_its_fields`.
+**By field,** an edit of one field was also taken to leave the others as guessed. It now has the mark `restate` ([S23](S23-whole-mark-disputes-untouched-fields.md)), under [rule 1](../rule-1.md):
+`a_record_that_is_saved_over_a_guess_arrives_with_its_guessed_fields`.

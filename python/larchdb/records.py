@@ -63,7 +63,7 @@ class Mark(NamedTuple):
     """A key that a commit joined or wrote whole, or for which it withdrew the writes of `commits`."""
 
     key: bytes
-    mark: Literal["join", "withdraw", "put_back", "whole"]
+    mark: Literal["join", "withdraw", "put_back", "restate"]
     commits: tuple[str, ...]
 
 

@@ -147,3 +147,21 @@ fn a_depots_own_branch_never_shows_a_guess() {
     assert_eq!(reverted.get(KEY).unwrap().unwrap(), "B");
     assert!(!reverted.is_provisional(KEY).unwrap());
 }
+
+#[test]
+fn undo_takes_back_the_guessed_value_with_the_rest_of_its_save() {
+    for before_undo in ["", "commit"] {
+        let story = Story::whole(WRONG_GUESS);
+        let branch = home(&story.replica("v1"));
+        branch.put("earlier", "0").unwrap();
+        branch.save([Edit::put("other", "1"), Edit::put(KEY, "A")]).unwrap();
+        if before_undo == "commit" {
+            branch.commit("").unwrap();
+        }
+        assert_eq!(branch.undo().unwrap().get("other").unwrap(), None);
+        branch.put("later", "2").unwrap();
+        assert_eq!(branch.undo().unwrap().get("later").unwrap(), None);
+        assert_eq!(branch.undo().unwrap().get("earlier").unwrap(), None);
+        story.ends_as("B");
+    }
+}

@@ -98,10 +98,22 @@ fn a_record_too_large_to_merge_has_its_latest_writes_as_sides() {
 }
 
 #[test]
-fn a_record_that_is_saved_over_a_guess_arrives_with_all_its_fields() {
+fn a_record_that_is_saved_over_a_guess_arrives_with_its_guessed_fields() {
     let reverted = "v1 sync; v1 revert mine; v1 shows Ax; v1 put Ay";
     Story::by_field(&format!("v1 put Bx as mine; {reverted}")).ends_as("Ay");
     Story::by_field(&format!("v1 put Bx as mine; v2 put Bx; v2 sync; {reverted}")).ends_as("Ay|By");
+}
+
+#[test]
+fn a_save_over_a_guess_leaves_the_fields_that_were_no_guess_to_merge() {
+    let mended = "v1 put Tx; v1 send; v1 put Ax; v1 get";
+    Story::by_field(&format!("{mended}; v1 put Bx; v2 put Ay; v2 send")).ends_as("By");
+
+    let record = |a, b, c| format!(r#"{{"in":{{"a":{a},"b":{b},"c":{c}}}}}"#);
+    let (start, slip, edit, other) = (record(0, 0, 0), record(9, 0, 0), record(0, 1, 0), record(0, 0, 2));
+    let steps =
+        format!("v1 put {slip}; v1 send; v1 put {start}; v1 get; v1 put {edit}; v2 put {other}; v2 send");
+    Story::tell(true, &start, &steps).ends_as(&record(0, 1, 2));
 }
 
 #[test]

@@ -10,10 +10,16 @@ use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::branch::beyond;
-use super::settle::may_be_object;
-use super::{BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, is_on_a_depot, plain_record};
+use super::settle::{guessed_fields, may_be_object};
+use super::{
+    BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, Version, is_on_a_depot, plain_record,
+};
 use crate::Result;
+use crate::encoding::encode;
 use crate::streams::batches;
+
+/// A mark that would name more than this restates the whole record.
+const MOST_PATH_BYTES: usize = 16 << 10;
 
 /// Those of `tips` and their ancestors that `ledger` lacks, and that withdraw a write which it lists.
 /// A branch keeps this, so that a save need not read every pending commit.
@@ -92,22 +98,25 @@ impl Guesses {
         Ok(false)
     }
 
-    /// `marks`, with one for each of them that `saves` edit as a record. Its other fields may not be as they seemed.
-    pub(crate) fn mark_whole(&self, saves: Change, marks: Tree) -> Result<Tree> {
+    /// `marks`, with one for each of them that `saves` edit as a record, if they leave a guessed field as it seemed.
+    pub(crate) fn mark_restated(&self, mainline: Version, saves: Change, mut marks: Tree) -> Result<Tree> {
         let is_record = |state: &State| state.values().all(|it| it.as_deref().is_some_and(may_be_object));
         let is_by_field = |it: &Update| is_record(&it.old) && is_record(&it.new) && !it.new.is_conflict();
-        batches(self.keys(KeyRange::ALL), |key| key.len() + size_of::<Update>()).try_fold(
-            marks,
-            |marks, keys| {
-                let keys = keys?;
-                let edited = saves.updates_of(&self.session, &keys)?.flatten_ok().filter_ok(is_by_field);
-                Mark::add(
-                    &self.session,
-                    marks,
-                    edited.map_ok(|it| (it.key, Mark::Whole)).collect::<Result<Vec<_>>>()?,
-                )
-            },
-        )
+        let mark = |save: Result<Update>| {
+            let save = save?;
+            let mut paths = guessed_fields(&mainline.state(&self.session, &save.key)?, &save);
+            if encode(&paths).len() > MOST_PATH_BYTES {
+                paths = vec![Vec::new()];
+            }
+            Ok((!paths.is_empty()).then_some((save.key, Mark::Restate(paths))))
+        };
+        for keys in batches(self.keys(KeyRange::ALL), |key| key.len() + size_of::<Update>()) {
+            let keys = keys?;
+            let edited = saves.updates_of(&self.session, &keys)?.flatten_ok().filter_ok(is_by_field);
+            marks =
+                Mark::add(&self.session, marks, edited.map(mark).flatten_ok().collect::<Result<Vec<_>>>()?)?;
+        }
+        Ok(marks)
     }
 
     /// Those in `range`, ascending.

@@ -17,8 +17,9 @@ pub enum Mark {
     Withdraw(Vec<CommitId>),
     /// Withdraws the author's own writes. The new state is the one from before them.
     PutBack(Vec<CommitId>),
-    /// An ordinary write of every field of the record, even those that its branch seemed to show already.
-    Whole,
+    /// An ordinary write, which also writes these fields though its branch seemed to show them already. Each is
+    /// given by the names that lead to it, and includes all that is inside it.
+    Restate(Vec<Vec<String>>),
 }
 
 impl Mark {
@@ -47,19 +48,19 @@ impl Mark {
             Mark::Join => "join",
             Mark::Withdraw(_) => "withdraw",
             Mark::PutBack(_) => "put_back",
-            Mark::Whole => "whole",
+            Mark::Restate(_) => "restate",
         }
     }
 
     /// Whether the key's other writes decide what it leaves, so that the commit's new state need not be the result.
     pub(crate) fn depends_on_others(&self) -> bool {
-        *self != Mark::Whole
+        !matches!(self, Mark::Restate(_))
     }
 
     /// The commits whose writes it withdraws.
     pub fn targets(&self) -> &[CommitId] {
         match self {
-            Mark::Join | Mark::Whole => &[],
+            Mark::Join | Mark::Restate(_) => &[],
             Mark::Withdraw(targets) | Mark::PutBack(targets) => targets,
         }
     }

@@ -27,7 +27,7 @@ pub trait Rule: Serialize + DeserializeOwned {
 /// - A write to one member of a GeoJSON geometry writes them all.
 /// - A field that a write carried over from written-off work is that write's own, and so can be disputed.
 /// - A record that would be too large leaves its latest writes as sides.
-/// - A key that is marked [`Whole`](super::Mark::Whole) has all its fields written.
+/// - A key that is marked [`Restate`](super::Mark::Restate) has the fields in that mark written too.
 #[derive(Serialize, Deserialize)]
 pub struct SoundRecords;
 

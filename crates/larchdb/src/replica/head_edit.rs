@@ -206,7 +206,7 @@ impl<'a> HeadEdit<'a> {
             _ => FORMER_STATES.set(&mut self.batch, &self.name, &former),
         }
         let marks = match Policy::read(&self.session)?.merges_fields {
-            true => self.guesses()?.mark_whole(saves.change, put_backs)?,
+            true => self.guesses()?.mark_restated(self.head.mainline.version, saves.change, put_backs)?,
             false => put_backs,
         };
         self.commit_measured(message, writes_off, saves, marks)

@@ -119,6 +119,8 @@ schema! {
     PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Drop;
     /// The commit that holds a move, and the moves below it down to the next entry.
     HELD_BY = "undo-held/", undo::Place => CommitId;
+    /// The commit of joins that a save made as it was saved, which is as much a part of it as the move.
+    RESTATED_BY = "undo-restated/", undo::Place => CommitId;
     /// A merge can be undone only while it has a record here. Sending its commits removes that.
     MERGES = "undo-merge/", undo::Place => undo::merges::Merge, Drop;
 

@@ -85,8 +85,7 @@ fn a_depot_without_the_rule_cannot_clone_even_when_the_setting_is_off_again() {
     put(&fleet, &van, feature("Polygon", 2, "A"));
     fleet.depot.set_merges_fields(false).unwrap();
     let older = fleet.join("depot-2", Role::Depot);
-    let served = serve(&fleet.depot, &[]);
-    let Rogue { link, runtime } = Rogue::connect(&older, &served.address);
+    let Rogue { link, runtime } = Rogue::connect(&older, &fleet.served.address);
     let route = Request::Route { from: vec![], arrived: vec![], own_work: None, room: None, failed: vec![] };
     for request in [route, Request::Settle] {
         let refusal = runtime.block_on(ask::<Settled>(&link.caller, &request)).err().unwrap();

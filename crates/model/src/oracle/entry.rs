@@ -44,6 +44,8 @@ pub struct Entry {
     pub author: String,
     pub deed: Deed,
     grain: Grain,
+    /// The fields that it may write without changing them.
+    may_restate: [bool; FIELDS + 1],
     /// The entries that the branch held, and those of them that its mainline lacked.
     pub knew: Positions,
     pending: Positions,
@@ -68,6 +70,7 @@ impl Entry {
             author: String::new(),
             deed,
             grain: Grain::Whole,
+            may_restate: Default::default(),
             knew: Positions::new(),
             pending: Positions::new(),
             chain: Commits::new(),
@@ -87,9 +90,14 @@ impl Entry {
             chain: occasion.sight.pending.clone(),
             ..Entry::bare(deed)
         };
-        // A van writes every field of a record that it has only guessed.
+        // A van also writes the fields that it has only guessed: those that its mainline has otherwise.
         if entry.grain == Grain::Fields && entry.is_on_a_guess(earlier, |it| &it.takes_back.may) {
-            entry.grain = Grain::Either;
+            match on_mainline.filter(|held| held.0.iter().all(Value::is_record)) {
+                Some(held) => {
+                    entry.may_restate = std::array::from_fn(|at| held.field(at) != entry.deed.shown.field(at))
+                }
+                None => entry.grain = Grain::Either,
+            }
         }
         let gone = taken_back(earlier, &entry.knew);
         entry.takes_back = entry.targets(earlier, &gone, on_mainline);
@@ -199,7 +207,10 @@ impl Entry {
         let is_surely_taken_back = self.takes_back.may.iter().any(|&at| earlier[at].fields[field].is_certain);
         let (is_written, is_certain) = match self.deed.intent {
             Intent::Put if shown != values || self.grain == Grain::Whole => (true, true),
-            Intent::Put => (is_taken_back || self.grain == Grain::Either, is_surely_taken_back),
+            Intent::Put => (
+                is_taken_back || self.grain == Grain::Either || self.may_restate[field],
+                is_surely_taken_back,
+            ),
             Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, is_surely_taken_back),
             Intent::Join | Intent::Copied(_) => (true, true),
             Intent::Unknown(_) => (true, false),

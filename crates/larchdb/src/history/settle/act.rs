@@ -30,6 +30,8 @@ pub struct Act {
     pub cuts_fields: bool,
     /// Whether it writes only the fields that it changes.
     pub is_by_field: bool,
+    /// The paths of the fields that it writes even so.
+    pub restated: Vec<Vec<String>>,
     /// Whether its commit names [`SoundRecords`].
     pub keeps_records_sound: bool,
     /// Whether the fields that it leaves alone may hold the values of commits that are written off.
@@ -46,15 +48,17 @@ impl Act {
     pub fn new(held: &HeldCommit, update: Option<Update>, mark: Option<Mark>) -> Act {
         let keeps_records_sound = held.commit.rules.has::<SoundRecords>();
         // Without the rule, that mark makes no sense.
-        let mark = if mark == Some(Mark::Whole) && !keeps_records_sound { Some(Mark::Join) } else { mark };
-        let is_whole = mark == Some(Mark::Whole);
-        let mut act = Act { keeps_records_sound, ..Act::draft(held.author(), update, mark) };
+        let (mark, restated) = match mark {
+            Some(Mark::Restate(_)) if !keeps_records_sound => (Some(Mark::Join), Vec::new()),
+            Some(Mark::Restate(paths)) => (None, paths),
+            mark => (mark, Vec::new()),
+        };
+        let mut act = Act { keeps_records_sound, restated, ..Act::draft(held.author(), update, mark) };
         act.id = held.id;
         act.is_format_1 = held.commit.is_format_1();
         act.cuts_fields = held.commit.merges_fields && !act.is_format_1;
         act.is_by_field = held.commit.merges_fields
             && act.kind == Kind::Put
-            && !is_whole
             && !act.new.is_conflict()
             && [&act.old, &act.new]
                 .iter()
@@ -68,7 +72,7 @@ impl Act {
             (Some(Mark::Withdraw(_)), _) | (_, None) => Kind::Withdraw,
             (Some(Mark::PutBack(_)), _) => Kind::PutBack,
             (Some(Mark::Join), _) => Kind::Join,
-            (None | Some(Mark::Whole), _) => Kind::Put,
+            (None | Some(Mark::Restate(_)), _) => Kind::Put,
         };
         let (old, new) = update.map_or((State::Settled(None), State::Settled(None)), |it| (it.old, it.new));
         let targets = mark.map(|mark| mark.targets().to_vec()).unwrap_or_default();
@@ -82,6 +86,7 @@ impl Act {
             targets,
             cuts_fields: false,
             is_by_field: false,
+            restated: Vec::new(),
             keeps_records_sound: false,
             may_carry_lost_work: false,
             is_format_1: false,

@@ -1,11 +1,13 @@
 //! Cutting values into the fields that are merged one by one, and putting them together again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::json::Object;
+
+use crate::history::{State, Update};
 
 /// Deeper objects merge whole, which bounds the work on any value.
 const MOST_DEPTH: usize = 8;
@@ -57,6 +59,16 @@ struct Shape(Option<HashMap<String, (usize, Shape)>>);
 /// Whether `text` is a JSON object, or else no JSON at all.
 pub fn may_be_object(text: &[u8]) -> bool {
     text.trim_ascii_start().starts_with(b"{")
+}
+
+/// The paths of the outermost fields that `save` leaves as its branch showed them, which is not as `mainline` has them.
+pub fn guessed_fields(mainline: &State, save: &Update) -> Vec<Vec<String>> {
+    let values = [mainline, &save.old, &save.new].map(|state| state.values().cloned().collect_vec());
+    let mut fields = Fields::of(values.iter().flatten());
+    let [merged, old, new] = values.map(|values| fields.distinct_parts(&values));
+    let is_guessed = |field: usize| merged[field] != old[field] && old[field] == new[field];
+    let outermost = (0..fields.len()).filter(|&it| fields.around(it).find(|&it| is_guessed(it)) == Some(it));
+    outermost.map(|field| fields.path(field)).collect()
 }
 
 /// The members of `text`, if it is an object.
@@ -111,6 +123,17 @@ impl Fields {
     /// The fields that hold `field`, from the outermost to itself.
     pub fn around(&self, field: usize) -> impl Iterator<Item = usize> {
         std::iter::successors(Some(field), |&inner| self.list[inner].outer).collect_vec().into_iter().rev()
+    }
+
+    /// The names that lead to `field`.
+    fn path(&self, field: usize) -> Vec<String> {
+        self.around(field).skip(1).map(|it| self.list[it].name.clone()).collect()
+    }
+
+    /// The fields that have one of these paths.
+    pub fn at_paths(&self, paths: &[Vec<String>]) -> impl Iterator<Item = usize> {
+        let paths = HashSet::<_>::from_iter(paths);
+        (0..self.len()).filter(move |&field| !paths.is_empty() && paths.contains(&self.path(field)))
     }
 
     /// The fields directly inside `field`.

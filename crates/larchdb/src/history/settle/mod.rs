@@ -11,8 +11,8 @@ use std::ops::Range;
 
 pub use act::{Act, Kind};
 use bytes::Bytes;
-pub use fields::may_be_object;
 use fields::{Fields, Part, Parts};
+pub use fields::{guessed_fields, may_be_object};
 use itertools::Itertools;
 use replacing::Judge;
 
@@ -84,6 +84,7 @@ impl<'a> Case<'a> {
                         let is_changed = covers[field];
                         covers[fields.within(field)].iter_mut().for_each(|inner| *inner |= is_changed);
                     }
+                    fields.at_paths(&acts[act].restated).for_each(|it| covers[fields.within(it)].fill(true));
                     covers
                 }
                 None => vec![true; count],

@@ -10,7 +10,7 @@ use larch_tree::Tree;
 
 use crate::Result;
 use crate::history::{Change, Guesses, Mark, Measured, Update, Version};
-use crate::replica::HeadEdit;
+use crate::replica::{HeadEdit, undo};
 use crate::streams::batches;
 
 const MESSAGE: &str = "Provisional values that were saved as they stood";
@@ -67,12 +67,14 @@ impl HeadEdit<'_> {
             joins = joins.with(&session, &batch)?;
             marks = Mark::add(&session, marks, batch.into_iter().map(|update| (update.key, Mark::Join)))?;
         }
+        let mut commit = None;
         if !marks.is_empty() {
             let joins = Measured { change: joins, counts: joins.counts(&session)?, bulk: false };
-            self.commit_measured(MESSAGE, Vec::new(), joins, marks)?;
+            commit = Some(self.commit_measured(MESSAGE, Vec::new(), joins, marks)?);
         }
         let states = save.updates(&session).map_ok(|update| (update.key, update.new));
+        let number = self.head.moves;
         self.save(self.head.working.apply(&session, states)?);
-        Ok(())
+        commit.filter(|_| self.head.moves > number).map_or(Ok(()), |id| undo::note_restated(self, number, id))
     }
 }

@@ -1,9 +1,9 @@
 //! Taking work back, by withdrawing the writes that made it.
 
 use itertools::Itertools;
-use larch_tree::KeyRange;
+use larch_tree::{KeyRange, Tree};
 
-use crate::history::{Change, CommitId, Mark, revert_message, tables};
+use crate::history::{Change, CommitId, HeldCommit, Mark, revert_message, tables};
 use crate::replica::{Branch, HeadEdit, Snapshot, current, undo};
 use crate::{Error, Result};
 
@@ -37,8 +37,7 @@ impl Branch {
 
 impl HeadEdit<'_> {
     fn withdraw(&mut self, target: CommitId) -> Result<()> {
-        let missing = || Error::NotRetained(format!("the change of commit {}", target.short()));
-        let target = tables::COMMITS.get(&self.session, &target)?.ok_or_else(missing)?;
+        let target = self.retained(target)?;
         // A serving van lets its branch lag behind mainline for a moment.
         let newest = current(&self.session)?.mainline;
         if self.is_home() && newest.ledger.has_merged(&self.session, target.id)? {
@@ -68,11 +67,28 @@ impl HeadEdit<'_> {
             .process_results(|mut marks| marks.any(|(_, mark)| !Mark::read(&mark).targets().is_empty()))?;
         let message =
             revert_message(target.id) + if is_partial { ", except for what it put back" } else { "" };
+        self.commit_withdrawal(&message, marks)?;
+        undo::forget_after_seal(self)
+    }
+
+    /// Withdraws a commit that is part of a save which is being undone. Earlier saves can still be undone.
+    pub(in crate::replica) fn commit_withdrawal_of(&mut self, target: CommitId) -> Result<()> {
+        let target = self.retained(target)?;
+        self.seal("")?;
+        let marks = self.draft().withdrawing(&target)?;
+        self.commit_withdrawal(&revert_message(target.id), marks)
+    }
+
+    fn retained(&self, id: CommitId) -> Result<HeldCommit> {
+        let missing = || Error::NotRetained(format!("the change of commit {}", id.short()));
+        tables::COMMITS.get(&self.session, &id)?.ok_or_else(missing)
+    }
+
+    fn commit_withdrawal(&mut self, message: &str, marks: Tree) -> Result<()> {
         let version = self.version_with(marks)?;
         self.check_sides(self.head.working, version, true)?;
         self.head.working = version;
-        self.commit_marked(&message, Vec::new(), marks)?;
-        undo::forget_after_seal(self)
+        self.commit_marked(message, Vec::new(), marks).map(drop)
     }
 
     /// Takes back a save that the pending `commit` holds. Where that save was the commit's first to a key, the key

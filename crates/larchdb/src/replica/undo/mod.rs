@@ -18,7 +18,7 @@ pub use trim::trim;
 use super::{Branch, HeadEdit, Snapshot, current};
 use crate::history::{BranchHead, Change, CommitId, Stored, Update, Version};
 use crate::streams::batches;
-use crate::tables::{BRANCHES, HELD_BY, MOVES, Table};
+use crate::tables::{BRANCHES, HELD_BY, MOVES, RESTATED_BY, Table};
 use crate::{Error, Result};
 
 /// A branch, and the number of one of its moves.
@@ -110,6 +110,11 @@ impl Branch {
                 if let Some(rest) = rest {
                     MOVES.set(&mut edit.batch, &place, &rest);
                     return Ok(());
+                }
+                if let Some(joins) = RESTATED_BY.get(&edit.session, &place)? {
+                    edit.commit_withdrawal_of(joins)?;
+                    RESTATED_BY.remove(&mut edit.batch, &place);
+                    HELD_BY.remove(&mut edit.batch, &place);
                 }
                 holder.map_or(Ok(()), |commit| hold_the_move_below(edit, &place, commit))?;
             }
@@ -206,6 +211,19 @@ pub fn note_held(edit: &mut HeadEdit, commit: CommitId) -> Result<()> {
     hold_if_free(edit, &(edit.name.clone(), newest), commit)
 }
 
+/// Notes that the save which is move `number` also made the commit `joins`.
+pub fn note_restated(edit: &mut HeadEdit, number: u64, joins: CommitId) -> Result<()> {
+    for item in RESTATED_BY.starting_with(&edit.session, &prefix(&edit.name)) {
+        let (place, _) = item?;
+        if number.saturating_sub(place.1) < MOST_MOVES {
+            break;
+        }
+        RESTATED_BY.remove(&mut edit.batch, &place);
+    }
+    RESTATED_BY.set(&mut edit.batch, &(edit.name.clone(), number), &joins);
+    Ok(())
+}
+
 fn hold_if_free(edit: &mut HeadEdit, place: &Place, commit: CommitId) -> Result<()> {
     if !HELD_BY.has(&edit.session, place)? {
         HELD_BY.set(&mut edit.batch, place, &commit);
@@ -227,6 +245,7 @@ fn append(batch: &mut Batch, place: &Place, new: &Move) {
 pub fn forget(batch: &mut Batch, session: &Session, branch: &str) -> Result<()> {
     clear(MOVES, batch, session, branch)?;
     clear(HELD_BY, batch, session, branch)?;
+    clear(RESTATED_BY, batch, session, branch)?;
     bar_merges(batch, session, branch)
 }
 

@@ -147,7 +147,7 @@ pub fn show(context: &mut Context, Show { commit, marks, listing }: Show) -> Res
         });
     } else if !context.out.json && marked.next().is_some() {
         context.out.note(
-            "this commit withdraws writes, joins conflicts or writes records whole; --marks lists those keys",
+            "this commit withdraws writes, joins conflicts or restates fields; --marks lists those keys",
         );
     }
     let updates = view.updates(listing.range.keys()?)?;
