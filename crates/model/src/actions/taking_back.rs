@@ -60,7 +60,9 @@ pub fn revert(scene: &mut Scene) -> Checked<bool> {
     let outcome = scene.handle()?.revert(&commit.to_string());
     let sight = scene.notebook().sight.clone();
     // The revert first seals the saves, and one of those may put the commit back.
-    let is_sealed = scene.notebook().contents() == scene.notebook().sealed;
+    let notebook = scene.notebook();
+    let mut keys = writes.iter().map(|write| super::scene::known_key(&write.key));
+    let is_sealed = keys.all(|key| *notebook.shows(key) == notebook.sealed[key]);
     let is_due =
         is_sealed && scene.machine().is_depot() && scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
     let Some(_) = (if is_due { Some(outcome?) } else { unless_refused(outcome)? }) else { return Ok(false) };
