@@ -1,0 +1,63 @@
+# The checks that changed with the fixes
+
+An oracle is never loosened to pass, so a model that had not seen these changes judged each against e7d3cb9. The turmoil rules are new
+to `checks/`, and were judged against the outside check that they came from. Verdicts are by reading, unless a run is named.
+The replacements in the first table have had no second reader.
+
+## Looser, and made strict again
+
+| Check | What it could hide | Now |
+|---|---|---|
+| Simulator: a save to a provisional key, and any pick or import on a branch that had one, was unpredicted | A lost or wrong write | They are predicted. A restating commit may join only a value that was asked for and shown, and some pending commit must hold that value |
+| Simulator: an image's correcting commits were unpredicted, on the word of their message | Withdrawing writes and joining none | The joins must be of the stale commit's values, the withdrawal of the same keys, and the author must have another commit of that height |
+| Crew model: a depot could refuse a revert while it had any unsealed save | A wrong refusal | Only a save to one of that commit's keys excuses it |
+| `own_writes_show`, after a depot's restore and a write-off | An own write that is in neither branch nor tag | Each checkpoint reads the `before-write-off` tags, and one must account for the write |
+| Histories of marked commits could differ between depots | Any wrong value in such a row | Only for a join, withdrawal or put-back, and only if the two depots merged it after different writes |
+| An unreadable parcel was excused in any run with a failed read | Damage before the fault | Only after the first such fault |
+
+Seeds seldom reach the first two (19 and 4 times in 3,000), so each has a script. With restating taken out of the product, and with
+the image's joins taken out, those scripts fail.
+
+## Still looser
+
+| Check | What it allows | Why it stays |
+|---|---|---|
+| A twin's original may seal joins, if the twin began with a local branch's commits | A needless side, and no loss | The original cannot tell which of the two is the copy |
+| By field, the oracle lets a save over a guessed record count as a write of every field | A needless dispute, or the replacing of a field that the branch showed | Larch now marks such a save as whole |
+| Crew model: a revert may be refused over an unsealed save to its own keys | A wrong refusal | That save may put the commit back |
+| `own_writes_show` reads no tag for a read of `main`, or for a disk that is lost before the checkpoint | A write hidden until the checkpoint, which is strict | A replica that still holds the commit makes no tag |
+| A marked commit's row in two histories, after different writes | A wrong value in that row | No second depot has the answer |
+| `no_stale_reads` allows a replaced value as a side after any write-off | A needless side between checkpoints | It is documented, but the rule does not ask which keys the lost commit wrote |
+| An unreadable parcel after a failed read, on any replica | A parcel damaged by something else | It is fetched again, and `verify` stays strict |
+| Seeds with an episode, one in 16, have no 20 kB/s links | Less coverage | Their megabytes would pass for a stall |
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Simulator `collect`, barred commits named at a depot, settling by bundles alone, `check_taken`, `NightsEnd` | Stricter |
+| A write-off saw mainline alone, and is judged after the saves' commit | As strict. Its change must be empty |
+| `waits.rs` reads the replica before each look | As strict. The old reading was stale |
+| `GoesQuiet` fails only a settled fleet | As strict. An unsettled one must settle within the same limit, and then go quiet |
+| `updates_as_made`, and salvage through `Replica` | The same checks through new calls |
+| The fleet model and its replay have put-backs | As strict. Each key still has one exact answer |
+| The oracle's last save, end of a line and written-off field; no put-back over a guess; no second or stray revert | Stricter |
+| `a_save_over_an_earlier_put_back_arrives`, the two tests of reverting a pick, and the undo after a backup | As strict. Each pins the new outcome exactly |
+| The full-disk test holds the `serve` lock | As strict. A new test covers the replica that nothing serves |
+| The script for joined sides passes `keep_mine=True` | The same measure |
+| `declined` is an ordinary outcome | As strict. Only turmoils record it, and `tolerating` judges each refusal |
+| A server that exits with 0 on the harness's own signal has not crashed; the rest of `checks/harness` | As strict, or only additions |
+
+Not read: the retries of `rekey` and `clone` in turmoils, `cases/files.py`, the reworded promises, and the crew model's operator for members.
+
+## What the seeds showed
+
+Seeds 9,300,000 to 9,301,499 passed, just before the rule on an image's other commit and the pool below were added. Of 9,400,000 to 9,401,499 at 99b5f2b, one failed.
+
+- **9400287, `Converges`: the simulator's operator.** A van was restored from before its rekey, and then used bundles alone. Depots rightly
+  refused them, and named the remedy. The operator acts only on what a van says of itself, and no reply ever told the van.
+- **The earlier `SavesSurvive` failures after a write-off: the checker.** It took the write-off for the commit of the saves when that
+  came first in the log. Those seeds no longer lead to a write-off. `a_write_off_keeps_a_depots_unsealed_saves` does, and gives the
+  same message with the old ordering.
+- **Seed 1001 did not replay exactly.** Its events were the same, and the bytes on its wires differed unless rayon had one thread. A seed
+  now runs in a pool of one. Which bytes differed was not traced.
