@@ -9,3 +9,5 @@ rows were replaced. `e7d3cb9` kept them.
 case, `an_export_of_nothing_is_remembered`, was given an export with rows when stamps came in.
 
 **Open.** `checks/open_bugs/empty-jsonl-export-deletes-new-work.sh` is expected to fail.
+
+**Why it is not fixed.** Only a row with no key could carry the stamp, and programs that read exports expect a key in every row.

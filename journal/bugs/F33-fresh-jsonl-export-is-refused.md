@@ -9,3 +9,7 @@ then refused as saved before. `e7d3cb9` saved it.
 import of it. A refusal leaves no receipt, so the next export is the same again.
 
 **Open.** `checks/open_bugs/fresh-jsonl-export-is-refused.sh` is expected to fail.
+
+**Why it is not fixed.** Counting from the newest of two equal exports would let the older file repeat an edit that was imported
+elsewhere and changed back. New stamps for each dump would break programs that compare dumps. The refusal loses nothing, and
+`--keep-mine` gets past it.

@@ -9,3 +9,5 @@ every record, and refuses stamped JSON Lines.
 **Cause.** The file has no stamps, so it is a program's list of writes. The changelog says to export such files again.
 
 **Open.** `checks/open_bugs/old-builds-export-undoes-work-after-upgrade.sh` is expected to fail.
+
+**Why it is not fixed.** Knowing such a file again would take the guessing that stamps replaced.

@@ -8,4 +8,10 @@ empty cells. It also saved `Infinity` as `inf` and the text `true` as `True`, an
 
 **Cause.** `needs_guard` gave those texts no apostrophe.
 
-**Open.** `checks/open_bugs/pandas-clears-unedited-cells.sh` is expected to fail.
+**Fix.** An export guards every text that pandas reads as missing (its `STR_NA_VALUES`), and `inf` and `infinity`. The text `true`
+and the fractions of a second are still saved as edits, and have a line under the known issues.
+
+**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+`text_that_pandas_would_clear_is_exported_with_a_guard`.
+
+**Cost.** A script that reads the cells sees `'N/A`, as it sees `'02138`.

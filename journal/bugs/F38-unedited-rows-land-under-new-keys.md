@@ -7,4 +7,12 @@
 
 **Cause.** A stamp that does not fit its row's key counts as no stamp, so the file counted as no export, and could add any key.
 
-**Open.** `checks/open_bugs/unedited-rows-land-under-new-keys.sh` is expected to fail.
+**Fix.** If no stamp in a table or a GeoJSON file fits its row, a row with a stamp of this fleet is refused. A date made of
+`1-2-3` in another column is still saved, and has a line under the known issues.
+
+**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+`an_export_is_added_under_other_keys_only_when_asked`.
+
+**Cost.** Copying an export to other keys on purpose needs `--keep-mine`. JSON Lines rows are exempt, since programs rename their
+keys. A file in which some stamps still fit may add the other rows.
+So may a file of one row: my first fix refused that too, and broke a test in which a person changes a lone row's id.

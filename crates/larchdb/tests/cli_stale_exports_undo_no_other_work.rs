@@ -225,6 +225,104 @@ fn a_row_that_has_lost_its_stamp_does_not_bring_back_a_deleted_record() {
 }
 
 #[test]
+fn a_row_that_is_added_to_json_lines_replaces_no_later_work() {
+    let larch = parcels();
+    larch.ok("export -o work.jsonl");
+    let rows = ["a1", "a2", "c1", "c2"].map(|key| format!("{{\"key\":\"{key}\",\"value\":\"clerk\"}}\n"));
+    larch.write("work.jsonl", larch.text("work.jsonl") + &rows.concat());
+    larch.ok("put a1 crew");
+    larch.ok("put c1 crew");
+    larch.fails(4, "import work.jsonl", "for \"a1\", \"c1\"\n");
+    larch.ok("import work.jsonl --keep-newer");
+    assert_eq!(
+        ["a1", "a2", "c1", "c2"].map(|key| larch.ok(&format!("get {key}"))),
+        ["crew", "clerk", "crew", "clerk"]
+    );
+}
+
+#[test]
+fn a_files_side_of_a_conflict_has_the_edits_that_were_imported_before() {
+    for other_work in ["delete a1", "put a1 plain"] {
+        let larch = parcels();
+        larch.ok("export -o work.csv");
+        larch.edit("work.csv", "work.csv", &[("a1,Ines", "a1,Wen")]);
+        larch.ok("import work.csv --key lot");
+        larch.ok(other_work);
+        larch.edit("work.csv", "work.csv", &[("Wen,orchard", "Wen,pond")]);
+        larch.ok("import work.csv --key lot");
+        let sides = larch.ok("conflicts");
+        assert!(sides.contains(&lot("a1", "Wen", "pond")), "{sides}");
+    }
+}
+
+#[test]
+fn another_fleets_export_does_not_repeat_an_edit_that_was_changed_back() {
+    let larch = Scratch::with_depot();
+    let county = parcels();
+    county.ok("export -o work.csv");
+    larch.write("work.csv", county.text("work.csv"));
+    larch.ok("import work.csv --key lot");
+    larch.edit("work.csv", "work.csv", &[("a1,Ines", "a1,Wen")]);
+    assert_eq!(import(&larch, "work.csv --key lot"), [0, 1, 0, 8, 0, 0]);
+    larch.ok(&format!("put a1 {}", lot("a1", "Ines", "orchard")));
+    larch.fails(4, "import work.csv --key lot", "for \"a1\"\n");
+}
+
+#[test]
+fn an_export_is_added_under_other_keys_only_when_asked() {
+    let larch = parcels();
+    larch.ok("export --prefix a -o work.csv");
+    larch.fails(4, "import work.csv --key old/{lot}", "every row was exported under another key");
+    assert_eq!(import(&larch, "work.csv --key old/{lot} --keep-mine"), [4, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn an_export_of_whole_values_is_not_taken_for_records() {
+    let larch = Scratch::with_depot();
+    larch.ok("put a orchard");
+    larch.ok("export -o work.csv");
+    larch.fails(4, "import work.csv --key key", "without --key");
+    assert_eq!(import(&larch, "work.csv"), [0, 0, 0, 1, 0, 0]);
+}
+
+#[test]
+fn text_that_pandas_would_clear_is_exported_with_a_guard() {
+    let larch = Scratch::with_depot();
+    let words = ["None", "N/A", "NA", "null", "nan", "Infinity"];
+    for (id, word) in words.iter().enumerate() {
+        larch.ok(&format!("put a{id} {}", lot(&format!("a{id}"), word, "pond")));
+    }
+    larch.ok("export -o work.csv");
+    let table = larch.text("work.csv");
+    assert!(words.iter().all(|word| table.contains(&format!(",'{word},"))), "{table}");
+    assert_eq!(import(&larch, "work.csv --key lot"), [0, 0, 0, 6, 0, 0]);
+}
+
+#[test]
+fn members_that_are_kept_against_the_file_are_named() {
+    let larch = Scratch::with_depot();
+    let crs = r#""crs":{"properties":{"name":"EPSG:27700"},"type":"name"}"#;
+    let place = r#""geometry":{"coordinates":[1000,2000],"type":"Point"}"#;
+    larch.ok(&format!(
+        r#"put a {{"bbox":[1,2,3,4],{crs},{place},"properties":{{"lot":"a"}},"title":"T","type":"Feature"}}"#
+    ));
+    let passed_over = |file: &str| {
+        let report = &larch.json(&format!("import {file} --key lot"))[0];
+        assert_eq!(report["changed"], 0);
+        Vec::from_iter(report["respelt_cells"].as_array().unwrap().iter().map(|cell| cell["field"].clone()))
+    };
+    for file in ["work.csv", "work.geojson", "work.geojsonl"] {
+        larch.ok(&format!("export -o {file}"));
+        assert!(passed_over(file).is_empty(), "{file}");
+    }
+    larch.edit("work.geojsonl", "work.geojsonl", &[("[1,2,3,4]", "[0,0,9,9]"), (r#""title":"T","#, "")]);
+    assert_eq!(passed_over("work.geojsonl"), ["bbox", "title"]);
+    let cell = format!("\"{}\"", crs[r#""crs":"#.len()..].replace('"', "\"\""));
+    larch.edit("work.csv", "work.csv", &[(&cell, "")]);
+    assert_eq!(passed_over("work.csv"), ["crs"]);
+}
+
+#[test]
 fn a_new_branch_knows_what_its_source_had_imported() {
     let larch = parcels();
     larch.ok("export -o out.csv");

@@ -226,7 +226,21 @@ impl Laying<'_> {
             Some(crs) => laid.insert("crs".into(), crs.to_owned().into()),
             None => laid.remove("crs"),
         };
+        self.pass_over_kept(row, members, old, laid);
         Ok(())
+    }
+
+    /// Notes the stored members that stay, though the row lacks them, empties its `crs` or has another `bbox`.
+    fn pass_over_kept(&mut self, row: &Aligned, members: &Fields, old: &Record, laid: &Fields) {
+        for (name, had) in laid.iter().filter(|(name, json)| old.member(name) == Some(json)) {
+            match (&name[..], members.get(name)) {
+                ("geometry" | "type", _) => {}
+                ("bbox", Some(json)) => self.pass_over(name, json, Some(had)),
+                ("crs", Some(json)) if is_blank(json) => self.pass_over(name, json, Some(had)),
+                (_, None) if row.has_crs => self.pass_over(name, "null", Some(had)),
+                _ => {}
+            }
+        }
     }
 
     /// A record that lacks a field has lost it only if the file has that column.

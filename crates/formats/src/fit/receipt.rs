@@ -184,7 +184,8 @@ impl<'a> Edits<'a> {
             return sifted;
         };
         let stored = current.and_then(|value| Record::parse(value));
-        let (mut new_base, mut new_edited, mut revives) = (base.clone(), edited.clone(), false);
+        // Only the base changes, since the row may have to stand whole as one side of a conflict.
+        let (mut new_base, mut revives) = (base.clone(), false);
         let mut places = Place::all([&base, &edited]);
         // The field that an earlier import added is in neither.
         places.extend(stored.iter().flat_map(|stored| Place::all([stored, stored])));
@@ -210,17 +211,16 @@ impl<'a> Edits<'a> {
             match now {
                 Some(now) if is_doubtful && wins => place.set(&mut new_base, now),
                 None if is_doubtful && wins => revives = true,
-                _ => place.set(&mut new_edited, was),
+                _ => place.set(&mut new_base, new),
             }
         }
         let is_like = |a: &Record, b: &Record| a.fields == b.fields && a.members == b.members;
         if revives {
             sifted.base = current.cloned();
-        } else if is_like(&new_base, &new_edited) {
+        } else if is_like(&new_base, &edited) {
             sifted.edited = self.base.cloned();
-        } else if !is_like(&new_base, &base) || !is_like(&new_edited, &edited) {
-            [sifted.base, sifted.edited] =
-                [new_base, new_edited].map(|record| Some(record.into_json().into()));
+        } else if !is_like(&new_base, &base) {
+            sifted.base = Some(new_base.into_json().into());
         }
         sifted
     }

@@ -169,6 +169,16 @@ impl<'a> Columns<'a> {
             let [key, value] = [cells[0], cells[1]].map(|cell| guards.take_off(cell).as_bytes());
             return parsed.add(line, key, Some(value), &marks);
         };
+        let is_whole_value =
+            |cell: &&str| stamp.is_some_and(|stamp| stamp.is_of(guards.take_off(cell).as_bytes()));
+        if names
+            .iter()
+            .position(|name| name == "value")
+            .and_then(|at| cells.get(at))
+            .is_some_and(is_whole_value)
+        {
+            return Err("this export has keys and whole values, not records. Import it without --key".into());
+        }
         let ids = self.key.iter().map(|&column| guards.take_off(cells[column]).into());
         let Some(key) = pattern.key_of(ids.collect(), stamp) else {
             parsed.missing.push(line);

@@ -7,6 +7,11 @@ pub(super) const MONTHS: [&str; 12] =
     ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
 /// No spreadsheet's number or date is longer.
 const LONGEST_TYPED: usize = 64;
+/// What pandas reads as a missing value by default, apart from those that start with a sign.
+const MISSING: [&str; 14] = [
+    "#N/A", "#N/A N/A", "#NA", "1.#IND", "1.#QNAN", "<NA>", "N/A", "n/a", "NA", "NULL", "null", "NaN", "nan",
+    "None",
+];
 
 /// Whether an export puts an apostrophe before `text`.
 pub(crate) fn needs_guard(text: &str) -> bool {
@@ -56,6 +61,8 @@ impl Guards {
 fn is_at_risk(text: &str) -> bool {
     text.starts_with(['\t', '\r', '\n'])
         || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+        || MISSING.contains(&text)
+        || ["inf", "infinity"].iter().any(|word| text.eq_ignore_ascii_case(word))
         || (text.trim() != text && is_truth(text.trim()))
         || (text.len() <= LONGEST_TYPED
             && text.bytes().any(|byte| byte.is_ascii_digit())

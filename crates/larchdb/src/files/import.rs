@@ -117,6 +117,8 @@ impl Branch {
                 overlay,
                 capacity: &file.capacity,
                 origins: &origins,
+                fleet: origins::fleet_of(&self.replica),
+                has_several_rows: file.rows > 1,
                 if_stale: options.if_stale,
                 resolves: edit.resolves,
                 has_marks: file.has_marks,

@@ -25,6 +25,8 @@ const NEIGHBOURS_BYTES: usize = 1 << 20;
 pub enum Doubt {
     /// It has no stamp of its own.
     NoStamp,
+    /// It has a new key, and no stamp in the file is for its own row's key.
+    OtherKeys,
     /// Its stamp is of a record that cannot be found here.
     UnknownRecord,
     /// The file lacks the key, and its export is not known here.
@@ -78,6 +80,10 @@ pub struct Judge<'a> {
     pub overlay: Option<&'a Overlay>,
     pub capacity: &'a Capacity,
     pub origins: &'a Origins,
+    /// The [`ExportId::fleet`] of this replica's exports.
+    pub fleet: [u8; 2],
+    /// A lone row under a new key was copied or renamed by hand, for all that its stamp can show.
+    pub has_several_rows: bool,
     pub if_stale: IfStale,
     pub resolves: bool,
     /// The file marks provisional values, so a row that repeats one does not choose it.
@@ -151,22 +157,27 @@ impl Judge<'_> {
             return self.base_of_lacking(key, current);
         }
         let Some((stamp, (id, origin))) = self.stamp_of(row).zip(self.origin_of(row)) else {
+            let is_own_format = *self.capacity == Capacity::Anything;
+            let is_rekeyed = self.has_several_rows
+                && row.marks.stamp.is_some_and(|stamp| stamp.export.fleet == self.fleet);
             return Ok(match self.first_origin() {
-                _ if row.marks.stamp.is_none() && *self.capacity == Capacity::Anything => Base::Stored,
                 Some((id, origin)) if current.is_none() && !self.was_shown(key)? => {
                     Base::Shown(id, origin, None)
                 }
+                None if current.is_none() && is_rekeyed && !is_own_format => Base::Unproven(Doubt::OtherKeys),
                 None if current.is_none() => Base::Stored,
+                _ if row.marks.stamp.is_none() && is_own_format && self.is_as_exported(key, current)? => {
+                    Base::Stored
+                }
                 _ => Base::Unproven(Doubt::NoStamp),
             });
         };
         let is_base = |value: &Bytes| stamp.is_of(value);
-        if current.is_some_and(is_base) || (current.is_none() && !origin.is_of_this_fleet) {
-            return Ok(if origin.is_of_this_fleet {
-                Base::Shown(id, origin, current.cloned())
-            } else {
-                Base::Stored
-            });
+        if current.is_some_and(is_base) {
+            return Ok(Base::Shown(id, origin, current.cloned()));
+        }
+        if current.is_none() && !origin.is_of_this_fleet {
+            return Ok(Base::Stored);
         }
         let shown = origin.shown.as_ref().map(|shown| shown.get(self.session, key)).transpose()?;
         let mut base = shown.flatten().filter(is_base);
@@ -177,6 +188,17 @@ impl Judge<'_> {
             base = write?.iter().flat_map(State::values).flatten().find(|value| is_base(value)).cloned();
         }
         Ok(base.map_or(Base::Unproven(Doubt::UnknownRecord), |base| Base::Shown(id, origin, Some(base))))
+    }
+
+    /// Whether the file's exports, if it has any, are known here, and none shows that the key has changed since.
+    fn is_as_exported(&self, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
+        for origin in self.origins.values() {
+            let Some(shown) = &origin.shown else { return Ok(false) };
+            if shown.range().contains(key) && shown.get(self.session, key)?.as_ref() != current {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether one of the file's exports had the key, so that a row for it has lost its stamp.
@@ -293,11 +315,7 @@ impl Judge<'_> {
         let edits = Edits { base: base.as_ref(), edited: edited.as_ref(), overlay: self.overlay };
         let received = origin.receipts.get(self.session, key)?;
         let mut earlier = received.clone();
-        if edited != base
-            && edited.as_ref() != current
-            && origin.is_of_this_fleet
-            && !origin.receipts.was_undone(self.session, key)?
-        {
+        if edited != base && edited.as_ref() != current && !origin.receipts.was_undone(self.session, key)? {
             outcome.needs_past = self.if_stale != IfStale::Overwrite;
             if let Some((past, writers)) = history {
                 for write in past.writes(self.session, key, writers) {
@@ -308,8 +326,7 @@ impl Judge<'_> {
         }
         let leaves_doubts = self.if_stale == IfStale::Merge;
         let sifted = edits.sift(current, &earlier, !leaves_doubts, state.is_conflict());
-        outcome.receipt =
-            (sifted.receipt != received && origin.is_of_this_fleet).then(|| (id, sifted.receipt.clone()));
+        outcome.receipt = (sifted.receipt != received).then(|| (id, sifted.receipt.clone()));
         if self.if_stale == IfStale::Overwrite {
             self.overwrite(row, state, outcome)?;
             return self.restate(key, state, outcome);

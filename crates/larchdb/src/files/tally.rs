@@ -176,6 +176,10 @@ impl<'a> Tally<'a> {
         for (doubt, keys) in &self.doubts {
             let cause = match doubt {
                 Doubt::NoStamp => "there is no larch_base stamp to show what was exported for",
+                Doubt::OtherKeys => {
+                    "every row was exported under another key, so --key may be wrong or a program may have changed \
+                     the ids, for"
+                }
                 Doubt::UnknownRecord => {
                     "this replica cannot find the record that was exported, though the exporting one may, for"
                 }
