@@ -55,9 +55,11 @@ Not read: the retries of `rekey` and `clone` in turmoils, `cases/files.py`, the 
 Seeds 9,300,000 to 9,301,499 passed, just before the rule on an image's other commit and the pool below were added. Of 9,400,000 to 9,401,499 at 99b5f2b, one failed.
 
 - **9400287, `Converges`: the simulator's operator.** A van was restored from before its rekey, and then used bundles alone. Depots rightly
-  refused them, and named the remedy. The operator acts only on what a van says of itself, and no reply ever told the van.
+  refused them, and named the remedy. The operator acts only on what a van says of itself, and no reply ever told the van. The seed still fails.
 - **The earlier `SavesSurvive` failures after a write-off: the checker.** It took the write-off for the commit of the saves when that
   came first in the log. Those seeds no longer lead to a write-off. `a_write_off_keeps_a_depots_unsealed_saves` does, and gives the
   same message with the old ordering.
 - **Seed 1001 did not replay exactly.** Its events were the same, and the bytes on its wires differed unless rayon had one thread. A seed
   now runs in a pool of one. Which bytes differed was not traced.
+
+Of five turmoils under the stricter rules, four kept every promise. One broke `nothing_is_lost`, which is unchanged: see C21 in bugs/.
