@@ -91,6 +91,69 @@ fn a_bulk_import_comes_back() {
 }
 
 #[test]
+fn a_bulk_import_comes_back_to_a_depot_that_has_gone_on() {
+    let fleet = Fleet::with_keys(3);
+    let (van, restored) = (fleet.van("van"), backup_of(&fleet));
+    home(&fleet.depot).save((0..110_000).map(|n| Edit::put(key(n), "imported"))).unwrap();
+    round(&van, &fleet.depot);
+    for n in 0..3 {
+        home(&restored).put("office", n.to_string()).unwrap();
+        restored.integrate().unwrap();
+    }
+    home(&van).put("day", "work").unwrap();
+
+    assert_eq!(stuck(round(&van, &restored)), [1, 1]);
+    assert_eq!(stuck(round(&van, &restored)), [0, 0]);
+    assert_eq!(text(&main_of(&restored), &key(9)).unwrap(), "imported");
+    assert_eq!(text(&main_of(&restored), "day").unwrap(), "work");
+    assert_eq!(mainline(&van), mainline(&restored));
+}
+
+#[test]
+fn a_depot_reports_what_a_restored_depot_still_lacks_after_a_round() {
+    for has_gone_on in [false, true] {
+        let fleet = Fleet::with_keys(3);
+        let second = fleet.join("depot-2", Role::Depot);
+        let Fleet { depot: first, served, dir } = fleet;
+        drop(served);
+        let restored = second.back_up(dir.path().join("backup")).unwrap();
+        home(&first).put("day", "work").unwrap();
+        for _ in 0..2 {
+            assert_eq!(stuck(round(&first, &second)), [0, 0]);
+        }
+        if has_gone_on {
+            home(&restored).put("office", "work").unwrap();
+        }
+
+        assert_eq!(stuck(round(&first, &restored)), [0, 1]);
+        assert_eq!(stuck(round(&first, &restored)), [0, 0]);
+        assert_eq!(text(&main_of(&restored), "day").unwrap(), "work");
+        assert_eq!(mainline(&first), mainline(&restored));
+    }
+}
+
+#[test]
+fn what_depots_merge_during_a_round_is_not_reported_as_lacking() {
+    let fleet = Fleet::with_keys(3);
+    let second = fleet.join("depot-2", Role::Depot);
+    let Fleet { depot: first, served, dir: _dir } = fleet;
+    drop(served);
+    let work = |when: &str| {
+        for depot in [&first, &second] {
+            home(depot).put(depot.name(), when).unwrap();
+            depot.integrate().unwrap();
+        }
+    };
+    for _ in 0..3 {
+        work("before");
+        let out = bundle(&first, Scope::Commits);
+        work("during");
+        assert_eq!(second.apply_bundle(&out[..]).unwrap().commits_stuck, 0);
+        assert_eq!(first.apply_bundle(&bundle(&second, reply_to(&out))[..]).unwrap().commits_stuck, 0);
+    }
+}
+
+#[test]
 fn a_van_asks_for_the_depots_commits_that_came_by_way_of_another_van() {
     let fleet = Fleet::with_keys(3);
     let ([van, neighbour], restored) = (["van", "neighbour"].map(|name| fleet.van(name)), backup_of(&fleet));

@@ -26,7 +26,8 @@ pub struct Applied {
     /// How many are barred, because their authors are revoked.
     pub commits_refused: u64,
     /// How many commits cannot merge yet, as [`Synced::commits_stuck`](crate::sync::Synced::commits_stuck) counts them
-    /// for a sync. That includes a bulk load which was left out, because it was made for a mainline that is not here.
+    /// for a sync. That includes a bulk load which was left out, because it was made for a mainline that is not here,
+    /// and on a depot, whatever another depot's reply shows that it still lacks of the mainline that it answers.
     /// Another round of bundles brings what they need, if its maker holds that.
     pub commits_stuck: u64,
     /// Whether the bundle's mainline was left out, because the depot's key that signed it has been revoked or replaced.
@@ -71,7 +72,7 @@ impl Replica {
         } else {
             self.legs_to_skip(&session, &header, before)?
         };
-        let Carried { commits, merged_by_maker, left_out } =
+        let Carried { commits, merged_by_maker, left_out, named } =
             self.read_commits(&header, &mut reader, &session)?;
         let exchange = Exchange::open_briefly(self)?;
         // A leg is kept only once what follows it has been read, so the last waits for the end of the file.
@@ -118,7 +119,8 @@ impl Replica {
                 exchange.commit_on_mainline(&turn)?;
             }
         }
-        let commits_stuck = left_out + self.count_stuck(&maker, &carried, is_stranded)?;
+        let unreceived = self.count_unreceived(&header, &maker, &named)?;
+        let commits_stuck = left_out + unreceived + self.count_stuck(&maker, &carried, is_stranded)?;
         let after = current(&self.session()?)?.mainline;
         Ok(Applied {
             bundle: Bundle::describe(&header, &maker),

@@ -1,5 +1,6 @@
 //! Reading the commits of a bundle.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use larch_store::Session;
@@ -21,6 +22,8 @@ pub struct Carried {
     pub merged_by_maker: Vec<CommitId>,
     /// How many bulk commits are needed here, and cannot be read for want of their base.
     pub left_out: u64,
+    /// Every commit in the bundle, whether or not it could be read.
+    pub named: BTreeSet<CommitId>,
 }
 
 impl Replica {
@@ -44,6 +47,7 @@ impl Replica {
             let is_merged = decode::<(Commit, Signature, bool)>(&item).is_ok_and(|(.., is_merged)| is_merged);
             commit.check(self.fleet(), &signature)?;
             let (id, base) = (commit.id(), ledger);
+            carried.named.insert(id);
             ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, base.0)?);
             commit.check_ledger(session, ledger, base)?;
             if base.len() == 0 && ledger.len() > ours.ledger.len() / 2 {

@@ -104,7 +104,6 @@ fn mainline_or_nothing(session: &Session, id: Option<MainlineId>) -> Result<Main
 /// For a recipient that is not known. A depot adds all that any other depot may lack of its mainline.
 fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
     let mut ids = bound_for_depots(maker, session)?;
-    let mut bulk_base = current(session)?.mainline;
     let roster = maker.roster(session)?;
     let mut bases = Vec::new();
     for depot in roster.depots().filter(|it| maker.is_depot() && it.name() != maker.name()) {
@@ -113,12 +112,15 @@ fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
         bases.push(common.mainline);
     }
     let bulk = tables::BULK.keys(session)?;
-    let seeks_bulk = |it: &crate::replica::custody::Sought| bulk.iter().any(|id| it.commits.contains_key(id));
-    bases.extend(maker.sought_by_each(session)?.iter().filter(|it| seeks_bulk(it)).map(|it| it.in_common));
-    for base in bases {
-        bulk_base =
-            std::cmp::min_by_key(mainline_or_nothing(session, base)?, bulk_base, |it| it.ledger.len());
-    }
+    let seekers = maker.sought_by_each(session)?.into_iter().filter_map(|it| {
+        let hops = bulk.iter().filter_map(|id| it.commits.get(id)).min()?;
+        Some((*hops, it.in_common))
+    });
+    // What a depot said itself counts before what a van passed on, since the van may have the mainline that was lost.
+    bases.extend(seekers.min_set_by_key(|(hops, _)| *hops).into_iter().map(|(_, base)| base));
+    let bases: Vec<_> = bases.into_iter().map(|id| mainline_or_nothing(session, id)).try_collect()?;
+    // The maker's own mainline is only a guess. A restored depot may have a longer one, and never have had this.
+    let bulk_base = bases.into_iter().min_by_key(|it| it.ledger.len()).unwrap_or(current(session)?.mainline);
     Contents::of(session, ids, Ledger::default(), bulk_base)
 }
 

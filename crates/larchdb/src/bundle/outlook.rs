@@ -10,7 +10,7 @@ use larch_trust::{Certificate, Role};
 use super::header::{Bundle, Header};
 use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::custody::{Hops, InCommon, Mirrored};
-use crate::replica::{current, inbox};
+use crate::replica::{current, inbox, retained};
 use crate::sync::message::tagged::tagged;
 use crate::tables::{DEPOTS_AT, UNKEPT};
 use crate::{Replica, Result};
@@ -77,6 +77,31 @@ fn landmarks(session: &Session) -> Result<Vec<Hash>> {
 }
 
 impl Replica {
+    /// On a depot, how many commits of the mainline that another depot answers are still lacking there. The first bundle
+    /// of a round starts from what the two last had in common, which is too late if the other has since been restored.
+    pub(super) fn count_unreceived(
+        &self,
+        reply: &Header,
+        maker: &Certificate,
+        carried: &BTreeSet<CommitId>,
+    ) -> Result<u64> {
+        let Some((asker, asked)) = &reply.outlook.answers else { return Ok(0) };
+        if !self.is_depot() || maker.role() != Role::Depot || asker != self.name() {
+            return Ok(0);
+        }
+        let session = self.session()?;
+        let asked = retained(&session, *asked)?.unwrap_or(current(&session)?.mainline).ledger;
+        let common = InCommon::among(&session, &reply.mainlines, &reply.outlook.ledgers)?.ledger;
+        // A reply carries all that its maker has merged beyond this.
+        let base = tables::LEDGERS.get(&session, &reply.ledger_base)?.map(|it| it.ledger).unwrap_or_default();
+        let mut lacking = 0;
+        for gained in asked.gained_since(&session, common) {
+            let (id, _) = gained?;
+            lacking += u64::from(!carried.contains(&id) && !base.has_merged(&session, id)?);
+        }
+        Ok(lacking)
+    }
+
     /// Stores what the maker of a bundle has and lacks, once the bundle is applied. Returns whether it is a depot's
     /// answer to this van's mainline, and leaves the van where it was, because the depot lacks some of that.
     pub(super) fn take_outlook(&self, header: &Header, maker: &Certificate) -> Result<bool> {

@@ -146,9 +146,9 @@ fn apply(context: &mut Context, file: &Path) -> Result<()> {
     if commits_stuck > 0 {
         let stuck = show::count(commits_stuck, "commit");
         return Err(Waiting(format!(
-            "{stuck} cannot merge yet: this was built on work that a depot lacks, or that a revoked member made. Nothing is \
-             lost. Finish this round of bundles and make another, which carries what is lacking; `larch status` on the \
-             depot names that work"
+            "{stuck} cannot merge yet: a depot lacks this work or what it was built on, or a revoked member made that. Nothing \
+             is lost. Finish this round of bundles and make another, which carries what is lacking; `larch status` on the \
+             depot names any work that it waits for"
         )).into());
     }
     Ok(())
