@@ -8,4 +8,10 @@
 **Cause.** `withdraw` ends in `undo::forget_after_seal`, which clears the log of moves without `keep_for_cursors`. By reading, the
 other callers of `undo::forget` do the same.
 
-**Open.** `checks/open_bugs/revert-expires-a-cursor.sh` is expected to fail.
+**Fix.** `withdraw` copies the log for cursors before it clears it. The other callers are as they were: they follow a restore or a
+rescue, where the log's versions may be damaged or another copy's. That has a line under the known issues.
+
+**Tests.** In `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`:
+`a_cursor_in_the_middle_of_a_commit_outlasts_a_revert`.
+
+**Cost.** Each `revert` writes one record with the log's versions, and they stay until the next collection.

@@ -247,6 +247,18 @@ fn a_cursor_lasts_until_a_collection_through_undo_and_any_number_of_saves() {
 }
 
 #[test]
+fn a_cursor_in_the_middle_of_a_commit_outlasts_a_revert() {
+    let replica = support::in_memory(&larch_store::MemoryDisk::new());
+    let main = home(&replica);
+    main.put("z", "1").unwrap();
+    let mistake = main.commit("").unwrap().unwrap();
+    let seen = main.put("a", "1").unwrap();
+    main.put("b", "1").unwrap();
+    main.revert(&mistake.to_string()).unwrap();
+    assert_eq!(resumed(&replica, &seen.watch_cursor()).unwrap(), updates(&seen, &main.snapshot().unwrap()));
+}
+
+#[test]
 fn a_cursor_at_a_commit_that_joined_a_conflict_outlasts_a_collection() {
     let fleet = Fleet::with_keys(1);
     let van = fleet.van("van-1");

@@ -37,9 +37,14 @@ impl HeadEdit<'_> {
     /// For an edit that began when the log had so many moves.
     pub(in crate::replica) fn copy_log_if_due(&mut self, moves_before: u64) -> Result<()> {
         if self.head.moves / COPY_EVERY > moves_before / COPY_EVERY {
-            let versions = undo::whole_versions(&self.session, &self.name)?;
-            self.keep_for_cursors(versions.into_iter().dedup().collect());
+            self.copy_log()?;
         }
+        Ok(())
+    }
+
+    pub(in crate::replica) fn copy_log(&mut self) -> Result<()> {
+        let versions = undo::whole_versions(&self.session, &self.name)?;
+        self.keep_for_cursors(versions.into_iter().dedup().collect());
         Ok(())
     }
 }
