@@ -6,7 +6,7 @@
 
 **Cause.** Only a server's housekeeping collected.
 
-**Fix.** With under 256 MiB free and no server, a save or an import first collects if the store has grown by as much as is left.
+**Fix.** With under 256 MiB free and no server, a save or an import first collects if the store has grown by a third of what is left.
 
 **Tests.** `crates/larchdb/tests/undo_gives_way_to_a_full_disk.rs`. Its older test now holds the server's lock, so that its disk still
 fills.

@@ -152,6 +152,20 @@ fn a_van_that_was_away_is_given_steps_that_fit() {
 }
 
 #[test]
+fn a_large_commit_that_fitted_does_not_shut_its_author_out() {
+    let disk = MemoryDisk::new();
+    let depot = in_memory(&disk);
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+    let van = fleet.van("van-1");
+    home(&van).save(photos(0..20)).unwrap();
+    leave_free(&disk, 100 * MIB);
+    fleet.sync(&van);
+    home(&van).put("note", "x").unwrap();
+    fleet.sync(&van);
+    assert_eq!(text(&main_of(&fleet.depot), "note").unwrap(), "x");
+}
+
+#[test]
 fn one_van_cannot_fill_a_depot() {
     // With no room of its own, the van sends trees, whose size the depot is not told.
     for is_van_full in [false, true] {

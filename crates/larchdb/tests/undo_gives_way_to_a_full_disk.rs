@@ -66,6 +66,16 @@ fn a_replica_that_nothing_serves_collects_before_it_is_full() {
 }
 
 #[test]
+fn that_collection_does_not_fill_a_disk_whose_data_is_all_needed() {
+    let disk = MemoryDisk::new();
+    disk.set_capacity(Some(100 << 20));
+    let main = home(&in_memory(&disk));
+    for number in 0..70 {
+        main.put(key(number), noise(number, 1_000_000)).unwrap();
+    }
+}
+
+#[test]
 fn so_do_tonights_deltas() {
     let disk = MemoryDisk::new();
     let replica = in_memory(&disk);

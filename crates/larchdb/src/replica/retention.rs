@@ -65,7 +65,8 @@ impl Replica {
                 return Ok(());
             }
             let Usage { free_bytes, written_since_collection, .. } = self.store().usage()?;
-            let is_due = written_since_collection >= free_bytes.max(LEAST_GARBAGE);
+            // A collection copies what is new and still needed, so it must come while that fits with room to spare.
+            let is_due = written_since_collection >= (free_bytes / 3).max(LEAST_GARBAGE);
             let is_due = is_due && Lock::Serve.try_take(self.store())?.is_some();
             if is_due {
                 self.gc()?;

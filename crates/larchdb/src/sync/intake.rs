@@ -18,19 +18,26 @@ const COPIES: u64 = 4;
 const COUNTED_FOR: Duration = Duration::from_secs(24 * 3600);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// For each author: since when its commits have been counted, and the room that they take.
+/// What each author's commits take.
 #[derive(Default)]
-pub struct Intake(Mutex<BTreeMap<String, (Instant, u64)>>);
+pub struct Intake(Mutex<BTreeMap<String, Counted>>);
+
+struct Counted {
+    since: Instant,
+    bytes: u64,
+    /// The most that has been free since then.
+    most_free: u64,
+}
 
 impl Intake {
-    fn update(&self, author: &str, change: impl FnOnce(u64) -> u64) -> u64 {
+    fn update<T>(&self, author: &str, change: impl FnOnce(&mut Counted) -> T) -> T {
         let (mut all, now) = (self.0.lock(), Instant::now());
-        let counted = all.entry(author.into()).or_insert((now, 0));
-        if now - counted.0 > COUNTED_FOR {
-            *counted = (now, 0);
+        let fresh = || Counted { since: now, bytes: 0, most_free: 0 };
+        let counted = all.entry(author.into()).or_insert_with(fresh);
+        if now - counted.since > COUNTED_FOR {
+            *counted = fresh();
         }
-        counted.1 = change(counted.1);
-        counted.1
+        change(counted)
     }
 }
 
@@ -49,7 +56,7 @@ impl Share<'_> {
 
 impl Drop for Share<'_> {
     fn drop(&mut self) {
-        self.intake.update(&self.author, |taken| taken.saturating_sub(self.bytes));
+        self.intake.update(&self.author, |counted| counted.bytes = counted.bytes.saturating_sub(self.bytes));
     }
 }
 
@@ -95,9 +102,14 @@ impl Node {
 
     async fn count_intake(&self, commit: &Commit, bytes: u64) -> Result<()> {
         let author = &commit.summary.author;
-        let taken = self.intake.update(author, |taken| taken.saturating_add(bytes));
+        self.intake.update(author, |it| it.bytes = it.bytes.saturating_add(bytes));
         let free = self.work(|node| node.replica.free_bytes()).await?;
-        if taken <= free {
+        let (taken, most_free) = self.intake.update(author, |it| {
+            it.most_free = it.most_free.max(free);
+            (it.bytes, it.most_free)
+        });
+        // The count is generous, and what has come is gone from the free room too. So it bars nobody while a quarter is left.
+        if taken <= free || free.saturating_sub(bytes) > most_free / 4 {
             return Ok(());
         }
         let (name, id, needed, free) =
