@@ -28,5 +28,5 @@ replacement that brought the news itself would be taken for an heir. The revocat
 
 **The seeded histories** of `crates/larchdb/tests/no_stolen_key_gets_back_in.rs` found one hole in the first version of this. A grant that a ruling kept overrode
 *every* revocation's list. So a depot that took a new key, ruled, and was then stolen stayed in when another revoked its old key. A ruling now overrides only the
-revocations that it knew, and those by keys that it has out, and the next ruling drops the grants that have fallen since. The other failures were the model's
+revocations that it knew, and those by keys that it has out, and the next ruling carries on only the grants that it knows to be sound: a later seed showed that a ruling can arrive without the admissions that it keeps. The other failures were the model's
 operator: he took a cancelled invitation for a revocation, which `revoke` now tells apart, and ruled without first revoking the stolen depot.

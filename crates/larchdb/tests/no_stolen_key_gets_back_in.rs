@@ -246,10 +246,8 @@ impl World {
         let refused = others.filter(|&member| self.meet(member, SAFE).is_none()).collect_vec();
         // A revocation is repeated only if the word of it has been lost, or cannot get here.
         for lost in 0..self.machines.len() {
-            let Machine { replica, is_lost, .. } = &self.machines[lost];
-            let keys = before.iter().filter(|it| it.name == replica.name() && !it.revoked);
-            let is_forgotten = *is_lost && !self.machines[SAFE].has_heard.contains(&lost);
-            if (refused.is_empty() || round > 2) && is_forgotten && keys.count() > 0 {
+            let is_forgotten = self.machines[lost].is_lost && !self.machines[SAFE].has_heard.contains(&lost);
+            if (refused.is_empty() || round > 2) && is_forgotten {
                 self.revoke(SAFE, lost);
             }
         }

@@ -163,8 +163,11 @@ fn a_depots_newer_key_falls_with_its_old_one_though_a_ruling_had_kept_it() {
     let mut facts = vec![Fact::Admitted(certificate)];
     facts.extend([fleet.ruling("newer", &fleet.hear(&facts), &[]), fleet.revocation("d2", "d3")]);
     assert_eq!(fleet.in_every_order(&facts), always("d3 newer"));
-    facts.push(fleet.ruling("d2", &fleet.hear(&facts), &[]));
-    assert_eq!(fleet.in_every_order(&facts), always("d3 newer"));
+    // A ruling can arrive without the admissions that it keeps.
+    for known in [&facts[..], &facts[1..]] {
+        let all = [&facts[..], &[fleet.ruling("d2", &fleet.hear(known), &[])]].concat();
+        assert_eq!(fleet.in_every_order(&all), always("d3 newer"));
+    }
 }
 
 #[test]

@@ -109,10 +109,9 @@ impl Roster {
         let grants = |so_far: &Decision| {
             Verdicts::under(Some(so_far.clone().sign(recovery).into()), &upheld, &known).grants(&known)
         };
-        // What an earlier ruling kept may have fallen since.
-        for (mark, _) in grants(&decision).into_iter().filter(|(_, is_sound)| !is_sound) {
-            decision.kept.remove(&mark);
-        }
+        // What an earlier ruling kept may have fallen since, so only grants that are known to be sound stay.
+        decision.kept =
+            grants(&decision).into_iter().filter(|(_, is_sound)| *is_sound).map(|(mark, _)| mark).collect();
 
         // The time lets a depot that was restored from before the last ruling still make a later one.
         decision.number = decision.number.saturating_add(1).max(now);
