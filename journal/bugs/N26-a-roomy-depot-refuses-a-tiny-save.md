@@ -4,10 +4,10 @@ Found by a tester. The fix of N18 caused it.
 
 **Cause.** An author's day was compared with the room that is free now, from which its merged commits had gone already. So they counted twice.
 
-**Fix.** The count bars nobody while over a quarter of the most room that the depot had that day is left.
+**Fix.** The count bars nobody while over half of the most room that the depot had that day is left.
 
-**What failed.** Crediting the room that had gone. The junk of N18 then filled the disk again, since four times a commit's bytes is near what it really takes.
+**What failed.** Crediting the room that had gone. The junk of N18 then filled the disk again, since four times a commit's bytes is near what it really takes. Barring nobody until a quarter is left did not leave room for another crew's day.
 
-**What remains.** A commit that itself leaves under a quarter still shuts its author out until there is room, or for a day.
+**What remains.** A commit that itself leaves under half still shuts its author out until there is room, or for a day.
 
 **Test.** `a_large_commit_that_fitted_does_not_shut_its_author_out`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`.

@@ -160,6 +160,8 @@ fn a_large_commit_that_fitted_does_not_shut_its_author_out() {
     home(&van).save(photos(0..20)).unwrap();
     leave_free(&disk, 100 * MIB);
     fleet.sync(&van);
+    // As after a collection. The commit was counted as 80 MiB.
+    leave_free(&disk, 60 * MIB);
     home(&van).put("note", "x").unwrap();
     fleet.sync(&van);
     assert_eq!(text(&main_of(&fleet.depot), "note").unwrap(), "x");

@@ -108,8 +108,8 @@ impl Node {
             it.most_free = it.most_free.max(free);
             (it.bytes, it.most_free)
         });
-        // The count is generous, and what has come is gone from the free room too. So it bars nobody while a quarter is left.
-        if taken <= free || free.saturating_sub(bytes) > most_free / 4 {
+        // The count is generous, and what has come is gone from the free room too. So it bars nobody while half is left.
+        if taken <= free || free.saturating_sub(bytes) > most_free / 2 {
             return Ok(());
         }
         let (name, id, needed, free) =
