@@ -167,10 +167,9 @@ class Http(Client):
         )
         headers = {name.replace("_", "-"): value for name, value in headers.items()}
         connection = http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE)
+        token = self.replica.token
         try:
-            connection.request(
-                method, target, body, {"Authorization": f"Bearer {self.replica.token}"} | headers
-            )
+            connection.request(method, target, body, {"Authorization": f"Bearer {token}"} | headers)
             response = connection.getresponse()
             lines = parse_lines(response.read())
         except TimeoutError:
@@ -184,6 +183,8 @@ class Http(Client):
             return "unknown", {}
         finally:
             connection.close()
+        if response.status == 401 and "Authorization" not in headers and self.replica.has_replaced(token):
+            return self.request(method, path, query, body, **headers)
         names = {"root": "Larch-Root", "stamp": "Larch-Stamp", "origin": "Larch-Origin", "etag": "ETag"}
         version = {name: response.getheader(header) for name, header in names.items()}
         if response.status == 200:

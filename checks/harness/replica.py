@@ -136,6 +136,14 @@ class Replica:
             raise RuntimeError(f"{self.name}: larch {' '.join(arguments)}: {outcome} {lines}")
         return lines
 
+    def has_replaced(self, refused_token: str) -> bool:
+        """Whether the replica has a new token, which is then read. Only one that was restored may make one unasked."""
+        if self.life > 0 and self.token == refused_token:
+            done = subprocess.run(self.command("token"), capture_output=True, env=ENVIRONMENT)
+            if done.returncode == 0:
+                self.token = json.loads(done.stdout)["token"]
+        return self.token != refused_token
+
     def serve(self) -> None:
         """Starts `serve` unless it is running, and waits until it listens or ends."""
         if self.server and self.server.poll() is None:

@@ -130,6 +130,7 @@ class Fleet:
             if self.random.random() < 0.5:
                 self.sync(replica)
             replica.serve()
+            self.stage.read_token(replica)
 
     def replace(self, replica: Replica) -> None:
         """An empty disk: the old key is revoked, and the replica joins again under its name."""

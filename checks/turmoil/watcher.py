@@ -46,8 +46,11 @@ class Watcher:
             suppress(OSError, http.client.HTTPException),
             closing(http.client.HTTPConnection("127.0.0.1", port, timeout=seconds)) as connection,
         ):
-            connection.request("GET", target, headers={"Authorization": f"Bearer {self.replica.token}"})
+            secret = self.replica.token
+            connection.request("GET", target, headers={"Authorization": f"Bearer {secret}"})
             answer = connection.getresponse()
+            if answer.status == 401 and self.replica.has_replaced(secret):
+                raise Gone
             if answer.status != 200:
                 error = json.loads(answer.read())
                 raise Refused(error["error"], error["message"])

@@ -1,4 +1,4 @@
-# C21. A written-off commit that its van still held never returned (open)
+# C21. A written-off commit that its van still held never returned
 
 **Found by** `python -m checks turmoil-of-depots --seed 1 --faces cli,http` on bfb30dc, in one of two runs on a loaded machine.
 
@@ -6,7 +6,9 @@
 from before that, and an operator wrote off the two commits, with hundreds of others. The depots were then restored once more. The fleet reached one
 mainline without either save. Both values were in a `before-write-off` tag on every van, and each author could still read its commit's change.
 
-**Cause.** Not traced. A written-off commit that is held should go round again. Both were signed with a replaced key, so the first suspect is
-`drop_barred_write_offs`. If a write-off of a barred commit is meant to be final here, the rule is at fault instead.
+**Cause,** by reading. To shorten a new key's list, the fix of T8 had left out the commits that two depots had. When every depot then lost them, they were
+barred for their retired key, and the write-off of a barred commit is final. The turmoil had kept the rule in every run before that change.
 
-**Test.** None that is expected to fail, since it has not been reduced to a script. The turmoil can meet it again.
+**Fix.** A van's new key adopts all the merged commits that it holds, as it did. The turmoil is random in its timing, so its passing proves little.
+
+**Test.** `work_that_two_depots_had_comes_back_after_a_new_key_if_both_lose_it`, in `crates/larchdb/tests/keys_are_replaced_in_place.rs`.

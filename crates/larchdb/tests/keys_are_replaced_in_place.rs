@@ -63,6 +63,26 @@ fn a_van_keeps_its_unsent_work_drafts_and_tags_and_its_old_key_is_out() {
 }
 
 #[test]
+fn work_that_two_depots_had_comes_back_after_a_new_key_if_both_lose_it() {
+    let fleet = Fleet::with_keys(10);
+    let (second, van) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"));
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap();
+    let linked = serve(&second, &[&fleet.served.address]);
+    home(&van).put(key(1), "on both").unwrap();
+    fleet.sync(&van);
+    eventually("the second depot has it", || main_of(&second).root() == main_of(&van).root());
+    // The first depot then says that two have it.
+    (0..3).for_each(|_| _ = fleet.sync(&van));
+    let invitation = fleet.depot.invite_keeping_old_key("van-1", Role::Van).unwrap();
+    let van = van.rekey_from(&fleet.served.address, &invitation).unwrap();
+    drop((linked, fleet.served));
+
+    let restored = serve(&backup, &[]);
+    (0..2).for_each(|_| _ = van.sync(&restored.address).unwrap());
+    assert_eq!(text(&main_of(&backup), &key(1)).unwrap(), "on both");
+}
+
+#[test]
 fn a_depot_replaces_its_own_key_and_keeps_its_members() {
     let fleet = Fleet::with_keys(10);
     let (van, second) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));

@@ -6,7 +6,6 @@ use larch_store::Session;
 use larch_trust::{Fact, Identity, SecretKey};
 
 use crate::history::{held, tables};
-use crate::replica::custody::on_two_depots;
 use crate::replica::{Lock, Locked, current};
 use crate::tables::{IDENTITY, TURNED_AWAY};
 use crate::{Error, Replica, Result};
@@ -65,14 +64,11 @@ impl Replica {
         for item in tables::BRANCHES.all(session).chain(tables::TAGS.all(session)) {
             unsent.extend(item?.1.pending(session, &[])?);
         }
-        // The one depot that merged a van's commit may yet be restored from before that.
+        // Every depot that merged a van's commit may yet be restored from before that.
         if !self.is_depot() {
-            let (ledger, safe) =
-                (current(session)?.mainline.ledger, on_two_depots(session, &*self.roster(session)?)?);
+            let ledger = current(session)?.mainline.ledger;
             for id in tables::COMMITS.keys(session)? {
-                unsent.extend(
-                    (ledger.has_merged(session, id)? && !safe.has_merged(session, id)?).then_some(id),
-                );
+                unsent.extend(ledger.has_merged(session, id)?.then_some(id));
             }
         }
         let own = |id| Ok((held(session, id)?.author() == self.name()).then_some(id.hash.0));
