@@ -137,7 +137,7 @@ class Replica:
         return lines
 
     def has_replaced(self, refused_token: str) -> bool:
-        """Whether the replica has a new token, which is then read. Only one that was restored may make one unasked."""
+        """Whether it has a new token, which is then read. Only a restored replica may make one unasked."""
         if self.life > 0 and self.token == refused_token:
             done = subprocess.run(self.command("token"), capture_output=True, env=ENVIRONMENT)
             if done.returncode == 0:
