@@ -17,6 +17,7 @@ use super::view::View;
 use crate::exchange::references::references;
 use crate::exchange::safekeeping::{Around, to_ask_for};
 use crate::history::CommitId;
+use crate::tables::UNKEPT;
 use crate::{Error, Result};
 
 const AT_ONCE: usize = 64;
@@ -41,6 +42,8 @@ impl Node {
     /// Asks `depots` for all those of their own commits that this van's mainline has, and the van has not.
     pub(super) async fn take_for_safekeeping(&self, depots: &[&Peer]) -> Result<()> {
         let depots = depots.iter().filter(|depot| depot.can(SAFEKEEPING)).collect_vec();
+        // Mainline goes on arriving meanwhile, and a depot may commit faster than this can follow.
+        let newest = self.work(|node| UNKEPT.keys(&node.replica.session()?)).await?.pop();
         loop {
             let names = depots.iter().map(|depot| depot.name().to_owned()).collect_vec();
             let asking = self.work(move |node| -> Result<_> {
@@ -51,7 +54,8 @@ impl Node {
                 }
                 to_ask_for(&session, &*node.replica.roster(&session)?, &names)
             });
-            let wanted = asking.await?;
+            let mut wanted = asking.await?;
+            wanted.retain(|(_, id, _)| Some(*id) <= newest);
             if wanted.is_empty() {
                 return Ok(());
             }
