@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use super::Exchange;
 use super::sections::{step_blocks_around, unnumbered_blocks};
 use crate::Result;
-use crate::history::{Edits, HeldCommit, Mainline, Run, integrate_with};
+use crate::history::{Edits, HeldCommit, Indexed, Mainline, integrate_with};
 
 /// A smaller step is not worth a thread, and its leaves are likely to be cached still.
 const FEWEST_EDITS: u64 = 8192;
@@ -60,7 +60,7 @@ impl Exchange {
         session: &Session,
         mainline: Mainline,
         commits: &[HeldCommit],
-    ) -> Result<(Mainline, Run)> {
+    ) -> Result<(Mainline, Indexed)> {
         // A lone commit on this very mainline came with its blocks, and a first copy seldom needs any.
         let is_encoded = matches!(commits, [only] if only.ledger == mainline.ledger);
         let is_worthwhile =

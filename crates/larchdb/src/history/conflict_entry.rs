@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Side, Sides, State};
 use crate::encoding::{decode, digest, encode};
-use crate::{Error, Result};
+use crate::{Error, Result, work};
 
 pub const LONGEST_INLINE: usize = 4096;
 /// Starts an entry that holds only the names of its parts. No conflict has that few sides.
@@ -95,6 +95,7 @@ pub struct Unloaded {
 impl Unloaded {
     pub fn read(nodes: &dyn Nodes, long_sides: Tree, entry: &[u8]) -> Result<Unloaded> {
         let (entry, _) = assemble(nodes, long_sides, entry)?;
+        work::note(entry.len());
         require_distinct(long_values(&entry))?;
         let (mut sides, mut base) = (Vec::new(), None);
         for (mut labels, value) in entry {

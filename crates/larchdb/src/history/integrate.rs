@@ -12,7 +12,7 @@ use super::replay::Replay;
 use super::rules::SoundRecords;
 use super::sight::Sight;
 use super::version::{WriteContents, write_in};
-use super::{CommitId, HeldCommit, Ledger, Mainline, held, tables};
+use super::{CommitId, HeldCommit, Ledger, Mainline, SlimJoins, held, tables};
 use crate::Result;
 
 /// How many of the commits that earlier ones wait for are listed again for a later one.
@@ -121,8 +121,18 @@ fn unseen_by(session: &Session, mainline: Ledger, commits: &[HeldCommit]) -> Res
     Ok(unseen)
 }
 
-/// Merges `commits`, a prefix of [`Inbox::ready`], in one sorted pass. Also returns the index's new run.
-pub fn integrate(session: &Session, mainline: Mainline, commits: &[HeldCommit]) -> Result<(Mainline, Run)> {
+/// What a merge adds to the depot's indexes.
+pub struct Indexed {
+    pub run: Run,
+    pub joins: Option<SlimJoins>,
+}
+
+/// Merges `commits`, a prefix of [`Inbox::ready`], in one sorted pass.
+pub fn integrate(
+    session: &Session,
+    mainline: Mainline,
+    commits: &[HeldCommit],
+) -> Result<(Mainline, Indexed)> {
     integrate_with(session, mainline, commits, write_in(session))
 }
 
@@ -132,7 +142,7 @@ pub fn integrate_with(
     mainline: Mainline,
     commits: &[HeldCommit],
     write_contents: impl WriteContents,
-) -> Result<(Mainline, Run)> {
+) -> Result<(Mainline, Indexed)> {
     let ledger = mainline.ledger.with(session, commits)?;
     if let [only] = commits
         && (only.commit.bulk || mainline.version.is_empty())
@@ -140,7 +150,8 @@ pub fn integrate_with(
         && only.change.before == mainline.version
         && (only.commit.is_format_1() || is_ordinary(only))
     {
-        return Ok((Mainline { version: only.change.after, ledger }, Run::new(vec![only.id])));
+        let indexed = Indexed { run: Run::new(vec![only.id]), joins: None };
+        return Ok((Mainline { version: only.change.after, ledger }, indexed));
     }
 
     let sight = Sight::new(session, commits).within(ledger);
@@ -166,7 +177,7 @@ pub fn integrate_with(
     let settle = |_: &[Bytes], contests| replay.settle_all(contests);
     let version =
         merge_writes(sight, mainline.version, &commits, &earlier_writers, index, settle, write_contents)?;
-    Ok((Mainline { version, ledger }, run))
+    Ok((Mainline { version, ledger }, Indexed { run, joins: replay.joins.finish(session)? }))
 }
 
 /// Whether each of its keys simply takes its new state, where nothing else has written them.

@@ -63,6 +63,17 @@ impl<'a> KeyReader<'a> {
         Ok(Act { may_carry_lost_work: act.is_by_field && self.sight.may_carry_lost_work(&held)?, ..act })
     }
 
+    /// The same, given the states that [`act`](KeyReader::act) found for a write that adds sides, or some of their sides.
+    pub fn act_with(&self, writer: CommitId, (old, new): (State, State)) -> Result<Act> {
+        let (held, bases) = (self.sight.commit(writer)?, [old.base(), new.base()]);
+        let values = old.values().chain(new.values()).chain(bases.iter().flatten()).flatten();
+        for short in values.filter(|value| value.starts_with(PREFIX)) {
+            self.sources.borrow_mut().entry(short.clone()).or_insert(Source::Commit(writer));
+        }
+        let mark = Mark::of(self.sight.session, held.marks, self.key)?;
+        Ok(Act::new(&held, Some(Update { key: self.key.clone(), old, new }), mark))
+    }
+
     /// The key's state in a `version` of `writer`'s change.
     fn state_in(&self, writer: CommitId, version: Version, may_recur: bool) -> Result<State> {
         let nodes = self.sight.session;

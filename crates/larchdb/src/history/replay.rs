@@ -10,6 +10,7 @@ use larch_tree::Hash;
 use super::contest::Contest;
 use super::reader::KeyReader;
 use super::sight::Answers;
+use super::slim_joins::JoinReader;
 use super::window::Window;
 use super::{CommitId, HeldCommit, Ledger, Sight, State, Writers};
 use crate::Result;
@@ -25,6 +26,7 @@ pub struct Replay<'a> {
     on_lost_work: BTreeSet<CommitId>,
     /// Finds the other writers that a ledger lacks.
     beyond: Answers<Hash, Arc<Writers>>,
+    pub joins: JoinReader,
 }
 
 impl<'a> Replay<'a> {
@@ -40,7 +42,8 @@ impl<'a> Replay<'a> {
             let is_doubted = is_on_lost_work(sight, held)? || sight.may_carry_lost_work(held)?;
             on_lost_work.extend(is_doubted.then_some(held.id));
         }
-        Ok(Replay { sight, merged, searched, on_lost_work, beyond: Answers::new([]) })
+        let joins = JoinReader::new(sight.session)?;
+        Ok(Replay { sight, merged, searched, on_lost_work, beyond: Answers::new([]), joins })
     }
 
     /// The states of ascending keys.

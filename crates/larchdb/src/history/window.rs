@@ -287,6 +287,6 @@ impl<'a> Window<'a> {
     }
 
     fn act(&self, id: CommitId) -> Result<Act> {
-        self.acts.get(&id).map_or_else(|| self.reader.act(id).map(Act::slimmed), |act| Ok(act.clone()))
+        self.acts.get(&id).map_or_else(|| self.replay.joins.act(self.reader, id), |act| Ok(act.clone()))
     }
 }

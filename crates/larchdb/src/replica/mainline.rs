@@ -7,7 +7,8 @@ use larch_trust::Refusal;
 use super::arrivals::Order;
 use super::{HeadEdit, Lock, Replica, Snapshot};
 use crate::history::{
-    BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, MOST_PARENTS, Mainline, Retained, integrate, tables,
+    BranchHead, CommitId, HeldCommit, Inbox, Indexed, KeptLedger, MOST_PARENTS, Mainline, Retained,
+    integrate, tables,
 };
 use crate::tables::{ACCEPTED, LAST_NUMBER, NEXT, SAVE_TIMES};
 use crate::{Error, Result};
@@ -157,7 +158,7 @@ impl Replica {
     pub(crate) fn advance_mainline_with(
         &self,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
-        merge: impl FnOnce(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, crate::history::Run)>,
+        merge: impl FnOnce(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, Indexed)>,
     ) -> Result<usize> {
         let _turn = self.lock(Lock::Mainline)?;
         self.sift_inbox()?;
@@ -167,11 +168,14 @@ impl Replica {
         if commits.is_empty() {
             return Ok(0);
         }
-        let (new, run) = merge(&session, old.mainline, &commits)?;
+        let (new, Indexed { run, joins }) = merge(&session, old.mainline, &commits)?;
         let retained = self.retain(&session, &mut batch, old.mainline, new)?;
         self.install(&session, &mut batch, &retained)?;
         NEXT.set(&mut batch, &old.mainline.id(), &new.id());
         tables::RUNS.set(&mut batch, &!retained.number, &run);
+        if let Some(joins) = joins {
+            tables::SLIM_JOINS.set(&mut batch, &(), &joins);
+        }
         session.commit(batch)?;
         Ok(commits.len())
     }

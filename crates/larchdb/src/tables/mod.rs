@@ -17,7 +17,8 @@ pub use self::table::{Stored, Table};
 use crate::exchange::{apply, joining, no_delta, parcels, setbacks, sightings, step, uploads};
 use crate::files::{layouts, receipts, shown};
 use crate::history::{
-    BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, Withdrawals,
+    BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, SlimJoins,
+    Withdrawals,
 };
 use crate::replica::members::{authors, invitations, membership, recovery};
 use crate::replica::{
@@ -82,6 +83,8 @@ schema! {
     RUNS = "run/", u64 => Run, Drop;
     /// The same for the commits that a depot was cloned with, under the first of each run.
     CLONED_RUNS = "cloned-run/", CommitId => Run, Drop;
+    /// What each write added to a wide conflict. A record that is missing costs only time.
+    SLIM_JOINS = "slim-joins", () => SlimJoins, Drop;
 
     // Branches, by name.
 

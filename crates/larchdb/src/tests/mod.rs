@@ -10,6 +10,7 @@ mod a_van_seals_only_what_peers_accept;
 mod any_number_of_facts_travel;
 mod commits_are_decoded_as_they_arrive;
 mod false_commits_never_block_mainline;
+mod joins_cost_no_square;
 mod lies_about_history_merge_the_same_everywhere;
 mod long_histories_meet_no_limit;
 mod messages;
