@@ -16,8 +16,14 @@ row took a depot 353 MiB.
 **What is open.** A commit or a merge that changes a conflict still holds its sides once, and so do `diff`, `show`, `resolve`, HTTP's
 JSON answers and Python's `Conflict`. `checks/open_bugs/settling-a-wide-conflict-holds-every-side.sh` shows it. Short stand-ins for sides, as
 `KeyReader` has, do not carry over: a stored conflict is sorted by its real values, so writing one would need a sort on disk. That was
-thought through, and not tried. The *time* to merge a join is also still the square of the joins, since each recorded conflict is decoded.
+thought through, and not tried.
+
+**The time to merge a join** was the square of the joins, since every recorded conflict was decoded at every merge: 1,805 sides at 40 joins and
+162,005 at 400. A depot now stores each wide join's slim form when it first reads it (`history/slim_joins.rs`). That is a function of the commit
+alone, so no result changes. Starting from mainline's state when all the new writes are joins would need no table, but the window's end decides
+the conflict's base, and I could not show that depots with different steps would still agree. A depot that is cloned or upgraded pays the square once.
 
 **Cost.** `get` and `resolve` show only the first 1,024 bytes of a side in their messages. `conflicts` gives them whole, as before.
+A depot keeps about six sides' worth of bytes for each join to a conflict of 16 sides or more.
 
-**Tests.** `crates/larchdb/tests/conflicts_fit_in_memory.rs`.
+**Tests.** `crates/larchdb/tests/conflicts_fit_in_memory.rs`, and `crates/larchdb/src/tests/joins_cost_no_square.rs`.
