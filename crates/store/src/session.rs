@@ -3,7 +3,7 @@
 mod commit;
 mod scratch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -174,8 +174,10 @@ impl Session {
             let appender = core.log.appender()?;
             let places = appender.append_nodes(&entries)?;
             let log = appender.end().log;
-            if log != snapshot.segment {
-                written.lock().entry(log).or_insert_with(|| core.log.pins.segment(log).into());
+            if log != snapshot.segment
+                && let btree_map::Entry::Vacant(unpinned) = written.lock().entry(log)
+            {
+                unpinned.insert(core.log.pins.segment(log)?.into());
             }
             places
         };

@@ -32,7 +32,7 @@ impl Roots {
             Err(Error::Full) => appender.catch_up()?,
             outcome => outcome?,
         }
-        appender.forget_spare();
+        room.run(|| appender.forget_spare())?;
         let (end, pinned) = (appender.end(), core.log.pinned()?);
         drop(appender);
         // Listed again, since a log that was sealed after the first listing may hold roots too.
@@ -43,7 +43,7 @@ impl Roots {
     }
 
     pub fn keeps_whole(&self, id: SegmentId) -> bool {
-        self.awaits_mend || id == self.end.log || self.pinned.contains(id)
+        self.awaits_mend || self.pinned.is_everything || id == self.end.log || self.pinned.contains(id)
     }
 
     /// Also gives the segments in which a node that is set aside cannot be read. Its children are likely to be there.

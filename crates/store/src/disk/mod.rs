@@ -6,7 +6,6 @@ mod os;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
 
 pub use memory::MemoryDisk;
 pub(crate) use os::DirectReader;
@@ -211,6 +210,9 @@ pub trait ByteLocks: Send + Sync {
 
 /// A page mapped by [`DiskFile::share`].
 pub trait SharedWords: Send + Sync {
-    /// The page's contents.
-    fn words(&self) -> &[AtomicU64];
+    /// The word at that index.
+    fn load(&self, index: usize) -> u64;
+    /// Changes a word atomically, and returns what it was. If the disk has no room for that, it fails with
+    /// `StorageFull` and changes nothing.
+    fn update(&self, index: usize, change: &dyn Fn(u64) -> u64) -> io::Result<u64>;
 }

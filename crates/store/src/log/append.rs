@@ -123,21 +123,21 @@ impl Appender<'_> {
                 self.grow(&*file, end.offset + slack, end.offset.saturating_sub(self.durable_offset()))?;
             tail.lock().known_size = size;
         }
-        shared.set(Word::Appending, 1);
+        shared.set(Word::Appending, 1)?;
         file.write_at(frames, start.offset.into())?;
         let mut tail = tail.lock();
         tail.accept(frames, shared.position(Word::Durable));
         tail.require(&self.log.directory, end)?;
-        self.finish_appending(&tail);
-        Ok(())
+        // The frames are whole, so this must not pass for a full disk that refused them.
+        self.finish_appending(&tail).map_err(Error::Io)
     }
 
     /// Tells the other processes of the frames that `tail` has accepted.
-    pub(super) fn finish_appending(&self, tail: &Tail) {
+    pub(super) fn finish_appending(&self, tail: &Tail) -> std::io::Result<()> {
         let shared = &self.log.shared;
-        shared.advance(Word::End, tail.end());
-        shared.advance(Word::LastCommit, tail.end().at(tail.last_commit_end));
-        shared.set(Word::Appending, 0);
+        shared.advance(Word::End, tail.end())?;
+        shared.advance(Word::LastCommit, tail.end().at(tail.last_commit_end))?;
+        shared.set(Word::Appending, 0)
     }
 
     fn grow_into_reserve(&self, needed: u32) -> Result<()> {

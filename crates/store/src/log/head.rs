@@ -50,7 +50,7 @@ impl Appender<'_> {
     /// Writes the head of a store whose files are known to be durable.
     pub(super) fn write_head(&self, start: Position) -> Result<()> {
         write_head(&self.log.directory, start)?;
-        self.log.shared.set(Word::OwnHead, head_stamp(&self.log.directory)?);
+        self.log.shared.set(Word::OwnHead, head_stamp(&self.log.directory)?)?;
         Ok(())
     }
 }
@@ -65,8 +65,8 @@ pub(super) fn sync_if_foreign(directory: &Directory, shared: &Shared) -> Result<
     if is_foreign || shared.get(Word::OwnPath) != path {
         directory.disk.sync_path_to(&directory.root)?;
     }
-    shared.set(Word::OwnHead, head);
-    shared.set(Word::OwnPath, path);
+    shared.set(Word::OwnHead, head)?;
+    shared.set(Word::OwnPath, path)?;
     Ok(())
 }
 

@@ -53,7 +53,7 @@ impl Log {
         if self.directory.is_read_only {
             // It shares no memory with the writers, so this file is all that tells of their commits.
             let durable = Acknowledged::read(&self.directory)?.filter(|it| Some(*it) != self.lookout.stale);
-            durable.inspect(|durable| self.shared.advance(Word::Durable, *durable));
+            durable.map(|durable| self.shared.advance(Word::Durable, durable)).transpose()?;
             return self.directory.check_in_place();
         }
         self.lookout.next_look.store(self.lookout.now() + LOOK_EVERY, Relaxed);

@@ -60,7 +60,7 @@ impl Log {
         self.look_out()?;
         loop {
             let durable = self.shared.position(Word::Durable);
-            let pin = self.pins.snapshot(durable);
+            let pin = self.pins.snapshot(durable)?;
             let mut tail = self.tail.lock();
             // A collector keeps the current log, and reads the pins after it has made another current.
             // So if this log is current still, any collector either keeps it or will see the pin.
@@ -82,7 +82,7 @@ impl Log {
     pub fn snapshot_at_once(&self) -> Option<(Pin, Arc<Catalog>)> {
         self.directory.require_not_displaced().ok().filter(|()| !self.is_look_due())?;
         let durable = self.shared.position(Word::Durable);
-        let (pin, mut tail) = (self.pins.snapshot(durable), self.tail.try_lock()?);
+        let (pin, mut tail) = (self.pins.snapshot(durable).ok()?, self.tail.try_lock()?);
         let is_read = tail.end().log == durable.log && tail.end() >= durable;
         (is_read && self.shared.position(Word::Durable).log == durable.log)
             .then(|| (pin, tail.visible(durable).clone()))
@@ -97,7 +97,7 @@ impl Log {
         }
         // A collector reads the pins under this lock too.
         let appender = self.appender()?;
-        Ok((self.pins.snapshot(self.shared.position(Word::Durable)), appender.newest()))
+        Ok((self.pins.snapshot(self.shared.position(Word::Durable))?, appender.newest()))
     }
 
     pub fn needs_folding(&self) -> bool {

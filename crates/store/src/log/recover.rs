@@ -155,15 +155,15 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     if needs_sync || !is_writable {
         durable = end;
     }
-    shared.set(Word::Durable, durable.to_word());
-    shared.set(Word::End, end.to_word());
-    shared.set(Word::Syncing, u64::from(durable < end));
-    shared.set(Word::Appending, u64::from(end == start && is_writable));
-    shared.set(Word::NextSegment, tail.next_segment);
-    shared.set(Word::Mended, 0);
-    shared.set(Word::LastCommit, 0);
-    shared.set(Word::Waiters, 0);
-    shared.set(Word::Spare, 0);
+    shared.set(Word::Durable, durable.to_word())?;
+    shared.set(Word::End, end.to_word())?;
+    shared.set(Word::Syncing, u64::from(durable < end))?;
+    shared.set(Word::Appending, u64::from(end == start && is_writable))?;
+    shared.set(Word::NextSegment, tail.next_segment)?;
+    shared.set(Word::Mended, 0)?;
+    shared.set(Word::LastCommit, 0)?;
+    shared.set(Word::Waiters, 0)?;
+    shared.set(Word::Spare, 0)?;
     Ok(tail)
 }
 
@@ -187,7 +187,7 @@ impl Appender<'_> {
         if was_interrupted {
             let rest = tail.rest(directory)?;
             tail.accept(&rest, durable);
-            self.finish_appending(&tail);
+            self.finish_appending(&tail)?;
         }
         Ok(())
     }

@@ -80,7 +80,7 @@ impl Appender<'_> {
         let (start, sync_guard) = prepared.inspect_err(|_| drop(directory.remove(&id.name())))?;
         self.write_head(start)?;
         self.publish(start)?;
-        shared.set(Word::Appending, 0);
+        shared.set(Word::Appending, 0)?;
         drop(sync_guard);
         self.append_mark()
     }
@@ -93,14 +93,14 @@ impl Appender<'_> {
         let spare_bytes = (size - end.offset).saturating_sub(footer_bytes(rows.len(), rows.len()) as u32);
         let offset = end.offset + if spare_bytes < end.offset / 8 { spare_bytes } else { 0 };
         self.log.tail.lock().known_size = 0;
-        self.log.shared.set(Word::Appending, 1);
+        self.log.shared.set(Word::Appending, 1)?;
         self.sync_by(|file| write_footer(file, end.log, offset, &rows, end.offset))
     }
 
     /// Turns every process to the log that the durable head names.
     pub(super) fn publish(&self, start: Position) -> Result<()> {
-        self.log.shared.advance(Word::Durable, start);
-        self.log.shared.advance(Word::End, start);
+        self.log.shared.advance(Word::Durable, start)?;
+        self.log.shared.advance(Word::End, start)?;
         self.log.acknowledged.note(start);
         self.log.follow(&mut self.log.tail.lock(), start, start)
     }

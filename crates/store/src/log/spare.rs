@@ -31,7 +31,7 @@ impl Log {
                 .and_then(|()| Ok(file.sync()?))
                 .and_then(|()| self.directory.sync_segments())
                 .inspect_err(|_| drop(self.directory.remove(&id.name())))?;
-            self.shared.set(Word::Spare, id.0.into());
+            self.shared.set(Word::Spare, id.0.into())?;
         }
         Ok(())
     }
@@ -39,14 +39,14 @@ impl Log {
 
 impl Appender<'_> {
     /// Leaves the spare, if there is one, to the collector.
-    pub fn forget_spare(&self) {
-        self.log.shared.set(Word::Spare, 0);
+    pub fn forget_spare(&self) -> Result<()> {
+        Ok(self.log.shared.set(Word::Spare, 0)?)
     }
 
     /// A file of zeros with a durable name, and a number above the current log's.
     pub(super) fn take_spare(&self) -> Result<Option<(SegmentId, Arc<dyn DiskFile>)>> {
         let id = SegmentId(self.log.shared.get(Word::Spare) as u32);
-        self.forget_spare();
+        self.forget_spare()?;
         (id > self.end().log)
             .then(|| Ok((id, self.log.directory.open(&id.name(), Access::Write)?)))
             .transpose()

@@ -79,10 +79,10 @@ impl Log {
     fn run_sync(&self, sync: impl FnOnce(&dyn DiskFile) -> Result<()>) -> Result<()> {
         let end = self.shared.position(Word::End);
         let file = self.file_holding(end)?;
-        self.shared.set(Word::Syncing, 1);
+        self.shared.set(Word::Syncing, 1)?;
         sync(&*file)?;
-        self.shared.advance(Word::Durable, end);
-        self.shared.set(Word::Syncing, 0);
+        self.shared.advance(Word::Durable, end)?;
+        self.shared.set(Word::Syncing, 0)?;
         self.acknowledged.note(end);
         Ok(())
     }

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
 use xxhash_rust::xxh3::xxh3_64;
@@ -80,9 +79,10 @@ impl FairLock {
         if self.shared.get(Word::Waiters) == 0 && locks.try_lock(byte, Lock::Exclusive)? {
             return Ok(guard);
         }
-        self.shared.increment(Word::Waiters);
+        // A wrong count costs only speed or fairness.
+        let is_counted = self.shared.increment(Word::Waiters).is_ok();
         let locked = locks.lock(queue).and_then(|()| locks.lock(byte));
-        self.shared.word(Word::Waiters).fetch_sub(1, SeqCst);
+        _ = self.shared.update(Word::Waiters, |waiters| waiters.wrapping_sub(is_counted.into()));
         locks.unlock(queue).and(locked)?;
         Ok(guard)
     }

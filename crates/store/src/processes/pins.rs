@@ -3,11 +3,12 @@
 //! A process owns a slot: a page of the lock file, whose number it keeps locked while it lives. The first word is the oldest
 //! log position that any of its sessions reads. The rest is a bitmap of pinned segments, indexed by id
 //! modulo its length; a collision only keeps a segment for longer.
+//!
+//! If a full disk refuses a change to the page, the process pins everything instead, with a lock, which needs no room.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 
@@ -20,6 +21,8 @@ use crate::{Lock, Result, SharedWords};
 const BITMAP_WORDS: usize = 511;
 /// Slots made ahead, for the processes that must open a full disk.
 const READY_SLOTS: u64 = 3;
+/// The byte of the lock file that such a process shares. No slot has that number.
+const EVERYTHING: u64 = 0;
 
 fn bit_of(segment: SegmentId) -> usize {
     segment.0 as usize % (BITMAP_WORDS * 64)
@@ -36,6 +39,7 @@ fn release<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) -> bool {
 struct Counts {
     bits: BTreeMap<usize, usize>,
     positions: BTreeMap<Position, usize>,
+    of_everything: usize,
 }
 
 /// This process's slot.
@@ -59,35 +63,45 @@ impl Pins {
             slot += 1;
         }
         let _ = file.extend_to(1 + READY_SLOTS);
+        let cleared = |page: Box<dyn SharedWords>| {
+            (0..=BITMAP_WORDS).try_for_each(|index| {
+                page.update(index, &|_| if index == 0 { u64::MAX } else { 0 }).map(drop)
+            })?;
+            Ok(page)
+        };
         let page = file
             .extend_to(slot + 1)
             .and_then(|()| file.map(slot))
+            .and_then(cleared)
             .inspect_err(|_| _ = file.locks.unlock(slot))?;
-        page.words().iter().for_each(|word| word.store(0, SeqCst));
-        page.words()[0].store(u64::MAX, SeqCst);
         Ok(Arc::new(Pins { page, counts: Mutex::default(), file: file.clone(), slot }))
     }
 
     /// Keeps a segment whole.
-    pub fn segment(self: &Arc<Self>, segment: SegmentId) -> Pin {
+    pub fn segment(self: &Arc<Self>, segment: SegmentId) -> Result<Pin> {
         self.pin(segment, None)
     }
 
     /// Keeps a log whole, and whatever its records reach from `position` on.
-    pub fn snapshot(self: &Arc<Self>, position: Position) -> Pin {
+    pub fn snapshot(self: &Arc<Self>, position: Position) -> Result<Pin> {
         self.pin(position.log, Some(position))
     }
 
-    fn pin(self: &Arc<Self>, segment: SegmentId, position: Option<Position>) -> Pin {
-        let (bit, words) = (bit_of(segment), self.page.words());
-        let mut counts = self.counts.lock();
+    fn pin(self: &Arc<Self>, segment: SegmentId, position: Option<Position>) -> Result<Pin> {
+        let (bit, mut counts) = (bit_of(segment), self.counts.lock());
+        let written = position
+            .map_or(Ok(0), |position| self.page.update(0, &|oldest| oldest.min(position.to_word())))
+            .and_then(|_| self.page.update(1 + bit / 64, &|bits| bits | 1 << (bit % 64)));
+        if written.is_err() {
+            // Nothing locks that byte exclusively.
+            self.file.locks.try_lock(EVERYTHING, Lock::Shared)?;
+            counts.of_everything += 1;
+        }
         if let Some(position) = position {
             *counts.positions.entry(position).or_default() += 1;
-            words[0].fetch_min(position.to_word(), SeqCst);
         }
         *counts.bits.entry(bit).or_default() += 1;
-        words[1 + bit / 64].fetch_or(1 << (bit % 64), SeqCst);
-        Pin { pins: self.clone(), segment, position }
+        Ok(Pin { pins: self.clone(), segment, position, is_of_everything: written.is_err() })
     }
 }
 
@@ -95,18 +109,24 @@ pub(crate) struct Pin {
     pins: Arc<Pins>,
     pub segment: SegmentId,
     position: Option<Position>,
+    is_of_everything: bool,
 }
 
+/// A pin that cannot be taken off the page only keeps its nodes for longer.
 impl Drop for Pin {
     fn drop(&mut self) {
-        let (bit, words) = (bit_of(self.segment), self.pins.page.words());
-        let mut counts = self.pins.counts.lock();
+        let (bit, Pins { page, counts, file, .. }) = (bit_of(self.segment), &*self.pins);
+        let mut counts = counts.lock();
         if release(&mut counts.bits, bit) {
-            words[1 + bit / 64].fetch_and(!(1 << (bit % 64)), SeqCst);
+            _ = page.update(1 + bit / 64, &|bits| bits & !(1 << (bit % 64)));
         }
         if self.position.is_some_and(|position| release(&mut counts.positions, position)) {
-            words[0]
-                .store(counts.positions.keys().next().map_or(u64::MAX, |oldest| oldest.to_word()), SeqCst);
+            let oldest = counts.positions.keys().next().map_or(u64::MAX, |oldest| oldest.to_word());
+            _ = page.update(0, &|_| oldest);
+        }
+        counts.of_everything -= usize::from(self.is_of_everything);
+        if self.is_of_everything && counts.of_everything == 0 {
+            _ = file.locks.unlock(EVERYTHING);
         }
     }
 }
@@ -114,21 +134,25 @@ impl Drop for Pin {
 /// The pins of all living processes together.
 pub(crate) struct Pinned {
     pub oldest: Position,
+    pub is_everything: bool,
     bitmap: [u64; BITMAP_WORDS],
 }
 
 impl Pinned {
     /// The caller holds the door, so no slot is half claimed.
-    pub fn read(Pins { file, slot: own, .. }: &Pins) -> Result<Pinned> {
-        let mut pinned = Pinned { oldest: Position::from_word(u64::MAX), bitmap: [0; BITMAP_WORDS] };
+    pub fn read(Pins { file, slot: own, counts, .. }: &Pins) -> Result<Pinned> {
+        let is_everything =
+            counts.lock().of_everything > 0 || file.locks.is_held_by_another(EVERYTHING..EVERYTHING + 1)?;
+        let mut pinned =
+            Pinned { oldest: Position::from_word(u64::MAX), is_everything, bitmap: [0; BITMAP_WORDS] };
         for slot in 1..file.pages()? {
             if slot != *own && !file.locks.is_held_by_another(slot..slot + 1)? {
                 continue;
             }
             let page = file.map(slot)?;
-            pinned.oldest = pinned.oldest.min(Position::from_word(page.words()[0].load(SeqCst)));
-            for (all, own) in pinned.bitmap.iter_mut().zip(&page.words()[1..]) {
-                *all |= own.load(SeqCst);
+            pinned.oldest = pinned.oldest.min(Position::from_word(page.load(0)));
+            for (index, all) in (1..).zip(&mut pinned.bitmap) {
+                *all |= page.load(index);
             }
         }
         Ok(pinned)

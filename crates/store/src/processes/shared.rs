@@ -1,8 +1,9 @@
 //! The words that every process of a store sees. The first process to open the store sets them.
+//!
+//! A change can fail on a full disk. Whoever then stops, and lets go of its locks, leaves what a killed process would.
 
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 
 use super::LockFile;
 use crate::log::Position;
@@ -55,7 +56,7 @@ impl Shared {
         file.extend_to(1)?;
         let shared = Shared { page: file.map(0)?, file: file.clone() };
         if is_first {
-            shared.set(Word::Owner, file.id.inode);
+            shared.set(Word::Owner, file.id.inode)?;
         }
         Ok(shared)
     }
@@ -64,21 +65,22 @@ impl Shared {
         self.get(Word::Owner) == self.file.id.inode
     }
 
-    pub fn word(&self, word: Word) -> &AtomicU64 {
-        &self.page.words()[word as usize]
-    }
-
     pub fn get(&self, word: Word) -> u64 {
-        self.word(word).load(SeqCst)
+        self.page.load(word as usize)
     }
 
-    pub fn set(&self, word: Word, value: u64) {
-        self.word(word).store(value, SeqCst);
+    /// Returns the value before.
+    pub fn update(&self, word: Word, change: impl Fn(u64) -> u64) -> io::Result<u64> {
+        self.page.update(word as usize, &change)
+    }
+
+    pub fn set(&self, word: Word, value: u64) -> io::Result<()> {
+        self.update(word, |_| value).map(drop)
     }
 
     /// Adds one, and returns the value before.
-    pub fn increment(&self, word: Word) -> u64 {
-        self.word(word).fetch_add(1, SeqCst)
+    pub fn increment(&self, word: Word) -> io::Result<u64> {
+        self.update(word, |old| old.wrapping_add(1))
     }
 
     pub fn position(&self, word: Word) -> Position {
@@ -86,7 +88,7 @@ impl Shared {
     }
 
     /// Moves a position forward, never back.
-    pub fn advance(&self, word: Word, to: Position) {
-        self.word(word).fetch_max(to.to_word(), SeqCst);
+    pub fn advance(&self, word: Word, to: Position) -> io::Result<()> {
+        self.update(word, |old| old.max(to.to_word())).map(drop)
     }
 }

@@ -70,7 +70,7 @@ impl Store {
         let log = &self.core.log;
         let appender = log.appender()?;
         let end = appender.append_update(Update::default())?;
-        log.shared.advance(Word::Mended, end);
+        log.shared.advance(Word::Mended, end)?;
         drop(appender);
         log.sync_to(end)
     }

@@ -52,7 +52,7 @@ impl SegmentId {
     /// Creates an empty log. It needs no pin, since a collector waits for the lock that the caller holds.
     /// And it must have none: a pinned log is read for roots, and this one may never be finished.
     pub fn create_log(directory: &Directory, shared: &Shared) -> Result<(SegmentId, Arc<dyn DiskFile>)> {
-        create(directory, shared, 0, |id| id)
+        create(directory, shared, 0, Ok)
     }
 }
 
@@ -60,13 +60,13 @@ fn create<T>(
     directory: &Directory,
     shared: &Shared,
     parity: u64,
-    claim: impl Fn(SegmentId) -> T,
+    claim: impl Fn(SegmentId) -> Result<T>,
 ) -> Result<(T, Arc<dyn DiskFile>)> {
     loop {
-        let id = u32::try_from(shared.increment(Word::NextSegment).saturating_mul(2) | parity)
+        let id = u32::try_from(shared.increment(Word::NextSegment)?.saturating_mul(2) | parity)
             .map(SegmentId)
             .map_err(|_| io::Error::other("the store has used up its segment numbers: clone it"))?;
-        let claimed = claim(id);
+        let claimed = claim(id)?;
         match directory.open(&id.name(), Access::CreateNew) {
             // Left by a process that crashed before it committed.
             Err(Error::Io(error)) if error.kind() == ErrorKind::AlreadyExists => {}

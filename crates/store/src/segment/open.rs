@@ -127,7 +127,8 @@ impl Segments {
     pub fn announce_rewrite(&self) {
         // Here and now, because on a full disk the next rewrite needs the room.
         self.close_all();
-        self.shared.increment(Word::Rewrites);
+        // Those who are not told only keep old files open for longer.
+        _ = self.shared.increment(Word::Rewrites);
         self.close_if_rewritten();
     }
 }

@@ -1,9 +1,9 @@
-//! A full disk that the system reports by a signal.
+//! A failing disk that the system reports by a signal.
 //!
-//! Processes share a mapped page of the lock file. On a file system that copies on write, changing that page may need
-//! room, and a program that finds none gets `SIGBUS`.
+//! Processes share mapped pages of the lock file. The store makes an error of a write that faults, but a page that
+//! cannot be read back from the disk still gives `SIGBUS`.
 
-const MESSAGE: &str = "larch: the disk is full or failing, so the replica's lock file cannot be written: \
+const MESSAGE: &str = "larch: the disk is full or failing, so the replica's lock file cannot be used: \
     free some space, then try again\n";
 /// That of any failing disk.
 const EXIT_CODE: i32 = 9;
@@ -16,7 +16,7 @@ extern "C" fn explain_and_exit(_signal: libc::c_int) {
     }
 }
 
-/// The write cannot be undone or skipped, so the process must end. That is as safe as any kill.
+/// The read cannot be skipped, so the process must end. That is as safe as any kill.
 pub fn exit_on_signal() {
     // SAFETY: the handler is a plain function that never returns.
     unsafe { libc::signal(libc::SIGBUS, explain_and_exit as *const () as libc::sighandler_t) };

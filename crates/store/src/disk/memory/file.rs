@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::MutexGuard;
 use rand::SeedableRng;
@@ -140,7 +141,8 @@ impl DiskFile for MemoryFile {
     fn share(&self, page: u64) -> io::Result<Box<dyn SharedWords>> {
         // Rubbish, as after a power loss.
         let rubbish = || (1..=PAGE / 8).map(AtomicU64::new).collect();
-        Ok(Box::new(self.state()?.shared.entry((self.file, page)).or_insert_with(rubbish).clone()))
+        let words = self.state()?.shared.entry((self.file, page)).or_insert_with(rubbish).clone();
+        Ok(Box::new(Page(words, self.disk.clone())))
     }
 
     fn identity(&self) -> io::Result<FileId> {
@@ -148,9 +150,24 @@ impl DiskFile for MemoryFile {
     }
 }
 
-impl SharedWords for Arc<[AtomicU64]> {
-    fn words(&self) -> &[AtomicU64] {
-        self
+struct Page(Arc<[AtomicU64]>, MemoryDisk);
+
+impl SharedWords for Page {
+    fn load(&self, index: usize) -> u64 {
+        self.0[index].load(SeqCst)
+    }
+
+    fn update(&self, index: usize, change: &dyn Fn(u64) -> u64) -> io::Result<u64> {
+        let (writes, failing) = &mut *self.1.machine.page_writes.lock();
+        let old = self.load(index);
+        if change(old) != old {
+            *writes += 1;
+            if failing.contains(&(*writes - 1)) {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            self.0[index].store(change(old), SeqCst);
+        }
+        Ok(old)
     }
 }
 

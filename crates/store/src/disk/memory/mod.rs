@@ -6,6 +6,7 @@ mod locks;
 mod state;
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,6 +20,8 @@ use state::{Handle, Inode, State};
 struct Machine {
     state: Mutex<State>,
     locks_changed: Condvar,
+    /// How many changes to shared pages were attempted, and which of them fail.
+    page_writes: Mutex<(u64, Range<u64>)>,
 }
 
 /// A simulated disk for tests. Clones share it.
@@ -147,6 +150,17 @@ impl MemoryDisk {
     pub fn fail_reads_after(&self, count: u64, failures: u64) {
         let mut state = self.machine.state.lock();
         state.failing_reads = state.reads + count..(state.reads + count).saturating_add(failures);
+    }
+
+    /// Lets `count` more changes to shared pages succeed, and fails the next `failures`, as a full Btrfs disk does.
+    pub fn fail_page_writes_after(&self, count: u64, failures: u64) {
+        let (writes, failing) = &mut *self.machine.page_writes.lock();
+        *failing = *writes + count..(*writes + count).saturating_add(failures);
+    }
+
+    /// How many such changes were attempted so far.
+    pub fn page_writes(&self) -> u64 {
+        self.machine.page_writes.lock().0
     }
 
     /// How many reads were attempted so far.

@@ -3,6 +3,7 @@
 mod direct;
 mod locks;
 mod parent_only;
+mod shared_page;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
@@ -11,16 +12,14 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 
 use direct::DirectFile;
 pub use direct::DirectRead;
 pub(crate) use direct::DirectReader;
-use memmap2::{Advice, MmapOptions, MmapRaw};
 pub use parent_only::ParentOnly;
 use rustix::fs::{AtFlags, IFlags, StatxFlags};
 
-use super::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, PAGE, SharedWords};
+use super::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, SharedWords};
 
 /// The real file system.
 #[derive(Clone, Copy, Debug, Default)]
@@ -277,19 +276,6 @@ impl DiskFile for OsFile {
         if self.has_holes()? {
             self.allocate(self.size()?)?;
         }
-        let map = MmapOptions::new().offset(page * PAGE).len(PAGE as usize).map_raw(&self.0)?;
-        // So is touching a block that a snapshot shares. This makes it an error, from Linux 5.14 on.
-        match map.advise(Advice::PopulateWrite) {
-            Err(error) if error.raw_os_error() == Some(libc::EFAULT) => Err(ErrorKind::StorageFull.into()),
-            _ => Ok(Box::new(map)),
-        }
-    }
-}
-
-impl SharedWords for MmapRaw {
-    fn words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned, writable and lives as long as `self`; every bit pattern
-        // is a valid `AtomicU64`, and other processes touch it only through atomics.
-        unsafe { std::slice::from_raw_parts(self.as_mut_ptr().cast(), self.len() / size_of::<u64>()) }
+        Ok(Box::new(shared_page::SharedPage::new(&self.0, page)?))
     }
 }
