@@ -24,6 +24,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=10, help="the least time for which faults go on")
     parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
     parser.add_argument("--faces", default=",".join(FACES), help="the clients to use (default: %(default)s)")
+    parser.add_argument("--vans", type=int, default=Options.vans, help="in many-vans (default: %(default)s)")
     parser.add_argument("--keep", type=Path, help="a new directory for the records, logs and replicas")
     parser.add_argument(
         "--judge", type=Path, metavar="RECORD", help="only judge an earlier run's record.jsonl"
@@ -32,7 +33,11 @@ def main() -> int:
     if arguments.judge:
         return 0 if report(str(arguments.judge), arguments.judge) else 1
     options = Options(
-        arguments.larch.resolve(), arguments.seed, arguments.seconds, arguments.faces.split(",")
+        arguments.larch.resolve(),
+        arguments.seed,
+        arguments.seconds,
+        arguments.faces.split(","),
+        arguments.vans,
     )
     if unknown := (set(arguments.scenarios) - set(SCENARIOS)) | (set(options.faces) - set(FACES)):
         parser.error(f"no such scenario or face: {', '.join(unknown)}")

@@ -32,6 +32,7 @@ class Options:
     seed: int
     seconds: float
     faces: Sequence[str]
+    vans: int = 20
 
 
 def for_each(work: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:

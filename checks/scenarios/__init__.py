@@ -16,6 +16,7 @@ from checks.scenarios import (
     full_disk,
     hot_keys,
     manual,
+    many_vans,
     merges,
     power,
     receipts,
@@ -32,6 +33,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "fleet": fleet.run,
     "transfers": transfers.run,
     "steps": steps.run,
+    "many-vans": many_vans.run,
     "failover": failover.run,
     "cuts": cuts.run,
     "full-disk": full_disk.run,
@@ -65,5 +67,5 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
 CORES_FOR_A_TURMOIL = 6
 SCENARIOS |= TURMOILS
 
-CROWDED = ("fleet", "transfers", "steps")
+CROWDED = ("fleet", "transfers", "steps", "many-vans")
 """These run alone. Their load lasts as long as they do, so sharing the cores multiplies their work."""
