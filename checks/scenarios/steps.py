@@ -176,7 +176,7 @@ def run(stage: Stage) -> None:
         record = stage.record
         record.claim("kinds of fault that struck in mid-step", len(steps.in_mid_step), equals=len(steps.deck))
         cost = steps.link.downloaded / steps.calm_link.downloaded
-        # A known issue breaks the bound of 1.4 on this, so a script in `open_bugs` judges the figure.
+        record.claim("a troubled van's download over a calm one's", cost, at_most=1.4)
         record.note("figure", text=f"{steps.wave} waves; faults cost {cost:.3f} times the bytes")
 
         expected: dict[str, set[str | None]] = {}

@@ -8,6 +8,7 @@ Found by a tester. The fix of N18 caused it.
 
 **What failed.** Crediting the room that had gone. The junk of N18 then filled the disk again, since four times a commit's bytes is near what it really takes. Barring nobody until a quarter is left did not leave room for another crew's day.
 
-**What remains.** A commit that itself leaves under half still shuts its author out until there is room, or for a day.
+**The rest.** A commit that itself left under half still shut its author out. Now an author who is over its share may use a sixteenth of the free room more.
+That is counted as one sum, so ever smaller commits cannot fill the disk. It costs other crews that sixteenth.
 
-**Test.** `a_large_commit_that_fitted_does_not_shut_its_author_out`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`.
+**Tests.** `a_large_commit_that_fitted_does_not_shut_its_author_out` and `a_commit_that_left_little_room_does_not_shut_its_author_out`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`.

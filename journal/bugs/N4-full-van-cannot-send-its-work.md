@@ -16,7 +16,7 @@ trees, which are lent in memory. The receiver makes the change afresh from those
 **Cost.** Trees carry the old values as well as the new, with no patches. A commit that is sealed as whole versions makes every depot keep that
 version for good, which in time can come to a further copy of the data. A depot of e7d3cb9 takes only bulk commits as trees.
 
-**Limit.** If those saves also put a key back to its value from before an unsent commit, sealing rebuilds the branch, and needs room for that.
+**Limit.** Put-backs and local branches still needed room, until N28.
 
 **Wrong guess.** The report blamed the parcel alone. Bundles never wrote one, and failed too, which led to sealing. Sharing large values between the
 branch and the commit would spare depots the whole version, but does nothing for a backlog of small records.

@@ -4,11 +4,12 @@
 mod support;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use larch_store::MemoryDisk;
 use larchdb::bundle::Scope;
 use larchdb::sync::{Event, NoDelta};
-use larchdb::{Edit, ErrorKind, KeyRange, Replica};
+use larchdb::{Edit, ErrorKind, Goal, KeyRange, Replica, Settings};
 use support::*;
 
 const MIB: u64 = 1 << 20;
@@ -44,11 +45,7 @@ fn work_that_is_larger_than_the_free_room_is_delivered() {
         leave_free(&disk, MIB);
         let _served = (way == "serve").then(|| serve(&van, &[&fleet.served.address]));
         if way == "sync" {
-            assert!(
-                van.sync(&fleet.served.address)
-                    .err()
-                    .is_none_or(|it| it.to_string().contains("was delivered"))
-            );
+            deliver(&fleet, &van);
         } else if way == "bundle" {
             let mut bundle = Vec::new();
             van.write_bundle(&Scope::Commits, &mut bundle).unwrap();
@@ -57,6 +54,76 @@ fn work_that_is_larger_than_the_free_room_is_delivered() {
         eventually("the photos are home", || photos_at(&fleet.depot) == 24);
         assert_eq!(main_of(&fleet.depot).root(), home(&van).snapshot().unwrap().root(), "{is_sealed} {way}");
     }
+}
+
+/// Syncs a van that may have no room for mainline.
+fn deliver(fleet: &Fleet, van: &Replica) {
+    if let Err(error) = van.sync(&fleet.served.address) {
+        assert!(error.to_string().contains("was delivered"), "{error}");
+    }
+}
+
+#[test]
+fn a_local_branch_that_is_larger_than_the_free_room_is_merged_and_delivered() {
+    for (is_sealed, has_diverged) in itertools::iproduct!([false, true], [false, true]) {
+        let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
+        let van = fleet.van_on("van-1", &disk);
+        let survey = van.create_branch("survey", van.default_branch()).unwrap();
+        survey.save(photos(0..24).chain([1, 2, 3].map(|n| Edit::put(key(n), "survey")))).unwrap();
+        is_sealed.then(|| survey.commit("").unwrap());
+        if has_diverged {
+            publish(&fleet, &van, [Edit::put(key(1), "office"), Edit::delete(key(4))].into_iter());
+            home(&van).save([Edit::put(key(2), "home"), Edit::put(key(5), "home")]).unwrap();
+        }
+        van.gc().unwrap();
+        leave_free(&disk, 0);
+        let merged = home(&van).merge("survey").unwrap();
+        assert_eq!(merged.conflicts(KeyRange::ALL).count(), if has_diverged { 2 } else { 0 });
+        deliver(&fleet, &van);
+        assert_eq!(photos_at(&fleet.depot), 24);
+        assert!(states(&main_of(&fleet.depot)) == states(&merged), "{is_sealed} {has_diverged}");
+    }
+}
+
+#[test]
+fn a_merge_that_fits_from_neither_side_changes_nothing_and_leaves_a_way_out() {
+    let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
+    let van = fleet.van_on("van-1", &disk);
+    van.create_branch("survey", van.default_branch()).unwrap().save(photos(0..20)).unwrap();
+    let before = home(&van).save(photos(20..40)).unwrap().root();
+    van.gc().unwrap();
+    leave_free(&disk, 0);
+    assert_eq!(home(&van).merge("survey").unwrap_err().kind(), ErrorKind::Disk);
+    assert_eq!(home(&van).snapshot().unwrap().root(), before);
+    van.gc().unwrap();
+    deliver(&fleet, &van);
+    assert_eq!(photos_at(&fleet.depot), 20);
+}
+
+#[test]
+fn a_branch_that_fills_the_disk_can_be_deleted() {
+    let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
+    let van = fleet.van_on("van-1", &disk);
+    van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    van.create_branch("trial", van.default_branch()).unwrap().save(photos(0..24)).unwrap();
+    leave_free(&disk, 0);
+    van.delete_branch("trial").unwrap();
+    van.gc().unwrap();
+    home(&van).save(photos(30..40)).unwrap();
+}
+
+#[test]
+fn a_full_van_sends_a_put_back() {
+    let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
+    let van = fleet.van_on("van-1", &disk);
+    commit_edit(&home(&van), Edit::put(key(1), "a mistake"));
+    home(&van).save(photos(0..24).chain([Edit::put(key(1), "value 1")])).unwrap();
+    home(&fleet.depot).put(key(1), "office").unwrap();
+    van.gc().unwrap();
+    leave_free(&disk, 0);
+    deliver(&fleet, &van);
+    assert_eq!(photos_at(&fleet.depot), 24);
+    assert_eq!(states(&main_of(&fleet.depot))[key(1).as_bytes()], [Some("office".into())]);
 }
 
 #[test]
@@ -151,11 +218,16 @@ fn a_van_that_was_away_is_given_steps_that_fit() {
     assert_eq!(van.status().unwrap().tree_comparisons, None);
 }
 
-#[test]
-fn a_large_commit_that_fitted_does_not_shut_its_author_out() {
+/// A fleet, and the disk of its depot.
+fn fleet_in_memory() -> (Fleet, MemoryDisk) {
     let disk = MemoryDisk::new();
     let depot = in_memory(&disk);
-    let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+    (Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() }, disk)
+}
+
+#[test]
+fn a_large_commit_that_fitted_does_not_shut_its_author_out() {
+    let (fleet, disk) = fleet_in_memory();
     let van = fleet.van("van-1");
     home(&van).save(photos(0..20)).unwrap();
     leave_free(&disk, 100 * MIB);
@@ -171,9 +243,7 @@ fn a_large_commit_that_fitted_does_not_shut_its_author_out() {
 fn one_van_cannot_fill_a_depot() {
     // With no room of its own, the van sends trees, whose size the depot is not told.
     for is_van_full in [false, true] {
-        let (disk, vans_disk) = (MemoryDisk::new(), MemoryDisk::new());
-        let depot = in_memory(&disk);
-        let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+        let ((fleet, disk), vans_disk) = (fleet_in_memory(), MemoryDisk::new());
         let (faulty, honest) = (fleet.van_on("van-1", &vans_disk), fleet.van("van-2"));
         for n in 0..6 {
             home(&faulty).save(photos(n * 8..n * 8 + 8)).unwrap();
@@ -191,4 +261,44 @@ fn one_van_cannot_fill_a_depot() {
         fleet.sync(&faulty);
         assert_eq!(photos_at(&fleet.depot), 48);
     }
+}
+
+#[test]
+fn a_commit_that_left_little_room_does_not_shut_its_author_out() {
+    let (fleet, disk) = fleet_in_memory();
+    let van = fleet.van("van-1");
+    home(&van).save(photos(0..20)).unwrap();
+    leave_free(&disk, 100 * MIB);
+    fleet.sync(&van);
+    leave_free(&disk, 30 * MIB);
+    home(&van).save((0..1000).map(|n| Edit::put(key(n), noise(n, 100)))).unwrap();
+    fleet.sync(&van);
+    assert_eq!(main_of(&fleet.depot).len(), 1020);
+
+    home(&van).save(photos(20..24)).unwrap();
+    assert!(van.sync(&fleet.served.address).unwrap_err().to_string().contains("has no room"));
+}
+
+#[test]
+fn a_commit_that_the_depot_refuses_keeps_mainline_from_neither_its_carrier_nor_its_author() {
+    let (fleet, disk) = fleet_in_memory();
+    let (author, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&author).save(photos(0..20)).unwrap();
+    author.sync(&serve(&carrier, &[]).address).unwrap();
+    leave_free(&disk, 50 * MIB);
+    home(&fleet.depot).put("office", "news").unwrap();
+    home(&carrier).put("day", "work").unwrap();
+    let synced = fleet.sync(&carrier);
+    assert_eq!((synced.commits_waiting, synced.commits_stuck), (1, 0));
+    assert_eq!(main_of(&carrier).len(), 2);
+
+    let _served = serve(&carrier, &[&fleet.served.address]);
+    assert!(carrier.wait(Goal::Current, Some(Duration::from_secs(90))).unwrap());
+
+    let error = author.sync(&fleet.served.address).unwrap_err();
+    assert!(error.to_string().contains("depot-1 has no room for commit"), "{error}");
+    assert_eq!(text(&home(&author).snapshot().unwrap(), "day").unwrap(), "work");
+
+    disk.set_capacity(None);
+    eventually("the carrier has delivered the photos", || photos_at(&fleet.depot) == 20);
 }

@@ -11,7 +11,9 @@ use super::step::Step;
 use crate::encoding::digest;
 use crate::history::{CommitId, Mainline, Run, Stored, Version, plain_record, tables};
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
-use crate::tables::{HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS};
+use crate::tables::{
+    BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS,
+};
 use crate::{Environment, Error, Hash, Replica, Result, bundle, names};
 
 plain_record!(Joining, NextKey);
@@ -193,6 +195,7 @@ pub fn forget_mainline(replica: &Replica) -> Result<()> {
     tables::MAINLINE.remove(&mut batch, &());
     HEAD.remove(&mut batch, &());
     tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));
+    BEFORE_LOSS.keys(&session)?.iter().for_each(|id| BEFORE_LOSS.remove(&mut batch, id));
     STEPS.keys(&session)?.iter().for_each(|id| STEPS.remove(&mut batch, id));
     Ok(session.commit(batch)?)
 }

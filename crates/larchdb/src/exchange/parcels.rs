@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::apply::forget_partial_step;
 use crate::history::{plain_record, tables};
-use crate::replica::{commit_if_any, days};
+use crate::replica::{Lock, commit_if_any, days};
 use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, UPLOADS};
 use crate::{Replica, Result};
 
@@ -113,7 +113,9 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     let downloads =
         shelved.into_iter().filter(|(id, _)| !kept.contains(id)).sorted_by_key(|(_, bytes)| *bytes);
     let downloaded: u64 = downloads.as_slice().iter().map(|(_, bytes)| bytes).sum();
-    let is_full = usage.free_bytes < ((usage.disk_bytes + downloaded) / FULL_SHARE).min(NEVER_FULL);
+    let is_full = is_full(usage, downloaded);
+    // One look cannot tell whether the disk will stay full, but a process that is downloading can.
+    let is_spared = is_full && Lock::Downloads.try_take(replica.store())?.is_none();
     let applying = APPLYING.get(&session, &())?.and_then(|step| step.claim.parcel);
     let (mut strays, mut used) = (BTreeSet::new(), 0);
     for (id, bytes) in downloads {
@@ -122,7 +124,8 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         let is_under_way = has_grown || applying.is_some_and(|parcel| parcel.id == id);
         used += if is_under_way { 0 } else { bytes };
         let is_stale = idle_since.is_some_and(|since| since.abs_diff(now) > days(STRAY_DAYS));
-        if dropped.contains(&id) || is_stale || is_full || !is_under_way && used > room {
+        let gives_way = !is_spared && (is_full || !is_under_way && used > room);
+        if dropped.contains(&id) || is_stale || gives_way {
             shelf.remove(id)?;
         } else if strays.insert(id) && idle_since.is_none() {
             STRAYS.set(&mut batch, &id, &now);
@@ -136,27 +139,55 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
     }
     commit_if_any(&session, batch)?;
-    if is_full {
+    if is_full && !is_spared {
         forget_partial_trees(replica)?;
     }
     super::loans::end_loans(replica)?;
     Ok(larch_transfer::expire_pins(replica.store(), now)?)
 }
 
-/// Drops all that unfinished downloads have brought. A collection then frees their trees.
-pub fn give_up_downloads(replica: &Replica) -> Result<()> {
-    let shelf = open_shelf(replica)?;
-    let named = named_parcels(&replica.session()?)?;
-    let is_download = |id: &Hash| named.iter().all(|parcel| parcel.id != *id);
-    shelf.list()?.into_iter().map(|(id, _)| id).filter(is_download).try_for_each(|id| shelf.remove(id))?;
-    forget_partial_trees(replica)
+fn is_full(usage: &Usage, downloaded: u64) -> bool {
+    usage.free_bytes < ((usage.disk_bytes + downloaded) / FULL_SHARE).min(NEVER_FULL)
 }
 
-fn forget_partial_trees(replica: &Replica) -> Result<()> {
+/// The parcels that no record names, with their lengths.
+fn downloads(replica: &Replica, shelf: &Shelf) -> Result<Vec<(Hash, u64)>> {
+    let named = BTreeSet::from_iter(named_parcels(&replica.session()?)?.iter().map(|parcel| parcel.id));
+    Ok(shelf.list()?.into_iter().filter(|(id, _)| !named.contains(id)).collect())
+}
+
+/// Whether the disk has so little room that every download should give way.
+pub fn is_too_full_for_downloads(replica: &Replica) -> Result<bool> {
+    if replica.free_bytes()? >= NEVER_FULL {
+        return Ok(false);
+    }
+    let downloaded = downloads(replica, &open_shelf(replica)?)?.iter().map(|(_, bytes)| bytes).sum();
+    Ok(is_full(&replica.store().usage()?, downloaded))
+}
+
+/// Frees the room of all unfinished downloads, if the disk is full.
+pub fn give_way_if_full(replica: &Replica) -> Result<()> {
+    if is_too_full_for_downloads(replica)? && replica.despite_full_disk(|| give_up_downloads(replica))? {
+        tracing::debug!("downloads give way to a full disk");
+        replica.gc()?;
+    }
+    Ok(())
+}
+
+/// Drops all that unfinished downloads have brought, and says whether there was any. A collection then frees their trees.
+pub fn give_up_downloads(replica: &Replica) -> Result<bool> {
+    let shelf = open_shelf(replica)?;
+    let downloads = downloads(replica, &shelf)?;
+    downloads.iter().try_for_each(|(id, _)| shelf.remove(*id))?;
+    Ok(forget_partial_trees(replica)? || !downloads.is_empty())
+}
+
+fn forget_partial_trees(replica: &Replica) -> Result<bool> {
     let (session, mut batch) = (replica.session()?, Batch::default());
-    if APPLYING.has(&session, &())? {
+    let was_applying = APPLYING.has(&session, &())?;
+    if was_applying {
         forget_partial_step(&mut batch);
     }
     commit_if_any(&session, batch)?;
-    Ok(larch_transfer::forget_fetches(replica.store())?)
+    Ok(larch_transfer::forget_fetches(replica.store())? || was_applying)
 }

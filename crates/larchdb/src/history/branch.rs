@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::change::Measured;
 use super::rules::SoundRecords;
 use super::sight::Sight;
+use super::version::write_near;
 use super::{Change, Commit, CommitId, HeldCommit, Mainline, Rules, Stored, Summary, Version, view};
 use crate::Result;
 
@@ -106,6 +107,18 @@ impl BranchHead {
         mainline: Mainline,
         tips: &[CommitId],
     ) -> Result<BranchHead> {
+        self.joined_near(None, session, fresh, mainline, tips)
+    }
+
+    /// The same head as [`joined`](BranchHead::joined). It takes room only for how it differs from `near`.
+    pub fn joined_near(
+        &self,
+        near: Option<Version>,
+        session: &Session,
+        fresh: &[HeldCommit],
+        mainline: Mainline,
+        tips: &[CommitId],
+    ) -> Result<BranchHead> {
         debug_assert!(!self.has_saves());
         let sight = Sight::new(session, fresh).within(mainline.ledger);
         let pending = beyond(&sight, mainline, &[&self.tips, tips].concat(), &[])?;
@@ -117,7 +130,8 @@ impl BranchHead {
         let new = pending.difference(&applied).map(|&id| Ok(HeldCommit::clone(&*sight.commit(id)?)));
         let new = new.collect::<Result<Vec<_>>>()?;
         new.iter().try_for_each(|held| held.commit.require_known_rules())?;
-        let version = view::with_commits(&sight, mainline, version, applied, &new)?;
+        let write = write_near(session, near.map(|near| near.contents));
+        let version = view::with_commits(&sight, mainline, version, applied, &new, write)?;
         Ok(BranchHead {
             mainline,
             tips: sight.latest(pending)?,

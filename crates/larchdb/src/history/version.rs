@@ -27,6 +27,21 @@ pub fn write_in(nodes: &dyn Nodes) -> impl WriteContents {
     |contents: Tree, edits: Edits| contents.apply(nodes, edits)
 }
 
+/// Gives the same contents, but builds them from `near`. What they share with that tree takes no more room.
+pub fn write_near(nodes: &dyn Nodes, near: Option<Tree>) -> impl WriteContents {
+    move |contents: Tree, edits: Edits| {
+        let Some(near) = near else { return contents.apply(nodes, edits) };
+        let pairs =
+            join(near.diff(nodes, contents, KeyRange::ALL), edits, |left, right| left.key.cmp(&right.key));
+        let edits = pairs.filter_map_ok(|pair| match pair {
+            EitherOrBoth::Left(Difference { key, new, .. }) => Some(Edit { key, value: new }),
+            EitherOrBoth::Both(Difference { old, .. }, edit) => (edit.value != old).then_some(edit),
+            EitherOrBoth::Right(edit) => Some(edit),
+        });
+        near.apply(nodes, edits)
+    }
+}
+
 /// Contents with their open conflicts. A conflicted key holds its provisional value in `contents`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Version {

@@ -15,7 +15,7 @@ use super::past::{self, Past};
 use super::reader::KeyReader;
 use super::settle::{Act, Case, Kind};
 use super::sight::{Answers, Listing};
-use super::version::write_in;
+use super::version::WriteContents;
 use super::{
     CommitId, HeldCommit, Ledger, Mainline, Mark, Sight, State, Version, Writers, format_1, is_on_a_depot,
 };
@@ -28,6 +28,7 @@ pub fn with_commits(
     version: Version,
     applied: BTreeSet<CommitId>,
     new: &[HeldCommit],
+    write_contents: impl WriteContents,
 ) -> Result<Version> {
     let is_current = |held: &&HeldCommit| held.ledger == mainline.ledger;
     let current: &BTreeSet<_> = &new.iter().filter(is_current).map(|held| held.id).collect();
@@ -58,15 +59,7 @@ pub fn with_commits(
             Ok((contest.key().clone(), reader.restore(state(&reader, mainline, start, acts)?)?))
         }))
     };
-    merge_writes(
-        sight,
-        version,
-        new,
-        &Writers::direct(sight, applied)?,
-        None,
-        settle,
-        write_in(sight.session),
-    )
+    merge_writes(sight, version, new, &Writers::direct(sight, applied)?, None, settle, write_contents)
 }
 
 /// The commits of a branch's mainline.

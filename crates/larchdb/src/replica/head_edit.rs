@@ -30,6 +30,8 @@ pub struct HeadEdit<'a> {
     pub expects_root: bool,
     /// False on a disk with no room for a commit's own copy of its edits.
     pub may_copy_saves: bool,
+    /// On a full disk, a stored version that is much like the one which a join will make.
+    pub near: Option<Version>,
     /// Commits sealed by this edit, which the session does not hold.
     fresh: Vec<HeldCommit>,
     original: BranchHead,
@@ -106,6 +108,7 @@ impl<'a> HeadEdit<'a> {
             resolves: false,
             expects_root: false,
             may_copy_saves: true,
+            near: None,
             fresh,
             original,
             _turn: turn,
@@ -276,7 +279,8 @@ impl<'a> HeadEdit<'a> {
         }
         // A marked key need not take the state that was saved for it.
         if !marks.is_empty() {
-            self.head = before.joined(&self.session, &self.fresh, before.mainline, &[id])?;
+            let saved = Some(self.head.working);
+            self.head = before.joined_near(saved, &self.session, &self.fresh, before.mainline, &[id])?;
         }
         Ok(id)
     }
@@ -324,7 +328,7 @@ impl<'a> HeadEdit<'a> {
             tag_before_write_off(&mut self.batch, id, &self.head);
         }
         let all_tips = [tips, &self.own_commits_behind_write_offs(mainline)?].concat();
-        self.head = self.head.joined(&self.session, &self.fresh, mainline, &all_tips)?;
+        self.head = self.head.joined_near(self.near, &self.session, &self.fresh, mainline, &all_tips)?;
         if self.is_home() && !tips.is_empty() {
             for id in self.pending()? {
                 tables::INBOX.set(&mut self.batch, &id, &());

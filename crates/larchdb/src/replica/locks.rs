@@ -21,6 +21,8 @@ pub enum Lock<'a> {
     Serve,
     /// Held by the one process that is cloning the replica. It is awaited only briefly.
     Clone,
+    /// Held by a server or a sync, which then decides when downloads give way to a full disk. Nothing waits for it.
+    Downloads,
     /// Held by the one transaction that may wait for a second branch. Nothing waits for it.
     WaitingTransaction,
     /// A transaction runs the caller's code under this, and that code may call anything.

@@ -39,6 +39,16 @@ impl Replica {
         if names::is_shared(name) {
             return Err(Error::Invalid(format!("{name} belongs to the fleet and cannot be deleted")));
         }
+        match self.seal_and_delete(name) {
+            Err(error) if error.is_full_disk() => {
+                self.seal_branch_on_full_disk(&self.lock_branch(name)?, name)?;
+                self.despite_full_disk(|| self.seal_and_delete(name))
+            }
+            deleted => deleted,
+        }
+    }
+
+    fn seal_and_delete(&self, name: &str) -> Result<Snapshot> {
         let mut edit = HeadEdit::begin(self, name)?;
         edit.seal("")?;
         tables::BRANCHES.remove(&mut edit.batch, &name.into());

@@ -1,18 +1,28 @@
 //! Keeping a van's downloads within its disk, and learning from those that fail.
 
+use std::convert::Infallible;
 use std::io::{self, ErrorKind::StorageFull};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use larch_store::Batch;
+use tokio::time::sleep;
 
 use super::Node;
-use crate::exchange::parcels::give_up_downloads;
+use crate::exchange::parcels::{give_up_downloads, give_way_if_full, is_too_full_for_downloads};
 use crate::exchange::room::Room;
 use crate::exchange::setbacks::{Setbacks, Shortage};
 use crate::exchange::step::Claim;
 use crate::history::MainlineId;
+use crate::replica::Lock;
 use crate::tables::SETBACKS;
 use crate::{Error, ErrorKind, Result};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A disk that is full at fewer looks in a row than this was only briefly full, which costs no download.
+const FULL_FOR_LOOKS: u32 = 10;
+/// How often a van carries on after that, at one mainline. Under a quota, writes fail although there seems to be room.
+const MOST_RESUMPTIONS: u32 = 8;
 
 /// A way to a later mainline that a van has tried.
 #[derive(Clone, Copy)]
@@ -97,6 +107,10 @@ impl Node {
     pub(super) async fn learn_from(&self, error: Error, tried: Tried, before: Room) -> Result<()> {
         // A clone has no crew to make room for, and resumes once it has been given more.
         if error.is_full_disk() && self.view().branch.is_some() {
+            if self.was_briefly_full(tried, before).await? {
+                tracing::debug!("the disk has room again, so the download goes on");
+                return Ok(());
+            }
             let has_learned = self.write(move |node| node.take_room_back(tried, before)).await;
             return if has_learned.unwrap_or(false) { Ok(()) } else { Err(error) };
         }
@@ -114,6 +128,43 @@ impl Node {
         self.work(move |node| node.note_setback(|setbacks| setbacks.failed.push(step.name()))).await;
         // A collection here may drop what a step starts from, and that is nothing to report.
         if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
+    }
+
+    /// Whether something other than the try filled the disk, and soon gave the room back.
+    async fn was_briefly_full(&self, tried: Tried, before: Room) -> Result<bool> {
+        let delta =
+            if let Tried::Step(Claim { parcel: Some(parcel), .. }) = tried { parcel.bytes } else { 0 };
+        let taken = delta.saturating_add(self.room().await?.stored.saturating_sub(before.stored));
+        if taken >= before.free / 2 || self.resumptions.fetch_add(1, Relaxed) >= MOST_RESUMPTIONS {
+            return Ok(false);
+        }
+        for _ in 0..FULL_FOR_LOOKS {
+            sleep(LOOK_EVERY).await;
+            if self.room().await?.free >= (before.free - taken) / 2 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Gives up downloads once the disk has stayed full. While this runs, collections leave that to it.
+    pub(super) async fn mind_downloads(&self) -> Infallible {
+        let (mut lock, mut full_for) = (None, 0);
+        loop {
+            if lock.is_none() {
+                // Without it, a collection may drop a download, which costs only time.
+                lock = self.work(|node| Lock::Downloads.try_take(node.replica.store())).await.unwrap_or(None);
+            }
+            sleep(LOOK_EVERY).await;
+            let is_full = self.work(|node| is_too_full_for_downloads(&node.replica)).await;
+            full_for = if is_full.unwrap_or(false) { full_for + 1 } else { 0 };
+            if full_for == FULL_FOR_LOOKS {
+                full_for = 0;
+                if let Err(error) = self.write(|node| give_way_if_full(&node.replica)).await {
+                    self.report_failure("making room", &error);
+                }
+            }
+        }
     }
 
     /// Frees what a download has taken of a full disk. False if something else had filled it, and has gone.

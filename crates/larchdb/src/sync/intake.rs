@@ -16,6 +16,8 @@ use crate::{Error, Result};
 const COPIES: u64 = 4;
 /// An author's commits count together for this long, or many small ones would do what one large one may not.
 const COUNTED_FOR: Duration = Duration::from_secs(24 * 3600);
+/// An author that has had its share may still take one part in so many of the free room, for its ordinary work.
+const SPARE_SHARE: u64 = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What each author's commits take.
@@ -27,12 +29,32 @@ struct Counted {
     bytes: u64,
     /// The most that has been free since then.
     most_free: u64,
+    /// How many of the bytes were within the author's share.
+    within_share: u64,
+}
+
+impl Counted {
+    /// Counts `bytes` more, and says whether they may be taken.
+    fn add(&mut self, bytes: u64, free: u64) -> bool {
+        self.bytes = self.bytes.saturating_add(bytes);
+        self.most_free = self.most_free.max(free);
+        // The count is generous, and what has come is gone from the free room too. So it bars nobody while half is left.
+        if self.bytes <= free || free.saturating_sub(bytes) > self.most_free / 2 {
+            self.within_share = self.bytes;
+        }
+        self.bytes - self.within_share <= free / SPARE_SHARE
+    }
+
+    fn give_back(&mut self, bytes: u64) {
+        self.bytes = self.bytes.saturating_sub(bytes);
+        self.within_share = self.within_share.min(self.bytes);
+    }
 }
 
 impl Intake {
     fn update<T>(&self, author: &str, change: impl FnOnce(&mut Counted) -> T) -> T {
         let (mut all, now) = (self.0.lock(), Instant::now());
-        let fresh = || Counted { since: now, bytes: 0, most_free: 0 };
+        let fresh = || Counted { since: now, bytes: 0, most_free: 0, within_share: 0 };
         let counted = all.entry(author.into()).or_insert_with(fresh);
         if now - counted.since > COUNTED_FOR {
             *counted = fresh();
@@ -56,7 +78,7 @@ impl Share<'_> {
 
 impl Drop for Share<'_> {
     fn drop(&mut self) {
-        self.intake.update(&self.author, |counted| counted.bytes = counted.bytes.saturating_sub(self.bytes));
+        self.intake.update(&self.author, |counted| counted.give_back(self.bytes));
     }
 }
 
@@ -64,9 +86,11 @@ impl Node {
     /// Counts a delta of so many bytes, or refuses it. What a depot sends is in mainline, or soon will be.
     pub(super) async fn share_of_room(&self, peer: &Peer, commit: &Commit, bytes: u64) -> Result<Share<'_>> {
         let bytes = if peer.is_depot() { 0 } else { bytes.saturating_mul(COPIES) };
-        let share = Share { intake: &self.intake, author: commit.summary.author.clone(), bytes };
+        let mut share = Share { intake: &self.intake, author: commit.summary.author.clone(), bytes: 0 };
         if bytes > 0 {
-            self.count_intake(commit, bytes).await?;
+            let free = self.work(|node| node.replica.free_bytes()).await?;
+            share.bytes = bytes;
+            self.count_intake(peer, commit, bytes, free)?;
         }
         Ok(share)
     }
@@ -87,30 +111,31 @@ impl Node {
             let received = peer.caller.traffic().received;
             received.saturating_sub(std::mem::replace(&mut peer.state().counted_as_trees, received))
         };
+        let count = || async {
+            let free = self.work(|node| node.replica.free_bytes()).await?;
+            self.count_intake(peer, commit, newly_received().saturating_mul(copies), free)
+        };
         newly_received();
-        self.count_intake(commit, 0).await?;
+        count().await?;
         let watching = async {
             loop {
                 sleep(LOOK_EVERY).await;
-                self.count_intake(commit, newly_received().saturating_mul(copies)).await?;
+                count().await?;
             }
         };
         let fetched =
             tokio::select! { biased; fetched = fetching => fetched?, refused = watching => return refused };
-        self.count_intake(commit, newly_received().saturating_mul(copies)).await.map(|()| fetched)
+        count().await.map(|()| fetched)
     }
 
-    async fn count_intake(&self, commit: &Commit, bytes: u64) -> Result<()> {
+    fn count_intake(&self, peer: &Peer, commit: &Commit, bytes: u64, free: u64) -> Result<()> {
         let author = &commit.summary.author;
-        self.intake.update(author, |it| it.bytes = it.bytes.saturating_add(bytes));
-        let free = self.work(|node| node.replica.free_bytes()).await?;
-        let (taken, most_free) = self.intake.update(author, |it| {
-            it.most_free = it.most_free.max(free);
-            (it.bytes, it.most_free)
-        });
-        // The count is generous, and what has come is gone from the free room too. So it bars nobody while half is left.
-        if taken <= free || free.saturating_sub(bytes) > most_free / 2 {
+        let (fits, taken) = self.intake.update(author, |it| (it.add(bytes, free), it.bytes));
+        if fits {
             return Ok(());
+        }
+        if author != peer.name() {
+            peer.state().too_large.insert(commit.id());
         }
         let (name, id, needed, free) =
             (self.replica.name(), commit.id().short(), taken.div_ceil(1 << 20), free >> 20);

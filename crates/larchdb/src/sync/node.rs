@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -79,6 +79,8 @@ pub struct Shared {
     pub(super) setbacks: Mutex<Setbacks>,
     /// Whether this van has said that the next mainline does not fit, and has not moved on since.
     pub(super) is_short_of_room: AtomicBool,
+    /// How often it has waited for a full disk to have room again, since mainline last moved.
+    pub(super) resumptions: AtomicU32,
     pub(super) attempts: Attempts,
     /// Counts failures of the node's own tasks, with the last.
     pub(super) failure: Mutex<(u64, Option<Failure>)>,
@@ -154,6 +156,7 @@ impl Node {
             unapplied: Mutex::default(),
             setbacks: Mutex::new(SETBACKS.get(&replica.session()?, &())?.unwrap_or_default()),
             is_short_of_room: AtomicBool::new(false),
+            resumptions: AtomicU32::new(0),
             attempts: Attempts::new(),
             failure: Mutex::default(),
             troubles: Mutex::default(),
@@ -192,6 +195,7 @@ impl Node {
             self.retrying("scrubbing", || self.scrub_and_repair()).boxed(),
             self.retrying("housekeeping", || self.keep_house()).boxed(),
             self.keep_storing_underway().boxed(),
+            self.mind_downloads().boxed(),
         ];
         if self.replica.is_depot() {
             tasks.push(self.retrying(MERGING, || self.lead_or_replay()).boxed());
@@ -268,6 +272,7 @@ impl Node {
         }
         if new.mainline != old.mainline {
             self.is_short_of_room.store(false, Relaxed);
+            self.resumptions.store(0, Relaxed);
             self.report_mainline(&new);
         }
         if let Some(branch) = new.branch.filter(|it| old.branch.is_none_or(|old| old.mainline != it.mainline))

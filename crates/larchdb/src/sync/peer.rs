@@ -68,6 +68,8 @@ pub struct PeerState {
     pub taken: Vec<CommitId>,
     /// Commits that it offered and that were barred.
     pub withheld: BTreeMap<CommitId, Certificate>,
+    /// Other crews' commits that it offered, and that there was no room for at the last try.
+    pub too_large: BTreeSet<CommitId>,
     /// Commits that it seeks for the depots.
     pub sought: BTreeSet<CommitId>,
     /// A van's commits whose upload may have begun: those from before the link opened, and those pushed on it.

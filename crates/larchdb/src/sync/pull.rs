@@ -56,8 +56,10 @@ impl Node {
                 )),
                 error => error,
             };
-            // A van that carried a revoked van's commit has done nothing wrong itself.
-            if !peer.state().withheld.contains_key(&id) {
+            // A van that carried a revoked van's commit, or one that does not fit, has done nothing wrong itself.
+            // But whoever runs a sync here must hear that this disk lacks room.
+            let is_too_large = peer.state().too_large.remove(&id) && !self.is_brief;
+            if !is_too_large && !peer.state().withheld.contains_key(&id) {
                 self.update_peer(peer, |state| state.failure = Some(error.into()));
             }
             if is_final || self.is_brief {

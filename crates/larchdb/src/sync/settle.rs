@@ -42,6 +42,8 @@ impl Node {
     pub async fn exchange(&self, link: Link) -> Result<Synced> {
         // A depot merges for itself, except in its first copy.
         let follows = !self.replica.is_depot() || self.view().branch.is_none();
+        // A clone has no crew to make room for.
+        let is_cloned = self.view().branch.is_some();
         let following = async {
             loop {
                 self.follow().await?;
@@ -51,6 +53,7 @@ impl Node {
             tokio::select! { biased;
                 synced = self.drive(peer, follows) => synced,
                 failed = following, if follows => failed,
+                never = self.mind_downloads(), if is_cloned => match never {},
             }
         })
         .await
@@ -68,7 +71,18 @@ impl Node {
             self.update_branch(true).await?;
         }
         let mut offered = self.view();
-        self.round(peer, follows).await?;
+        if let Err(error) = self.round(peer, follows).await {
+            // A depot that cannot take this van's work still has a mainline for it.
+            if matches!(error, Error::Net(larch_net::Error::Refused(_)))
+                && has_branch
+                && follows
+                && peer.is_depot()
+            {
+                self.caught_up_with(peer, follows).await?;
+                self.update_branch(true).await?;
+            }
+            return Err(error);
+        }
         let is_settled = peer.state().mainline() == self.view().mainline
             && self.view().inbox.is_empty()
             && self.sought_upstream().is_empty();

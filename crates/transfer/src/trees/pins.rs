@@ -58,12 +58,14 @@ pub fn expire_pins(store: &Store, now: u64) -> Result<()> {
 }
 
 /// Gives up what fetches have kept here, to make room. One that is under way loses nothing, and saves its place again.
-pub fn forget_fetches(store: &Store) -> Result<()> {
+/// False if they had kept nothing.
+pub fn forget_fetches(store: &Store) -> Result<bool> {
     let (session, mut batch) = (store.session()?, Batch::default());
     for pin in session.scan(FETCHED) {
         batch.remove(pin?.0);
     }
-    commit_unless_raced(&session, batch)
+    let has_any = !batch.is_empty();
+    commit_unless_raced(&session, batch).map(|()| has_any)
 }
 
 /// The tree with this hash, if it is pinned for peers.

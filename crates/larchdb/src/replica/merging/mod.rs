@@ -5,10 +5,11 @@ mod restating;
 mod taking_back;
 
 use itertools::Itertools;
+use larch_store::Session;
 
 use super::revision::{Revision, base_for};
-use super::{Branch, HeadEdit, Snapshot, current};
-use crate::history::Mainline;
+use super::{BYTES_PER_EDIT, Branch, HeadEdit, Snapshot, current};
+use crate::history::{BranchHead, Change, Mainline, Version, tables};
 use crate::{Error, Result, names};
 
 impl Branch {
@@ -30,10 +31,27 @@ impl Branch {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn merge(&self, revision: &str) -> Result<Snapshot> {
+        let merged = match self.try_to_merge(revision, false) {
+            Err(error) if error.is_full_disk() => {
+                // That try has left its copies behind.
+                self.replica.gc()?;
+                self.try_to_merge(revision, true)
+            }
+            merged => merged,
+        };
+        self.integrated(merged?)
+    }
+
+    /// A branch's work can leave only by a merge, so on a full disk that copies as little as it can.
+    fn try_to_merge(&self, revision: &str, is_full: bool) -> Result<Snapshot> {
         // A merge that is refused should not commit its source's saves.
         if self.terms.have_a_guard() {
             self.begin()?;
         }
+        if is_full && tables::BRANCHES.has(&self.replica.session()?, &revision.into())? {
+            self.replica.seal_branch_on_full_disk(&self.replica.lock_branch(revision)?, revision)?;
+        }
+        let room = is_full.then(|| self.replica.room_to_seal(&self.name)).transpose()?;
         let sealed = self.replica.sealed(revision)?;
         let mut edit = HeadEdit::begin_adopting(&self.replica, &self.name)?;
         self.check_expected(&mut edit)?;
@@ -41,6 +59,12 @@ impl Branch {
         let source = sealed
             .as_ref()
             .map_or_else(|| Revision::parse(&session, revision), |it| Ok(Revision::Head(it.head.clone())))?;
+        if let Some(room) = &room {
+            edit.may_copy_saves = room.may_copy;
+            if let Revision::Head(source) = &source {
+                edit.near = has_changed_more(&session, source, edit.head.working)?.then_some(source.sealed);
+            }
+        }
 
         let (ours, newest) = (edit.head.mainline, current(&session)?.mainline);
         let (theirs, tips) = match source {
@@ -58,7 +82,7 @@ impl Branch {
         let mainline =
             base_for(&session, &candidates, &tips)?.ok_or_else(|| Error::MainlineBehind(revision.into()))?;
         edit.merge(mainline, &tips)?;
-        self.integrated(edit.finish()?)
+        edit.finish()
     }
 
     /// On a depot's `main`, integrates the version that was just `made`. A guarded call still gets that version,
@@ -70,4 +94,18 @@ impl Branch {
         let main = self.replica.integrate()?.main;
         Ok(if self.terms.have_a_guard() { made } else { main })
     }
+}
+
+/// Whether writing what `source` has changed of its mainline would take more room than writing what `ours` has.
+fn has_changed_more(session: &Session, source: &BranchHead, ours: Version) -> Result<bool> {
+    let rooms = |after| {
+        let updates = Change { before: source.mainline.version, after }.updates(session);
+        updates.map_ok(|update| update.new.weight() as u64 + BYTES_PER_EDIT)
+    };
+    let mut left = rooms(source.sealed).sum::<Result<u64>>()?;
+    for room in rooms(ours) {
+        let Some(less) = left.checked_sub(room?) else { return Ok(false) };
+        left = less;
+    }
+    Ok(true)
 }
