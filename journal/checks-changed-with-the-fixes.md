@@ -22,14 +22,14 @@ the image's joins taken out, those scripts fail.
 
 | Check | What it allows | Why it stays |
 |---|---|---|
-| A twin's original may seal joins, if the twin began with a local branch's commits | A needless side, and no loss | The original cannot tell which of the two is the copy |
+| A twin's original may seal joins, once the twin has merged a commit that both had only on a local branch | A needless side, and no loss | The original cannot tell which of the two is the copy. Until that merge it is held to plain saves |
 | By field, the oracle lets a save over a guessed record count as a write of every field | A needless dispute, or the replacing of a field that the branch showed | Larch now marks such a save as whole |
 | Crew model: a revert may be refused over an unsealed save to its own keys | A wrong refusal | That save may put the commit back |
 | `own_writes_show` reads no tag for a read of `main`, or for a disk that is lost before the checkpoint | A write hidden until the checkpoint, which is strict | A replica that still holds the commit makes no tag |
 | A marked commit's row in two histories, after different writes | A wrong value in that row | No second depot has the answer |
 | `no_stale_reads` allows a replaced value as a side after any write-off | A needless side between checkpoints | It is documented, but the rule does not ask which keys the lost commit wrote |
 | An unreadable parcel after a failed read, on any replica | A parcel damaged by something else | It is fetched again, and `verify` stays strict |
-| Seeds with an episode, one in 16, have no 20 kB/s links | Less coverage | Their megabytes would pass for a stall |
+| One seed in 32 has an episode on 20 kB/s links, with 400 s more for each limit | A stall of under 530 s in those seeds | 4 MB take 200 s on such a link. These episodes are additional, and the others keep their limits |
 
 ## As strict, or stricter
 
@@ -55,7 +55,9 @@ Not read: the retries of `rekey` and `clone` in turmoils, `cases/files.py`, the 
 Seeds 9,300,000 to 9,301,499 passed, just before the rule on an image's other commit and the pool below were added. Of 9,400,000 to 9,401,499 at 99b5f2b, one failed.
 
 - **9400287, `Converges`: the simulator's operator.** A van was restored from before its rekey, and then used bundles alone. Depots rightly
-  refused them, and named the remedy. The operator acts only on what a van says of itself, and no reply ever told the van. The seed still fails.
+  refused them, and named the remedy. The operator acts only on what a van says of itself, and no reply ever told the van.
+  Such a van now gets a link, as the remedy needs one, and the seed passes. Seed 10002313 showed that the link must follow the refusal itself, and not the
+  simulator's own idea of who is shut out.
 - **The earlier `SavesSurvive` failures after a write-off: the checker.** It took the write-off for the commit of the saves when that
   came first in the log. Those seeds no longer lead to a write-off. `a_write_off_keeps_a_depots_unsealed_saves` does, and gives the
   same message with the old ordering.

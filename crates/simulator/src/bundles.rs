@@ -103,7 +103,9 @@ impl World {
                 return self.check_taken(index, carried);
             }
         };
-        trace::note(kind, applied.err()?);
+        let error = applied.err()?;
+        self.machines[carried.maker].is_told_to_rekey |= error.to_string().contains("larch rekey");
+        trace::note(kind, error);
         self.check_unmoved(index, before, |before, after| before == after);
         None
     }

@@ -17,6 +17,8 @@ use crate::{Check, Violation, trace};
 /// Time for some megabytes to cross several links.
 const ENDS_WITHIN: Duration = Duration::from_secs(600);
 const MEGABYTE: usize = 1_000_000;
+/// No episode saves more.
+pub const MOST_BYTES: u64 = 4 * MEGABYTE as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Episode {
@@ -109,7 +111,7 @@ async fn held_branch(world: &Shared, van: usize, depot: usize) -> Option<()> {
 async fn until(world: &Shared, otherwise: &str, has_ended: impl Fn(&World) -> bool) -> Option<()> {
     let started = Instant::now();
     while !has_ended(&world.borrow()) {
-        if started.elapsed() > ENDS_WITHIN {
+        if started.elapsed() > world.borrow().plan.allowing_for_links(ENDS_WITHIN) {
             trace::violate(Violation { check: Check::NightsEnd, detail: otherwise.into() });
         }
         (!trace::has_failed()).then_some(())?;
@@ -157,5 +159,61 @@ fn every_episode_ends() {
     for episode in Episode::ALL {
         let plan = || fleet(2, 3, 4).beginning_with(Some(episode));
         rehearse(plan, 0..4, &format!("episode: {episode:?}"), async |_, _| ());
+    }
+}
+
+#[cfg(test)]
+mod full_for_a_while {
+    use super::*;
+    use crate::lessons::{fleet, rehearse, then};
+    use crate::scenario::Plan;
+
+    const VAN: usize = 1;
+    const STEP_BYTES: u64 = 4 * MEGABYTE as u64;
+
+    fn plan() -> Plan {
+        Plan { is_episode_slow: true, ..fleet(1, 1, 4) }
+    }
+
+    fn carried(world: &World) -> u64 {
+        world.connections.iter().map(|it| it.wire.carried()).sum()
+    }
+
+    /// Fills the van's disk when half of a step has come. Gives what the link had carried before that step.
+    async fn fill_in_mid_step(world: &Shared) -> u64 {
+        sleep(Duration::from_secs(5)).await;
+        world.borrow_mut().leave_room(VAN, Some(100 * STEP_BYTES));
+        let before = carried(&world.borrow());
+        world.borrow_mut().save_photos(0, 4, MEGABYTE).unwrap();
+        while carried(&world.borrow()) < before + STEP_BYTES / 2 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        world.borrow_mut().leave_room(VAN, Some(0));
+        before
+    }
+
+    #[test]
+    fn a_briefly_full_disk_costs_no_download() {
+        rehearse(plan, 0..12, "the download goes on", async |world, variation| {
+            let before = fill_in_mid_step(world).await;
+            for _ in 0..4 {
+                then(world, 1.0, |it| (variation % 2 == 0).then(|| it.work(VAN, Task::Collect))).await;
+            }
+            world.borrow_mut().leave_room(VAN, None);
+            until(world, "the step has not come", |it| it.has_work_of(VAN, 0)).await;
+            let cost = carried(&world.borrow()) - before;
+            assert!(cost < STEP_BYTES / 10 * 11, "{cost} bytes in variation {variation}");
+        });
+    }
+
+    #[test]
+    fn a_server_frees_its_download_when_the_disk_stays_full() {
+        rehearse(plan, 0..6, "downloads give way", async |world, _| {
+            fill_in_mid_step(world).await;
+            sleep(Duration::from_secs(12)).await;
+            let free = world.borrow().machines[VAN].disk.free_bytes(Path::new(DIR)).unwrap();
+            assert!(free > STEP_BYTES / 2, "{free} bytes are free");
+            world.borrow_mut().leave_room(VAN, None);
+        });
     }
 }

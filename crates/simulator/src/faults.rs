@@ -246,18 +246,16 @@ impl World {
         let machine = &self.machines[original];
         let (copy, known) =
             machine.backup.clone().filter(|_| self.all(|it| it.name == machine.name).len() == 1)?;
-        // If the twin shares a commit of a local branch, the original finds its own commit in mainline unasked. That
-        // shows it that there are two, and not which is the copy.
         let home = format!("crew/{}", machine.name);
         let is_local =
-            |id| !machine.known.branches.get(&home).is_some_and(|it| it.sealed.commits.contains(id));
-        let has_local_commits =
-            known.branches.values().any(|branch| branch.sealed.commits.iter().any(is_local));
+            |id: &_| !machine.known.branches.get(&home).is_some_and(|it| it.sealed.commits.contains(id));
+        let commits = known.branches.values().flat_map(|branch| branch.sealed.commits.iter().copied());
+        let local_commits = commits.filter(is_local).collect();
         let mut twin = Machine::new(machine.name.clone(), Role::Van, machine.serves, machine.is_remote);
         (twin.disk, twin.known) = (copy.raw_copy(), Known { is_copy: true, is_unused_copy: true, ..known });
         (twin.key, twin.all_keys) = (machine.key, machine.all_keys.clone());
         trace::note("fault: a copy of a van runs beside it", &twin.name);
-        self.machines[original].known.is_copy |= has_local_commits;
+        twin.local_commits_of = Some((original, local_commits));
         self.machines.push(twin);
         self.boot(self.machines.len() - 1);
         Some(())

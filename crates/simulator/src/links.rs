@@ -34,8 +34,7 @@ impl World {
         let far = &self.machines[to];
         let is_split = Instant::now() < self.split_until && far.side != self.machines[from].side;
         let (node, far_key) = (far.node.clone().filter(|_| far.is_running() && !is_split)?, far.key);
-        // An episode's megabytes would keep the thinnest link busy for longer than a fleet may seem stalled.
-        let thinnest = if self.plan.episode.is_some() { 250_000 } else { 20_000 };
+        let thinnest = self.plan.thinnest_link();
         let shape = Shape {
             delay: Duration::from_millis(self.random.pick(&[1, 5, 25, 25, 100, 300])),
             bytes_per_second: self.random.pick(&[thinnest, 250_000, 250_000, 12_000_000]),

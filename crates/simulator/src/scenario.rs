@@ -8,7 +8,7 @@ use larchdb::{Edit, Goal, Role};
 use tokio::time::sleep;
 
 use crate::crew::Task;
-use crate::episodes::Episode;
+use crate::episodes::{Episode, MOST_BYTES};
 use crate::faults::Fault;
 use crate::machine::Machine;
 use crate::violation::Problem;
@@ -78,6 +78,8 @@ pub struct Plan {
     pub carries_bundles: bool,
     pub slow_jobs_in_sixteen: u64,
     pub episode: Option<Episode>,
+    /// Whether its megabytes may meet the thinnest links, which earns the fleet more time.
+    pub is_episode_slow: bool,
     pub actions: u64,
     pub longest_gap_ms: u64,
     pub tasks: Vec<Task>,
@@ -107,6 +109,7 @@ impl Plan {
             carries_bundles: random.below(3) == 0,
             slow_jobs_in_sixteen: random.pick(&[0, 1, 2, 6]),
             episode: None,
+            is_episode_slow: false,
             actions: 20 + random.below(60),
             longest_gap_ms: random.pick(&[300, 2000, 2000, 6000]),
             tasks: [vec![Task::Save; 4], some(random, &TASKS, 3)].concat(),
@@ -119,7 +122,25 @@ impl Plan {
             plan.faults.extend([Fault::Twin; 3]);
         }
         let mut lot = random.clone().fork(1);
-        plan.beginning_with((lot.below(16) == 0).then(|| lot.pick(&Episode::ALL)))
+        let draw = lot.below(16);
+        plan.is_episode_slow = draw == 1 && lot.below(2) == 0;
+        let has_episode = draw == 0 || plan.is_episode_slow;
+        plan.beginning_with(has_episode.then(|| lot.pick(&Episode::ALL)))
+    }
+
+    /// In bytes a second.
+    pub fn thinnest_link(&self) -> u32 {
+        if self.episode.is_some() && !self.is_episode_slow { 250_000 } else { 20_000 }
+    }
+
+    /// A limit on time, with what a slow episode's work needs to cross the thinnest link twice.
+    pub fn allowing_for_links(&self, limit: Duration) -> Duration {
+        limit
+            + Duration::from_secs(if self.is_episode_slow {
+                2 * MOST_BYTES / u64::from(self.thinnest_link())
+            } else {
+                0
+            })
     }
 
     pub fn beginning_with(self, episode: Option<Episode>) -> Plan {

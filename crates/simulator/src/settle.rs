@@ -43,7 +43,9 @@ async fn converge(world: &Shared, healed: Instant, owed: &mut BTreeSet<CommitId>
         if trace::has_failed() {
             return;
         }
-        if world.borrow().progressed.elapsed() > STALLED_AFTER || healed.elapsed() > SETTLED_WITHIN {
+        let [stalled_after, settled_within] =
+            [STALLED_AFTER, SETTLED_WITHIN].map(|limit| world.borrow().plan.allowing_for_links(limit));
+        if world.borrow().progressed.elapsed() > stalled_after || healed.elapsed() > settled_within {
             trace::note("phase: the fleet stalls", world.borrow().describe());
             return trace::violate(Violation { check: Check::Converges, detail: unsettled });
         }
@@ -156,7 +158,12 @@ impl World {
             {
                 // Bundles must do all that a sync does, so some vans settle by them alone.
                 if self.plan.carries_bundles && index % 2 == 0 && self.machines[index].role == Role::Van {
+                    self.machines[index].is_told_to_rekey = false;
                     self.exchange_bundles(index, peer);
+                    // A refused bundle gets no reply, and the remedy needs a link.
+                    if self.machines[index].is_told_to_rekey {
+                        self.sync(index, peer);
+                    }
                 } else {
                     self.sync(index, peer);
                 }
