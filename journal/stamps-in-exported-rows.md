@@ -8,15 +8,15 @@ an old export. So the proof has to travel in the file.
 
 ## The stamp
 
-`larch_base` is a letter for the export's format and 32 digits, with 8 more for a key in conflict. The digits are 16 consonants,
+`larch_base` is a letter for the export's format (CSV has a second, for whole values) and 32 digits, with 8 more for a key in conflict. The digits are 16 consonants,
 so that no program reads a number or a date, and no search for a word finds one.
 
 | Part | Bits | What it is for |
 |---|---|---|
 | Fleet | 16 | Another fleet's export may add any key. In this fleet an absent key may have been deleted. |
 | View | 32 | A digest of the contents' root and the range. Another replica works it out again for the versions that it keeps, and so learns what `--replace` may delete. |
-| Turn | 16 | Two exports of one version are not copies of each other. It is zero in JSON Lines until edits come back, so that equal data gives equal dumps. |
-| Key | 16 | A row that was copied to make a new one counts as having no stamp. |
+| Turn | 16 | Two exports of one version are not copies of each other. JSON Lines keeps the last one until edits come back or the data changes in between, so that equal data gives equal dumps. |
+| Key | 16 | A row that was copied to make a new one counts as having no stamp. One whose source is gone from the file is refused. |
 | Record | 48 | It finds the base: the stored record, the remembered export's, or one in history. |
 | Sides | 32 | `--resolve` settles only what was shown. |
 
@@ -28,6 +28,20 @@ A stamp cannot say whether its file has been imported. So each import keeps, for
 that it brought. The same value again is a repeat. Any other value is refused, unless it is a conflict on every reading.
 Another replica has no receipt, and looks for the same edit in the commits that it holds.
 
+## Notices
+
+History cannot show an edit that was changed back within one commit, and a van holds few commits. But every replica has the ledger. So the commit
+after an import carries a notice: the export, a digest of its receipts, and 24 bits for each of up to 64 keys. A branch that lacks those receipts
+refuses an edit of those keys wherever the cell is as it was exported. The keys are there because two vans' dumps of equal data have one id.
+
+A summary's layout is frozen, so the notice follows a NUL at the end of the stored message. Reading a summary takes it off again.
+
+## Files with no stamps
+
+Their origin cannot be proved, so a remembered export is never merged against. It only gives cause to refuse: see
+[F32](bugs/F32-empty-jsonl-export-deletes-new-work.md), [F34](bugs/F34-old-builds-export-undoes-work-after-upgrade.md) and
+[F41](bugs/F41-table-without-stamps-revives-records.md).
+
 ## What it costs
 
 - A row is 34 bytes longer in CSV and 49 in JSON, and takes two hashes to write. GeoJSON is read twice and each feature is parsed.
@@ -38,8 +52,8 @@ Another replica has no receipt, and looks for the same edit in the commits that 
 ## What cannot be known
 
 An edit that is taken back in the file, and imported on a replica that has no receipt, looks unedited: the stored value stays, with a
-note. An edit that was changed back is saved again by a replica whose history does not show it. Closing these would take receipts
-that travel with commits.
+note. Refusing it would stop every second clerk too, with no option that keeps both clerks' edits. A replica that has not yet heard of an import
+takes the same file for new.
 
 ## What was weighed
 

@@ -16,3 +16,7 @@ droppable record that reaches it goes, unless a record that must stay needs the 
 
 **What failed.** `verify` names only the first record that reaches a node, so dropping by its list would take a whole pass for
 each old mainline.
+
+**Why one of the first scripts still fails.** It expects the damaged edit to be given up, and then imports the table that the fleet was
+founded with. The edit is now recovered, so that table, which has no stamps, would undo it. The import is refused with the key, also when the script
+makes no export. Its `gc`, `backup`, repair and `import --overwrite` all succeed.

@@ -13,8 +13,10 @@ value, or only history shows the earlier import, the file is refused.
 `crates/larchdb/tests/cli_exports_of_other_replicas_undo_no_work.rs`: `an_edit_that_has_been_corrected_is_not_repeated`,
 `an_edit_that_was_imported_elsewhere_and_corrected_is_not_repeated`.
 
-**Cost.** Each edited row is looked up in the commits since its export. A replica whose history does not show the edit cannot
-know that it was made.
+**Cost.** Each edited row is looked up in the commits since its export. For a replica whose history does not show the edit, see F44.
 
-**What failed.** The first script for this rewrote the file with no stamps, which is now refused at its first import. The tests
-edit the export in place.
+**Why the first script cannot be set up.** It overwrites the export with a table that has no stamps, and needs that to change lot `j` with no
+option. A clerk who typed that table from old notes, while another crew created `j`, gives the same bytes to a replica with the same
+records, and there the change undoes the crew's work. Only the file's name, or an export that it may not have come from, tells the two apart.
+Making every such row a conflict would satisfy the script, but a new edition with a forgotten `--overwrite` would then send thousands of
+conflicts to the fleet. So it is refused, with the key. The tests edit the export in place.

@@ -13,5 +13,6 @@ are judged when their turn comes.
 
 **Cost.** Edits of large records are judged on one core.
 
-**What failed.** The first script for this has no stamps and no `--overwrite`, so it is now refused for that. The test adds the
-option.
+**Why the first script still fails.** It changes a stored owner from a table with no stamps and no `--overwrite`, and takes any refusal for
+the bug. That the other 999 rows agree proves nothing: they do in an old export too. F12's entry has what was weighed. The refusal comes after
+every row has been judged, within the script's cap on memory. The test adds the option.

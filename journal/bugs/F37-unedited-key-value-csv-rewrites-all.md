@@ -6,11 +6,12 @@
 
 **Cause.** With a key, each row was laid over the stored value as a record, though no export of records has just these columns.
 
-**Fix.** A row whose `value` cell is the whole value that its stamp names proves what the table is. With `--key` the file is then
-refused.
+**Fix.** The stamp says whether its row has a whole value or a record's fields, and the wrong reading is refused. That also covers a JSON Lines
+export with `--key key`, and records with just the fields `key` and `value` without `--key`, which a tester found later.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
-`an_export_of_whole_values_is_not_taken_for_records`.
+**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`: `an_export_of_whole_values_is_not_taken_for_records`. In
+`crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `whole_values_and_records_are_not_taken_for_each_other`.
 
-**Cost.** One hash for each stamped row of a table with a column `value`. A file in which every value was edited has no such row,
-and is still read as records.
+**Cost.** None known.
+
+**What failed.** The first fix looked for a cell that was the whole value of its stamp. A file in which every value was edited has none.

@@ -7,12 +7,14 @@
 
 **Cause.** A stamp that does not fit its row's key counts as no stamp, so the file counted as no export, and could add any key.
 
-**Fix.** If no stamp in a table or a GeoJSON file fits its row, a row with a stamp of this fleet is refused. A date made of
-`1-2-3` in another column is still saved, and has a line under the known issues.
+**Fix.** A row that was copied to make a new record leaves its source in the file. So a row with another key's stamp is refused if no
+row has that stamp under its own key. The key that it left is refused too, or `--replace --keep-newer` would delete the record and not add it.
+For dates in other columns, see F36.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
-`an_export_is_added_under_other_keys_only_when_asked`.
+**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`: `an_export_is_added_under_other_keys_only_when_asked`. In
+`crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `a_row_whose_id_has_changed_is_neither_added_nor_deleted_unasked`.
 
-**Cost.** Copying an export to other keys on purpose needs `--keep-mine`. JSON Lines rows are exempt, since programs rename their
-keys. A file in which some stamps still fit may add the other rows.
-So may a file of one row: my first fix refused that too, and broke a test in which a person changes a lone row's id.
+**Cost.** Changing an id on purpose needs `--keep-mine`, and `guarded_text_is_taken_literally_and_loses_just_its_guard` now gives it. A file with
+a copied row is sorted twice. JSON Lines rows are exempt, since programs rename their keys.
+
+**What failed.** The first fix refused only a file of several rows in which no stamp fitted.

@@ -109,6 +109,7 @@ class Branch(Version, Writable):
         conflict joins the conflict, unless `resolve`. With `dry_run` nothing is saved. `list_respelt` lists
         every cell that is taken for another program's spelling of the stored value.
         """
+        _check_bounds("replace every key", prefix, start, stop)
         choices = (overwrite, keep_newer, keep_mine)
         saving = (replace, (prefix, start, stop), force, dry_run, list_respelt, choices)
         options = (key, saving, keep, skip_missing, format, encoding, totals, as_text)
@@ -154,8 +155,7 @@ class Branch(Version, Writable):
         """
         if side is not None and (author is not None or side < 0):
             raise InvalidError("give either an author, or a side counted from 0")
-        if any(bound is not None and not to_bytes(bound) for bound in (prefix, start, stop)):
-            raise InvalidError("a bound is empty; to resolve every conflict on that side, leave it out")
+        _check_bounds("resolve every conflict", prefix, start, stop)
         return self._writer().resolve((prefix, start, stop), side if author is None else author)
 
     def commit(self, message: str = "") -> str | None:
@@ -189,3 +189,8 @@ def revision_name(replica: _native.Replica, revision: str | Branch) -> str:
     if not replica.is_same(revision._replica):
         raise InvalidError(f"{revision.name} is a branch of another replica; sync to bring its work here")
     return revision.name
+
+
+def _check_bounds(aim: str, *bounds: Data | None) -> None:
+    if any(bound is not None and not to_bytes(bound) for bound in bounds):
+        raise InvalidError(f"a bound is empty; to {aim} on that side, leave it out")

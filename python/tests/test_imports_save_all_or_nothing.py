@@ -24,6 +24,8 @@ def test_an_empty_or_missing_file_replaces_nothing(main: Branch, tmp_path: Path)
     file.touch()
     with pytest.raises(InvalidError, match="no rows"):
         main.import_file(file, replace=True)
+    with pytest.raises(InvalidError, match="bound is empty"):
+        main.import_file(file, replace=True, prefix="", force=True)
     assert list(main) == [b"old"]
 
 

@@ -122,12 +122,19 @@ pub struct BadIds {
     pub repeated_count: u64,
     /// The first few ids that repeat, with their records.
     pub repeated: Vec<(String, Lines)>,
+    /// They are rows of an export, which may repeat as long as their edits agree.
+    pub are_edits: bool,
 }
 
 impl fmt::Display for BadIds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let BadIds { field, unit, missing, repeated_count, repeated } = self;
-        write!(f, "the field {field:?} does not identify every record")?;
+        let BadIds { field, unit, missing, repeated_count, repeated, are_edits } = self;
+        match are_edits {
+            true => {
+                write!(f, "the file has different edits of one key, as when copies of an export are joined")?
+            }
+            false => write!(f, "the field {field:?} does not identify every record")?,
+        }
         if missing.count > 0 {
             let plural = if missing.count == 1 { "" } else { "s" };
             write!(f, "\n  it is missing or empty in {unit}{plural} {missing}")?;
@@ -138,7 +145,7 @@ impl fmt::Display for BadIds {
         if *repeated_count > repeated.len() as u64 {
             write!(f, "\n  ({repeated_count} ids are repeated in all)")?;
         }
-        write!(f, "\nCorrect the file, or choose another --key")?;
+        write!(f, "\nCorrect the file{}", if *are_edits { "" } else { ", or choose another --key" })?;
         if *repeated_count > 0 {
             write!(f, ", or say which repeat to keep with --keep first or --keep last")?;
         }

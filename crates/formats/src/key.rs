@@ -42,7 +42,7 @@ impl KeyPattern {
     }
 
     pub fn uses(&self, name: &str) -> bool {
-        self.fields().any(|field| field.trim() == name)
+        self.fields().any(|field| column_name(field) == name)
     }
 
     /// Whether the key is one field and nothing else.
@@ -96,6 +96,11 @@ pub(crate) fn id_of(text: &str) -> Cow<'_, str> {
         }
         id => id.into(),
     }
+}
+
+/// A field's name as a table's header is read: spaces around it and the coding of its line ends do not count.
+pub(crate) fn column_name(name: &str) -> Cow<'_, str> {
+    with_line_feeds(name.trim())
 }
 
 pub(crate) fn with_line_feeds(text: &str) -> Cow<'_, str> {

@@ -35,6 +35,14 @@ pub struct Row {
     pub marks: Marks,
 }
 
+impl Row {
+    /// Whether it has the very key and value that its stamp is of.
+    pub(crate) fn is_as_exported(&self) -> bool {
+        let Row { edit: Edit { key, value }, marks } = self;
+        marks.stamp.zip(value.as_ref()).is_some_and(|(stamp, value)| stamp.is_for(key) && stamp.is_of(value))
+    }
+}
+
 /// The marks of one row.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Marks {

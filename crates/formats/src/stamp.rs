@@ -13,6 +13,8 @@ pub const STAMP: &str = "larch_base";
 const DIGITS: &[u8; 16] = b"bcdfghjkmnpqrstv";
 const FORMATS: [(u8, Format); 4] =
     [(b'j', Format::JsonLines), (b'c', Format::Csv), (b'g', Format::GeoJson), (b's', Format::GeoJsonLines)];
+/// In place of CSV's letter, in a table of keys and whole values.
+const WHOLE_VALUES: u8 = b'v';
 
 /// Names one export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +29,16 @@ pub struct ExportId {
     pub turn: [u8; 2],
 }
 
+impl ExportId {
+    /// The id that is displayed so.
+    pub fn parse(text: &str) -> Option<ExportId> {
+        Some(Stamp::parse(&[text.as_bytes(), &[DIGITS[0]; 16]].concat())?.export)
+    }
+}
+
+/// The digests of a key and its value, as a stamp has them.
+pub type EntryDigest = ([u8; 2], [u8; 6]);
+
 /// A digest of the sides of a conflict.
 pub type SidesDigest = [u8; 4];
 
@@ -39,6 +51,8 @@ pub struct Stamp {
     value: [u8; 6],
     /// Present if the key was in conflict.
     pub sides: Option<SidesDigest>,
+    /// The row has the whole value as one text, and not its fields.
+    pub(crate) is_whole: bool,
 }
 
 /// The start of the hash of `bytes`.
@@ -49,7 +63,18 @@ pub fn short_hash<const N: usize>(bytes: &[u8]) -> [u8; N] {
 
 impl Stamp {
     pub(crate) fn new(export: ExportId, key: &[u8], value: &[u8], sides: Option<SidesDigest>) -> Stamp {
-        Stamp { export, key: short_hash(key), value: short_hash(value), sides }
+        let (key, value) = Stamp::digest_of(key, value);
+        Stamp { export, key, value, sides, is_whole: export.format == Format::JsonLines }
+    }
+
+    /// The entry that the export showed.
+    pub fn entry(&self) -> EntryDigest {
+        (self.key, self.value)
+    }
+
+    /// The [`entry`](Stamp::entry) of a stamp for this key and value.
+    pub fn digest_of(key: &[u8], value: &[u8]) -> EntryDigest {
+        (short_hash(key), short_hash(value))
     }
 
     /// False for a row that was copied from another, or whose id has changed.
@@ -81,7 +106,10 @@ impl Stamp {
 
     pub(crate) fn parse(text: &[u8]) -> Option<Stamp> {
         let (letter, digits) = text.split_first().filter(|(_, digits)| matches!(digits.len(), 32 | 40))?;
-        let (_, format) = FORMATS.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(letter))?;
+        let letter = letter.to_ascii_lowercase();
+        let mut formats = FORMATS.into_iter().chain([(WHOLE_VALUES, Format::Csv)]);
+        let (_, format) = formats.find(|(known, _)| *known == letter)?;
+        let is_whole = letter == WHOLE_VALUES || format == Format::JsonLines;
         let mut bytes = [0; 20];
         for (at, digit) in digits.iter().enumerate() {
             let value = DIGITS.iter().position(|known| known.eq_ignore_ascii_case(digit))?;
@@ -93,7 +121,7 @@ impl Stamp {
         let (&key, rest) = rest.split_first_chunk()?;
         let (&value, rest) = rest.split_first_chunk()?;
         let sides = rest.first_chunk().copied().filter(|_| digits.len() == 40);
-        Some(Stamp { export: ExportId { format, fleet, view, turn }, key, value, sides })
+        Some(Stamp { export: ExportId { format, fleet, view, turn }, key, value, sides, is_whole })
     }
 }
 
@@ -112,7 +140,13 @@ impl fmt::Display for ExportId {
 
 impl fmt::Display for Stamp {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        self.export.fmt(out)?;
+        let ExportId { format, fleet, view, turn } = &self.export;
+        if self.is_whole && *format == Format::Csv {
+            write!(out, "{}", char::from(WHOLE_VALUES))?;
+            write_digits(out, &[fleet, view, turn])?;
+        } else {
+            self.export.fmt(out)?;
+        }
         write_digits(out, &[&self.key, &self.value, self.sides.as_slice().as_flattened()])
     }
 }

@@ -105,6 +105,48 @@ fn an_edit_that_was_imported_elsewhere_and_corrected_is_not_repeated() {
 }
 
 #[test]
+fn nor_is_it_repeated_where_history_does_not_show_it() {
+    for (exporter, is_folded) in [("depot", true), ("van-2", true), ("van-2", false)] {
+        let (larch, _server, address) = fleet();
+        larch.ok(&format!("-C {exporter} export -o out.csv"));
+        larch.edit("out.csv", "work.csv", &[("a2,Ines", "a2,Wen")]);
+        larch.ok("-C van-1 import work.csv --key lot");
+        if !is_folded {
+            larch.ok("-C van-1 commit -m Tuesday");
+            assert_eq!(larch.json("-C van-1 log")[0]["message"], "Tuesday");
+        }
+        larch.ok(&format!("-C van-1 put a2 {}", lot("a2", "Ines", "orchard")));
+        for van in ["van-1", "van-2"] {
+            larch.ok(&format!("-C {van} sync {address}"));
+        }
+        larch.edit("work.csv", "work.csv", &[("a3,Ines", "a3,Kofi")]);
+        for importer in ["depot", "van-2"] {
+            larch.fails(4, &format!("-C {importer} import work.csv --key lot"), "another copy, for \"a2\"\n");
+        }
+        assert!(larch.ok("-C van-2 import work.csv --key lot --keep-newer").contains("1 changed"));
+    }
+}
+
+#[test]
+fn word_of_a_large_import_stands_for_all_its_keys_but_not_on_its_own_branch() {
+    let (larch, _server, address) = fleet();
+    larch.ok("-C van-1 export -o out.csv");
+    larch.write(
+        "work.csv",
+        larch.text("out.csv") + &String::from_iter((0..100).map(|n| format!("b{n},Wen,pond\n"))),
+    );
+    larch.ok("-C van-1 import work.csv --key lot");
+    larch.ok("-C van-1 delete b7");
+    larch.ok(&format!("-C van-1 commit -m {}", "m".repeat(4000)));
+    for van in ["van-1", "van-2"] {
+        larch.ok(&format!("-C {van} sync {address}"));
+    }
+    larch.fails(4, "-C van-2 import work.csv --key lot", "another copy, for \"b7\"\n");
+    larch.edit("out.csv", "work.csv", &[("a3,Ines", "a3,Kofi")]);
+    assert!(larch.ok("-C van-1 import work.csv --key lot").contains("1 changed"));
+}
+
+#[test]
 fn a_row_that_was_added_elsewhere_and_deleted_does_not_come_back() {
     let (larch, _server, address) = fleet();
     larch.ok("-C van-1 export -o out.csv");

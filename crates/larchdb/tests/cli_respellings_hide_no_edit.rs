@@ -92,7 +92,8 @@ fn guarded_text_is_taken_literally_and_loses_just_its_guard() {
     larch.edit("w.csv", "bare.csv", &[("'007", "7")]);
     larch.fails(4, "import bare.csv --key lot", "lost its apostrophe");
     larch.edit("w.csv", "copy.csv", &[("'1-2", "'1-2A")]);
-    larch.ok("import copy.csv --key lot");
+    larch.fails(4, "import copy.csv --key lot", "changed its id, for \"1-2A\"");
+    larch.ok("import copy.csv --key lot --keep-mine");
     assert_eq!(get(&larch, "1-2A"), json!({"lot": "1-2A", "x": "007"}));
 }
 

@@ -135,6 +135,24 @@ fn an_edit_that_has_been_corrected_is_not_repeated() {
 }
 
 #[test]
+fn a_fresh_dump_is_not_taken_for_an_earlier_one_of_the_same_data() {
+    let larch = Scratch::with_depot();
+    larch.ok("put gate open");
+    larch.ok("export -o earlier.jsonl");
+    larch.ok("commit");
+    assert_eq!(larch.ok("export"), larch.text("earlier.jsonl").trim());
+    for line in ["put gate shut", "commit", "put gate open", "commit", "export -o fresh.jsonl"] {
+        larch.ok(line);
+    }
+    assert_eq!(larch.ok("export"), larch.text("fresh.jsonl").trim());
+    for file in ["earlier.jsonl", "fresh.jsonl"] {
+        larch.edit(file, file, &[("open", "shut")]);
+    }
+    larch.fails(4, "import earlier.jsonl", "saved before");
+    assert_eq!(import(&larch, "fresh.jsonl"), [0, 1, 0, 0, 0, 0]);
+}
+
+#[test]
 fn two_copies_of_one_export_keep_each_others_edits() {
     let larch = parcels();
     larch.ok("export -o out.csv");
@@ -272,7 +290,7 @@ fn another_fleets_export_does_not_repeat_an_edit_that_was_changed_back() {
 fn an_export_is_added_under_other_keys_only_when_asked() {
     let larch = parcels();
     larch.ok("export --prefix a -o work.csv");
-    larch.fails(4, "import work.csv --key old/{lot}", "every row was exported under another key");
+    larch.fails(4, "import work.csv --key old/{lot}", "a row was exported under another key");
     assert_eq!(import(&larch, "work.csv --key old/{lot} --keep-mine"), [4, 0, 0, 0, 0, 0]);
 }
 

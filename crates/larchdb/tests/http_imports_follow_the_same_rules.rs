@@ -22,6 +22,7 @@ fn a_stale_district_replaces_only_its_own_edits() {
 
     assert!(import("replace=true&overwrite=true", &file).is(400).text().contains("4 of 6"));
     import("prefix=a", &file).is(400);
+    assert!(import("replace=true&prefix=", &file).is(400).text().contains("empty"));
     let report = import("replace=true&prefix=a&dry_run=true", &file).is(200).json();
     assert_eq!(
         ["changed", "deleted", "unchanged", "stale"].map(|name| report[name].as_u64().unwrap()),

@@ -21,6 +21,11 @@ fn a_removed_row_conflicts_with_a_value_that_a_table_cannot_hold() {
 }
 
 #[test]
+fn a_row_that_was_added_and_deleted_stays_so_when_the_last_stamp_is_gone() {
+    ends("j=-", "records; v1 tabulate; v1 reimport j Cxp; v1 set j -; v1 reimport k -");
+}
+
+#[test]
 fn a_table_that_has_lost_every_stamp_may_add_a_key() {
     let emptied = "records; v2 tabulate; v2 reimport k -; v2 set k .x.";
     ends("j=Axp", &format!("{emptied}; v2 reimport j ..q; v2 set j -; v2 reimport j Axp"));

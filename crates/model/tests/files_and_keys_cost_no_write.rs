@@ -13,6 +13,11 @@ fn a_file_with_no_row_of_its_export_left_is_still_that_export() {
 }
 
 #[test]
+fn an_export_of_nothing_is_remembered() {
+    ends("k=B", "v1 set k -; v1 export; v1 set k B; v1 reimport j C");
+}
+
+#[test]
 fn a_key_that_the_export_did_not_show_is_not_deleted() {
     ends("k=B", "v1 set j A; v1 set k -; v1 export; v1 set k B; v1 reimport j C");
 }

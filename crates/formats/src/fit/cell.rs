@@ -3,7 +3,7 @@
 use super::Overlay;
 use crate::error::excerpt;
 use crate::json::text_of;
-use crate::key::with_line_feeds;
+use crate::key::{column_name, with_line_feeds};
 use crate::spelling::date::{self, Orders};
 use crate::spelling::{self, Kind, number, python, sheet};
 
@@ -72,7 +72,7 @@ impl Cell<'_> {
             );
         }
         let assumed = Orders::assumed(cell, stored)?;
-        let mut shown = self.overlay.date_orders.get(self.name.trim()).copied().unwrap_or_default();
+        let mut shown = self.overlay.date_orders.get(&*column_name(self.name)).copied().unwrap_or_default();
         if shown == Orders::default() {
             self.overlay.date_orders.values().for_each(|orders| shown.join(*orders));
         }
@@ -80,6 +80,13 @@ impl Cell<'_> {
             "The file's other dates do not show that this is the same day, so day and month may have been \
              swapped. Write dates as in 2007-03-14",
         )
+    }
+
+    /// A cell that had a guard was safe from programs, so a person has cleared or retyped it.
+    fn may_be_misread(&self, cell: &str, stored: &str) -> bool {
+        self.had.and_then(Kind::of) == Some(Kind::Text)
+            && !(self.had_guards && sheet::needs_guard(stored))
+            && sheet::may_be_misread(stored, cell, self.untyped)
     }
 
     fn doubt_of_edit(&self, cell: &str, stored: &str) -> Option<&'static str> {
@@ -94,6 +101,12 @@ impl Cell<'_> {
             Some(
                 "A program may have cut it short, as a shapefile does. Drop that column from the file. If the value \
                  is meant, import that record alone with --exact",
+            )
+        } else if self.may_be_misread(cell, stored) {
+            Some(
+                "A program may have taken the text for a date, a number, a truth or a missing value. Drop that column \
+                 from the file, or write the text as it is stored. If the value is meant, import that record alone \
+                 with --exact",
             )
         } else {
             None

@@ -9,7 +9,7 @@ use super::cell::Cell;
 use super::{Overlay, Respelt, Shape, value};
 use crate::error::excerpt;
 use crate::json::{Fields, Record, quoted, text_of};
-use crate::key::{id_of, with_line_feeds};
+use crate::key::{column_name, id_of, with_line_feeds};
 use crate::marks::{SHAPEFILE_NAME, is_alike};
 use crate::spelling::{self, Kind, geometry, sheet};
 use crate::{Format, Marks, crs};
@@ -258,11 +258,20 @@ impl Laying<'_> {
 
     fn align<'a>(&self, row: Record<'a>, old: Option<&Record>) -> Result<Aligned<'a>, String> {
         let stored_name = |name: &str| {
-            let fields = &old?.fields;
-            let trimmed = || fields.keys().find(|stored| self.overlay.was_table && stored.trim() == name);
-            fields.get_key_value(name).map(|(stored, _)| stored).or_else(trimmed)
+            let own = || old.into_iter().flat_map(|old| old.fields.keys().map(|name| &name[..]));
+            let exact = old.and_then(|old| old.fields.get_key_value(name)).map(|(stored, _)| &stored[..]);
+            exact.or_else(|| {
+                self.overlay.was_table.then(|| own().find(|it| column_name(it) == column_name(name)))?
+            })
         };
         let is_stored = |name: &str| stored_name(name).is_some() || self.shape.field(name).is_some();
+        // The record may lack a field that its table has under a name which a header cannot show.
+        let name_in_table = |name: Cow<'a, str>| {
+            let is_respelt = |stored: &&str| column_name(stored) == column_name(&name);
+            let stored = (self.overlay.was_table && !is_stored(&name))
+                .then(|| self.shape.field_names().find(is_respelt));
+            stored.flatten().map(|stored| stored.to_owned().into()).unwrap_or(name)
+        };
         let has_wkt = row.fields.keys().any(|name| is_wkt(name) && !is_stored(name));
         let (has_crs, untyped) =
             (row.members.is_some(), self.overlay.was_table || (has_wkt && row.members.is_some()));
@@ -283,6 +292,7 @@ impl Laying<'_> {
         let had = old.and_then(|old| old.member("geometry")).unwrap_or("null");
         let (mut fields, mut outlines, mut fid) = (Fields::new(), Vec::new(), None);
         for (field, (name, mut json)) in row.fields.into_iter().enumerate() {
+            let name = name_in_table(name);
             let stored = stored_name(&name).and_then(|stored| text_of(old?.fields.get(stored)?).ok());
             // A table that has lost its stamps may still have its guards.
             let kept_guard = self.overlay.is_table
@@ -299,7 +309,7 @@ impl Laying<'_> {
             let is_own_member = has_cells && old.is_some_and(|old| old.member(&name).is_some());
             let is_member = || old.and_then(|old| old.member(&name)).or(self.shape.member(&name)).is_some();
             match stored_name(&name) {
-                Some(stored) if *stored != name => _ = fields.insert(stored.to_string().into(), json),
+                Some(stored) if stored != name => _ = fields.insert(stored.to_string().into(), json),
                 Some(_) => _ = fields.insert(name, json),
                 _ if is_stored(&name) && !is_own_member => _ = fields.insert(name, json),
                 _ if self.is_added_by_a_program(&name, &json, old.is_some()) => {

@@ -23,7 +23,7 @@ pub use shape::Shape;
 
 use crate::error::excerpt;
 use crate::json::{Object, Record};
-use crate::key::KeyPattern;
+use crate::key::{KeyPattern, column_name};
 use crate::marks::mark_named;
 use crate::spelling::date::Orders;
 use crate::{Error, Marks, Result};
@@ -127,8 +127,8 @@ impl Overlay {
         shape.field_names().filter(|name| !self.has_column(name) && mark_named(name).is_none()).collect()
     }
 
-    /// A header's names have been trimmed.
     fn has_column(&self, name: &str) -> bool {
-        mark_named(name).is_none() && (self.columns.contains(name) || self.columns.contains(name.trim()))
+        mark_named(name).is_none()
+            && (self.columns.contains(name) || self.columns.contains(&*column_name(name)))
     }
 }

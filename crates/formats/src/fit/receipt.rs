@@ -163,7 +163,10 @@ impl<'a> Edits<'a> {
         if earlier.is_empty() && self.base == self.edited {
             return sifted;
         }
-        let Some((base, edited)) = self.records().filter(|_| !earlier.0.contains_key(&WHOLE)) else {
+        let stored = self.overlay.and(current).and_then(|value| Record::parse(value));
+        // If the row was imported whole, or removed, any cell may have been. Columns that the file lacks still stay.
+        let any_cell = earlier.0.contains_key(&WHOLE).then_some(&None);
+        let Some((base, edited)) = self.records().filter(|_| any_cell.is_none() || stored.is_some()) else {
             let value = digest_of(self.edited.map(|value| &value[..]));
             sifted.receipt.note(WHOLE, value);
             let imported = earlier
@@ -183,7 +186,6 @@ impl<'a> Edits<'a> {
             }
             return sifted;
         };
-        let stored = current.and_then(|value| Record::parse(value));
         // Only the base changes, since the row may have to stand whole as one side of a conflict.
         let (mut new_base, mut revives) = (base.clone(), false);
         let mut places = Place::all([&base, &edited]);
@@ -192,7 +194,8 @@ impl<'a> Edits<'a> {
         for place in places.into_iter().sorted().dedup() {
             let (was, new, now) =
                 (place.get(&base), place.get(&edited), stored.as_ref().map(|it| place.get(it)));
-            let (imported, value) = (earlier.0.get(&place.digest()), digest_of(new.map(str::as_bytes)));
+            let imported = any_cell.or(earlier.0.get(&place.digest()));
+            let value = digest_of(new.map(str::as_bytes));
             let is_in_file = self.overlay.is_some_and(|overlay| overlay.has_column(&place.name));
             if new == was && (imported.is_none() || !is_in_file) {
                 continue;

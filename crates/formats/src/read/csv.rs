@@ -5,7 +5,7 @@ use std::io::{BufReader, Read};
 use super::header::{Header, declared_delimiter, name};
 use super::table::{Rows, Table};
 use super::text::NOT_UTF8;
-use super::{Intake, Parsed, Totals, units};
+use super::{Intake, Parsed, Totals, check_is_record, units};
 use crate::error::excerpt;
 use crate::json::write_string;
 use crate::key::{KeyPattern, with_line_feeds};
@@ -166,19 +166,15 @@ impl<'a> Columns<'a> {
         let (mut marks, guards) =
             (Marks::with(stamp), stamp.map_or(*guards, |it| Guards::of(it.export.format)));
         let Some(pattern) = self.pattern else {
+            if stamp.is_some_and(|stamp| !stamp.is_whole) {
+                return Err(
+                    "this export has records, not whole values. Name their id field with --key".into()
+                );
+            }
             let [key, value] = [cells[0], cells[1]].map(|cell| guards.take_off(cell).as_bytes());
             return parsed.add(line, key, Some(value), &marks);
         };
-        let is_whole_value =
-            |cell: &&str| stamp.is_some_and(|stamp| stamp.is_of(guards.take_off(cell).as_bytes()));
-        if names
-            .iter()
-            .position(|name| name == "value")
-            .and_then(|at| cells.get(at))
-            .is_some_and(is_whole_value)
-        {
-            return Err("this export has keys and whole values, not records. Import it without --key".into());
-        }
+        check_is_record(stamp, names.iter().map(|name| &name[..]))?;
         let ids = self.key.iter().map(|&column| guards.take_off(cells[column]).into());
         let Some(key) = pattern.key_of(ids.collect(), stamp) else {
             parsed.missing.push(line);

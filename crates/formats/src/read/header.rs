@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use super::no_such_field;
 use super::table::{Rows, Table};
 use super::text::NOT_UTF8;
-use crate::key::KeyPattern;
+use crate::key::{KeyPattern, column_name};
 use crate::marks::mark_named;
 use crate::spelling::sheet::Guards;
 use crate::{Error, Format, Result, STAMP};
@@ -47,7 +47,7 @@ impl Header {
                 let guards =
                     stamp.map_or(Guards::Unknown, |_| Guards::of(exported_as.unwrap_or(Format::Csv)));
                 let names: Vec<_> = cells.iter().map(|cell| name(cell, guards)).collect();
-                let column = |field: &str| names.iter().position(|name| name == field.trim());
+                let column = |field: &str| names.iter().position(|name| *name == column_name(field));
                 let is_plain = names.starts_with(&["key".into(), "value".into()])
                     && names[2..].iter().all(|name| mark_named(name).is_some());
                 let key = pattern.map_or(is_plain.then(|| vec![0]), |key| key.fields().map(column).collect());
@@ -71,5 +71,5 @@ impl Header {
 }
 
 pub(super) fn name(cell: &[u8], guards: Guards) -> String {
-    guards.take_off(String::from_utf8_lossy(cell).trim_start_matches('\u{feff}')).trim().replace("\r\n", "\n")
+    column_name(guards.take_off(String::from_utf8_lossy(cell).trim_start_matches('\u{feff}'))).into()
 }

@@ -22,12 +22,17 @@ use crate::key::KeyPattern;
 use crate::marks::{PROVISIONAL, mark_named};
 use crate::sort::{Chunk, Repeats};
 use crate::spelling::date::Orders;
-use crate::{BadIds, Capacity, Error, ExportId, Format, Layout, Lines, Marks, Result, Sorted, Sorter, Stamp};
+use crate::{
+    BadIds, Capacity, EntryDigest, Error, ExportId, Format, Layout, Lines, Marks, Result, Sorted, Sorter,
+    Stamp,
+};
 
 /// The names of no more fields are noted, so that records which share none cannot fill memory.
 const MAX_COLUMNS: usize = 1 << 16;
 /// Each takes a search of the replica.
 const MAX_EXPORTS: usize = 1000;
+/// How many [strays](Import::strays) are noted.
+pub const MAX_STRAYS: usize = 1 << 20;
 
 /// How to read a file. The default suits Larch's own rows.
 #[derive(Clone, Debug, Default)]
@@ -89,6 +94,8 @@ pub struct Import {
     pub layout: Layout,
     /// The exports that its rows' stamps name, each with one of its keys.
     pub exports: BTreeMap<ExportId, Bytes>,
+    /// The entries whose stamps are on rows with another key. Those rows were copied, or their ids were changed.
+    pub strays: BTreeSet<EntryDigest>,
     /// The entries that it could have had. Only Larch's own rows can hold anything.
     pub capacity: Capacity,
     /// Whether it marks some values as provisional, as an export does.
@@ -120,6 +127,7 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
         typed_columns: BTreeSet::new(),
         date_orders: BTreeMap::new(),
         exports: BTreeMap::new(),
+        strays: BTreeSet::new(),
         exported_as: Stamp::first_in(&head).map(|stamp| stamp.export.format),
         has_features: false,
         has_lookalike_ids: false,
@@ -149,6 +157,7 @@ struct Parsed {
     typed_columns: BTreeSet<String>,
     date_orders: Vec<(String, Orders)>,
     exports: BTreeMap<ExportId, Bytes>,
+    strays: Vec<EntryDigest>,
     has_features: bool,
     has_geometry: bool,
     has_lookalike_ids: bool,
@@ -165,9 +174,11 @@ impl Parsed {
     }
 
     fn add(&mut self, row: u64, key: &[u8], value: Option<&[u8]>, marks: &Marks) -> Result<(), String> {
-        if let Some(stamp) = marks.stamp.filter(|it| !self.exports.contains_key(&it.export) && it.is_for(key))
-        {
-            self.exports.insert(stamp.export, Bytes::copy_from_slice(key));
+        match marks.stamp {
+            Some(stamp) if stamp.is_for(key) => {
+                self.exports.entry(stamp.export).or_insert_with(|| Bytes::copy_from_slice(key));
+            }
+            stray => self.strays.extend(stray.map(|stamp| stamp.entry())),
         }
         self.chunk.push(row, key, value, marks).map_err(|error| error.to_string())
     }
@@ -198,6 +209,7 @@ struct Intake {
     typed_columns: BTreeSet<String>,
     date_orders: BTreeMap<String, Orders>,
     exports: BTreeMap<ExportId, Bytes>,
+    strays: BTreeSet<EntryDigest>,
     /// The format of the export that the file starts with, which it may have been converted from.
     exported_as: Option<Format>,
     has_features: bool,
@@ -223,6 +235,8 @@ impl Intake {
         for (name, orders) in parsed.date_orders {
             self.date_orders.entry(name).or_default().join(orders);
         }
+        let room = MAX_STRAYS - self.strays.len();
+        self.strays.extend(parsed.strays.into_iter().take(room));
         self.exports.extend(parsed.exports);
         if self.exports.len() > MAX_EXPORTS {
             return Err(Error::File(format!(
@@ -248,10 +262,13 @@ impl Intake {
         let unit = if matches!(format, Format::JsonLines | Format::Csv) { "line" } else { "feature" };
         let mut report = Box::new(BadIds { field: field.into(), unit, ..BadIds::default() });
         let rows_apply_in_order = format == Format::JsonLines && options.key.is_none();
-        let keep = options.keep.or(rows_apply_in_order.then_some(Keep::Last));
+        let keep = options.keep.or((rows_apply_in_order && exports.is_empty()).then_some(Keep::Last));
         let mut edits = sorter.finish_with(match keep {
             Some(Keep::First) => Repeats::KeepFirst,
             Some(Keep::Last) => Repeats::KeepLast,
+            None if rows_apply_in_order => {
+                Repeats::KeepEdited(BadIds { are_edits: true, ..*report.clone() }.into())
+            }
             None => Repeats::Refuse(report.clone()),
         })?;
         if missing.count > 0 && !options.skip_missing {
@@ -283,6 +300,7 @@ impl Intake {
             overlay,
             layout,
             exports,
+            strays: self.strays,
             capacity,
             has_marks,
             has_lookalike_ids,
@@ -291,6 +309,15 @@ impl Intake {
             notes,
         })
     }
+}
+
+/// A row that was exported with a whole value would be laid over that value, as a record with one more field.
+fn check_is_record<'a>(stamp: Option<Stamp>, mut names: impl Iterator<Item = &'a str>) -> Result<(), String> {
+    if stamp.is_some_and(|stamp| stamp.is_whole) && names.any(|name| matches!(name, "value" | "value_base64"))
+    {
+        return Err("this export has keys and whole values, not records. Import it without --key".into());
+    }
+    Ok(())
 }
 
 fn unknown_field<'a>(key: Option<&'a KeyPattern>, fields: &[String]) -> Option<&'a str> {

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use serde_json::value::RawValue;
 
-use super::Parsed;
 use super::text::NOT_UTF8;
+use super::{Parsed, check_is_record};
 use crate::error::excerpt;
 use crate::json::{self, Object, Record};
 use crate::key::KeyPattern;
@@ -49,6 +49,7 @@ pub(super) fn add(
     let stamp = fields.0.iter().find(|(name, _)| mark_named(name) == Some(STAMP));
     let stamp =
         Stamp::in_cell(&json::text_of(stamp.map_or("null", |(_, json)| json.get())).map_err(invalid)?)?;
+    check_is_record(stamp, fields.0.iter().map(|(name, _)| &name[..]))?;
     let has_guards = stamp.map_or(has_guards, |stamp| stamp.export.format == Format::Csv);
     let Some(id) = key.map(|key| id(key, fields, &record, stamp, has_guards)).transpose()?.flatten() else {
         let is_property = |field| record.object("properties").is_some_and(|all| all.get(field).is_some());

@@ -19,6 +19,9 @@ pub(crate) enum Repeats {
     KeepLast,
     /// Fail, adding the repeats to this report.
     Refuse(Box<BadIds>),
+    /// For copies of an export that were joined: a row that is as it was exported gives way. Edits that differ go in
+    /// this report, and it fails at the end.
+    KeepEdited(Box<BadIds>),
 }
 
 /// Edits in strictly ascending order of key, ready for `Tree::apply`. It ends at its first error.
@@ -64,10 +67,7 @@ impl Sorted {
             lines.add(Record(&repeat).row());
         }
         if lines.count > 1 {
-            report.repeated_count += 1;
-            if report.repeated.len() < EXAMPLES {
-                report.repeated.push((excerpt(first.key()), lines));
-            }
+            note_repeat(report, first.key(), lines);
         }
         Ok(())
     }
@@ -92,11 +92,17 @@ impl Sorted {
     }
 
     fn next_kept(&mut self) -> Result<Option<Row>> {
-        let Some(mut kept) = self.take(None)? else { return Ok(None) };
+        let Some(mut kept) = self.take(None)? else {
+            return match &self.repeats {
+                Repeats::KeepEdited(report) if report.repeated_count > 0 => Err(Error::Ids(report.clone())),
+                _ => Ok(None),
+            };
+        };
         while self.peek()?.is_some_and(|next| next.key() == Record(&kept).key()) {
             match &self.repeats {
                 Repeats::KeepFirst => _ = self.take(None)?,
                 Repeats::KeepLast => kept = self.take(None)?.unwrap_or(kept),
+                Repeats::KeepEdited(_) => return self.edited_among(kept).map(Some),
                 Repeats::Refuse(report) => {
                     let mut report = report.clone();
                     self.report_repeats(Record(&kept), &mut report)?;
@@ -106,6 +112,27 @@ impl Sorted {
             }
         }
         self.unpack(kept).map(Some)
+    }
+
+    /// Chooses among `first` and the records of its key that follow.
+    fn edited_among(&mut self, first: Bytes) -> Result<Row> {
+        let (mut line, mut kept, mut clashing) =
+            (Record(&first).row(), self.unpack(first)?, Lines::default());
+        while let Some(next) = self.take(Some(&kept.edit.key))? {
+            let (next_line, next) = (Record(&next).row(), self.unpack(next)?);
+            if kept.is_as_exported() {
+                (line, kept) = (next_line, next);
+            } else if !next.is_as_exported() && next.edit != kept.edit {
+                if clashing.count == 0 {
+                    clashing.add(line);
+                }
+                clashing.add(next_line);
+            }
+        }
+        if let (Repeats::KeepEdited(report), 1..) = (&mut self.repeats, clashing.count) {
+            note_repeat(report, &kept.edit.key, clashing);
+        }
+        Ok(kept)
     }
 
     fn unpack(&self, mut record: Bytes) -> Result<Row> {
@@ -129,6 +156,13 @@ impl Sorted {
             (_, value) => value,
         };
         Ok(Row { edit: Edit { key, value }, marks })
+    }
+}
+
+fn note_repeat(report: &mut BadIds, key: &[u8], lines: Lines) {
+    report.repeated_count += 1;
+    if report.repeated.len() < EXAMPLES {
+        report.repeated.push((excerpt(key), lines));
     }
 }
 

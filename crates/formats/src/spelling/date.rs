@@ -4,6 +4,7 @@ use super::sheet::MONTHS;
 
 /// Nanoseconds in a millisecond, which is all that GDAL keeps of a time.
 const MILLISECOND: u64 = 1_000_000;
+const SECOND: u64 = 1000 * MILLISECOND;
 const DAY: u64 = 86_400_000 * MILLISECOND;
 
 /// A spreadsheet counts days from this one.
@@ -74,6 +75,54 @@ pub(crate) fn is_iso(text: &str) -> bool {
 pub(crate) fn has_lost_its_time(new: &str, old: &str) -> bool {
     let Some((new, old)) = parse(new).zip(parse(old)) else { return false };
     new.time.is_none() && old.time.is_some_and(|time| time.nanoseconds > 0) && new.days == old.days
+}
+
+/// Whether a spreadsheet would round the time, or move it to the next day. One with a zone stays text there.
+pub(crate) fn is_too_fine(text: &str) -> bool {
+    let time = parse(text).and_then(|moment| moment.time).filter(|time| time.zone.is_none());
+    time.is_some_and(|time| time.nanoseconds % SECOND > 0 || time.nanoseconds >= DAY)
+}
+
+/// Whether `new` is a date or a time that a program may have made of the text `old`. GDAL reads almost any three
+/// figures as a date, such as `1-2-3`, and drops a zone that it has no place for. A spreadsheet rounds seconds.
+pub(crate) fn may_be_misread(old: &str, new: &str) -> bool {
+    let Some(made) = parse(new).filter(|made| made.time.is_none_or(|time| time.zone.is_none())) else {
+        return false;
+    };
+    // A person who changes a figure, or AM to PM, leaves the form as it was.
+    let form =
+        |text: &str| String::from_iter(text.chars().map(|it| if it.is_alphanumeric() { '0' } else { it }));
+    let clock = old.find(':').unwrap_or(old.len());
+    let without_zone = &old[..old[clock..].find(['+', '-']).map_or(old.len(), |at| clock + at)];
+    let has_its_figures = || {
+        let (old, new) = (figures(without_zone)?, figures(new)?);
+        let is_alike = |(old, new): (&u32, &u32)| old == new || *old.min(new) == old.max(new) % 100;
+        let added = new.get(old.len()..).filter(|_| old.len() > 1)?;
+        Some(old.iter().zip(&new).all(is_alike) && added.iter().all(|figure| *figure == 0))
+    };
+    let is_rounded = || {
+        let instant = |moment: &Moment| {
+            let day = moment.days.first().map_or(0, |day| day_number(*day));
+            Some(i128::from(day) * i128::from(DAY) + i128::from(moment.time?.nanoseconds))
+        };
+        let unit = |moment: &Moment| {
+            let nanoseconds = moment.time.unwrap_or_default().nanoseconds;
+            (0..=9).rev().map(|power| 10u64.pow(power)).find(|unit| nanoseconds.is_multiple_of(*unit))
+        };
+        let stored = parse(old).filter(|_| is_too_fine(old))?;
+        let apart = instant(&stored)?.abs_diff(instant(&made)?);
+        Some(apart == 0 || (unit(&made)? > unit(&stored)? && apart < unit(&made)?.into()))
+    };
+    (form(old) != form(new) && has_its_figures() == Some(true)) || is_rounded() == Some(true)
+}
+
+/// The numbers in a text that has no other words than a date or a time may.
+fn figures(text: &str) -> Option<Vec<u32>> {
+    let mut words = text.split(|letter: char| !letter.is_alphabetic());
+    words
+        .all(|word| ["", "T", "Z", "AM", "PM"].iter().any(|known| word.eq_ignore_ascii_case(known)))
+        .then_some(())?;
+    text.split(|letter: char| !letter.is_ascii_digit()).filter(|it| !it.is_empty()).map(whole).collect()
 }
 
 /// Only a spreadsheet puts the year last, so that is looked for only in a table's cell.

@@ -20,7 +20,7 @@ pub(crate) fn needs_guard(text: &str) -> bool {
 
 /// The same for a key or a whole value, in which an import knows no respelling.
 pub(crate) fn needs_guard_whole(text: &str) -> bool {
-    needs_guard(text) || date::is_iso(text) || is_truth(text)
+    needs_guard(text) || date::is_iso(text)
 }
 
 fn is_truth(text: &str) -> bool {
@@ -63,10 +63,13 @@ fn is_at_risk(text: &str) -> bool {
         || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
         || MISSING.contains(&text)
         || ["inf", "infinity"].iter().any(|word| text.eq_ignore_ascii_case(word))
-        || (text.trim() != text && is_truth(text.trim()))
+        || is_truth(text.trim())
         || (text.len() <= LONGEST_TYPED
             && text.bytes().any(|byte| byte.is_ascii_digit())
-            && (is_odd_number(text) || is_day_and_month(text.trim()) || is_special_number(text)))
+            && (is_odd_number(text)
+                || is_day_and_month(text.trim())
+                || is_special_number(text)
+                || date::is_too_fine(text)))
 }
 
 /// An amount, a share, a fraction, a time or a date, which a spreadsheet saves in a form of its own. ISO dates and
@@ -133,6 +136,20 @@ pub(crate) fn may_become(old: &str, new: &str) -> bool {
     // pandas gives a column of whole numbers a decimal place if one of them is missing.
     let printed = new.strip_suffix(".0").filter(|_| !old.contains('.')).unwrap_or(new);
     (printed == value.to_string() || is_scientific(new)) && number::is_same(new, &old)
+}
+
+/// Whether a program that took the text `old` for something else may have written `new`, though a person may have too.
+/// Only a table's cell is `untyped`.
+pub(crate) fn may_be_misread(old: &str, new: &str, untyped: bool) -> bool {
+    let without_zeros = |text: &str| {
+        let number = as_number(text.trim_end_matches(['%', ' ']).trim_end_matches('.'))?;
+        Some((number::parse(&number)?, text.ends_with('%')))
+    };
+    let has_gained_zeros =
+        new.contains(".0") && without_zeros(old).is_some_and(|old| Some(old) == without_zeros(new));
+    date::may_be_misread(old, new)
+        || (untyped && is_truth(old) && new.eq_ignore_ascii_case(old))
+        || (untyped && (has_gained_zeros || (new.is_empty() && MISSING.contains(&old))))
 }
 
 /// Whether `cell` has just as many characters as Excel or LibreOffice keeps, and the `stored` text has more.

@@ -18,7 +18,8 @@ pub(super) fn write(mut writer: Writer<impl Source, impl Write + Send>) -> Resul
     let mut header = Vec::new();
     write_row(&mut header, names.chain(mark).chain([STAMP]).map(guarded));
     writer.out.write_all(&header)?;
-    let row = |part: &mut Part, key: &[u8], value: &[u8], stamp: Stamp| {
+    let row = |part: &mut Part, key: &[u8], value: &[u8], mut stamp: Stamp| {
+        stamp.is_whole = table.is_none();
         let as_text = |bytes| str::from_utf8(bytes).map(guarded).map_err(|_| "is not text");
         let mark = mark.map(|_| if stamp.sides.is_some() { "provisional" } else { "" }.into());
         // They come last, so that a row which is typed in can leave them out.

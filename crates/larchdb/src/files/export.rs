@@ -58,7 +58,8 @@ impl Replica {
     }
 
     /// Files for people each have an id of their own, so that they are not taken for copies of one another.
-    /// JSON Lines of the same data are the same bytes, until edits of them have been imported.
+    /// JSON Lines of the same data are the same bytes, unless something has happened to the earlier file: its edits were
+    /// imported, or the data has changed and changed back. An import would hold that against the new file.
     fn name_export(
         &self,
         from: &Snapshot,
@@ -66,8 +67,16 @@ impl Replica {
     ) -> Result<ExportId> {
         let (session, view) = (from.nodes(), view_of(from.version().contents, range));
         let plain = ExportId { format: *format, fleet: origins::fleet_of(self), view, turn: [0; 2] };
-        if *format == Format::JsonLines && !Receipts::exist(session, plain)? {
-            return Ok(plain);
+        if *format == Format::JsonLines {
+            let last =
+                Shown::all(session)?.into_iter().find(|(id, _)| ExportId { turn: [0; 2], ..*id } == plain);
+            // Damage to old commits must not keep a replica from giving up its data.
+            let is_overtaken =
+                |(_, shown): &(_, Shown)| shown.may_be_overtaken(session, from.head()).unwrap_or(true);
+            let id = last.as_ref().map_or(plain, |(id, _)| *id);
+            if !Receipts::exist(session, id)? && !last.as_ref().is_some_and(is_overtaken) {
+                return Ok(id);
+            }
         }
         Ok(ExportId { turn: short_hash(&encode(&(self.name(), Shown::next_number(session)?))), ..plain })
     }

@@ -3,15 +3,17 @@
 use bytes::Bytes;
 use itertools::{Either, EitherOrBoth, Itertools};
 use larch_formats::fit::{Overlay, Shape};
-use larch_formats::{Import, Marks, Sorted, Sorter};
+use larch_formats::{Capacity, Import, Marks, Sorted, Sorter};
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 
 use super::batch::Judging;
 use super::outcome::Judge;
 use super::rows::{Row, batches};
+use super::strays::Strays;
 use super::tally::Tally;
-use super::{ImportOptions, Imported, layouts, origins, receipts, respelt_ids};
+use super::unstamped::Search;
+use super::{IfStale, ImportOptions, Imported, layouts, origins, receipts, respelt_ids};
 use crate::replica::HeadEdit;
 use crate::streams::join;
 use crate::{Branch, Error, Result};
@@ -30,7 +32,7 @@ impl Branch {
 
     /// Saves the edits in a file that has been [read](crate::files::read), all or none. What another program only
     /// respelt is no edit, and nor is an old value in an export that other work has overtaken. A record with no
-    /// stamp can add a key, and changes a stored one only if [`IfStale`](super::IfStale) says so.
+    /// stamp can add a new key, and changes a stored one only if [`IfStale`](super::IfStale) says so.
     ///
     /// An edit of a key in conflict joins the conflict, unless the branch is [`resolving`](Branch::resolving).
     /// `each_row` can report progress, or fail to call the save off.
@@ -89,10 +91,31 @@ impl Branch {
         let (version, overlay, replaced) = (head.working, file.overlay.as_ref(), options.replace.as_ref());
         let (contents, mut edits) = (version.contents, file.edits);
         if file.has_lookalike_ids && !contents.is_empty() {
-            edits = self.under_stored_keys(session, contents, edits)?;
+            edits = self.go_over(edits, |row| {
+                row.edit.key = respelt_ids::stored_key(session, contents, row.edit.key.clone())?;
+                Ok(())
+            })?;
         }
         let origins = origins::find(self, (session, head), (&file.exports, &file.capacity), replaced)?;
         let (has_stamps, is_edition) = (!origins.is_empty(), options.is_edition(!origins.is_empty()));
+
+        let (is_list, needs_proof) =
+            (file.capacity == Capacity::Anything, options.if_stale != IfStale::Overwrite);
+        // Programs rename the keys of JSON Lines rows on purpose, and no other program respells them.
+        let mut strays = if needs_proof && !is_list { Strays::new(file.strays) } else { Strays::default() };
+        let mut lookalikes = Vec::new();
+        if has_stamps && strays.needs_rows() {
+            edits = self.go_over(edits, |row| {
+                strays.add(row);
+                Ok(())
+            })?;
+        } else if !has_stamps && needs_proof {
+            let mut search = Search::new(session, self.name(), is_list, replaced.is_some(), file.rows)?;
+            if search.needs_rows() {
+                edits = self.go_over(edits, |row| search.add(session, contents, row))?;
+            }
+            lookalikes = search.finish(session, self.name())?;
+        }
 
         // A deletion that other work has made too is still one of the file's edits.
         let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
@@ -104,6 +127,7 @@ impl Branch {
         });
         let is_first = version.is_empty()
             && head.tips.is_empty()
+            && lookalikes.is_empty()
             && !origins.values().any(|origin| origin.is_of_this_fleet)
             && !overlay.is_some_and(Overlay::makes_features);
         let mut shape = Shape::default();
@@ -118,7 +142,8 @@ impl Branch {
                 capacity: &file.capacity,
                 origins: &origins,
                 fleet: origins::fleet_of(&self.replica),
-                has_several_rows: file.rows > 1,
+                lookalikes: &lookalikes,
+                strays: &strays,
                 if_stale: options.if_stale,
                 resolves: edit.resolves,
                 has_marks: file.has_marks,
@@ -146,10 +171,13 @@ impl Branch {
         }
         // An edit that the branch had already gets a receipt too, and so does not count again once other work replaces it.
         let newer = std::mem::take(&mut tally.receipts).into_iter();
-        let newer = newer.map(|(id, newer)| Ok((id, origins[&id].receipts.with(session, newer.finish()?)?)));
+        let earlier = |id| {
+            lookalikes.iter().find(|it| it.id == id).map_or_else(|| &origins[&id].receipts, |it| &it.receipts)
+        };
+        let newer = newer.map(|(id, newer)| Ok((id, earlier(id).with(session, newer.finish()?)?)));
         let newer = newer.collect::<Result<Vec<_>>>()?;
         if !newer.is_empty() {
-            receipts::store(edit, self.name(), newer)?;
+            receipts::store(edit, self.name(), newer, has_stamps)?;
         }
         if edit.head.working == version {
             return Ok(());
@@ -160,11 +188,16 @@ impl Branch {
         Ok(())
     }
 
-    fn under_stored_keys(&self, session: &Session, contents: Tree, edits: Sorted) -> Result<Sorted> {
+    /// Rows can be read only once, so they are given back afresh.
+    fn go_over(
+        &self,
+        edits: Sorted,
+        mut each: impl FnMut(&mut larch_formats::Row) -> Result<()>,
+    ) -> Result<Sorted> {
         let mut sorter = Sorter::new(self.replica.dir());
         for row in edits.rows() {
             let mut row = row?;
-            row.edit.key = respelt_ids::stored_key(session, contents, row.edit.key)?;
+            each(&mut row)?;
             sorter.push_row(row)?;
         }
         Ok(sorter.finish()?)

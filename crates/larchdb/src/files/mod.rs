@@ -1,10 +1,12 @@
 //! JSON Lines, CSV and GeoJSON. To import, [`read`] a file and give it to [`Branch::import_with`]. To export,
 //! call [`Replica::export`](crate::Replica::export).
 
+pub(crate) mod baselines;
 mod batch;
 mod export;
 mod import;
 pub(crate) mod layouts;
+pub(crate) mod notices;
 mod origins;
 mod outcome;
 mod past;
@@ -13,7 +15,9 @@ mod respelt_ids;
 mod rows;
 mod selection;
 pub(crate) mod shown;
+mod strays;
 mod tally;
+mod unstamped;
 
 use std::fmt;
 
@@ -59,6 +63,17 @@ impl ImportOptions {
             ));
         }
         Ok(replace.then_some(range))
+    }
+
+    /// Refuses a range that was given an empty bound. That is far more often an unset variable than a wish to replace
+    /// every key, and the range itself may no longer show it.
+    pub fn check_bounds(has_empty_bound: bool) -> Result<()> {
+        if has_empty_bound {
+            return Err(Error::Invalid(
+                "a bound of the range is empty; to replace every key on that side, leave it out".into(),
+            ));
+        }
+        Ok(())
     }
 
     /// Whether the file stands for whole records, so that they lose the fields that it lacks.

@@ -8,6 +8,8 @@ use larch_formats::{Capacity, ExportId, short_hash};
 use larch_store::Session;
 use larch_tree::KeyRange;
 
+use super::notices::Notice;
+use super::past::each_commit_to_search;
 use super::receipts::Receipts;
 use super::shown::{Shown, view_of};
 use crate::history::{BranchHead, tables};
@@ -23,6 +25,8 @@ pub struct Origin {
     pub is_of_this_fleet: bool,
     pub capacity: Capacity,
     pub receipts: Receipts,
+    /// Of the imports that this branch has no receipts for.
+    pub notices: Vec<Notice>,
 }
 
 /// The [`ExportId::fleet`] of this replica's exports.
@@ -51,10 +55,24 @@ pub fn find(
             is_of_this_fleet: id.fleet == fleet_of(&branch.replica),
             capacity: capacity.as_exported(id.format, example.as_deref()),
             receipts: Receipts::find(session, id, branch.name())?,
+            notices: Vec::new(),
         };
         Ok((id, origin))
     };
-    exports.iter().map(origin).collect()
+    let mut origins: Origins = exports.iter().map(origin).collect::<Result<_>>()?;
+    let mut notices = Vec::new();
+    if !origins.is_empty() {
+        each_commit_to_search(session, head, &origins, |_, summary| {
+            let named = Notice::all_in(&summary).filter_map(|notice| Some((notice.export()?, notice)));
+            notices.extend(named.filter(|(id, _)| origins.contains_key(id)));
+        })?;
+    }
+    for (id, notice) in notices {
+        if let Some(origin) = origins.get_mut(&id).filter(|origin| !origin.receipts.include(&notice)) {
+            origin.notices.push(notice);
+        }
+    }
+    Ok(origins)
 }
 
 /// Another replica's export is known here if it was of a version that is kept, and of all keys or those `replaced`.

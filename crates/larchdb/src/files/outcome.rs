@@ -15,6 +15,8 @@ use super::past::Past;
 use super::respelt_ids;
 use super::rows::Row;
 use super::selection::digest_of_sides;
+use super::strays::Strays;
+use super::unstamped::Lookalike;
 use crate::history::{CommitId, Guesses, Version};
 use crate::{Result, State};
 
@@ -25,8 +27,12 @@ const NEIGHBOURS_BYTES: usize = 1 << 20;
 pub enum Doubt {
     /// It has no stamp of its own.
     NoStamp,
-    /// It has a new key, and no stamp in the file is for its own row's key.
+    /// It is an exported row under another key, or the key that such a row has left.
     OtherKeys,
+    /// It has no stamp, and would bring back a key that was deleted.
+    WasDeleted,
+    /// The file has no stamps, and is like an export since which the key has changed.
+    LikeAnExport,
     /// Its stamp is of a record that cannot be found here.
     UnknownRecord,
     /// The file lacks the key, and its export is not known here.
@@ -82,8 +88,9 @@ pub struct Judge<'a> {
     pub origins: &'a Origins,
     /// The [`ExportId::fleet`] of this replica's exports.
     pub fleet: [u8; 2],
-    /// A lone row under a new key was copied or renamed by hand, for all that its stamp can show.
-    pub has_several_rows: bool,
+    /// For a file with no stamps.
+    pub lookalikes: &'a [Lookalike],
+    pub strays: &'a Strays,
     pub if_stale: IfStale,
     pub resolves: bool,
     /// The file marks provisional values, so a row that repeats one does not choose it.
@@ -105,12 +112,19 @@ impl Judge<'_> {
                 self.overwrite(row, state, &mut outcome)?;
                 self.restate(key, state, &mut outcome)?;
                 outcome.receipt = self.receipt_of_unknown_edits(row).filter(|_| row.is_in_file);
+                outcome.needs_past =
+                    current.is_none() && self.origins.is_empty() && self.if_stale != IfStale::Overwrite;
             }
             Base::Unproven(doubt) => {
                 self.overwrite(row, state, &mut outcome)?;
-                outcome.doubt = outcome.write.as_ref().map(|_| doubt);
+                // One more side of an open conflict replaces nothing, and so needs no proof. In an export, the row
+                // may have been imported before.
+                let is_a_side =
+                    doubt == Doubt::NoStamp && outcome.joins && row.is_in_file && self.origins.is_empty();
+                outcome.doubt = outcome.write.as_ref().filter(|_| !is_a_side).map(|_| doubt);
                 outcome.needs_past = doubt == Doubt::UnknownRecord;
-                if self.if_stale == IfStale::Merge && outcome.write.take().is_some() {
+                if self.if_stale == IfStale::Merge && outcome.doubt.is_some() {
+                    outcome.write = None;
                     outcome.is_stale = true;
                 } else {
                     outcome.receipt = self.receipt_of_unknown_edits(row);
@@ -119,6 +133,9 @@ impl Judge<'_> {
             Base::Shown(id, origin, base) => {
                 self.merge(row, state, (id, origin, base), history, &mut outcome)?
             }
+        }
+        if self.is_plain_list() && !outcome.is_stale {
+            outcome.receipt = self.receipt_of_lookalike(row)?;
         }
         outcome.write.take_if(|side| outcome.joins && !outcome.restates && state.holds(side));
         if let Some(overlay) = self.overlay.filter(|_| row.is_in_file) {
@@ -130,6 +147,11 @@ impl Judge<'_> {
             }
         }
         Ok(outcome)
+    }
+
+    /// Whether the file is of JSON Lines rows, and has no stamps.
+    pub fn is_plain_list(&self) -> bool {
+        *self.capacity == Capacity::Anything && self.origins.is_empty()
     }
 
     fn stamp_of(&self, row: &Row) -> Option<Stamp> {
@@ -146,6 +168,15 @@ impl Judge<'_> {
         origin.is_of_this_fleet.then(|| (id, Receipt::of_unknown_edits()))
     }
 
+    /// With this, the row is doubted even if its key is changed back to what the export showed.
+    fn receipt_of_lookalike(&self, Row { edit, .. }: &Row) -> Result<Option<(ExportId, Receipt)>> {
+        let Some(it) = self.lookalikes.iter().find(|it| it.shown.covers_key(&edit.key)) else {
+            return Ok(None);
+        };
+        let is_edit = it.shown.get(self.session, &edit.key)? != edit.value;
+        Ok(is_edit.then(|| (it.id, Receipt::of_unknown_edits())))
+    }
+
     /// It stands for the file in rows that have no stamp.
     fn first_origin(&self) -> Option<(ExportId, &Origin)> {
         self.origins.first_key_value().map(|(id, origin)| (*id, origin))
@@ -153,24 +184,21 @@ impl Judge<'_> {
 
     fn base(&self, row: &Row, current: Option<&Bytes>, history: History) -> Result<Base<'_>> {
         let key = &row.edit.key;
+        if self.is_plain_list() {
+            let is_doubtful =
+                row.edit.value.as_ref() != current && self.has_left_a_lookalike(key, current)?;
+            return Ok(if is_doubtful { Base::Unproven(Doubt::LikeAnExport) } else { Base::Stored });
+        }
         if !row.is_in_file {
-            return self.base_of_lacking(key, current);
+            return Ok(match self.base_of_lacking(key, current)? {
+                Base::Shown(.., Some(value)) if self.strays.may_have_moved(key, &value) => {
+                    Base::Unproven(Doubt::OtherKeys)
+                }
+                base => base,
+            });
         }
         let Some((stamp, (id, origin))) = self.stamp_of(row).zip(self.origin_of(row)) else {
-            let is_own_format = *self.capacity == Capacity::Anything;
-            let is_rekeyed = self.has_several_rows
-                && row.marks.stamp.is_some_and(|stamp| stamp.export.fleet == self.fleet);
-            return Ok(match self.first_origin() {
-                Some((id, origin)) if current.is_none() && !self.was_shown(key)? => {
-                    Base::Shown(id, origin, None)
-                }
-                None if current.is_none() && is_rekeyed && !is_own_format => Base::Unproven(Doubt::OtherKeys),
-                None if current.is_none() => Base::Stored,
-                _ if row.marks.stamp.is_none() && is_own_format && self.is_as_exported(key, current)? => {
-                    Base::Stored
-                }
-                _ => Base::Unproven(Doubt::NoStamp),
-            });
+            return self.base_of_unstamped(row, current, history);
         };
         let is_base = |value: &Bytes| stamp.is_of(value);
         if current.is_some_and(is_base) {
@@ -190,7 +218,41 @@ impl Judge<'_> {
         Ok(base.map_or(Base::Unproven(Doubt::UnknownRecord), |base| Base::Shown(id, origin, Some(base))))
     }
 
-    /// Whether the file's exports, if it has any, are known here, and none shows that the key has changed since.
+    fn base_of_unstamped(&self, row: &Row, current: Option<&Bytes>, history: History) -> Result<Base<'_>> {
+        let (key, stray) = (&row.edit.key, row.marks.stamp);
+        let is_moved =
+            stray.is_some_and(|it| it.export.fleet == self.fleet && self.strays.is_moved(it.entry()));
+        let is_own_row = stray.is_none() && *self.capacity == Capacity::Anything;
+        Ok(match self.first_origin() {
+            _ if current.is_none() && is_moved => Base::Unproven(Doubt::OtherKeys),
+            Some((id, origin)) if current.is_none() && !self.was_shown(key)? => Base::Shown(id, origin, None),
+            None if current.is_none() && self.was_deleted(key, history)? => Base::Unproven(Doubt::WasDeleted),
+            None if current.is_none() => Base::Stored,
+            _ if is_own_row && self.is_as_exported(key, current)? => Base::Stored,
+            _ => Base::Unproven(Doubt::NoStamp),
+        })
+    }
+
+    /// Whether the key has been written since an export that the file may be.
+    fn has_left_a_lookalike(&self, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
+        for Lookalike { shown, receipts, .. } in self.lookalikes.iter().filter(|it| it.shown.covers_key(key))
+        {
+            if shown.get(self.session, key)?.as_ref() != current
+                || !receipts.get(self.session, key)?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether an absent key is in an earlier table, or history shows its deletion.
+    fn was_deleted(&self, key: &Bytes, history: History) -> Result<bool> {
+        let is_in_history = |(past, writers): (&Past, _)| past.has_deleted(self.session, key, writers);
+        Ok(self.has_left_a_lookalike(key, None)? || history.map_or(Ok(false), is_in_history)?)
+    }
+
+    /// Whether the file's exports are known here, and none shows that the key has changed since.
     fn is_as_exported(&self, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
         for origin in self.origins.values() {
             let Some(shown) = &origin.shown else { return Ok(false) };
@@ -214,11 +276,7 @@ impl Judge<'_> {
     fn base_of_lacking(&self, key: &[u8], current: Option<&Bytes>) -> Result<Base<'_>> {
         let fits = |capacity: &Capacity| current.is_none_or(|value| capacity.holds(key, value));
         if self.origins.is_empty() {
-            return Ok(match self.capacity {
-                Capacity::Anything => Base::Stored,
-                capacity if fits(capacity) => Base::Unproven(Doubt::NoStamp),
-                _ => Base::Spared,
-            });
+            return Ok(if fits(self.capacity) { Base::Unproven(Doubt::NoStamp) } else { Base::Spared });
         }
         let mut base = Base::Spared;
         for (&id, origin) in self.origins {
@@ -315,7 +373,16 @@ impl Judge<'_> {
         let edits = Edits { base: base.as_ref(), edited: edited.as_ref(), overlay: self.overlay };
         let received = origin.receipts.get(self.session, key)?;
         let mut earlier = received.clone();
-        if edited != base && edited.as_ref() != current && !origin.receipts.was_undone(self.session, key)? {
+        let is_new_edit = edited != base && edited.as_ref() != current;
+        if is_new_edit && origin.notices.iter().any(|notice| notice.covers(key)) {
+            // Any cell that is as it was exported may have been edited there, and changed back.
+            edits.suspect(
+                [&state.values().cloned().collect_vec(), std::slice::from_ref(&edited)],
+                true,
+                &mut earlier,
+            );
+        }
+        if is_new_edit && !origin.receipts.was_undone(self.session, key)? {
             outcome.needs_past = self.if_stale != IfStale::Overwrite;
             if let Some((past, writers)) = history {
                 for write in past.writes(self.session, key, writers) {

@@ -8,7 +8,8 @@ use itertools::Itertools;
 use larch_store::Session;
 
 use super::origins::Origins;
-use crate::history::{BranchHead, CommitId, Mainline, Sight, Version, Writers, held, tables};
+use super::shown::Shown;
+use crate::history::{BranchHead, CommitId, Mainline, Mark, Sight, Summary, Version, Writers, held, tables};
 use crate::{Result, State};
 
 /// How many commits are searched, and how many mainlines.
@@ -19,29 +20,20 @@ pub struct Past {
     writers: Writers,
     /// Versions before and after work whose commits are not here.
     steps: Vec<[Version; 2]>,
+    /// The same for the saves that are not yet a commit, if they count.
+    saves: Option<[Version; 2]>,
+    mainline: Version,
     /// If not, the writes are just those since the file's exports.
     pub may_be_older: bool,
 }
 
 impl Past {
     pub fn of(session: &Session, head: &BranchHead, origins: &Origins) -> Result<Past> {
-        let own: Option<Vec<_>> =
-            origins.values().map(|it| it.shown.as_ref().filter(|_| it.is_own)).collect();
-        let mut commits = BTreeSet::new();
-        for shown in own.iter().flatten() {
-            shown
-                .commits_since(session, head)?
-                .take(MOST_COMMITS)
-                .process_results(|ids| commits.extend(ids))?;
-        }
-        if own.is_none() {
-            let merged = head.mainline.ledger.commits(session, &[]).rev().take(MOST_COMMITS);
-            merged.process_results(|merged| commits.extend(merged.map(|(id, _)| id)))?;
-            commits.extend(head.pending(session, &[])?);
-        }
+        let (own, mut commits) = (own_exports(origins), BTreeSet::new());
+        each_commit_to_search(session, head, origins, |id, _| _ = commits.insert(id))?;
         let (writers, missing) = Writers::among_held(&Sight::new(session, &[]), commits)?;
-        let mut steps =
-            Vec::from_iter((own.is_none() && head.has_saves()).then_some([head.sealed, head.working]));
+        let saves = (own.is_none() && head.has_saves()).then_some([head.sealed, head.working]);
+        let mut steps = Vec::new();
         let mainlines =
             if missing.is_empty() { Vec::new() } else { mainlines_up_to(session, head.mainline)? };
         for (new, old) in mainlines.iter().tuple_windows() {
@@ -50,7 +42,7 @@ impl Past {
                 steps.push([old.version, new.version]);
             }
         }
-        Ok(Past { writers, steps, may_be_older: own.is_none() })
+        Ok(Past { writers, steps, saves, mainline: head.mainline.version, may_be_older: own.is_none() })
     }
 
     /// The commits that wrote each of the keys, which ascend.
@@ -70,10 +62,61 @@ impl Past {
             let update = held(session, *id)?.change.updates_of(session, keys)?.next().transpose()?.flatten();
             Ok(update.map(|update| [update.old, update.new]))
         });
+        let by_steps = self.saves.iter().chain(&self.steps);
         let by_steps =
-            self.steps.iter().map(move |[old, new]| Ok([old.state(session, key)?, new.state(session, key)?]));
+            by_steps.map(move |[old, new]| Ok([old.state(session, key)?, new.state(session, key)?]));
         by_commits.flatten_ok().chain(by_steps.filter_ok(|[old, new]| old != new))
     }
+
+    /// Whether somebody deleted a key that is absent now. A crew that only took back its own addition does not count.
+    pub fn has_deleted(&self, session: &Session, key: &Bytes, writers: &[CommitId]) -> Result<bool> {
+        for version in self.steps.iter().flatten().chain([&self.mainline]) {
+            if version.contents.get_unloaded(session, key)?.is_some() {
+                return Ok(true);
+            }
+        }
+        for id in writers {
+            let held = held(session, *id)?;
+            let update =
+                held.change.updates_of(session, std::slice::from_ref(key))?.next().transpose()?.flatten();
+            if update.is_some_and(|it| it.old.value().is_some() && it.new.value().is_none())
+                && !matches!(Mark::of(session, held.marks, key)?, Some(Mark::PutBack(_)))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// What the file's exports showed, if it has any and this replica made them all.
+fn own_exports(origins: &Origins) -> Option<Vec<&Shown>> {
+    let own = origins.values().map(|it| it.shown.as_ref().filter(|_| it.is_own));
+    own.collect::<Option<Vec<_>>>().filter(|own| !own.is_empty())
+}
+
+/// Visits the commits of `head` that may be later than the file's exports.
+pub fn each_commit_to_search(
+    session: &Session,
+    head: &BranchHead,
+    origins: &Origins,
+    mut visit: impl FnMut(CommitId, Summary),
+) -> Result<()> {
+    let mut visit = |commit: Result<(CommitId, Summary)>| commit.map(|(id, summary)| visit(id, summary));
+    let Some(own) = own_exports(origins) else {
+        let merged = head.mainline.ledger.commits(session, &[]).rev().take(MOST_COMMITS);
+        return pending_commits(session, head)?.chain(merged).try_for_each(visit);
+    };
+    own.iter()
+        .try_for_each(|shown| shown.commits_since(session, head)?.take(MOST_COMMITS).try_for_each(&mut visit))
+}
+
+/// The commits of `head` that its mainline lacks.
+pub fn pending_commits<'a>(
+    session: &'a Session,
+    head: &BranchHead,
+) -> Result<impl Iterator<Item = Result<(CommitId, Summary)>> + use<'a>> {
+    Ok(head.pending(session, &[])?.into_iter().map(|id| Ok((id, held(session, id)?.commit.summary))))
 }
 
 /// `last`, and the retained mainlines that led to it, newest first.

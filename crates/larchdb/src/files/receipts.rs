@@ -9,11 +9,12 @@ use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
+use super::notices::{self, Notice};
 use crate::Result;
 use crate::encoding::decode;
 use crate::history::{Stored, tables};
 use crate::replica::HeadEdit;
-use crate::tables::IMPORTS;
+use crate::tables::{IMPORTS, NOTICES};
 
 /// For each branch.
 const MOST_IMPORTS: usize = 1000;
@@ -46,12 +47,15 @@ fn imports_of(session: &Session, branch: &str) -> Result<Vec<((String, u64), Ret
 pub struct Receipts {
     standing: Tree,
     undone: Vec<Tree>,
+    /// The [digests](Notice::digest) of all that it has had.
+    digests: BTreeSet<[u8; 4]>,
 }
 
 impl Receipts {
     pub fn find(session: &Session, export: ExportId, branch: &str) -> Result<Receipts> {
         let (export, mut found) = (export.to_string(), Receipts::default());
         for (_, returned) in imports_of(session, branch)?.into_iter().filter(|(_, it)| it.export == export) {
+            found.digests.insert(Notice::digest(returned.receipts));
             match returned {
                 Returned { is_undone: true, receipts, .. } => found.undone.push(receipts),
                 Returned { receipts, .. } => found.standing = receipts,
@@ -64,6 +68,11 @@ impl Receipts {
     pub fn exist(session: &Session, export: ExportId) -> Result<bool> {
         let export = export.to_string();
         IMPORTS.all(session).process_results(|mut all| all.any(|(_, it)| it.export == export))
+    }
+
+    /// Whether the notice is of one of this branch's own imports.
+    pub fn include(&self, notice: &Notice) -> bool {
+        self.digests.contains(&notice.receipts)
     }
 
     pub fn get(&self, session: &Session, key: &[u8]) -> Result<Receipt> {
@@ -82,8 +91,13 @@ impl Receipts {
     }
 }
 
-/// Stores the receipts of the import that `edit` has just saved.
-pub fn store(edit: &mut HeadEdit, branch: &str, newer: Vec<(ExportId, Tree)>) -> Result<()> {
+/// Stores the receipts of the import that `edit` has just saved. Other replicas can use them only if it `has_stamps`.
+pub fn store(
+    edit: &mut HeadEdit,
+    branch: &str,
+    newer: Vec<(ExportId, Tree)>,
+    has_stamps: bool,
+) -> Result<()> {
     let all = imports_of(&edit.session, branch)?;
     let (first, move_number) =
         (all.last().map_or(0, |((_, number), _)| number + 1), edit.head.moves.checked_sub(1));
@@ -93,6 +107,10 @@ pub fn store(edit: &mut HeadEdit, branch: &str, newer: Vec<(ExportId, Tree)>) ->
         all.iter().rev().partition(|(_, it)| !it.is_undone && seen.insert(&it.export));
     for (place, _) in latest.into_iter().chain(repeated).skip(MOST_IMPORTS.saturating_sub(newer.len())) {
         IMPORTS.remove(&mut edit.batch, place);
+    }
+    if has_stamps {
+        let notices = newer.iter().map(|(export, receipts)| Notice::of(&edit.session, *export, *receipts));
+        notices::post(&edit.session, &mut edit.batch, branch, move_number, notices.try_collect()?)?;
     }
     for (number, (export, receipts)) in (first..).zip(newer) {
         let returned = Returned { export: export.to_string(), move_number, is_undone: false, receipts };
@@ -108,11 +126,12 @@ pub fn forget_move(session: &Session, batch: &mut Batch, branch: &str, move_numb
             IMPORTS.set(batch, &place, &Returned { is_undone: true, ..returned });
         }
     }
-    Ok(())
+    notices::forget_move(session, batch, branch, move_number)
 }
 
 /// A new branch has what was imported into the branch that it is made from, and nothing of an earlier namesake's.
 pub fn start_branch(session: &Session, batch: &mut Batch, name: &str, source: &str) -> Result<()> {
+    NOTICES.remove(batch, &name.into());
     let earlier = imports_of(session, name)?;
     earlier.iter().for_each(|(place, _)| IMPORTS.remove(batch, place));
     let first = earlier.last().map_or(0, |((_, number), _)| number + 1);

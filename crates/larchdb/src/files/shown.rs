@@ -15,11 +15,12 @@ use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
+use super::past::pending_commits;
 use crate::encoding::encode;
-use crate::history::{BranchHead, CommitId, Ledger, Stored, tables};
+use crate::history::{BranchHead, CommitId, Ledger, Stored, Summary, Update, tables};
 use crate::replica::{Replica, commit_if_any};
 use crate::streams::join;
-use crate::tables::{BASELINES, EXPORTS};
+use crate::tables::{BASELINES, EXPORTS, Key, Table};
 use crate::{Error, Result};
 
 const MOST_EXPORTS: usize = 1000;
@@ -36,16 +37,16 @@ pub struct Shown {
     /// Later ones have higher numbers.
     number: u64,
     /// The local branch that was exported. Its work is not an earlier state of any other.
-    branch: Option<String>,
+    pub(super) branch: Option<String>,
     range: (Bound<Bytes>, Bound<Bytes>),
     /// The newest commits that the version held beyond its ledger.
     pending: BTreeSet<CommitId>,
     #[serde(skip)]
     ledger: Tree,
     #[serde(skip)]
-    version: Tree,
+    pub(super) version: Tree,
     #[serde(skip)]
-    overrides: Tree,
+    pub(super) overrides: Tree,
 }
 
 impl Stored for Shown {
@@ -76,7 +77,18 @@ impl Shown {
 
     pub fn find(session: &Session, id: ExportId, branch: &str) -> Result<Option<Shown>> {
         let found = EXPORTS.get(session, &id.to_string())?;
-        Ok(found.filter(|shown| shown.branch.as_ref().is_none_or(|own| own == branch)))
+        Ok(found.filter(|shown| shown.is_for(branch)))
+    }
+
+    /// All that are remembered, newest first.
+    pub fn all(session: &Session) -> Result<Vec<(ExportId, Shown)>> {
+        let all = newest_first(session)?.into_iter();
+        Ok(all.filter_map(|(id, shown)| Some((ExportId::parse(&id)?, shown))).collect())
+    }
+
+    /// Whether it is an earlier state of `branch`.
+    pub fn is_for(&self, branch: &str) -> bool {
+        self.branch.as_ref().is_none_or(|own| own == branch)
     }
 
     pub fn next_number(session: &Session) -> Result<u64> {
@@ -117,15 +129,35 @@ impl Shown {
         KeyRange { start: self.range.0.clone(), end: self.range.1.clone() }
     }
 
+    pub fn covers_key(&self, key: &[u8]) -> bool {
+        self.range().contains(key)
+    }
+
     /// The commits of `head` that the export did not have.
     pub fn commits_since<'a>(
         &'a self,
         session: &'a Session,
         head: &BranchHead,
-    ) -> Result<impl Iterator<Item = Result<CommitId>> + use<'a>> {
-        let merged = head.mainline.ledger.gained_since(session, Ledger(self.ledger)).map_ok(|(id, _)| id);
-        let all = head.pending(session, &[])?.into_iter().map(Ok).chain(merged);
-        Ok(all.filter_ok(|id| !self.pending.contains(id)))
+    ) -> Result<impl Iterator<Item = Result<(CommitId, Summary)>> + use<'a>> {
+        let merged = head.mainline.ledger.gained_since(session, Ledger(self.ledger));
+        Ok(pending_commits(session, head)?.chain(merged).filter_ok(|(id, _)| !self.pending.contains(id)))
+    }
+
+    /// For a `head` that has the exported contents: whether it may have had others since, or the export came back.
+    pub fn may_be_overtaken(&self, session: &Session, head: &BranchHead) -> Result<bool> {
+        for commit in self.commits_since(session, head)? {
+            let (id, summary) = commit?;
+            let Some(held) = tables::COMMITS.get(session, &id)?.filter(|_| summary.imports.is_none()) else {
+                return Ok(true);
+            };
+            for update in held.change.updates(session) {
+                let Update { key, new, .. } = update?;
+                if !new.values().eq(head.working.state(session, &key)?.values()) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the export had all the commits of `ledger`.
@@ -185,27 +217,33 @@ fn newest_first(session: &Session) -> Result<Vec<(String, Shown)>> {
 /// Moves every export on to its branch's present version, so that a collection can free the older ones.
 pub fn trim(replica: &Replica) -> Result<()> {
     let (session, mut batch, mut kept) = (replica.session()?, Batch::default(), 0);
-    for record in session.scan(&BASELINES.name(&())) {
-        batch.remove(record?.0);
-    }
     super::receipts::trim(&session, &mut batch)?;
-    for (id, shown) in newest_first(&session)? {
+    let mut move_on = |shown: Shown| -> Result<Option<Shown>> {
         let branch = shown.branch.clone().unwrap_or_else(|| replica.default_branch().into());
         let version = tables::BRANCHES.get(&session, &branch)?.map(|head| head.working.contents);
-        let before = shown.version;
         let allowance =
             |version: Tree| (version.len() / KEYS_PER_OVERRIDE).max(LEAST_ALLOWANCE).saturating_sub(kept);
-        let moved = match version.map(|version| shown.moved_to(&session, version, allowance(version))) {
+        let moved = match version.map(|version| shown.clone().moved_to(&session, version, allowance(version)))
+        {
+            Some(Err(error)) if error.is_failing_disk() => Some(shown),
             Some(Err(error)) if error.is_on_this_disk() => None,
             moved => moved.transpose()?.flatten(),
         };
         kept += moved.as_ref().map_or(0, |moved| moved.overrides.len());
+        Ok(moved)
+    };
+    for (id, shown) in newest_first(&session)? {
+        let (before, moved) = (shown.version, move_on(shown)?);
         if moved.as_ref().is_none_or(|moved| moved.version != before) {
-            EXPORTS.expect_unchanged(&mut batch, &session, &id)?;
-            match moved {
-                Some(moved) => EXPORTS.set(&mut batch, &id, &moved),
-                None => EXPORTS.remove(&mut batch, &id),
-            }
+            replace(&session, &mut batch, EXPORTS, &id, moved)?;
+        }
+    }
+    let baselines: Vec<_> = BASELINES.all(&session).try_collect()?;
+    for (id, baseline) in baselines.into_iter().sorted_by_key(|(_, it)| Reverse(it.number)) {
+        let before = baseline.shown().map(|shown| shown.version);
+        let moved = baseline.shown().map(&mut move_on).transpose()?.flatten();
+        if moved.as_ref().is_none_or(|moved| Some(moved.version) != before) {
+            replace(&session, &mut batch, BASELINES, &id, moved.map(|moved| baseline.resting_on(&moved)))?;
         }
     }
     match commit_if_any(&session, batch) {
@@ -213,4 +251,19 @@ pub fn trim(replica: &Replica) -> Result<()> {
         Err(Error::Store(larch_store::Error::Changed { .. })) => Ok(()),
         done => done,
     }
+}
+
+fn replace<K: Key, V: Stored>(
+    session: &Session,
+    batch: &mut Batch,
+    table: Table<K, V>,
+    id: &K,
+    value: Option<V>,
+) -> Result<()> {
+    table.expect_unchanged(batch, session, id)?;
+    match value {
+        Some(value) => table.set(batch, id, &value),
+        None => table.remove(batch, id),
+    }
+    Ok(())
 }

@@ -31,8 +31,8 @@ pub struct Tally<'a> {
     pub receipts: BTreeMap<ExportId, Sorter>,
     first_key: Option<Bytes>,
     last_key: Vec<u8>,
-    /// How many keys go only because the file lacks them.
-    lacking: u64,
+    /// The keys that go only because the file lacks them.
+    lacking: Keys,
     stale: Keys,
     spared: Keys,
     /// The records whose malformed geometry the file drops or closes.
@@ -55,7 +55,7 @@ impl<'a> Tally<'a> {
             receipts: BTreeMap::new(),
             first_key: None,
             last_key: Vec::new(),
-            lacking: 0,
+            lacking: Keys::default(),
             stale: Keys::default(),
             spared: Keys::default(),
             repaired: Keys::default(),
@@ -123,7 +123,9 @@ impl<'a> Tally<'a> {
             (false, _) => &mut self.counts.added,
             (true, _) => &mut self.counts.changed,
         } += 1;
-        self.lacking += u64::from(!is_in_file);
+        if !is_in_file {
+            self.lacking.add(&key);
+        }
         Ok(Some((Edit { key, value }, outcome.joins)))
     }
 
@@ -138,13 +140,16 @@ impl<'a> Tally<'a> {
             self.refuse(self.doubts_explained(absent.as_deref(), has_stamps))?;
         }
         let covered = covered.map(|covered| covered - self.spared.count);
+        // With no stamps, nothing shows that even a lone key is older than the file.
+        let least = u64::from(has_stamps || self.options.if_stale != IfStale::MergeIfSure);
         if let Some(covered) =
-            covered.filter(|covered| self.lacking > (covered / 2).max(1) && !self.options.force)
+            covered.filter(|covered| self.lacking.count > (covered / 2).max(least) && !self.options.force)
         {
             self.refuse(format!(
-                "replacing would delete {} of {covered} keys. If the file is only a part of the data, name its \
+                "replacing would delete {} of {covered} keys: {}. If the file is only a part of the data, name its \
                  range with --prefix, --from or --to. If they should go, add --force",
-                self.lacking
+                self.lacking.count,
+                self.lacking.named().unwrap_or_default()
             ))?;
         }
         let fate =
@@ -177,8 +182,14 @@ impl<'a> Tally<'a> {
             let cause = match doubt {
                 Doubt::NoStamp => "there is no larch_base stamp to show what was exported for",
                 Doubt::OtherKeys => {
-                    "every row was exported under another key, so --key may be wrong or a program may have changed \
-                     the ids, for"
+                    "a row was exported under another key, so --key may be wrong or a program may have changed its \
+                     id, for"
+                }
+                Doubt::WasDeleted => {
+                    "there is no larch_base stamp to show that the file is newer than the deletion of"
+                }
+                Doubt::LikeAnExport => {
+                    "the file has no larch_base stamps, and may be an export that is older than the last change of"
                 }
                 Doubt::UnknownRecord => {
                     "this replica cannot find the record that was exported, though the exporting one may, for"

@@ -119,7 +119,7 @@ impl Commit {
 
     /// The same without the signatures. A replica checks its own commits so, and seals none that peers would refuse.
     pub fn check_form(&self) -> Result<()> {
-        let Summary { author, branch, message, .. } = &self.summary;
+        let (Summary { author, branch, .. }, message) = (&self.summary, self.summary.stored_message());
         if author != self.certificate.name() {
             return Err(Refusal::BadSignature.into());
         }

@@ -1,5 +1,7 @@
 //! What the ledger says of each commit.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +30,15 @@ pub struct Summary {
     pub delay: u64,
     /// Tells a replica from its copies, which have the same name and key.
     pub life: u32,
+    /// Tells other replicas which exports have been imported. It is stored at the end of the message, where every
+    /// release of format 2 passes it on.
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub imports: Option<String>,
 }
+
+/// Comes between a stored message and its [`Summary::imports`].
+const IMPORTS_MARK: &str = "\0imports ";
 
 /// How many of a commit's edits add a key, and how many delete one. The rest change a key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,14 +90,44 @@ impl Summary {
         self.edits == edits && self.tally.is_none_or(|own| own == tally)
     }
 
+    pub(super) fn stored_message(&self) -> Cow<'_, str> {
+        match &self.imports {
+            Some(imports) => [&self.message, IMPORTS_MARK, imports].concat().into(),
+            None => self.message[..].into(),
+        }
+    }
+
+    /// How many bytes [`imports`](Summary::imports) may have beside `message`.
+    pub(crate) fn room_for_imports(message: &str) -> usize {
+        super::MAX_MESSAGE.saturating_sub(message.len() + IMPORTS_MARK.len())
+    }
+
     pub(super) fn split(&self) -> (impl Serialize, Option<Added>) {
-        let Summary { author, branch, time, message, edits, tally, span, delay, life } = self;
-        ((author, branch, time, message, edits), tally.map(|tally| (tally, *span, *delay, *life)))
+        let Summary { author, branch, time, edits, tally, span, delay, life, .. } = self;
+        (
+            (author, branch, time, self.stored_message(), edits),
+            tally.map(|tally| (tally, *span, *delay, *life)),
+        )
     }
 
     pub(super) fn join((author, branch, time, message, edits): Common, added: Option<Added>) -> Summary {
         let (tally, span, delay, life) = added.unwrap_or_default();
-        Summary { author, branch, time, message, edits, tally: added.map(|_| tally), span, delay, life }
+        let (message, imports) = match message.split_once(IMPORTS_MARK) {
+            Some((message, imports)) => (message.into(), Some(imports.into())),
+            None => (message, None),
+        };
+        Summary {
+            author,
+            branch,
+            time,
+            message,
+            edits,
+            tally: added.map(|_| tally),
+            span,
+            delay,
+            life,
+            imports,
+        }
     }
 
     /// Its entry in a ledger. That of a commit of format 1 ends early, and so has the bytes that 0.1 gave it.

@@ -256,6 +256,10 @@ impl<'a> HeadEdit<'a> {
         while self.head.tips.len() + writes_off.len() > MOST_PARENTS {
             self.gather_tips(&summary)?;
         }
+        if has_the_moves {
+            let room = Summary::room_for_imports(message);
+            summary.imports = crate::files::notices::take(&self.session, &mut self.batch, &self.name, room)?;
+        }
         let held = loop {
             let (mut head, saves) = (self.head.clone(), (Measured { ..saves }, marks));
             let held = head.seal(

@@ -13,9 +13,9 @@ use larch_tree::Hash;
 use larch_trust::{Fact, Identity, PublicKey};
 
 pub(crate) use self::table::plain_record;
-pub use self::table::{Stored, Table};
+pub use self::table::{Key, Stored, Table};
 use crate::exchange::{apply, joining, no_delta, parcels, setbacks, sightings, step, uploads};
-use crate::files::{layouts, receipts, shown};
+use crate::files::{baselines, layouts, notices, receipts, shown};
 use crate::history::{
     BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, SlimJoins,
     Withdrawals,
@@ -235,8 +235,10 @@ schema! {
     EXPORTS = "export/", String => shown::Shown, Drop;
     /// What imports of exports have brought to each branch, in order.
     IMPORTS = "import/", (String, u64) => receipts::Returned, Drop;
-    /// What exports showed before their rows had stamps. A collection removes these unread.
-    BASELINES = "baseline/", () => (), Drop;
+    /// Word of each branch's imports, for its next commit to carry.
+    NOTICES = "import-notices/", String => notices::Waiting;
+    /// What exports showed before their rows had stamps.
+    BASELINES = "baseline/", Hash => baselines::Baseline, Drop;
     /// The layouts of imported files.
     LAYOUTS = "layout/", u64 => layouts::Kept;
 }

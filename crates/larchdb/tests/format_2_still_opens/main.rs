@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larchdb::files::{ReadOptions, read};
+use larchdb::files::{IfStale, ImportOptions, Imported, ReadOptions, read};
 use larchdb::sync::Event;
 use larchdb::{Environment, ErrorKind, KeyRange, Replica, Snapshot};
 use same_place::SamePlace;
@@ -200,6 +200,67 @@ fn an_old_export_saves_only_its_own_edits_or_is_refused() {
         Err(refusal) => assert_eq!(refusal.kind(), ErrorKind::Invalid),
     }
     assert_eq!(states(&home(&van).snapshot().unwrap()), right);
+}
+
+/// The rows of lots as that build exported them, and as a program lists them.
+fn rows_of(lots: impl IntoIterator<Item = (usize, &'static str)>) -> String {
+    let row =
+        |(n, owner)| serde_json::json!({"key": key(n), "value": lot(n, owner, "field")}).to_string() + "\n";
+    lots.into_iter().map(row).collect()
+}
+
+fn import_rows(replica: &Replica, rows: &str, options: &ImportOptions) -> larchdb::Result<Imported> {
+    home(replica)
+        .import_with(read(rows.as_bytes(), &ReadOptions::default(), replica.dir())?, options, || Ok(()))
+}
+
+/// The depot remembers its JSON Lines export of lots 200 to 209. Another crew has changed lot 201 since.
+#[test]
+fn an_old_export_of_json_lines_undoes_no_later_work() {
+    let edited =
+        |lots: std::ops::Range<usize>| rows_of(lots.map(|n| (n, if n == 202 { "Wen" } else { "Ines" })));
+    let district = Some(KeyRange::prefix(b"parcel/000020"));
+    let rewritten = rows_of((200..210).map(|n| (n, "Wen")));
+    let new = key(209) + "b";
+    for (file, replace, doubted) in [
+        (edited(200..210), None, vec![key(201), key(208)]),
+        (edited(200..210), district, vec![key(201), key(208), new.clone()]),
+        (rewritten, None, vec![key(201), key(208)]),
+        (edited(200..210).lines().skip(1).take(5).join("\n"), None, vec![key(201)]),
+    ] {
+        let Thawed { depot, dir: _dir, .. } = thaw();
+        home(&depot).delete(key(208)).unwrap();
+        home(&depot).put(new.clone(), "new").unwrap();
+        depot.gc().unwrap();
+        let mut right = states(&home(&depot).snapshot().unwrap());
+        let options = ImportOptions { replace, ..ImportOptions::default() };
+        let refusal = import_rows(&depot, &file, &options).unwrap_err().to_string();
+        assert!(
+            refusal.contains(&format!("last change of {:?}\n", doubted.iter().format(", "))),
+            "{refusal}"
+        );
+
+        let done =
+            import_rows(&depot, &file, &ImportOptions { if_stale: IfStale::Merge, ..options }).unwrap();
+        assert_eq!(text(&done.saved, &key(202)), lot(202, "Wen", "field"));
+        let mut found = states(&done.saved);
+        for all in [&mut found, &mut right] {
+            all.retain(|key, _| doubted.iter().any(|it| it == key));
+        }
+        assert_eq!(found, right);
+    }
+}
+
+#[test]
+fn a_list_of_edits_is_saved_unless_it_mostly_repeats_an_old_export() {
+    let Thawed { depot, dir: _dir, .. } = thaw();
+    let cut_down = rows_of([201, 203, 204].map(|n| (n, "Ines")));
+    import_rows(&depot, &cut_down, &ImportOptions::default()).unwrap_err();
+    for owner in ["Ines", "Wen", "Ines"] {
+        let list = rows_of([(201, owner), (203, "Ines"), (300, owner), (301, "Kofi")]);
+        let done = import_rows(&depot, &list, &ImportOptions::default()).unwrap();
+        assert_eq!(states(&done.saved)[key(201).as_bytes()], [lot(201, owner, "field").map(Into::into)]);
+    }
 }
 
 #[test]

@@ -48,8 +48,8 @@ fn export_as(scene: &mut Scene, wants_table: bool) -> Checked<bool> {
     Ok(true)
 }
 
-/// Edits or removes one row of the file, and imports it in place of the whole branch. Only the crew's edits may count,
-/// apart from JSON Lines with no stamp at all, which are plain writes. The `office` module plays richer files.
+/// Edits or removes one row of the file, and imports it in place of the whole branch. Only the crew's edits may count.
+/// The `office` module plays richer files.
 pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let (key, word) = (scene.key(), scene.word(Slot::Value));
     let before = scene.notebook().contents();
@@ -90,10 +90,13 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let (mut deeds, mut meant) = (Vec::new(), Vec::new());
     for key in KEYS {
         let (shown, found) = (&before[key], &after[key]);
-        // A table with no stamp at all is no export, and may add any key.
-        let is_added = file.stamps.is_empty() && *shown == Value::Absent.into();
-        let is_plain = if file.is_table { is_added } else { file.stamps.is_empty() };
-        if found == shown && ((is_plain && !file.is_table) || file.rows[key] != file.saved[key]) {
+        // A table with no stamp at all is no export. It may add a key, and never deletes a value that is no record.
+        let is_bare = file.is_table && !file.stamps.keys().any(|key| file.rows[key].is_record());
+        let is_plain = file.is_table && file.stamps.is_empty() && *shown == Value::Absent.into();
+        if is_bare && file.rows[key] == Value::Absent && !fits_a_table(shown.last()) && found == shown {
+            continue;
+        }
+        if found == shown && file.rows[key] != file.saved[key] {
             let row = Some(&file.rows[key]).filter(|row| shown.0.contains(row));
             meant.push((key, row.unwrap_or(shown.last()).clone()));
         }

@@ -50,6 +50,8 @@ pub struct Delivery {
     pub value: Option<char>,
     /// If the import made this very edit in a commit of its own: how often its machine had synced then.
     pub committed: Option<u64>,
+    /// If the import saved anything: how many syncs the fleet had made by then.
+    pub saved: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -67,6 +69,8 @@ pub struct Desk {
     pub delivered: BTreeMap<Cell, Vec<Delivery>>,
     /// Those of all the copies of its export.
     pub delivered_by_any: Rc<RefCell<BTreeMap<Cell, Vec<Delivery>>>>,
+    /// The lots that any copy has offered an edit of, even if it was declined or undone.
+    pub offered: Rc<RefCell<BTreeSet<Lot>>>,
 }
 
 impl Desk {
@@ -90,8 +94,20 @@ impl Desk {
             marks.insert(lot, marks_in(&cells));
         }
         let (rows, columns, mark_names) = (shown.clone(), (0..FIELDS.len()).collect(), marks_in(&header));
-        let (delivered, delivered_by_any) = Default::default();
-        Desk { name, exporter, prefix, shown, rows, columns, mark_names, marks, delivered, delivered_by_any }
+        let (delivered, delivered_by_any, offered) = Default::default();
+        Desk {
+            name,
+            exporter,
+            prefix,
+            shown,
+            rows,
+            columns,
+            mark_names,
+            marks,
+            delivered,
+            delivered_by_any,
+            offered,
+        }
     }
 
     pub fn edit(&mut self, edit: &Edit) {

@@ -34,8 +34,8 @@ struct Office {
     desks: BTreeMap<usize, Desk>,
     /// Every value that has been given to a cell by anyone, and the deletions.
     written: BTreeSet<(Lot, usize, Option<char>)>,
-    /// How often each machine has synced.
-    syncs: [u64; MACHINES.len()],
+    /// The van of each sync, in order.
+    syncs: Vec<usize>,
 }
 
 /// Runs the errands, and gives the first wrong result, or else how many imports were saved and how many refused.
@@ -102,7 +102,7 @@ impl Office {
                 machine.sync(depot)?;
                 depot.replica.integrate()?;
                 machine.sync(depot)?;
-                self.syncs[van] += 1;
+                self.syncs.push(van);
             }
             Errand::Commit { at } => _ = home(&self.machines[at].replica)?.commit("")?,
             Errand::Collect { at } => {
@@ -198,25 +198,28 @@ impl Office {
     ) -> Checked<bool> {
         let replica = self.machines[at].replica.clone();
         let mut branch = home(&replica)?;
-        let attempt = |branch: &Branch, if_stale| {
+        let attempt = |branch: &Branch, if_stale, dry_run| {
             let how =
                 ReadOptions { format: Some(Format::Csv), key: Some("lot".into()), ..ReadOptions::default() };
             let rows =
                 read(file.text().as_bytes(), &how, &std::env::temp_dir()).map_err(larchdb::Error::from)?;
             let (replace, name) =
                 (replaces.then(|| KeyRange::prefix(file.prefix.as_bytes())), Some(file.name.into()));
-            let options = ImportOptions { replace, force: true, if_stale, name, ..ImportOptions::default() };
+            let options =
+                ImportOptions { replace, force: true, if_stale, dry_run, name, ..ImportOptions::default() };
             match branch.import_with(rows, &options, || Ok(())) {
                 Err(error) if error.kind() == ErrorKind::Invalid => Ok(Err(error.to_string())),
                 done => Checked::Ok(Ok(done?)),
             }
         };
         let before = lots_of(&branch.snapshot()?)?;
+        let mut is_undone = false;
         match manner {
             Manner::Plain => {}
             Manner::Committed => _ = branch.commit("")?,
             Manner::UndoneFirst => {
-                if attempt(&branch, IfStale::default())?.is_ok_and(|done| !done.counts.is_idle()) {
+                if attempt(&branch, IfStale::default(), false)?.is_ok_and(|done| !done.counts.is_idle()) {
+                    is_undone = true;
                     let undone = lots_of(&branch.snapshot()?)?;
                     branch.commit("")?;
                     branch.undo()?;
@@ -226,7 +229,11 @@ impl Office {
                 }
             }
             Manner::OnRemadeBranch => {
-                _ = attempt(&replica.create_branch("trial", replica.default_branch())?, IfStale::default())?;
+                _ = attempt(
+                    &replica.create_branch("trial", replica.default_branch())?,
+                    IfStale::default(),
+                    false,
+                )?;
                 replica.delete_branch("trial")?;
                 branch = replica.create_branch("trial", replica.default_branch())?;
             }
@@ -234,19 +241,25 @@ impl Office {
         let is_restored = lots_of(&branch.snapshot()?)? == before;
         Fault::CameBack.unless(is_restored, || "undoing the import left another state".into())?;
 
-        let first = attempt(&branch, IfStale::default())?;
+        let first = attempt(&branch, IfStale::default(), false)?;
         let refusal = first.as_ref().err().cloned();
+        let tried = refusal.as_ref().map(|_| attempt(&branch, IfStale::default(), true)).transpose()?;
+        let doubted = tried.and_then(Result::ok).map(|tried| tried.doubted).unwrap_or_default();
+        let named = errand::LOTS.into_iter().filter(|lot| doubted.iter().any(|key| key == lot)).collect();
         let done = match (&refusal, answer.choice(refusal.as_deref())) {
-            (Some(_), Some(if_stale)) => attempt(&branch, if_stale)?.ok(),
+            (Some(_), Some(if_stale)) => attempt(&branch, if_stale, false)?.ok(),
             _ => first.ok(),
         };
         let after = lots_of(&branch.snapshot()?)?;
-        let (stale, syncs) = (done.map(|done| done.counts.stale), self.syncs);
-        let import = Import { at, replaces, refusal, answer, stale, before, after, syncs };
+        let (notes, syncs) = (done.map(|done| done.notes), self.syncs.clone());
+        let import = Import { at, replaces, refusal, named, answer, notes, before, after, syncs };
         import.judge(file, &self.written)?;
+        if is_undone || (import.notes.is_some() && manner != Manner::OnRemadeBranch) {
+            import.note_offers(file);
+        }
         match manner {
             Manner::OnRemadeBranch => _ = replica.delete_branch("trial")?,
-            _ if stale.is_none() => {}
+            _ if import.notes.is_none() => {}
             _ => {
                 let is_committed = manner == Manner::Committed && branch.commit("")?.is_some();
                 import.note_delivery(file, is_committed);

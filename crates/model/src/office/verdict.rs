@@ -12,12 +12,25 @@ pub struct Import {
     pub replaces: bool,
     /// What it said at first, if it refused.
     pub refusal: Option<String>,
+    /// The lots that it was refused for, as a dry run lists them.
+    pub named: BTreeSet<Lot>,
     pub answer: Answer,
-    /// How many records it said that it kept other work in. `None` if nothing was saved.
-    pub stale: Option<u64>,
+    /// What it said of what it did. `None` if nothing was saved.
+    pub notes: Option<Vec<String>>,
     pub before: Lots,
     pub after: Lots,
-    pub syncs: [u64; 3],
+    /// The van of each sync so far.
+    pub syncs: Vec<usize>,
+}
+
+type Written = BTreeSet<(Lot, usize, Option<char>)>;
+
+/// Whether a message names the lot, or counts it among those that follow the first ten. Those are in order of key.
+fn names(message: &str, lot: Lot) -> bool {
+    message.lines().any(|line| {
+        let mut named = LOTS.into_iter().filter(|lot| line.contains(&format!("\"{lot}\"")));
+        named.clone().any(|it| it == lot) || (line.contains(" more") && named.all(|it| it < lot))
+    })
 }
 
 fn cell_of(record: Option<&Record>, field: usize) -> Option<char> {
@@ -33,14 +46,12 @@ impl Import {
         }
     }
 
-    fn is_named(&self, lot: Lot) -> bool {
-        self.refusal
-            .as_ref()
-            .is_some_and(|said| said.contains(&format!("\"{lot}\"")) || said.contains(" more"))
+    fn is_declined(&self, lot: Lot) -> bool {
+        self.named.contains(lot) && self.answer == Answer::KeepNewer
     }
 
-    pub fn judge(&self, file: &Desk, written: &BTreeSet<(Lot, usize, Option<char>)>) -> Checked {
-        if self.stale.is_none() {
+    pub fn judge(&self, file: &Desk, written: &Written) -> Checked {
+        if self.notes.is_none() {
             Fault::CameBack
                 .unless(self.before == self.after, || "a refused import saved something".into())?;
         }
@@ -52,32 +63,41 @@ impl Import {
                     "{what}: {lot} was exported as {shown:?}, typed as {row:?}, and went from {before:?} to {after:?}"
                 )
             };
-            if self.stale.is_some() {
+            if self.notes.is_some() {
                 self.spoils_nothing(file, lot).map_err(|what| Fault::CameBack.with(detail(what)))?;
-                Fault::Lost.unless(self.has_arrived(file, lot), || detail("an edit was dropped"))?;
+                Fault::Lost.unless(self.has_arrived(file, lot, written), || detail("an edit was dropped"))?;
+            }
+            if let Some(refusal) = self.refusal.as_ref().filter(|_| self.named.contains(lot)) {
+                Fault::Failed.unless(names(refusal, lot), || detail("a refusal left out a key"))?;
+                let has_cause = (0..FIELDS.len()).any(|field| self.may_doubt(file, (lot, field), written));
+                Fault::Failed.unless(has_cause, || detail(&format!("a needless refusal: {refusal}")))?;
             }
         }
-        let is_needless = self.refusal.is_some() && self.is_plain(file, written);
-        Fault::Failed.unless(!is_needless, || {
-            format!("a needless refusal: {}", self.refusal.as_deref().unwrap_or_default())
+        Fault::Failed.unless(self.refusal.is_none() || !self.named.is_empty(), || {
+            format!("a refusal for no key: {}", self.refusal.as_deref().unwrap_or_default())
         })
     }
 
     /// Whatever changed was typed, over a value that the clerk had seen.
     fn spoils_nothing(&self, file: &Desk, lot: Lot) -> Result<(), &'static str> {
         let (before, after) = (&self.before[lot], &self.after[lot]);
-        let is_chosen = self.is_named(lot) && self.answer != Answer::KeepNewer;
-        if before == after || is_chosen {
+        if before == after {
             return Ok(());
         }
+        // The clerk has chosen the file's side of this lot. That still changes no cell to anything but what the file has.
+        let is_chosen = self.named.contains(lot) && self.answer != Answer::KeepNewer;
+        let is_conflict = after.len() > 1 || before.len() > 1;
         let is_edit = |field: usize| {
             let (typed, shown) = (self.typed(file, (lot, field)), cell_of(file.shown.get(lot), field));
+            // Word of an import is enough to stop it from replacing anything again. A repeat may still be a side.
+            let is_repeat = |last| self.knows_of(last) || (!is_conflict && self.has_heard_of(last));
             match file.delivered.get(&(lot, field)).and_then(|all| all.last()) {
-                Some(last) if typed == Some(last.value) => last.value != shown && !self.knows_of(last),
+                _ if is_chosen => typed.is_some(),
+                Some(last) if typed == Some(last.value) => last.value != shown && !is_repeat(last),
                 last => typed.is_some_and(|typed| typed != shown || last.is_some()),
             }
         };
-        if after.len() > 1 || before.len() > 1 {
+        if is_conflict {
             let is_sound = after.is_superset(before) && (0..FIELDS.len()).any(is_edit);
             return is_sound.then_some(()).ok_or("a conflict was made or settled unasked");
         }
@@ -89,10 +109,16 @@ impl Import {
         for field in
             (0..FIELDS.len()).filter(|&field| cell_of(old.as_ref(), field) != cell_of(new.as_ref(), field))
         {
+            // A lot that is brought back without one of its columns has what was exported there, or nothing.
+            let is_filled_in =
+                [cell_of(file.shown.get(lot), field), Some('?')].contains(&cell_of(new.as_ref(), field));
+            if is_chosen && old.is_none() && !file.columns.contains(&field) && is_filled_in {
+                continue;
+            }
             if !is_edit(field) || self.typed(file, (lot, field)) != Some(cell_of(new.as_ref(), field)) {
                 return Err("a cell changed that nobody had edited");
             }
-            if !is_seen(field) {
+            if !is_chosen && !is_seen(field) {
                 return Err("other work was overwritten with no conflict");
             }
         }
@@ -102,11 +128,25 @@ impl Import {
     /// Whether this machine has made that import, or is the depot and has its commit.
     fn knows_of(&self, delivery: &Delivery) -> bool {
         delivery.at == self.at
-            || (self.at == 0 && delivery.committed.is_some_and(|syncs| self.syncs[delivery.at] > syncs))
+            || (self.at == 0 && delivery.committed.is_some_and(|syncs| self.syncs_of(delivery.at) > syncs))
+    }
+
+    fn syncs_of(&self, machine: usize) -> u64 {
+        self.syncs.iter().filter(|van| **van == machine).count() as u64
+    }
+
+    /// Whether word of that import has come to this machine, by way of the depot.
+    fn has_heard_of(&self, delivery: &Delivery) -> bool {
+        let has_come = |earlier: usize| {
+            let mut syncs = self.syncs[earlier..].iter();
+            [delivery.at, self.at].into_iter().all(|machine| machine == 0 || syncs.any(|van| *van == machine))
+        };
+        delivery.at == self.at || delivery.saved.is_some_and(has_come)
     }
 
     /// Each cell that was typed since the file's last import is saved, or was declined after a refusal.
-    fn has_arrived(&self, file: &Desk, lot: Lot) -> bool {
+    fn has_arrived(&self, file: &Desk, lot: Lot, written: &Written) -> bool {
+        let is_told = |note: &String| note.contains("the stored work is kept") && names(note, lot);
         let has_arrived = |field: usize| {
             let (cell, shown) = ((lot, field), cell_of(file.shown.get(lot), field));
             let last = file.delivered.get(&cell).and_then(|all| all.last());
@@ -121,33 +161,44 @@ impl Import {
             let looks_unedited =
                 here.iter().all(|it| it.value == typed) && (typed == shown || !here.is_empty());
             self.after[lot].iter().any(|side| cell_of(side.as_ref(), field) == typed)
-                || (looks_unedited && self.stale > Some(0))
+                || (looks_unedited && self.notes.iter().flatten().any(is_told))
+                || (self.is_declined(lot) && self.may_doubt(file, cell, written))
         };
-        (self.is_named(lot) && self.answer == Answer::KeepNewer) || (0..FIELDS.len()).all(has_arrived)
+        (0..FIELDS.len()).all(has_arrived)
     }
 
-    /// Whether this is the first return of an export to its replica, with edits that nobody else has ever made.
-    fn is_plain(&self, file: &Desk, written: &BTreeSet<(Lot, usize, Option<char>)>) -> bool {
-        let is_new = |(lot, field): Cell| {
-            let shown = cell_of(file.shown.get(lot), field);
-            let is_taken = shown.is_none() && self.before[lot] != [None].into();
-            let edit = self.typed(file, (lot, field)).filter(|typed| *typed != shown);
-            let is_made = |typed| {
-                written.iter().any(|it| (it.0, it.1) == (lot, field) && (it.2 == typed || shown.is_none()))
-            };
-            edit.is_none_or(|typed| !is_taken && !is_made(typed))
+    /// Whether some other history gives the same file another meaning for this cell, so that it may be refused.
+    fn may_doubt(&self, file: &Desk, (lot, field): Cell, written: &Written) -> bool {
+        let Some(typed) = self.typed(file, (lot, field)) else { return false };
+        let shown = file.shown.get(lot).copied();
+        let has_stamp = |lot: &Lot| file.rows.contains_key(lot) && file.shown.contains_key(lot);
+        let is_written = |value| written.contains(&(lot, field, value));
+        let differs = self.before[lot].iter().any(|side| cell_of(side.as_ref(), field) != typed);
+        let is_elsewhere = self.at != file.exporter;
+        let is_unproven = match (has_stamp(&lot), typed) {
+            (true, _) => is_elsewhere && self.before[lot] != [shown].into(),
+            (false, Some(_)) => self.before[lot] != [None].into() || is_written(None),
+            (false, None) => is_elsewhere || !file.rows.keys().any(has_stamp),
         };
-        self.at == file.exporter
-            && file.delivered_by_any.borrow().is_empty()
-            && file.rows.keys().any(|lot| file.shown.contains_key(lot))
-            && LOTS.into_iter().all(|lot| (0..FIELDS.len()).all(|field| is_new((lot, field))))
+        let is_edit_made_before = typed != cell_of(shown.as_ref(), field) && is_written(typed);
+        differs && (is_unproven || is_edit_made_before || file.offered.borrow().contains(lot))
+    }
+
+    pub fn note_offers(&self, file: &Desk) {
+        let is_offered = |lot: &Lot| {
+            let is_edit = |field| {
+                self.typed(file, (lot, field)).is_some_and(|it| it != cell_of(file.shown.get(lot), field))
+            };
+            (0..FIELDS.len()).any(is_edit) || (self.named.contains(lot) && self.answer != Answer::KeepNewer)
+        };
+        file.offered.borrow_mut().extend(LOTS.into_iter().filter(is_offered));
     }
 
     pub fn note_delivery(&self, file: &mut Desk, is_committed: bool) {
         for (lot, field) in LOTS.into_iter().flat_map(|lot| (0..FIELDS.len()).map(move |field| (lot, field)))
         {
             let (cell, shown) = ((lot, field), cell_of(file.shown.get(lot), field));
-            let is_declined = self.is_named(lot) && self.answer == Answer::KeepNewer;
+            let is_declined = self.is_declined(lot);
             let Some(value) =
                 self.typed(file, cell).filter(|it| *it != shown || file.delivered.contains_key(&cell))
             else {
@@ -157,7 +208,9 @@ impl Import {
                 |lots: &Lots, letter| lots[lot].iter().map(|side| cell_of(side.as_ref(), field)).eq([letter]);
             let is_made =
                 is_committed && self.refusal.is_none() && is(&self.before, shown) && is(&self.after, value);
-            let delivery = Delivery { at: self.at, value, committed: is_made.then_some(self.syncs[self.at]) };
+            let committed = is_made.then_some(self.syncs_of(self.at));
+            let saved = (self.before != self.after).then_some(self.syncs.len());
+            let delivery = Delivery { at: self.at, value, committed, saved };
             // An addition or a deletion that was declined has left no trace, so there is nothing to take back.
             if !is_declined || shown.and(value).is_some() {
                 file.delivered_by_any.borrow_mut().entry(cell).or_default().push(delivery);

@@ -17,7 +17,8 @@ const LARGEST_GROUPED: usize = 256 << 10;
 pub fn save(call: &mut Call) -> Outcome {
     let branch = call.branch()?;
     let is_small = (1..=LARGEST_GROUPED).contains(&call.upload.bytes.len());
-    let file = read(call, &ReadOptions { format: Some(Format::JsonLines), ..ReadOptions::default() })?;
+    let (format, keep) = (Some(Format::JsonLines), Some(Keep::Last));
+    let file = read(call, &ReadOptions { format, keep, ..ReadOptions::default() })?;
     let mut keys = 0;
     let edits = file.edits.inspect(|_| keys += 1);
     let version = if is_small {
@@ -40,6 +41,8 @@ pub fn import(call: &mut Call) -> Outcome {
         totals: query.parsed("totals"),
         as_text: query.flag("as_text"),
     };
+    let mut bounds = ["prefix", "from", "after", "to"].into_iter().filter_map(|name| query.bytes(name));
+    ImportOptions::check_bounds(bounds.any(|bound| bound.is_empty()))?;
     let how = ImportOptions {
         replace: ImportOptions::range_to_replace(query.flag("replace"), query.range())?,
         force: query.flag("force"),

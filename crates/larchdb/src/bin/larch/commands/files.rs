@@ -93,6 +93,7 @@ fn file_name(path: &Path) -> Option<String> {
 
 impl Import {
     fn how_to_save(&self) -> Result<ImportOptions> {
+        ImportOptions::check_bounds(self.range.has_empty_bound())?;
         let replace = ImportOptions::range_to_replace(self.replace, self.range.keys()?)?;
         let if_stale = IfStale::from_flags(self.overwrite, self.keep_newer)?
             .or_flag(self.keep_mine, IfStale::KeepMine)?;

@@ -1,0 +1,105 @@
+//! What this replica knows against a file that has no stamps.
+//!
+//! Such a file may be an export that has lost its stamps, or never had any. That cannot be proved, so these exports
+//! are never merged against. They only give cause to refuse.
+
+use itertools::Itertools;
+use larch_formats::{ExportId, Format, Row};
+use larch_store::Session;
+use larch_tree::Tree;
+
+use super::receipts::Receipts;
+use super::shown::Shown;
+use crate::Result;
+use crate::tables::BASELINES;
+
+/// An export that the file may be.
+pub struct Lookalike {
+    pub id: ExportId,
+    pub shown: Shown,
+    pub receipts: Receipts,
+}
+
+/// An export that is compared with the file's rows.
+struct Candidate {
+    id: ExportId,
+    shown: Shown,
+    /// How many keys it had, if its rows had no stamps.
+    unstamped_keys: Option<u64>,
+    /// The file's rows whose keys it had.
+    shared: u64,
+    /// Those of them that it had just so, and that change nothing.
+    idle: u64,
+}
+
+/// Finds the exports that a file with no stamps may be.
+pub struct Search {
+    candidates: Vec<Candidate>,
+    /// The file is of JSON Lines rows, which are plain writes unless they are like an export.
+    is_list: bool,
+    replaces: bool,
+    rows: u64,
+}
+
+impl Search {
+    pub fn new(session: &Session, branch: &str, is_list: bool, replaces: bool, rows: u64) -> Result<Search> {
+        let candidate =
+            |id, shown, unstamped_keys| Candidate { id, shown, unstamped_keys, shared: 0, idle: 0 };
+        let mut candidates = Vec::new();
+        if replaces || !is_list {
+            candidates.extend(Shown::all(session)?.into_iter().map(|(id, shown)| candidate(id, shown, None)));
+        }
+        for record in BASELINES.all(session) {
+            let (hash, baseline) = record?;
+            let format = if baseline.is_dump { Format::JsonLines } else { Format::Csv };
+            let [a, b, c, d, e, f, g, h, ..] = hash.0;
+            let id = ExportId { format, fleet: [a, b], view: [c, d, e, f], turn: [g, h] };
+            candidates.extend(baseline.shown().map(|shown| candidate(id, shown, Some(baseline.keys))));
+        }
+        candidates.retain(|it| it.shown.is_for(branch) && (it.id.format == Format::JsonLines) == is_list);
+        Ok(Search { candidates, is_list, replaces, rows })
+    }
+
+    pub fn needs_rows(&self) -> bool {
+        self.is_list && !self.candidates.is_empty()
+    }
+
+    pub fn add(&mut self, session: &Session, contents: Tree, Row { edit, .. }: &Row) -> Result<()> {
+        let is_idle = edit.value.is_some() && contents.get(session, &edit.key)? == edit.value;
+        let (rows, replaces) = (self.rows, self.replaces);
+        for it in self.candidates.iter_mut().filter(|it| it.shown.covers_key(&edit.key)) {
+            let is_open = match it.unstamped_keys {
+                None => it.shared == 0,
+                Some(keys) => !it.is_like(rows, replaces) && (is_idle || 2 * rows >= keys),
+            };
+            if is_open && let Some(value) = it.shown.get(session, &edit.key)? {
+                it.shared += 1;
+                it.idle += u64::from(is_idle && Some(value) == edit.value);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, session: &Session, branch: &str) -> Result<Vec<Lookalike>> {
+        let Search { candidates, is_list, replaces, rows } = self;
+        let lookalike = |Candidate { id, shown, .. }| {
+            Ok(Lookalike { id, shown, receipts: Receipts::find(session, id, branch)? })
+        };
+        candidates
+            .into_iter()
+            .filter(|it| !is_list || it.is_like(rows, replaces))
+            .map(lookalike)
+            .try_collect()
+    }
+}
+
+impl Candidate {
+    /// A stamped export leaves no stamp only if none of its rows is left. One from before stamps is known by a file that
+    /// speaks for half of its keys, or that mostly repeats it.
+    fn is_like(&self, rows: u64, replaces: bool) -> bool {
+        match self.unstamped_keys {
+            None => self.shared == 0,
+            Some(keys) => replaces || 2 * self.shared >= keys.max(1) || 2 * self.idle > rows,
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! An export comes back with no stamps, or with its stamps on the wrong rows.
+#![cfg(feature = "cli")]
+#![allow(clippy::unwrap_used)]
+
+mod cli_support;
+
+use cli_support::Scratch;
+
+fn rows(pairs: &[(&str, &str)]) -> String {
+    String::from_iter(
+        pairs.iter().map(|(key, value)| format!("{{\"key\":\"{key}\",\"value\":\"{value}\"}}\n")),
+    )
+}
+
+fn parcels() -> Scratch {
+    let larch = Scratch::with_depot();
+    larch.write("in.csv", "lot,owner\na1,Ines\na2,Ines\na3,Ines\na4,Ines\n");
+    larch.ok("import in.csv --key lot");
+    larch
+}
+
+#[test]
+fn an_export_with_none_of_its_rows_left_deletes_no_newer_key() {
+    for shown in [None, Some("n0")] {
+        let larch = parcels();
+        shown.iter().for_each(|key| _ = larch.ok(&format!("put {key} old")));
+        larch.ok("export --prefix n -o work.jsonl");
+        larch.ok("put n1 crew");
+        larch.write("work.jsonl", rows(&[("n2", "clerk"), ("n3", "clerk")]));
+        let import = "import work.jsonl --replace --prefix n --force";
+        for _ in 0..2 {
+            larch.fails(4, import, "last change of \"n1\"\n");
+            larch.ok(&format!("{import} --keep-newer"));
+            assert_eq!(larch.ok("scan --prefix n"), "n1\tcrew\nn2\tclerk\nn3\tclerk");
+            larch.ok("gc");
+        }
+        larch.ok("delete n2");
+        larch.fails(4, import, "last change of \"n1\", \"n2\"\n");
+    }
+}
+
+#[test]
+fn rows_with_no_stamp_do_not_replace_a_lone_key_unasked() {
+    let larch = parcels();
+    larch.ok("put n1 crew");
+    larch.write("work.jsonl", rows(&[("n2", "clerk")]));
+    larch.fails(4, "import work.jsonl --replace --prefix n", "1 of 1 keys: \"n1\"");
+}
+
+#[test]
+fn a_programs_rows_replace_a_range_whatever_has_been_dumped() {
+    let larch = Scratch::with_depot();
+    for night in ["n1", "n2", "n3"] {
+        larch.write("all.jsonl", rows(&[("a", night), ("b", "same"), (night, "new")]));
+        larch.ok("import all.jsonl --replace");
+        larch.ok("export -o dump.jsonl");
+    }
+    assert_eq!(larch.ok("scan"), "a\tn3\nb\tsame\nn3\tnew");
+}
+
+#[test]
+fn an_empty_bound_replaces_nothing() {
+    let larch = parcels();
+    larch.write("work.jsonl", rows(&[("a1", "x"), ("a2", "x"), ("a3", "x")]));
+    for range in ["--prefix=", "--from= --to=b", "--prefix= --from=a"] {
+        larch.fails(4, &format!("import work.jsonl --replace {range}"), "bound of the range is empty");
+    }
+}
+
+#[test]
+fn a_table_that_has_lost_its_stamps_brings_back_no_deleted_record() {
+    let larch = parcels();
+    larch.ok("export -o work.csv");
+    larch.ok("delete a2");
+    larch.write("work.csv", larch.text("in.csv") + "a5,Wen\n");
+    larch.fails(4, "import work.csv --key lot", "deletion of \"a2\"\n");
+    assert!(larch.ok("import work.csv --key lot --keep-newer").contains("1 added"));
+    larch.exits(3, "get a2");
+    assert!(larch.ok("import work.csv --key lot --keep-mine").contains("1 added"));
+}
+
+#[test]
+fn history_shows_a_deletion_where_no_export_is_remembered() {
+    let larch = parcels();
+    let (_server, address) = larch.serve("depot");
+    for van in ["van-1", "van-2"] {
+        larch.add_van(van, &address);
+    }
+    larch.ok("-C van-1 delete a2");
+    larch.fails(4, "-C van-1 import in.csv --key lot", "deletion of \"a2\"\n");
+    for van in ["van-1", "van-2"] {
+        larch.ok(&format!("-C {van} sync {address}"));
+    }
+    for replica in ["depot", "van-1", "van-2"] {
+        larch.fails(4, &format!("-C {replica} import in.csv --key lot"), "deletion of \"a2\"\n");
+    }
+}
+
+#[test]
+fn a_table_whose_import_was_undone_adds_its_records_again() {
+    let larch = parcels();
+    larch.ok("commit");
+    larch.write("more.csv", "lot,owner\nb1,Wen\n");
+    for steps in [&["undo"][..], &["commit", "undo"], &["commit", "undo", "commit"], &[]] {
+        assert!(larch.ok("import more.csv --key lot").contains("1 added"));
+        steps.iter().for_each(|step| _ = larch.ok(step));
+    }
+}
+
+#[test]
+fn a_row_with_no_stamp_joins_a_conflict_but_does_not_settle_it() {
+    let larch = parcels();
+    for line in ["branch rival", r#"put a1 {"owner":"Omar"} -b rival"#, r#"put a1 {"owner":"Li"}"#] {
+        larch.ok(line);
+    }
+    larch.json("merge rival");
+    larch.write("day.csv", "lot,owner\na1,Wen\n");
+    larch.fails(4, "import day.csv --key lot --resolve", "for \"a1\"\n");
+    assert_eq!(larch.json("import day.csv --key lot")[0]["joined_keys"], serde_json::json!(["a1"]));
+    let sides = larch.ok("conflicts");
+    assert!(["Omar", "Li", "Wen"].iter().all(|owner| sides.contains(owner)), "{sides}");
+}
+
+#[test]
+fn joined_copies_of_json_lines_keep_both_sets_of_edits() {
+    let larch = Scratch::with_depot();
+    for key in ["a", "b", "c"] {
+        larch.ok(&format!("put {key} old-{key}"));
+    }
+    let export = larch.ok("export") + "\n";
+    let first = export.replace("old-a", "first") + &rows(&[("d", "first")]);
+    larch.write("both.jsonl", first.clone() + &export.replace("old-a", "second") + &rows(&[("d", "second")]));
+    larch.fails(4, "import both.jsonl", "\"a\" is repeated in lines 1, 5\n  \"d\" is repeated");
+    larch.write("both.jsonl", first + &export.replace("old-b", "second"));
+    larch.ok("import both.jsonl");
+    assert_eq!(larch.ok("scan"), "a\tfirst\nb\tsecond\nc\told-c\nd\tfirst");
+}
+
+#[test]
+fn a_row_whose_id_has_changed_is_neither_added_nor_deleted_unasked() {
+    for (range, unchanged) in [("--prefix a1", 1), ("--prefix a", 4)] {
+        let larch = parcels();
+        larch.ok(&format!("export {range} -o work.csv"));
+        larch.edit("work.csv", "work.csv", &[("a1,", "a10,")]);
+        larch.fails(4, "import work.csv --key lot", "changed its id, for \"a10\"\n");
+        let import = format!("import work.csv --key lot --replace {range}");
+        let kept = larch.ok(&format!("{import} --keep-newer"));
+        assert!(
+            kept.contains(&format!("0 added, 0 changed, 0 deleted, {} unchanged", unchanged + 1)),
+            "{kept}"
+        );
+        assert!(larch.ok(&format!("{import} --keep-mine")).contains("1 added, 0 changed, 1 deleted"));
+    }
+}
+
+#[test]
+fn whole_values_and_records_are_not_taken_for_each_other() {
+    let larch = Scratch::with_depot();
+    larch.ok("put a orchard");
+    for file in ["work.csv", "work.jsonl"] {
+        larch.ok(&format!("export -o {file}"));
+        larch.edit(file, file, &[("orchard", "pond")]);
+        larch.fails(4, &format!("import {file} --key key"), "without --key");
+    }
+    larch.ok(r#"put a {"unit":"m","value":"5"}"#);
+    larch.ok("export -o work.csv");
+    larch.edit("work.csv", "work.csv", &[("unit,", ""), ("a,m,", "a,")]);
+    larch.fails(4, "import work.csv", "with --key");
+}
