@@ -80,7 +80,9 @@ fn read(from: &Core, id: SegmentId, ordinals: &[usize]) -> Result<Vec<Copied>> {
             // Any failure is met again, and reported, by reading that entry alone.
             let stored = stored.map_or_else(|| row.read(&**file), Ok)?;
             let is_intact = Entry::is_intact(&stored, row.fingerprint, id.place(ordinal));
-            let unread = (!is_intact).then(|| find_unread(&from.log.directory, id.place(ordinal))).flatten();
+            let unread = (!is_intact)
+                .then(|| find_unread(&from.log.directory, id.place(ordinal), row.fingerprint))
+                .flatten();
             Ok(match unread {
                 Some((row, stored)) => {
                     Copied { ordinal, fingerprint: row.fingerprint, stored, is_intact: true }

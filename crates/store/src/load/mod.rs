@@ -12,7 +12,7 @@ use larch_tree::{Link, Node, Place};
 use crate::directory::read_range;
 use crate::disk::DirectReader;
 use crate::repair::find_unread;
-use crate::segment::{Entry, Row, Segment, split};
+use crate::segment::{Entry, Row, Segment, fingerprint, split};
 use crate::session::{SCRATCH, is_in_memory};
 use crate::store::Core;
 use crate::{DiskFile, Error, Result};
@@ -179,7 +179,7 @@ impl Core {
             Err(error) if error.is_damage() => error,
             outcome => return outcome,
         };
-        if let Some((_, stored)) = find_unread(&self.log.directory, link.place) {
+        if let Some((_, stored)) = find_unread(&self.log.directory, link.place, fingerprint(link.hash)) {
             return Entry::decode(&stored, link);
         }
         let is_gone = || self.stored(link.place).ok().is_none_or(|stored| stored.is_empty());

@@ -1,6 +1,8 @@
 //! Finding damaged nodes, and mending them with bytes from a peer.
 
 mod mend;
+mod placing;
+mod rewriting;
 mod scrub;
 mod unread;
 mod verify;

@@ -1,4 +1,4 @@
-//! Mending with no peer: from the other copy of the catalog, or by a node's checksum.
+//! Mending with no peer: by finding what a footer hides, from the other copy of the catalog, or by a node's checksum.
 
 use std::collections::HashSet;
 
@@ -15,8 +15,18 @@ use crate::{Result, Store};
 const MOST_CORRECTIONS: usize = 32;
 
 impl Store {
-    /// Mends those of the `damaged` nodes that have one wrong byte or a twin here, and says how many they were.
+    /// Mends those of the `damaged` nodes that a footer hides, or else those that have one wrong byte or a twin here.
+    /// Says how many they were.
     pub fn mend_from_within(&self, damaged: &[Damage]) -> Result<usize> {
+        if damaged.is_empty() {
+            return Ok(0);
+        }
+        let rewriting = self.core.rewrite_lock.lock()?;
+        let refound = self.restore_footers(damaged.iter().map(|damage| damage.link))?;
+        drop(rewriting);
+        if refound > 0 {
+            return Ok(refound);
+        }
         let (mut found, mut shunned) = (Vec::new(), HashSet::new());
         let session = self.session()?;
         for (position, damage) in damaged.iter().enumerate() {

@@ -8,13 +8,15 @@
 
 use std::sync::Arc;
 
-use larch_tree::{Found, Hash, Link, Node, Place};
+use larch_tree::{Found, Hash, Link, MAX_NODE, Node, Place};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::Row;
 use super::codec::{Chooser, Packed};
 use crate::Result;
 
 const CHECKSUM: usize = 8;
+pub(crate) const MOST_CHILDREN: usize = MAX_NODE / size_of::<Hash>();
 
 /// Enough of a hash to find a node by.
 pub(crate) fn fingerprint(hash: Hash) -> u64 {
@@ -64,6 +66,26 @@ impl Entry {
     pub fn place_of(stored: &[u8], fingerprint: u64) -> Option<Place> {
         let (sum, body) = stored.split_first_chunk()?;
         Some(Place(u64::from_le_bytes(*sum) ^ xxh3_64_with_seed(body, fingerprint)))
+    }
+
+    /// If `bytes` may begin with an entry, its row at offset 0, and its place, which is rubbish unless it is intact.
+    pub fn identify(bytes: &[u8]) -> Option<(Place, Row)> {
+        let bytes = &bytes[..bytes.len().min(u16::MAX.into())];
+        let body = bytes.get(CHECKSUM..)?;
+        // Most other bytes would pass for a long list of places.
+        postcard::from_bytes::<u16>(body).ok().filter(|places| usize::from(*places) <= MOST_CHILDREN)?;
+        let ((_, packed), rest): ((Vec<Place>, Packed), _) = postcard::take_from_bytes(body).ok()?;
+        let (stored, fingerprint) =
+            (&bytes[..bytes.len() - rest.len()], fingerprint(Hash::of(&packed.unpack()?)));
+        Some((
+            Entry::place_of(stored, fingerprint)?,
+            Row { offset: 0, len: stored.len() as u16, fingerprint },
+        ))
+    }
+
+    /// Makes an intact entry that of the same node at another place.
+    pub fn restamp(stored: &mut [u8], from: Place, to: Place) {
+        stored.iter_mut().zip((from.0 ^ to.0).to_le_bytes()).for_each(|(byte, change)| *byte ^= change);
     }
 
     pub fn decode(stored: &[u8], link: &Link) -> Result<Node> {

@@ -16,7 +16,7 @@ mod writer;
 
 pub(crate) use bulk::{Bulk, Stream};
 pub(crate) use codec::release_contexts;
-pub(crate) use entry::{Entry, fingerprint};
+pub(crate) use entry::{Entry, MOST_CHILDREN, fingerprint};
 pub(crate) use footer::{Row, footer_bytes, write_footer};
 pub(crate) use id::{MAX_ORDINALS, SegmentId, split};
 pub(crate) use open::Segments;

@@ -1,7 +1,7 @@
 //! Rot gives errors and never wrong answers, is found by verify and scrub, and is mended from a peer.
 
-use larch_store::{Damage, Disk, MemoryDisk, Scrub, Store};
-use larch_tree::{MemoryNodes, Nodes, Tree};
+use larch_store::{Access, Damage, Disk, MemoryDisk, Scrub, Store};
+use larch_tree::{MemoryNodes, Node, Nodes, Place, Tree};
 
 use crate::support::*;
 
@@ -219,4 +219,70 @@ fn a_value_that_is_saved_over_a_damaged_one_is_readable_or_refused() {
     assert!(save(&store, "head", &with_end(b"")).unwrap_err().is_damage());
     save(&store, "head", &with_end(b"one more line")).unwrap();
     assert_eq!(load(&store, "head").unwrap(), with_end(b"one more line"));
+}
+
+fn mend_alone(store: &Store) {
+    while store.mend_from_within(&store.verify().unwrap().damaged).unwrap() > 0 {}
+}
+
+#[test]
+fn a_lost_footer_costs_no_node_and_needs_no_peer() {
+    let (disk, contents, _, sealed) = filled();
+    for (path, is_unreadable) in sealed.iter().flat_map(|path| [(path, false), (path, true)]) {
+        let (disk, size) = (disk.copy(), disk.file_len(path).unwrap());
+        match is_unreadable {
+            true => disk.spoil(path, size - 1).unwrap(),
+            false => disk.open(path, Access::Write).unwrap().write_at(&[0xa5; 46], size - 46).unwrap(),
+        }
+        let store = open(&disk).unwrap();
+        assert!(load(&store, "head").is_err());
+        mend_alone(&store);
+        // A bad byte hides its whole sector, which may hold entries too.
+        disk.heal();
+        store.collect().unwrap();
+        assert!(load(&store, "head").unwrap() == contents);
+    }
+}
+
+/// Every read fails for as long as the mend takes, and the peer leaves once it has given the root.
+#[test]
+fn children_that_a_mend_could_not_look_for_come_back_with_the_disk() {
+    let (disk, contents, peer, sealed) = filled();
+    let store = open(&disk).unwrap();
+    for path in &sealed {
+        (0..disk.file_len(path).unwrap()).step_by(512).for_each(|at| disk.spoil(path, at).unwrap());
+        disk.spoil(path, disk.file_len(path).unwrap() - 1).unwrap();
+    }
+    let root = store.verify().unwrap().damaged.remove(0);
+    store.mend(&root, peer.node(&root)).unwrap();
+    disk.heal();
+    for _ in 0..2 {
+        assert!(load(&open(&disk).unwrap(), "head").unwrap() == contents);
+        store.collect().unwrap();
+    }
+    assert!(load(&store.back_up("/copy".as_ref()).unwrap(), "head").unwrap() == contents);
+    remove(&store, "head").unwrap();
+    store.collect().unwrap();
+    assert!(!disk.files().iter().any(|path| path.to_str().unwrap().starts_with("/store/un")));
+}
+
+/// The dead copy's children were collected, or a power cut took them and their places were given out again.
+#[test]
+fn a_mend_takes_up_no_dead_copy_of_a_child() {
+    for is_given_out in [false, true] {
+        let (_disk, store) = new_store();
+        let (shared, own) = (entries(0..4000, 0), entries(0..1, 1));
+        let (peer, session) = (Peer::new(&shared), store.session().unwrap());
+        let taken = save(&store, "own", &own).unwrap().root().unwrap().place;
+        let root = peer.0.read(&peer.1.root().unwrap()).unwrap();
+        let child = peer.0.read(&root.children().next().unwrap()).unwrap();
+        let places = vec![Place(taken.0 + if is_given_out { 0 } else { 9999 }); child.places().len()];
+        assert!(!places.is_empty());
+        session.write(&[Node::clone(&child).with_places(places).unwrap().into()]).unwrap();
+        let tree = save(&store, "shared", &shared).unwrap();
+        let damage =
+            Damage { link: tree.root().unwrap(), root: tree, path: Vec::new(), record: "shared".into() };
+        store.mend(&damage, root.canonical().clone()).unwrap();
+        assert!(load(&store, "shared").unwrap() == shared && load(&store, "own").unwrap() == own);
+    }
 }

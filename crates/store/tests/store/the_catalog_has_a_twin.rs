@@ -8,13 +8,36 @@ fn records(store: &Store) -> Vec<(bytes::Bytes, Record)> {
     store.session().unwrap().scan(b"").collect::<Result<_, _>>().unwrap()
 }
 
-#[test]
-fn damage_to_either_copy_hides_no_record_and_is_mended_from_the_other() {
+fn with_a_folded_catalog() -> (MemoryDisk, Store) {
     let (disk, store) = new_store();
     for (name, value) in entries(0..400, 0) {
         set(&store.session().unwrap(), str::from_utf8(&name).unwrap(), data(value.escape_ascii())).unwrap();
     }
     store.collect().unwrap();
+    (disk, store)
+}
+
+#[test]
+fn a_footer_that_hides_both_copies_is_made_again() {
+    let (disk, store) = with_a_folded_catalog();
+    let (expected, mut sealed) = (records(&store), segments(&disk));
+    sealed.pop();
+    let disk = disk.copy();
+    for path in &sealed {
+        disk.open(path, Access::Write)
+            .unwrap()
+            .write_at(&[0; 60], disk.file_len(path).unwrap() - 60)
+            .unwrap();
+    }
+    let store = open(&disk).unwrap();
+    assert!(store.session().unwrap().scan(b"").any(|record| record.is_err()));
+    store.mend_catalog().unwrap();
+    assert!(records(&store) == expected);
+}
+
+#[test]
+fn damage_to_either_copy_hides_no_record_and_is_mended_from_the_other() {
+    let (disk, store) = with_a_folded_catalog();
     let (expected, mut sealed, mut damaged) = (records(&store), segments(&disk), 0);
     sealed.pop();
     let spots = |path| (0..disk.file_len(path).unwrap() * 9 / 10).step_by(1999).map(move |at| (path, at));
