@@ -10,9 +10,9 @@ The replacements in the first table have had no second reader.
 |---|---|---|
 | Simulator: a save to a provisional key, and any pick or import on a branch that had one, was unpredicted | A lost or wrong write | They are predicted. A restating commit may join only a value that was asked for and shown, and some pending commit must hold that value |
 | Simulator: an image's correcting commits were unpredicted, on the word of their message | Withdrawing writes and joining none | The joins must be of the stale commit's values, the withdrawal of the same keys, and the author must have another commit of that height |
-| Crew model: a depot could refuse a revert while it had any unsealed save | A wrong refusal | Only a save to one of that commit's keys excuses it |
-| `own_writes_show`, after a depot's restore and a write-off | An own write that is in neither branch nor tag | Each checkpoint reads the `before-write-off` tags, and one must account for the write |
-| Histories of marked commits could differ between depots | Any wrong value in such a row | Only for a join, withdrawal or put-back, and only if the two depots merged it after different writes |
+| Crew model: a depot could refuse a revert while it had any unsealed save | A wrong refusal | After a refusal the saves are committed, and the commit must then be taken back already |
+| `own_writes_show`, after a depot's restore and a write-off | An own write that is in neither branch nor tag | Each checkpoint reads the `before-write-off` tags, and one must account for the write, also for a read of `main` |
+| Histories of marked commits could differ between depots | Any wrong value in such a row | They may not differ: the product changed ([S31](bugs/S31-depots-tell-different-histories.md)) |
 | An unreadable parcel was excused in any run with a failed read | Damage before the fault | Only after the first such fault |
 
 Seeds seldom reach the first two (19 and 4 times in 3,000), so each has a script. With restating taken out of the product, and with
@@ -23,10 +23,8 @@ the image's joins taken out, those scripts fail.
 | Check | What it allows | Why it stays |
 |---|---|---|
 | A twin's original may seal joins, once the twin has merged a commit that both had only on a local branch | A needless side, and no loss | The original cannot tell which of the two is the copy. Until that merge it is held to plain saves |
-| By field, the oracle lets a save over a guessed record count as a write of every field | A needless dispute, or the replacing of a field that the branch showed | Larch now marks such a save as whole |
-| Crew model: a revert may be refused over an unsealed save to its own keys | A wrong refusal | That save may put the commit back |
-| `own_writes_show` reads no tag for a read of `main`, or for a disk that is lost before the checkpoint | A write hidden until the checkpoint, which is strict | A replica that still holds the commit makes no tag |
-| A marked commit's row in two histories, after different writes | A wrong value in that row | No second depot has the answer |
+| By field, the oracle lets a save over a guessed record write the fields that may be guesses, and every field if it has not read that mainline | A needless dispute in such a field | Larch restates those fields, or the save could be lost |
+| `own_writes_show` reads no tag for a disk that is lost before the checkpoint | A write hidden until the checkpoint, which is strict | The tags are lost with the disk |
 | `no_stale_reads` allows a replaced value as a side after any write-off | A needless side between checkpoints | It is documented, but the rule does not ask which keys the lost commit wrote |
 | An unreadable parcel after a failed read, on any replica | A parcel damaged by something else | It is fetched again, and `verify` stays strict |
 | One seed in 32 has an episode on 20 kB/s links, with 400 s more for each limit | A stall of under 530 s in those seeds | 4 MB take 200 s on such a link. These episodes are additional, and the others keep their limits |
@@ -48,7 +46,16 @@ the image's joins taken out, those scripts fail.
 | `declined` is an ordinary outcome | As strict. Only turmoils record it, and `tolerating` judges each refusal |
 | A server that exits with 0 on the harness's own signal has not crashed; the rest of `checks/harness` | As strict, or only additions |
 
-Not read: the retries of `rekey` and `clone` in turmoils, `cases/files.py`, the reworded promises, and the crew model's operator for members.
+Not read: the retries of `rekey` and `clone` in turmoils, `cases/files.py`, and the reworded promises.
+
+## The crew model's excuse for heirs
+
+It lets a new key be refused if the depot that invited it may not have heard of every revocation of that name. It excuses refusals alone: every write
+must still reach mainline once the operator has ruled. A model that had not written it found two faults.
+
+- **Too wide.** If two depots had revoked one key, it excused every later key of that name, even after they had synced. A depot is now known to have heard
+  all that a depot it synced with had.
+- **Too narrow.** It took a depot to know whatever its key had signed, which a twin or a restored copy need not. Seed 21003977 failed for that.
 
 ## What the seeds showed
 

@@ -23,4 +23,4 @@ commit. So each branch has a record of its withdrawing commits, which names the 
 ## Depots
 
 A depot holds every commit, so it gives a key's writers to the same `Window` that merges mainline. For `history` and `show` those are the
-writers before the commit in the depot's own log. The version *at* a commit is still what its author had, so the two can differ.
+writers that had not seen the commit ([S31](bugs/S31-depots-tell-different-histories.md)). The version *at* a commit is still what its author had, so the two can differ.

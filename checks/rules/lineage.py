@@ -96,13 +96,13 @@ class Lineage:
         return any(since < time < until for time in self._write_offs)
 
     def is_set_aside(self, write: Event, register: str, read: Event) -> bool:
-        """Whether a write-off may have taken it from what was read. A branch must then leave it in a tag."""
+        """Whether a write-off may have taken it from what was read. The replica must then have it in a tag."""
         if not self._may_be_written_off(write, read.end):
             return False
         later = (it for it in self._tags if (it.replica, it.life) == (read.replica, read.life))
         tags = next((it for it in later if it.start > read.end), None)
         # Tags are read at the next checkpoint, which this disk may not have lived to see.
-        if tags is None or read.sent["at"] == "main":
+        if tags is None:
             return True
         return any(
             self.accounts_for(write, register, version.get(register, [None]), tags.start, set())

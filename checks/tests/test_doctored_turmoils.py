@@ -86,7 +86,8 @@ def test_a_write_off_hides_a_vans_own_write_only_after_a_depots_restore() -> Non
     events["restore"] = note("restore", 2.8, "depot", copied_at=1.8, how="backup")
     events["tags"] = note("write-off tags", 10, "van-1", versions=[{"k": ["B"]}])
     assert judge(list(events.values())) == {}
-    for versions in ([], [{"k": ["A"]}]):
+    for at, versions in (("main", []), (None, []), (None, [{"k": ["A"]}])):
+        events["read"].sent.update(at=at)
         events["tags"].got.update(versions=versions)
         assert "own_writes_show" in judge(list(events.values()))
 

@@ -3,12 +3,10 @@
 import re
 import shutil
 import time
-from collections.abc import Iterable, Mapping
-from itertools import combinations, dropwhile
 from random import Random
 
 from checks.harness.replica import PATIENCE, Replica
-from checks.harness.sides import ByHttp, States, as_file, command, encoded, key_of, member
+from checks.harness.sides import ByHttp, States, as_file, command, encoded, member
 from checks.record import Json
 from checks.turmoil.fleet import Fleet
 from checks.turmoil.operator import Operator
@@ -83,46 +81,12 @@ def _converge(operator: Operator) -> bool:
         time.sleep(1)
 
 
-def _depends_on_order(depot: Replica, commit: str, key: bytes) -> bool:
-    marks = depot.must("show", commit, "--marks")
-    return any(key_of(row) == key and row["mark"] != "whole" for row in marks)
-
-
-def _before(commit: str, newest_first: Iterable[str]) -> set[str]:
-    return set(dropwhile(lambda it: it != commit, newest_first))
-
-
-def _is_explained_by_order(commit: str, key: bytes, histories: Mapping[Replica, Iterable[str]]) -> bool:
-    """Whether the commit withdraws or joins, and these two depots merged it after different writes."""
-    one, other = histories
-    if not _depends_on_order(one, commit, key):
-        return False
-    if _before(commit, histories[one]) != _before(commit, histories[other]):
-        return True
-    # A history leaves out a withdrawal that changed nothing.
-    logs = [_before(commit, (row["commit"] for row in it.must("log", "-n", "1000000"))) for it in histories]
-    return any(_depends_on_order(one, it, key) for it in logs[0] ^ logs[1])
-
-
 def _compare_histories(fleet: Fleet, key: bytes) -> None:
-    """What a withdrawal or a join did depends on which writes a depot merged before it. Nothing else may."""
-    histories = {
-        depot: {
-            row["commit"]: (row["author"], member(row, "new"))
-            for row in depot.must("history", "--base64", "-n", "1000000", "--", encoded(key))
-        }
-        for depot in fleet.depots
-    }
-    for depots in combinations(fleet.depots, 2):
-        pair = {depot: histories[depot] for depot in depots}
-        first, second = pair.values()
-        differing = {it for it in first.keys() & second.keys() if first[it] != second[it]}
-        by_order = {commit for commit in differing if _is_explained_by_order(commit, key, pair)}
-        name = f"history of {key!r} at {fleet.record.now()}, on {[it.name for it in depots]}"
-        for depot, history in pair.items():
-            fleet.content(
-                name, depot.name, {it: row[:1] if it in by_order else row for it, row in history.items()}
-            )
+    name = f"history of {key!r} at {fleet.record.now()}"
+    for depot in fleet.depots:
+        rows = depot.must("history", "--base64", "-n", "1000000", "--", encoded(key))
+        writes = {row["commit"]: (row["author"], member(row, "old"), member(row, "new")) for row in rows}
+        fleet.content(name, depot.name, writes)
 
 
 def _read_the_write_off_tags(fleet: Fleet, replica: Replica) -> None:

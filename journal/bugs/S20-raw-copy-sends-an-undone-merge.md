@@ -1,14 +1,22 @@
-# S20. A raw copy sends a merge that its original had undone (open)
+# S20. A raw copy sent a merge that its original had undone
 
 **Found by** a tester, by reading, along with S18.
 
-**How it shows.** A van merges a local branch, and its directory is copied with `cp` or its disk is snapshotted. The crew undoes the merge
-before sending it. The copy is later put into use, and sends the merged commits as ordinary writes.
+**How it showed.** A van merged a local branch, and its directory was copied with `cp` or its disk was snapshotted. The crew undid the merge
+before sending it. The copy was later put into use, and sent the merged commits as ordinary writes.
 
 **Cause.** Undoing a merge leaves no trace. `backup` makes merges final, but the original cannot know of a raw copy.
 
-**A fix to try.** When a replica finds that it is a copy, it could list the `shared` commits of its undoable merges as stale, so that
-`stale_commits.rs` turns them into joins. That must happen before any bundle is written, and the crew model must learn to expect those commits.
-It would make conflicts of a merge that was never undone. There was no time to try it.
+**Fix.** A merge that can still be undone is doubted as unsealed saves are (`replica/unsent_merges.rs`). A copy takes its commits off the default
+branch, and joins the values that they left. An image has to be told what it is. So undoing such a merge leads to an empty commit at the next
+sync, a van that holds one asks each peer for a later commit of its life, and it gives the merged commits only once that is answered.
 
-**Test.** `checks/open_bugs/raw-copy-sends-an-undone-merge.sh`, which is expected to fail.
+**Tests.** In `copies_drop_nothing_on_a_guess.rs`: `a_raw_copy_joins_a_merge_that_its_original_may_have_undone` and the two after it. The crew model
+had forgiven any copy for sending such a merge. It no longer does, and so found that a `gc` on the copy dropped the record of the merge.
+
+**Cost.** If the original never sent the merge, its keys are conflicts after the restore, and its commits stay on the local branch. An undone merge costs
+an empty commit. The version before an unsent merge is kept until that is sent. An image that first writes a bundle, or meets a peer that knows
+nothing of its original, still sends the merge: nothing that it has can tell it from the original.
+
+**Wrong guesses.** Withdrawing the commits and joining their values, as for S14, makes a conflict even when the original did send them. So does joining the
+old values. Holding the commits back until the branch seals made every merge wait for a depot's word, and broke N24's test.

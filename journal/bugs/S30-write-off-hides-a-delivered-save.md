@@ -1,10 +1,16 @@
-# S30. A write-off hides a van's own delivered save, with no tag
+# S30. A write-off hid a van's own delivered save, with no tag
 
 **Found by** a tester.
 
 **How it showed.** A van's save had merged, and a restored depot wrote that commit off. The van got the new mainline from a neighbour, and its branch went
-back to the old value until a depot merged the commit again. A value that the crew types in again meanwhile ends in a conflict. Nothing is lost for good.
+back to the old value until a depot merged the commit again. A value that the crew typed in again meanwhile ended in a conflict.
 
-**Cause.** `install` puts a written-off commit that is held back in the inbox, and tags only if it is not held. The guard of S11 covers only unsent commits.
+**Cause.** `install` put a written-off commit that was held back in the inbox, and tagged only if it was not held. The guard of S11 looked only at pending commits.
 
-**Open.** `checks/open_bugs/write-off-hides-a-delivered-save.sh` shows it.
+**Fix.** A van tags whenever its mainline loses a commit to a write-off. Its branch waits for any commit of its own that is on its way to a depot, whether
+that was pending or had merged. Promise 67 has its first wording again.
+
+**Test.** `so_it_does_a_save_that_had_merged_and_it_tags_the_mainline_that_had_it`, in `a_branch_has_all_its_own_work.rs`. The crew model and
+`own_writes_show` now require the tag.
+
+**Cost.** More vans make the tag, which keeps a version until it is deleted. The author's branch shows no newer work until a depot has the commit again.

@@ -48,6 +48,29 @@ fn a_van_shows_its_unsent_save_though_a_depot_has_written_it_off() {
 }
 
 #[test]
+fn so_it_does_a_save_that_had_merged_and_it_tags_the_mainline_that_had_it() {
+    let fleet = Fleet::with_keys(1);
+    let (van, other, lost) = (fleet.van("van-1"), fleet.van("van-2"), fleet.join("depot-2", Role::Depot));
+    [&van, &other].into_iter().for_each(|van| drop(fleet.sync(van)));
+    let delivered = commit_edit(&home(&van), Edit::put(key(0), "new"));
+    carry(&van, &Scope::Commits, &lost);
+    [&van, &other].into_iter().for_each(|van| carry(&lost, &Scope::Whole, van));
+    home(&other).put("later", "work").unwrap();
+    carry(&other, &Scope::Commits, &fleet.depot);
+    fleet.depot.write_off(&[delivered]).unwrap();
+
+    carry(&fleet.depot, &Scope::Whole, &van);
+    assert_eq!(text(&main_of(&van), &key(0)).unwrap(), "value 0");
+    assert_eq!(text(&home(&van).snapshot().unwrap(), &key(0)).unwrap(), "new");
+    assert_eq!(text(&van.snapshot(&van.tags().unwrap()[0]).unwrap(), &key(0)).unwrap(), "new");
+    home(&van).put(key(0), "newer").unwrap();
+    fleet.sync(&van);
+    let branch = home(&van).snapshot().unwrap();
+    assert_eq!((text(&branch, &key(0)).unwrap(), branch.conflict_count()), ("newer".into(), 0));
+    assert_eq!(branch.root(), main_of(&fleet.depot).root());
+}
+
+#[test]
 fn a_crews_branch_has_what_it_merged_from_a_local_one() {
     let fleet = Fleet::with_keys(1);
     let (van, other) = (fleet.van("van-1"), fleet.van("van-2"));

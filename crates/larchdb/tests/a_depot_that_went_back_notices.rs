@@ -5,10 +5,11 @@ mod support;
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 
 use larchdb::http::Token;
 use larchdb::sync::CloneOptions;
-use larchdb::{Error, Refusal, Replica, Role};
+use larchdb::{Environment, Error, Refusal, Replica, Role};
 use support::*;
 
 /// Replaces the files and keeps the directories, so that the replica seems to be where it always was.
@@ -68,6 +69,35 @@ fn by_a_revocation_that_it_signed() {
 #[test]
 fn by_a_member_that_it_admitted() {
     notices_after(|fleet, _| fleet.van("v3"));
+}
+
+#[test]
+fn so_it_does_long_after_a_restore_though_it_has_merged_as_much_again() {
+    let Fleet { depot, dir, .. } = Fleet::with_keys(1);
+    let (path, snapshot) = (dir.path().join("restored"), dir.path().join("snapshot"));
+    Token::load(&depot.back_up(&path).unwrap()).unwrap();
+    let a_month_later = |dir| {
+        let clock = Arc::new(|| (Environment::default().clock)() + 30 * 24 * 3600);
+        let depot = Replica::open_in(Environment { clock, ..Environment::default() }, &path).unwrap();
+        Fleet { served: serve(&depot, &[]), depot, dir }
+    };
+    let fleet = a_month_later(dir);
+    let (witness, busy, token) = (fleet.van("v1"), fleet.van("v2"), Token::load(&fleet.depot).unwrap());
+    let Fleet { dir, .. } = { fleet };
+    copy_dir(&path, &snapshot);
+
+    let fleet = a_month_later(dir);
+    home(&witness).put("lost", "work").unwrap();
+    fleet.sync(&witness);
+    let Fleet { dir, .. } = { fleet };
+    roll_back(&path, &snapshot);
+
+    let fleet = a_month_later(dir);
+    home(&busy).put("other", "work").unwrap();
+    fleet.sync(&busy);
+    assert_eq!(Token::load(&fleet.depot).unwrap().full(), token.full());
+    fleet.sync(&witness);
+    assert_ne!(Token::load(&fleet.depot).unwrap().full(), token.full());
 }
 
 #[test]

@@ -4,7 +4,8 @@
 mod story;
 mod support;
 
-use larchdb::{Edit, ErrorKind, KeyRange, State};
+use itertools::Itertools;
+use larchdb::{Edit, ErrorKind, KeyRange, Role, State};
 use story::{KEY, Story};
 use support::{home, main_of};
 
@@ -136,6 +137,28 @@ fn a_depot_tells_what_a_revert_really_left() {
         );
         assert!(!commit.is_provisional(KEY).unwrap());
         assert_eq!(depot.snapshot(&id).unwrap().get(KEY).unwrap().unwrap(), "A");
+    }
+}
+
+#[test]
+fn depots_that_merged_in_different_orders_tell_one_history() {
+    let story = Story::whole("v1 put B as first; v1 sync; v2 sync; v2 put C as second; v2 sync; v1 sync");
+    let depots = [story.fleet.depot.clone(), story.fleet.join("depot-2", Role::Depot)];
+    for (depot, commit) in depots.iter().zip(["first", "second"]) {
+        home(depot).revert(&story.commits[commit]).unwrap();
+    }
+    story.fleet.sync(&depots[1]);
+    for depot in &depots {
+        depot.integrate().unwrap();
+        let reverts = main_of(depot).history(KEY).unwrap().writes.into_iter().take(2).collect_vec();
+        let lines = reverts.iter().map(|it| (text(&it.update.new), it.is_provisional)).collect_vec();
+        // After its own revert alone, neither mainline had `A`.
+        assert_eq!(lines, [("A", false), ("A", true)]);
+        for write in reverts {
+            let shown = depot.show(&write.entry.id.short()).unwrap();
+            let changes: Vec<_> = shown.changes(KeyRange::ALL).unwrap().try_collect().unwrap();
+            assert_eq!(changes, [(write.update, write.is_provisional)]);
+        }
     }
 }
 

@@ -84,6 +84,18 @@ fn commits_of_the_mainlines_that_0_1_still_kept_are_dated() {
 }
 
 #[test]
+fn a_copy_made_before_the_first_write_knows_that_it_is_one() {
+    let disk = stored("van-1");
+    drop(open(&disk).unwrap());
+    for (disk, is_copy) in [(disk.raw_copy(), true), (disk, false)] {
+        let van = open(&disk).unwrap();
+        home(&van).commit("").unwrap();
+        let sealed = home(&van).snapshot().unwrap().log().unwrap().next().unwrap().unwrap();
+        assert_eq!(sealed.summary.message.contains("copy"), is_copy);
+    }
+}
+
+#[test]
 fn a_save_from_before_keeps_its_date() {
     let disk = stored("van-1");
     let later = Environment { disk: Arc::new(disk), clock: Arc::new(|| 1_802_000_000), ..environment("any") };

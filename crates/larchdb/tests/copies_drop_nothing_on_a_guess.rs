@@ -9,7 +9,7 @@ use std::sync::Arc;
 use larch_store::MemoryDisk;
 use larchdb::bundle::Scope;
 use larchdb::sync::{CloneOptions, clone_over};
-use larchdb::{Edit, Environment, Replica, Role};
+use larchdb::{Edit, Environment, Replica, Role, Settings};
 use support::*;
 
 fn sides(replica: &Replica, revision: &str, key: &str) -> Vec<String> {
@@ -235,4 +235,68 @@ fn a_merge_that_a_backup_holds_cannot_be_undone() {
     home(&van).revert(&merged.short()).unwrap();
     [&van, &restored].into_iter().for_each(|van| drop(fleet.sync(van)));
     assert_eq!(sides(&fleet.depot, "main", &key(0)), ["value 0"]);
+}
+
+fn collected_copy(replica: &Replica) -> Replica {
+    let copy = raw_copy(replica);
+    copy.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    copy.gc().unwrap();
+    copy
+}
+
+/// Merges a local branch that has set the first key to `typo` and then to `trial`.
+fn merge_trial(van: &Replica) {
+    let trial = van.create_branch("trial", "main").unwrap();
+    commit_edit(&trial, Edit::put(key(0), "typo"));
+    trial.put(key(0), "trial").unwrap();
+    home(van).merge("trial").unwrap();
+}
+
+#[test]
+fn a_raw_copy_joins_a_merge_that_its_original_may_have_undone() {
+    for deliver in DELIVERIES {
+        for (undoes, expected) in [(true, &["trial", "value 0"][..]), (false, &["trial"])] {
+            for copy in [raw_copy, |van: &Replica| backup(&raw_copy(van)), collected_copy] {
+                let fleet = Fleet::with_keys(1);
+                let van = fleet.van("van-1");
+                merge_trial(&van);
+                let restored = copy(&van);
+                if undoes {
+                    home(&van).undo().unwrap();
+                }
+                fleet.sync(&van);
+                deliver(&fleet, &restored);
+                assert_eq!(sides(&fleet.depot, "main", &key(0)), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn it_keeps_a_save_that_went_back_on_the_merge() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    merge_trial(&van);
+    home(&van).put(key(0), "value 0").unwrap();
+    let restored = raw_copy(&van);
+    home(&van).undo().unwrap();
+    fleet.sync(&van);
+    fleet.sync(&restored);
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["trial", "value 0"]);
+}
+
+#[test]
+fn an_image_asks_before_it_sends_a_merge() {
+    for (undoes, expected) in [(true, &["trial", "value 0"][..]), (false, &["trial"])] {
+        let fleet = Fleet::with_keys(1);
+        let (original, take_image) = imaged(&fleet, Role::Van);
+        merge_trial(&original);
+        let image = take_image();
+        if undoes {
+            home(&original).undo().unwrap();
+            fleet.sync(&original);
+        }
+        fleet.sync(&image);
+        assert_eq!(sides(&fleet.depot, "main", &key(0)), expected);
+    }
 }

@@ -15,6 +15,7 @@ use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
 
 const WRITE_OFF: &str = "Write off lost commits";
+const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
 const RESTATING: &str = "Provisional values that were saved as they stood";
 
 /// What a disk is known to hold. A copy of the disk takes a copy of this with it.
@@ -90,9 +91,6 @@ impl Known {
         let commits = Rc::new(log.iter().map(|entry| entry.id).collect());
         let mut sealed = (!origin.has_saves).then(|| contents.clone());
         if let Some(branch) = branch {
-            if !branch.may_shrink {
-                history.check_covers(&branch.sealed.commits, &commits)?;
-            }
             let is_new = |id: &CommitId| !history.commits.contains_key(id);
             let own =
                 log.iter().filter(|it| it.summary.branch == name && it.summary.author == replica.name());
@@ -100,6 +98,18 @@ impl Known {
             let mut made: Vec<_> = new.map(|id| read_made(replica, id, self.is_copy)).try_collect()?;
             // A write-off is made on mainline alone, after the saves are sealed, and so may be lower than their commit.
             made.sort_by_key(|it| (it.purpose == Purpose::WritesOff, it.id));
+            if self.is_copy && name == replica.default_branch() {
+                let joins = made.extract_if(.., |it| matches!(it.purpose, Purpose::JoinsMerges(_))).next();
+                branch.check_doubted_merges(
+                    history,
+                    replica.name(),
+                    joins,
+                    (&origin, &commits, &contents),
+                )?;
+            }
+            if !branch.may_shrink {
+                history.check_covers(&branch.sealed.commits, &commits)?;
+            }
             sealed = sealed.or_else(|| branch.under_saves(&origin, &made, &contents));
             branch.check_sealing(history, replica.name(), self.is_copy, made, origin.has_saves, &commits)?;
         }
@@ -164,6 +174,7 @@ fn read_made(replica: &Replica, id: CommitId, is_copy: bool) -> Checked<Made> {
                 _ => Purpose::Withdraws(stale),
             }
         }
+        _ if is_copy && message == JOINING_MERGES => Purpose::JoinsMerges(written()?),
         _ if message == RESTATING => Purpose::Restates(written()?),
         _ if message == WRITE_OFF => Purpose::WritesOff,
         _ => Purpose::Seals,

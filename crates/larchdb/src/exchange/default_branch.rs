@@ -11,7 +11,7 @@ impl Exchange {
         let replica = &self.replica;
         replica.notice_copy()?;
         let mut edit = HeadEdit::adopting_under(turn, replica, replica.default_branch())?;
-        if edit.has_unsealed()? && !may_seal {
+        if !may_seal && replica.has_loose_ends(&edit.session, &edit.head)? {
             return Ok(());
         }
         let mainline = current(&edit.session)?.mainline;
@@ -19,7 +19,7 @@ impl Exchange {
         if !replica.is_depot() {
             tips.extend(self.own_later_commits(&edit)?);
         }
-        edit.seal_all()?;
+        edit.seal_to_send()?;
         edit.follow(mainline, &tips)?;
         if tips.iter().any(|tip| edit.head.tips.contains(tip)) {
             edit.stop_undo()?;

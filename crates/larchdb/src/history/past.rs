@@ -20,7 +20,9 @@ pub struct Past {
 }
 
 impl Past {
-    pub fn of(sight: &Sight, commits: BTreeSet<CommitId>) -> Result<Past> {
+    /// All that `ledger` has merged.
+    pub fn merged(sight: &Sight, ledger: Ledger) -> Result<Past> {
+        let commits: BTreeSet<_> = ledger.commits(sight.session, &[]).map_ok(|(id, _)| id).try_collect()?;
         Ok(Past { writers: Writers::indexed(sight, commits.clone())?, commits })
     }
 
@@ -45,14 +47,22 @@ pub fn settled(sight: &Sight, key: &Bytes, writers: &BTreeSet<CommitId>) -> Resu
     reader.restore(window.settle()?)
 }
 
-/// What merging `commit` does to `key`, after the `earlier` writers.
+/// What `commit` does to `key` after all those of its `writers` that had not seen it. Depots merge in different
+/// orders, and this is the same on each. The flag is set if those are not just the `earlier` ones, which this depot
+/// merged before it, so that its mainline need not have had these states.
 pub fn effect(
     sight: &Sight,
     key: Bytes,
-    mut earlier: BTreeSet<CommitId>,
+    (writers, earlier): (&BTreeSet<CommitId>, &BTreeSet<CommitId>),
     commit: CommitId,
-) -> Result<Update> {
-    let old = settled(sight, &key, &earlier)?;
-    earlier.insert(commit);
-    Ok(Update { new: settled(sight, &key, &earlier)?, old, key })
+) -> Result<(Update, bool)> {
+    let (mut under, mut is_reordered) = (BTreeSet::new(), false);
+    for &writer in writers.iter().filter(|&&writer| writer != commit) {
+        let is_under = !sight.saw(writer, commit)?;
+        under.extend(is_under.then_some(writer));
+        is_reordered |= is_under != earlier.contains(&writer);
+    }
+    let old = settled(sight, &key, &under)?;
+    under.insert(commit);
+    Ok((Update { new: settled(sight, &key, &under)?, old, key }, is_reordered))
 }

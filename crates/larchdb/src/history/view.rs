@@ -84,10 +84,8 @@ impl Merged<'_> {
                 }
             }
         }
-        let read = || {
-            let commits = self.ledger.commits(session, &[]).map_ok(|(id, _)| id);
-            is_on_a_depot(session)?.then(|| Past::of(sight, commits.try_collect()?).map(Arc::new)).transpose()
-        };
+        let read =
+            || is_on_a_depot(session)?.then(|| Past::merged(sight, self.ledger).map(Arc::new)).transpose();
         let past = if keys.is_empty() { None } else { self.past.get_or((), read)? };
         let writers = past.map(|past| past.writers(sight, &keys)).transpose()?.unwrap_or_default();
         Ok(keys.into_iter().zip(writers).collect())

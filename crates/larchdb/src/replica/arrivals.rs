@@ -131,6 +131,16 @@ impl Order {
         Ok(false)
     }
 
+    /// How many commits mainline has taken since `time`.
+    pub fn taken_since(&self, session: &Session, time: u64) -> Result<u64> {
+        let mut earlier = self.arrivals;
+        while ARRIVALS.get(session, &earlier)?.is_some_and(|it| it.time >= time) {
+            earlier -= 1;
+        }
+        let first = Bytes::copy_from_slice(&(earlier + 1).to_be_bytes());
+        Ok(self.by_place.count(session, KeyRange { start: Bound::Included(first), end: Bound::Unbounded })?)
+    }
+
     /// The mainline that brought the commit.
     pub fn arrival_of(&self, session: &Session, id: CommitId) -> Result<Option<Arrival>> {
         let place = self.places.get(session, &id.to_bytes())?;

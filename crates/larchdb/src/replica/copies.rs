@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rescue::unless_damaged;
 use super::stale_commits::note_sibling;
+use super::undo::merges::Unsent;
 use super::{HeadEdit, Replica, current, held, undo};
 use crate::encoding::digest;
 use crate::history::{BranchHead, CommitId, Summary, plain_record, tables};
@@ -40,14 +41,16 @@ pub struct CopyCheck {
 }
 
 impl CopyCheck {
-    pub fn of(session: &Session, head: &BranchHead) -> Result<CopyCheck> {
+    /// For the default branch. The original may have undone its merges, so their commits do not count.
+    pub fn of(session: &Session, branch: &str, head: &BranchHead) -> Result<CopyCheck> {
+        let head = Unsent::of(session, branch, head)?.head_before;
         Ok(CopyCheck { life: life(session)?, height: head.mainline.ledger.next_height(session, &head.tips)? })
     }
 
     /// With a damaged ledger it asks what no commit can answer. Nothing can be sealed until that is mended.
-    pub fn despite_damage(session: &Session, head: &BranchHead) -> Result<CopyCheck> {
+    pub fn despite_damage(session: &Session, branch: &str, head: &BranchHead) -> Result<CopyCheck> {
         let unanswerable = CopyCheck { life: life(session)?, height: u32::MAX };
-        Ok(unless_damaged(CopyCheck::of(session, head))?.unwrap_or(unanswerable))
+        Ok(unless_damaged(CopyCheck::of(session, branch, head))?.unwrap_or(unanswerable))
     }
 
     /// A commit that shows `author` to be a copy. It may be any since the asker's, however long ago that was.
@@ -87,6 +90,21 @@ impl Replica {
         Ok(())
     }
 
+    /// Larch 0.1 did not record where a replica is. From now on a copy of it can tell, even if nothing is ever saved.
+    pub(super) fn note_place_after_upgrade(&self) -> Result<()> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        if self.store().is_read_only() || unless_damaged(LIFE.has(&session, &()))? != Some(false) {
+            return Ok(());
+        }
+        LIFE.expect_unchanged(&mut batch, &session, &())?;
+        LIFE.set(&mut batch, &(), &Life { id: 0, place: Some(self.place()?) });
+        match session.commit(batch) {
+            // A full disk must still open, and the first write tries again.
+            Err(larch_store::Error::Changed { .. } | larch_store::Error::Full) => Ok(()),
+            noted => Ok(noted?),
+        }
+    }
+
     fn place(&self) -> Result<Place> {
         self.store().check_in_place()?;
         let id = |path: &Path| {
@@ -109,10 +127,11 @@ impl Replica {
             return Ok(());
         }
         let session = self.session()?;
-        let home =
-            tables::BRANCHES.get(&session, &self.default_branch().into())?.filter(BranchHead::has_saves);
-        let twin =
-            || home.map(|home| CopyCheck::of(&session, &home)?.answer(&session, self.name())).transpose();
+        let branch = self.default_branch();
+        let home = tables::BRANCHES.get(&session, &branch.into())?.filter(BranchHead::has_saves);
+        let twin = || {
+            home.map(|home| CopyCheck::of(&session, branch, &home)?.answer(&session, self.name())).transpose()
+        };
         if LIFE.get(&session, &())?.and_then(|life| life.place) != Some(self.place()?)
             || twin()?.flatten().is_some()
         {
@@ -150,10 +169,15 @@ impl Replica {
                 "this replica is a copy; any saves that it had not committed may become conflicts"
             );
             // The default branch has sealed since the two parted, if it has passed all that the other made on it.
-            let height = CopyCheck::despite_damage(&session, &home)?.height;
+            let height = CopyCheck::despite_damage(&session, self.default_branch(), &home)?.height;
             let is_passed =
                 |(id, made): &(CommitId, Summary)| id.height < height && made.branch == self.default_branch();
             let spares_home = life.place == place && strangers.iter().all(is_passed);
+            let may_have_undone =
+                |it: &(CommitId, Summary)| it.1.branch == self.default_branch() && !is_passed(it);
+            if life.place != place || strangers.iter().any(may_have_undone) {
+                self.doubt_merges(&session, &mut batch, &home)?;
+            }
             for item in tables::BRANCHES.all(&session) {
                 let (name, head) = item?;
                 // The original may have sent what they merged.
@@ -241,10 +265,13 @@ impl Replica {
 impl HeadEdit<'_> {
     /// Whether the branch's saves must be [sealed as joins](HeadEdit::seal_doubted) before anything else is done.
     pub(super) fn is_doubted(&self) -> Result<bool> {
-        Ok(DOUBTED.has(&self.session, &self.name)? || !self.stale_commits()?.is_empty())
+        Ok(DOUBTED.has(&self.session, &self.name)?
+            || !self.stale_commits()?.is_empty()
+            || !self.doubted_merges()?.is_empty())
     }
 
     pub(super) fn seal_doubted(&mut self) -> Result<()> {
+        self.join_doubted_merges()?;
         if DOUBTED.has(&self.session, &self.name)? {
             self.seal_as_joins("Saves that were found on a copy of the replica")?;
             DOUBTED.remove(&mut self.batch, &self.name);

@@ -14,7 +14,7 @@ use crate::history::{
     BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, KeptLedger, MAX_MESSAGE, MOST_PARENTS,
     Mainline, Measured, Sight, State, Summary, Version, Withdrawals, held, tables,
 };
-use crate::tables::{FORMER_STATES, SAVE_TIMES, WITHDRAWALS};
+use crate::tables::{FORMER_STATES, SAVE_TIMES, UNDID_A_MERGE, WITHDRAWALS};
 use crate::{Error, Result};
 
 /// Changes to one head. Nothing is stored until [`finish`](HeadEdit::finish).
@@ -305,6 +305,9 @@ impl<'a> HeadEdit<'a> {
         let (id, is_shared) = (held.id, self.is_home());
         let held = HeldCommit { arrived: self.replica.now(), ..held };
         HeadEdit::store_commit(&mut self.batch, &held, is_shared);
+        if is_shared && UNDID_A_MERGE.has(&self.session, &())? {
+            UNDID_A_MERGE.remove(&mut self.batch, &());
+        }
         self.fresh.push(held);
         Ok(id)
     }
@@ -328,7 +331,7 @@ impl<'a> HeadEdit<'a> {
             return Ok(());
         }
         self.seal_all()?;
-        if let Some(id) = self.unsent_commit_written_off_by(mainline)? {
+        if let Some(id) = self.own_commit_written_off_by(mainline)? {
             tag_before_write_off(&mut self.batch, id, &self.head);
         }
         let all_tips = [tips, &self.own_commits_behind_write_offs(mainline)?].concat();
@@ -344,11 +347,7 @@ impl<'a> HeadEdit<'a> {
     /// [`join`](HeadEdit::join), for a default branch that keeps up with mainline unasked. It waits if that would
     /// hide a commit of its own, which mainline will take as soon as it arrives.
     pub fn follow(&mut self, mainline: Mainline, tips: &[CommitId]) -> Result<()> {
-        if self.unsent_commit_written_off_by(mainline)?.is_some() {
-            Ok(())
-        } else {
-            self.join(mainline, tips)
-        }
+        if self.own_commit_written_off_by(mainline)?.is_some() { Ok(()) } else { self.join(mainline, tips) }
     }
 
     /// The pending commits that the branch would reach only by way of one that `mainline` has written off.
@@ -371,9 +370,14 @@ impl<'a> HeadEdit<'a> {
             && !self.replica.is_barred(&self.session, id)?)
     }
 
-    fn unsent_commit_written_off_by(&self, mainline: Mainline) -> Result<Option<CommitId>> {
+    /// One that the branch has, pending or merged, and that is on its way to a depot, perhaps for the second time.
+    fn own_commit_written_off_by(&self, mainline: Mainline) -> Result<Option<CommitId>> {
+        if mainline == self.head.mainline {
+            return Ok(None);
+        }
         let session = &self.session;
-        for id in if mainline == self.head.mainline { BTreeSet::new() } else { self.pending()? } {
+        let once_merged = self.head.mainline.ledger.difference(session, mainline.ledger)?.written_off;
+        for id in self.pending()?.into_iter().chain(once_merged) {
             if mainline.ledger.has_written_off(session, id)? && self.is_own_and_unsent(id)? {
                 return Ok(Some(id));
             }

@@ -35,8 +35,7 @@ pub struct KeyWrite {
     pub entry: LogEntry,
     /// The key's state before and after it.
     pub update: Update,
-    /// Whether the new state is only what the author expected of taking writes back. A depot that has merged the
-    /// commit gives the real one.
+    /// Whether mainline may never have had the new state. See [`CommitView::changes`](crate::CommitView::changes).
     pub is_provisional: bool,
 }
 
@@ -77,8 +76,8 @@ pub struct Writes<'a> {
     found: std::vec::IntoIter<(CommitId, bool)>,
     commits_not_here: u64,
     ledger: Ledger,
-    /// On a depot, once a marked write has needed them: the writers that are still to come.
-    earlier: Option<BTreeSet<CommitId>>,
+    /// On a depot, once a marked write has needed them: all the key's writers, and those that are still to come.
+    writers: Option<(BTreeSet<CommitId>, BTreeSet<CommitId>)>,
 }
 
 impl Snapshot {
@@ -116,7 +115,7 @@ impl Snapshot {
             found: Vec::new().into_iter(),
             commits_not_here: 0,
             ledger: self.head.mainline.ledger,
-            earlier: None,
+            writers: None,
         })
     }
 }
@@ -158,7 +157,7 @@ impl Writes<'_> {
         let (held, entry) = (held(session, id)?, self.log.entry(id)?);
         let made = held.change.updates_of(session, &self.key)?.next().transpose()?.flatten();
         let mark = Mark::of(session, held.marks, key)?.filter(Mark::depends_on_others);
-        if let Some(earlier) = &mut self.earlier {
+        if let Some((_, earlier)) = &mut self.writers {
             earlier.remove(&id);
         }
         if mark.is_none() || !entry.in_mainline || !is_on_a_depot(session)? {
@@ -166,19 +165,17 @@ impl Writes<'_> {
             return Ok(made.map(|update| KeyWrite { entry, update, is_provisional }));
         }
         let sight = Sight::new(session, &[]).within(self.ledger);
-        let earlier = match &self.earlier {
-            Some(earlier) => earlier,
+        let (writers, earlier) = match &self.writers {
+            Some(known) => known,
             None => {
-                let past = Past::of(&sight, self.log.commits(Some(id))?.try_collect()?)?;
-                self.earlier.insert(past.writers(&sight, &self.key)?.remove(0))
+                let writers = Past::merged(&sight, self.ledger)?.writers(&sight, &self.key)?.remove(0);
+                let earlier =
+                    self.log.commits(Some(id))?.filter_ok(|it| writers.contains(it)).try_collect()?;
+                self.writers.insert((writers, earlier))
             }
         };
-        let update = past::effect(&sight, key.clone(), earlier.clone(), id)?;
-        Ok((made.is_some() || update.old != update.new).then_some(KeyWrite {
-            entry,
-            update,
-            is_provisional: false,
-        }))
+        let (update, is_provisional) = past::effect(&sight, key.clone(), (writers, earlier), id)?;
+        Ok((made.is_some() || update.old != update.new).then_some(KeyWrite { entry, update, is_provisional }))
     }
 
     fn next_write(&mut self) -> Result<Option<KeyWrite>> {

@@ -1,6 +1,7 @@
 //! Reading history.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -69,14 +70,25 @@ impl CommitView {
     }
 
     /// What it did to the keys in `range`, ascending. For a [marked](CommitView::marks) key, a depot that has merged
-    /// the commit gives what that did to its mainline.
+    /// the commit gives what that does after all the writes that had not seen it.
     pub fn updates(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Update>> + Send> {
-        self.updates_working_out(range, Mark::depends_on_others)
+        Ok(self.changes(range)?.map_ok(|(update, _)| update))
+    }
+
+    /// The [`updates`](CommitView::updates), each with whether it is provisional. On a van that is what the author
+    /// expected of taking writes back. On a depot it counts a write that this depot merged after the commit.
+    pub fn changes(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<(Update, bool)>> + Send> {
+        let marks = self.held()?.marks;
+        Ok(self.updates_working_out(range, Mark::depends_on_others)?.map(move |found| {
+            let (update, is_reordered) = found?;
+            let mark = if self.is_known { None } else { Mark::of(&self.session, marks, &update.key)? };
+            Ok((update, is_reordered || mark.is_some_and(|mark| !mark.targets().is_empty())))
+        }))
     }
 
     /// The [`updates`](CommitView::updates) as its author's branch showed them, which is what its id covers.
     pub fn updates_as_made(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Update>> + Send> {
-        self.updates_working_out(range, |_| false)
+        Ok(self.updates_working_out(range, |_| false)?.map_ok(|(update, _)| update))
     }
 
     /// What a cherry-pick repeats: the values that the author saved, and the true results of its withdrawals.
@@ -84,49 +96,52 @@ impl CommitView {
         let updates = self.updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_)))?;
         let marks = self.held()?.marks;
         Ok(updates.map(move |update| {
-            let Update { key, old, new } = update?;
+            let (Update { key, old, new }, _) = update?;
             // A join replaced nothing, and so neither may its pick.
             let is_join = !new.is_conflict() && Mark::of(&self.session, marks, &key)? == Some(Mark::Join);
             Ok(Update { key, old: if is_join { new.clone() } else { old }, new })
         }))
     }
 
-    /// Whether the key's new state among the [`updates`](CommitView::updates) is only what the author expected of
-    /// taking writes back. A depot that has merged the commit knows the result.
+    /// Whether the key is provisional among the [`changes`](CommitView::changes).
     pub fn is_provisional(&self, key: impl AsRef<[u8]>) -> Result<bool> {
-        let mark = Mark::of(&self.session, self.held()?.marks, key.as_ref())?;
-        Ok(!self.is_known && mark.is_some_and(|mark| !mark.targets().is_empty()))
+        let key = Bound::Included(Bytes::copy_from_slice(key.as_ref()));
+        let change = self.changes(KeyRange { start: key.clone(), end: key })?.next().transpose()?;
+        Ok(change.is_some_and(|(_, is_provisional)| is_provisional))
     }
 
+    /// Each update comes with the flag of [`past::effect`].
     fn updates_working_out(
         &self,
         range: KeyRange,
         is_wanted: fn(&Mark) -> bool,
-    ) -> Result<impl Iterator<Item = Result<Update>> + Send> {
+    ) -> Result<impl Iterator<Item = Result<(Update, bool)>> + Send> {
         let (session, Change { before, after }) = (&self.session, self.held()?.change);
         let marks = self.is_known.then(|| self.marks(range.clone())).transpose()?.into_iter().flatten();
         let keys = marks.filter_map_ok(move |(key, mark)| is_wanted(&mark).then_some(key));
-        let sight = Sight::new(session, &[]).within(current(session)?.mainline.ledger);
-        let sight = Arc::new(sight);
-        let (mut past, searching) = (None, sight.clone());
+        let ledger = current(session)?.mainline.ledger;
+        let sight = Arc::new(Sight::new(session, &[]).within(ledger));
+        let (mut known, searching) = (None, sight.clone());
         let searched = batches(keys, |key| key.len() + SEARCH_WEIGHT).map(move |keys| {
             let keys = keys?;
-            let past = match &past {
-                Some(past) => past,
-                None => past.insert(Past::of(&searching, self.earlier()?)?),
+            let (past, earlier) = match &known {
+                Some(known) => known,
+                None => known.insert((Past::merged(&searching, ledger)?, Arc::new(self.earlier()?))),
             };
-            Result::Ok(past.writers(&searching, &keys)?.into_iter().zip(keys))
+            let earlier = earlier.clone();
+            let writers = past.writers(&searching, &keys)?.into_iter();
+            Result::Ok(keys.into_iter().zip(writers.map(move |writers| (writers, earlier.clone()))))
         });
         let made = before.diff(session, after, range);
-        let paired = join(made, searched.flatten_ok(), |update, (_, key)| update.key.cmp(key));
-        let updates = paired.map(move |pair| match pair? {
-            EitherOrBoth::Left(update) => Ok(Some(update)),
-            EitherOrBoth::Both(_, (earlier, key)) => {
-                past::effect(&sight, key, earlier, self.entry.id).map(Some)
-            }
-            EitherOrBoth::Right((earlier, key)) => {
-                Ok(Some(past::effect(&sight, key, earlier, self.entry.id)?).filter(|it| it.old != it.new))
-            }
+        let paired = join(made, searched.flatten_ok(), |update, (key, _)| update.key.cmp(key));
+        let updates = paired.map(move |pair| {
+            let (is_made, (key, (writers, earlier))) = match pair? {
+                EitherOrBoth::Left(update) => return Ok(Some((update, false))),
+                EitherOrBoth::Both(_, marked) => (true, marked),
+                EitherOrBoth::Right(marked) => (false, marked),
+            };
+            let effect = past::effect(&sight, key, (&writers, &earlier), self.entry.id)?;
+            Ok(Some(effect).filter(|(update, _)| is_made || update.old != update.new))
         });
         Ok(updates.flatten_ok())
     }

@@ -10,7 +10,7 @@ use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, Indexed, KeptLedger, MOST_PARENTS, Mainline, Retained,
     integrate, tables,
 };
-use crate::tables::{ACCEPTED, LAST_NUMBER, NEXT, SAVE_TIMES};
+use crate::tables::{ACCEPTED, LAST_NUMBER, NEXT};
 use crate::{Error, Result};
 
 /// The most edits in a step of mainline, unless it is one commit. Anything larger is a bulk load.
@@ -135,14 +135,13 @@ impl Replica {
 
     pub(crate) fn seal_default_branch(&self) -> Result<Option<CommitId>> {
         self.notice_copy()?;
-        let head = tables::BRANCHES.get(&self.session()?, &self.default_branch().into())?;
-        if !head.is_some_and(|head| head.has_saves())
-            && !SAVE_TIMES.has(&self.session()?, &self.default_branch().into())?
-        {
+        let session = self.session()?;
+        let home = tables::BRANCHES.get(&session, &self.default_branch().into())?;
+        if !home.map_or(Ok(false), |home| self.has_loose_ends(&session, &home))? {
             return Ok(None);
         }
         let mut edit = HeadEdit::begin(self, self.default_branch())?;
-        let sealed = edit.seal_all()?;
+        let sealed = edit.seal_to_send()?;
         edit.finish().map(|_| sealed)
     }
 
@@ -212,19 +211,17 @@ impl Replica {
         Order::read(session)?.record(session, batch, old, std::slice::from_ref(new))?;
         self.note_unkept(session, batch, old, new.mainline.ledger)?;
         // A commit that was given up for lost goes round again if it is here after all.
-        let (old, mut lost) = (current(session)?.mainline, None);
+        let old = current(session)?.mainline;
         let written_off = old.ledger.difference(session, new.mainline.ledger)?.written_off;
         for &id in &written_off {
             if tables::COMMITS.has(session, &id)? {
                 tables::COMMITS.expect_unchanged(batch, session, &id)?;
                 tables::INBOX.set(batch, &id, &());
-            } else {
-                lost = Some(id);
             }
         }
         self.drop_barred_write_offs(session, batch, &written_off, new.mainline.ledger)?;
-        // If it is not, the old mainline may be the last place that has its values.
-        if let Some(id) = lost {
+        // Even then it may never merge again, and the old mainline may be the last place that has its values.
+        if let Some(&id) = written_off.last() {
             tag_before_write_off(batch, id, &BranchHead::at(old));
         }
         Ok(())

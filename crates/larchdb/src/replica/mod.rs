@@ -35,6 +35,7 @@ mod transaction;
 mod transfers;
 mod underway;
 pub(crate) mod undo;
+mod unsent_merges;
 mod upkeep;
 mod wait;
 pub(crate) mod watch;
@@ -167,7 +168,9 @@ impl Replica {
         let identity =
             IDENTITY.get(&store.session()?, &())?.ok_or_else(|| Error::UnfinishedClone(dir.into()))?;
         identity.certificate.require_enforced()?;
-        Ok(Replica::assemble(environment, dir, store, identity))
+        let replica = Replica::assemble(environment, dir, store, identity);
+        replica.note_place_after_upgrade()?;
+        Ok(replica)
     }
 
     pub(crate) fn assemble(

@@ -75,7 +75,7 @@ impl Node {
     /// Waits until the branch's saves should be sealed. False if there are none, or none are left.
     async fn wait_to_seal(&self, seals: &mut Budget, is_first: bool) -> bool {
         let started = Instant::now();
-        let with_saves = || self.view().branch.filter(|branch| branch.copy_check.is_some());
+        let with_saves = || self.view().branch.filter(|branch| branch.has_saves);
         // Saves from before the link opened have had their lull.
         let mut is_overdue = is_first;
         let mut seen = None;
@@ -105,10 +105,8 @@ impl Node {
         let has_spoken = |peer: &Arc<Peer>| {
             peer.state().news_heard > 0 && (peer.is_depot() || peer.is_brief || self.is_brief || is_stranded)
         };
-        let is_sending_twin = |peer: &Arc<Peer>| {
-            peer.state().twin.is_some() && (peer.is_depot() || peer.since.elapsed() < VAN_PATIENCE)
-        };
-        (self.replica.is_depot() || peers.iter().any(has_spoken)) && !peers.iter().any(is_sending_twin)
+        (self.replica.is_depot() || peers.iter().any(has_spoken))
+            && !peers.iter().any(|it| it.is_sending_twin())
     }
 
     /// A server seals saves on a full disk too, so that they can be sent. A one-off sync has its own way to do that.
@@ -119,5 +117,12 @@ impl Node {
             }
             updated => updated,
         }
+    }
+}
+
+impl Peer {
+    /// Whether it has said that this replica is a copy, and the proof is still to come.
+    pub(super) fn is_sending_twin(&self) -> bool {
+        self.state().twin.is_some() && (self.is_depot() || self.since.elapsed() < VAN_PATIENCE)
     }
 }

@@ -11,8 +11,9 @@ use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::custody::Mirrored;
 use crate::replica::rescue::unless_damaged;
+use crate::replica::undo::merges::Unsent;
 use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, Tickets, current, held};
-use crate::tables::{HEAD, SAVE_TIMES};
+use crate::tables::HEAD;
 use crate::{Replica, Result};
 
 /// It holds names and counts and no trees, so it keeps nothing from being collected.
@@ -28,6 +29,8 @@ pub struct View {
     /// Whether a van has applied steps of a chain that lacks some of its own mainline.
     pub has_fork: bool,
     pub inbox: BTreeMap<CommitId, Incoming>,
+    /// Those of them that an undo would still take back. A disk image must not send them.
+    pub undoable: Vec<CommitId>,
     /// Barred commits that are here. They are offered on the way to the depots.
     pub barred: Vec<CommitId>,
     /// Barred commits that a depot has accepted, and that are not here.
@@ -55,7 +58,8 @@ pub struct BranchView {
     pub mainline: MainlineId,
     pub root: Hash,
     pub moves: u64,
-    /// What to ask peers before its saves are sealed, if it has any.
+    pub has_saves: bool,
+    /// What to ask peers before its saves are sealed or its merges are sent, if it has any.
     pub copy_check: Option<CopyCheck>,
 }
 
@@ -86,15 +90,19 @@ impl View {
                 has_fork |= retained.number > newest.number;
             }
         }
+        let home = replica.default_branch();
+        let unsent = branch.as_ref().map(|head| Unsent::of(&session, home, head)).transpose()?;
+        let undoable = unsent.map(|it| it.commits).unwrap_or_default();
         let branch = branch.map(|head| -> Result<_> {
+            let has_saves = replica.has_loose_ends(&session, &head)?;
             Ok(BranchView {
                 mainline: head.mainline.id(),
                 root: head.working.contents.hash(),
                 moves: head.moves,
-                copy_check: (head.has_saves()
-                    || SAVE_TIMES.has(&session, &replica.default_branch().into())?)
-                .then(|| CopyCheck::despite_damage(&session, &head))
-                .transpose()?,
+                has_saves,
+                copy_check: (has_saves || !undoable.is_empty())
+                    .then(|| CopyCheck::despite_damage(&session, home, &head))
+                    .transpose()?,
             })
         });
         let branch = branch.transpose()?;
@@ -109,6 +117,7 @@ impl View {
             reached: Arc::new(reached),
             has_fork,
             inbox,
+            undoable,
             mirrored: Mirrored::read(&session, &roster)?,
             sought: replica.sought(&session)?.into_keys().collect(),
             barred: barred.iter().filter(|it| it.is_here).map(|it| it.id).collect(),
@@ -128,7 +137,7 @@ impl View {
     }
 
     pub fn has_saves(&self) -> bool {
-        self.branch.is_some_and(|branch| branch.copy_check.is_some())
+        self.branch.is_some_and(|branch| branch.has_saves)
     }
 
     /// The edits of those of `commits` that are in the inbox.

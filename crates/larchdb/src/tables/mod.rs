@@ -98,6 +98,10 @@ schema! {
     WITHDRAWALS = "withdrawals/", String => Withdrawals, Drop;
     /// Branches whose saves were there when the replica was found to be a copy.
     DOUBTED = "doubted/", String => ();
+    /// Commits that an undoable merge had brought to the default branch by then, until their values are joined instead.
+    DOUBTED_MERGES = "doubted-merge/", CommitId => ();
+    /// There from the undoing of a merge that would have sent commits, until the default branch's next commit.
+    UNDID_A_MERGE = "undid-merge", () => ();
     /// Own commits that may hold saves from before a disk image was put back, until they are made joins.
     STALE_COMMITS = "stale/", CommitId => ();
     /// Where saves were given up to damage, until someone has been told.

@@ -47,6 +47,8 @@ pub enum Purpose {
     WritesOff,
     /// It joins these values, which a command gave to provisional keys that showed them already.
     Restates(Contents),
+    /// A copy joins these values, in place of merged commits that its original may have undone.
+    JoinsMerges(Contents),
     /// A disk image joins these values of its stale commit.
     Rejoins(CommitId, Contents),
     /// Its next commit withdraws the stale one's writes to the same keys.
@@ -140,6 +142,69 @@ impl BranchModel {
         let changes = changing.iter().flat_map(|it| &it.change);
         contents.extend(changes.map(|(key, (_, new))| (key.clone(), new.clone())));
         Some(contents)
+    }
+
+    /// A copy may take its own unsent commits off the default branch, if it `joins` the values that they left there.
+    pub fn check_doubted_merges(
+        &mut self,
+        history: &mut History,
+        author: &str,
+        joins: Option<Made>,
+        (origin, now, found): (&Origin, &Commits, &Contents),
+    ) -> Checked {
+        let is_dropped = |id: &CommitId| {
+            !now.contains(id) && history.commits[id].author == author && !history.written_off.contains(id)
+        };
+        let dropped = BTreeSet::from_iter(self.sealed.sight.pending.iter().copied().filter(is_dropped));
+        if self.may_shrink && joins.is_none() {
+            return Ok(());
+        }
+        let is_comparable = origin.mainline == self.sealed.origin.mainline
+            && self.doubts.is_empty()
+            && self.errand.is_empty();
+        for deed in dropped.iter().filter(|_| is_comparable).flat_map(|&id| history.oracle.writes_of(id)) {
+            let is_kept = sides(&self.working, &deed.key).0.is_subset(&sides(found, &deed.key).0);
+            Check::SavesSurvive
+                .require(is_kept, || format!("a copy dropped its merge of {}", deed.key.escape_ascii()))?;
+        }
+        self.sealed.sight.pending.retain(|id| !dropped.contains(id));
+        Rc::make_mut(&mut self.sealed.commits).retain(|id| !dropped.contains(id));
+        let Some(Made { id, change, purpose: Purpose::JoinsMerges(values) }) = joins else { return Ok(()) };
+
+        trace::note("work: a copy joins the values of a merge", "");
+        for (key, (shown, new)) in change {
+            let merged = sides(&self.sealed.contents, &key).clone();
+            Check::SavesSurvive.require(*sides(&values, &key) == merged, || {
+                format!(
+                    "it joined {} to {}, where it showed {merged}",
+                    sides(&values, &key),
+                    key.escape_ascii()
+                )
+            })?;
+            let written = if merged.is_conflict() { Sides(&merged.0 - &shown.0) } else { merged.clone() };
+            let occasion = Occasion { commit: id, author, sight: &self.sealed.sight, grain: history.grain };
+            history.oracle.record(
+                occasion,
+                Deed { key: key.clone(), intent: Intent::Join, shown, written },
+                None,
+            );
+            let doubted = self.doubts.iter_mut().filter_map(|doubt| match doubt {
+                Doubt::Leaves(contents) => Some(contents),
+                Doubt::Unpredicted(_) => None,
+            });
+            for contents in doubted.chain([&mut self.working, &mut self.sealed.contents]) {
+                if *sides(contents, &key) == merged {
+                    contents.insert(key.clone(), new.clone());
+                }
+            }
+        }
+        let saw = self.sealed.commits.clone();
+        let follows =
+            saw.iter().flat_map(|id| history.commits[id].follows.iter().chain([id])).copied().collect();
+        history.commits.insert(id, Commit { author: author.into(), saw, follows });
+        Rc::make_mut(&mut self.sealed.commits).insert(id);
+        self.sealed.sight.pending.insert(id);
+        Ok(())
     }
 
     /// A branch that moved has first sealed its saves, unless `under_saves` has found that it rightly keeps them.

@@ -11,7 +11,7 @@ use crate::http::reply;
 use crate::rows::{
     Row, commit_row, conflict_row, conflict_row_with_origins, mark_row, provisional, update_row,
 };
-use crate::{Choice, KeyRange};
+use crate::{Choice, KeyRange, Update};
 
 pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (replica, query) = (call.replica(), &call.query);
@@ -20,7 +20,9 @@ pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
     lines.come_from(&new);
     reply::set(&mut lines.headers, HeaderName::from_static("larch-old-root"), old.root());
-    lines.rows(|| old.diff(&new, query.range()).take(query.limit()).map_ok(|it| update_row(Row::new(), &it)))
+    lines.whole(|out| {
+        out.rows(new.guesses()?.marking(old.diff(&new, query.range())).take(query.limit()).map_ok(change_row))
+    })
 }
 
 pub fn show(call: &Call, lines: &mut Lines) -> Outcome<()> {
@@ -31,11 +33,12 @@ pub fn show(call: &Call, lines: &mut Lines) -> Outcome<()> {
             let marks = commit.marks(call.query.range())?.take(call.query.limit());
             return out.rows(marks.map_ok(|(key, mark)| mark_row(&key, &mark)));
         }
-        out.rows(commit.updates(call.query.range())?.take(call.query.limit()).map(|update| {
-            let update = update?;
-            Ok(provisional(update_row(Row::new(), &update), commit.is_provisional(&update.key)?))
-        }))
+        out.rows(commit.changes(call.query.range())?.take(call.query.limit()).map_ok(change_row))
     })
+}
+
+fn change_row((update, is_provisional): (Update, bool)) -> Row {
+    provisional(update_row(Row::new(), &update), is_provisional)
 }
 
 pub fn conflicts(call: &Call, lines: &mut Lines) -> Outcome<()> {

@@ -13,7 +13,7 @@ use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
 use crate::http::routes::Audience;
 use crate::http::server::Shared;
-use crate::rows::{Row, position_row, update_row};
+use crate::rows::{Row, position_row, provisional, update_row};
 use crate::{Changed, Snapshot};
 
 const POLL_EVERY: Duration = Duration::from_millis(2);
@@ -70,10 +70,9 @@ fn report(call: &Call, lines: &mut Lines, old: Option<Snapshot>, new: &Snapshot)
     lines.part(|out| {
         if let Some(old) = old {
             let root = new.root().to_string();
-            out.rows(
-                old.diff(new, call.query.range())
-                    .map_ok(|it| update_row(Row::new().with("root", &root), &it)),
-            )?;
+            out.rows(new.guesses()?.marking(old.diff(new, call.query.range())).map_ok(|(it, is_guess)| {
+                provisional(update_row(Row::new().with("root", &root), &it), is_guess)
+            }))?;
         }
         out.row(position_row(new))
     })?;

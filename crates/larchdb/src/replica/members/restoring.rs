@@ -71,12 +71,17 @@ impl Replica {
     /// Looks whether this depot signed `step`, which has been checked, for a mainline that it knows nothing of.
     pub(crate) fn notice_lost_step(&self, step: &Step) -> Result<()> {
         let session = self.session()?;
-        let is_ahead = step.claim.commits > current(&session)?.mainline.ledger.len();
+        let (commits, order) = (current(&session)?.mainline.ledger.len(), Order::read(&session)?);
+        let went_back = WENT_BACK.get(&session, &())?;
+        // A known restore explains the mainlines that are no larger than the one with which it had caught up.
+        let explained = |at: u64| -> Result<u64> {
+            let since = order.taken_since(&session, at.saturating_add(days(CATCHES_UP_IN_DAYS)))?;
+            Ok(commits.saturating_sub(since))
+        };
         let is_lost = step.signer() == self.key()
-            && match WENT_BACK.get(&session, &())? {
-                Some(at) => is_ahead && !self.is_catching_up(at),
-                None => is_ahead || !Order::read(&session)?.may_have_had(&session, step.claim)?,
-            };
+            && !went_back.is_some_and(|at| self.is_catching_up(at))
+            && (step.claim.commits > commits || !order.may_have_had(&session, step.claim)?)
+            && Some(step.claim.commits) > went_back.map(explained).transpose()?;
         if !is_lost {
             return Ok(());
         }

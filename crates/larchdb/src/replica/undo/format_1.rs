@@ -1,9 +1,11 @@
 //! Moves of format 1, which recorded a merge just like a save.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 
-use crate::history::{Change, CommitId, State, Update, held};
-use crate::replica::HeadEdit;
+use crate::history::{Change, CommitId, State, Update, held, tables};
+use crate::replica::{HeadEdit, current};
 use crate::streams::batches;
 use crate::{Error, Result};
 
@@ -23,9 +25,13 @@ pub(super) fn require_save(
         ))
     };
     let pending: Vec<_> = edit.pending()?.into_iter().map(|id| held(session, id)).try_collect()?;
-    let (own, merged): (Vec<_>, Vec<_>) = pending
-        .iter()
-        .partition(|held| held.commit.summary.branch == branch && held.author() == edit.replica.name());
+    // An earlier branch of this name may have made a commit, which then came here from one that still has it.
+    let shared = if edit.is_home() { BTreeSet::new() } else { held_elsewhere(edit, branch)? };
+    let (own, merged): (Vec<_>, Vec<_>) = pending.iter().partition(|held| {
+        held.commit.summary.branch == branch
+            && held.author() == edit.replica.name()
+            && !shared.contains(&held.id)
+    });
     if merged.iter().any(|held| Some(held.id) == holder) {
         return Err(refusal());
     }
@@ -60,6 +66,17 @@ pub(super) fn require_save(
         }
     }
     Ok(())
+}
+
+/// The commits beyond the branch's mainline that another branch, a tag or the newest mainline has.
+fn held_elsewhere(edit: &HeadEdit, branch: &str) -> Result<BTreeSet<CommitId>> {
+    let (session, newest) = (&edit.session, current(&edit.session)?.mainline.ledger);
+    let mut found = BTreeSet::from_iter(edit.head.mainline.ledger.difference(session, newest)?.gained);
+    let others = tables::BRANCHES.all(session).filter_ok(|(name, _)| name != branch);
+    for item in others.chain(tables::TAGS.all(session)) {
+        found.extend(item?.1.pending(session, &[])?);
+    }
+    Ok(found)
 }
 
 #[cfg(test)]
@@ -106,5 +123,19 @@ mod tests {
             assert_eq!(branch.undo().unwrap().get("merged").unwrap().unwrap(), "theirs");
             assert!(branch.undo().unwrap_err().to_string().contains("may be a merge"));
         }
+    }
+
+    #[test]
+    fn nor_is_one_that_brought_the_work_of_an_earlier_branch_of_the_same_name() {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+        depot.create_branch("t", "main").unwrap().put("merged", "theirs").unwrap();
+        depot.create_branch("u", "t").unwrap();
+        depot.delete_branch("t").unwrap();
+        let remade = depot.create_branch("t", "main").unwrap();
+        merge_as_format_1(&depot, &remade, "u");
+
+        remade.undo().unwrap();
+        assert!(remade.undo().unwrap_err().to_string().contains("may be a merge"));
     }
 }

@@ -27,17 +27,16 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// Prints the updates, and says whether that made any line. In JSON, each line starts as `start`
+    /// Prints the updates, each with whether it is provisional, and says whether that made any line. In JSON, each line starts as `start`
     /// makes it, which is told whether the line is the last.
     fn print(
         &self,
         out: &mut Output,
         start: impl Fn(bool) -> Row,
-        updates: impl Iterator<Item = larchdb::Result<Update>>,
-        is_provisional: impl Fn(&[u8]) -> larchdb::Result<bool>,
+        updates: impl Iterator<Item = larchdb::Result<(Update, bool)>>,
     ) -> Result<bool> {
         if self.summary {
-            let tally = Tally::of(updates)?;
+            let tally = Tally::of(updates.map_ok(|(update, _)| update))?;
             out.emit(
                 || tally.0.iter().fold(start(true), |row, (name, count)| row.with(name, count)),
                 || &tally,
@@ -46,8 +45,7 @@ impl Listing {
         }
         let mut updates = updates.peekable();
         let has_lines = updates.peek().is_some();
-        while let Some(update) = updates.next().transpose()? {
-            let is_provisional = is_provisional(&update.key)?;
+        while let Some((update, is_provisional)) = updates.next().transpose()? {
             out.emit(
                 || {
                     show::provisional(
@@ -108,7 +106,7 @@ pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<(
     let new = context.snapshot(&Revision { revision: new })?;
     let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
     let (updates, guesses) = (old.diff(&new, listing.range.keys()?), new.guesses()?);
-    listing.print(&mut context.out, |_| Row::new(), updates, |key| guesses.contains(key)).map(drop)
+    listing.print(&mut context.out, |_| Row::new(), guesses.marking(updates)).map(drop)
 }
 
 #[derive(Args)]
@@ -150,8 +148,7 @@ pub fn show(context: &mut Context, Show { commit, marks, listing }: Show) -> Res
             "this commit withdraws writes, joins conflicts or restates fields; --marks lists those keys",
         );
     }
-    let updates = view.updates(listing.range.keys()?)?;
-    listing.print(&mut context.out, |_| Row::new(), updates, |key| view.is_provisional(key)).map(drop)
+    listing.print(&mut context.out, |_| Row::new(), view.changes(listing.range.keys()?)?).map(drop)
 }
 
 #[derive(Args)]
@@ -188,8 +185,7 @@ pub fn watch(context: &mut Context, Watch { revision, since, listing }: Watch) -
             Row::new().with("root", &root).with("cursor", if is_last { &cursor } else { &last_printed })
         };
         let guesses = new.guesses()?;
-        let has_lines =
-            listing.print(out, start, old.diff(&new, range.clone()), |key| guesses.contains(key))?;
+        let has_lines = listing.print(out, start, guesses.marking(old.diff(&new, range.clone())))?;
         out.flush()?;
         if out.json && has_lines {
             last_printed = cursor;

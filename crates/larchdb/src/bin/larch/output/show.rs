@@ -124,7 +124,13 @@ pub const PROVISIONAL: &str =
 
 pub fn update_marked(change: &Update, is_provisional: bool) -> String {
     let text = update(change);
-    if is_provisional { format!("{text}\n    ({PROVISIONAL})") } else { text.to_string() }
+    if is_provisional {
+        format!(
+            "{text}\n    (provisional: what a withdrawal or a join leaves depends on the key's other writes)"
+        )
+    } else {
+        text.to_string()
+    }
 }
 
 pub fn update(update: &Update) -> impl Display {
