@@ -96,7 +96,7 @@ class Lineage:
         return any(since < time < until for time in self._write_offs)
 
     def is_set_aside(self, write: Event, register: str, read: Event) -> bool:
-        """Whether a write-off may have taken it from what was read. The replica must then have it in a tag."""
+        """Whether a write-off may have taken it from what was read. A tag must then have it."""
         if not self._may_be_written_off(write, read.end):
             return False
         later = (it for it in self._tags if (it.replica, it.life) == (read.replica, read.life))

@@ -25,7 +25,11 @@ pub enum Theme {
     Joins,
     /// Records that merge by field.
     Fields,
-    /// Switching that on and off.
+    /// An object inside those records that is removed and made again.
+    Nesting,
+    /// Saves of both keys at once.
+    Pairs,
+    /// Switching merging by field on and off.
     Switches,
     /// Collections that keep as little as they may.
     Collections,
@@ -54,7 +58,7 @@ impl Theme {
 
 /// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
 /// `V` and `W` are vans, `D` and `E` depots, `K` is a key, each `X` is some value, and every `Y` is the same one.
-const MOTIFS: [(&[Theme], &str); 23] = [
+const MOTIFS: [(&[Theme], &str); 28] = [
     (&[], "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
     (
         &[Theme::Undo],
@@ -75,6 +79,17 @@ const MOTIFS: [(&[Theme], &str); 23] = [
     (&[Theme::Files], "V tabulate; V reimport K X; V sync D; D set K X; V sync D; V reimport K X"),
     (&[Theme::Keys], "V set K X; V send W; W adopt V; V rekey D; W sync D"),
     (&[Theme::Recovery], "V set K X; D revoke E; E revoke D; V sync E; D recover; V sync D"),
+    (&[Theme::Pairs, Theme::Undo], "V save X X; V commit; V set K X; V undo; V undo"),
+    (
+        &[Theme::Pairs, Theme::Undo, Theme::Revert],
+        "V set j Y; V set k Y; W save Y Y; W sync D; V sync D; V revert 0; V save X X; V undo",
+    ),
+    (&[Theme::Nesting, Theme::Fields], "V set K .~~; V sync D; V set K .y.; V send D; W load D; W set K ..q"),
+    (
+        &[Theme::Branches, Theme::Undo, Theme::Images],
+        "V/t set K X; V merge t; V image; V undo; V sync D; V restore",
+    ),
+    (&[Theme::Branches, Theme::Undo, Theme::Twins], "V/t set K X; V merge t; V twin; V undo; V+ send D"),
     (&[Theme::Crews], "W set K X; W send V; V adopt W"),
     (&[Theme::Branches], "V/t set K X; V merge t"),
     (&[Theme::Backups], "V backup; V set K X; V sync D; V restore"),
@@ -111,6 +126,9 @@ pub fn invent(seed: u64, themes: &[Theme], required: &[Theme]) -> History {
         (false, false) => Start::Letters,
     };
     let mut cast = Cast::new(random, start, has(Theme::Branches));
+    if has(Theme::Nesting) && start != Start::Letters {
+        cast.values.extend([".~~", ".~~", ".y."]);
+    }
     if has(Theme::WriteOffs) && cast.depots.len() == 1 {
         cast.depots.push(DEPOTS[1].into());
     }
@@ -166,7 +184,9 @@ impl Cast {
         let mut position = random.below(steps.len() as u64) as usize;
         for text in motif.split(';') {
             let text = parts.iter().fold(text.to_owned(), |text, (letter, word)| text.replace(letter, word));
-            let text = text.replace('X', &self.draw(random, Slot::Value, ""));
+            let word =
+                |word: &str| if word == "X" { self.draw(random, Slot::Value, "") } else { word.into() };
+            let text = text.split(' ').map(word).join(" ");
             steps.insert(position, text.parse().expect("the motif is well formed"));
             position = steps.len().min(position + random.pick(&[1, 1, 1, 2, 4]));
         }

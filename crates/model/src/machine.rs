@@ -62,6 +62,8 @@ pub struct Machine {
     pub carried_over: Commits,
     /// The keys that it has revoked since it was started.
     pub has_revoked: BTreeSet<PublicKey>,
+    /// On a depot: revocations that it surely knows, each as the key and the key of the depot that revoked it.
+    pub has_heard: BTreeSet<(PublicKey, PublicKey)>,
 }
 
 /// The secret that the operator keeps.
@@ -71,7 +73,7 @@ pub fn recovery_key(replica: &Replica) -> RecoveryKey {
 
 impl Machine {
     fn new(replica: Replica, disk: MemoryDisk) -> Machine {
-        let (notebooks, entrusted, carried_over, has_revoked) = Default::default();
+        let (notebooks, entrusted, carried_over, has_revoked, has_heard) = Default::default();
         Machine {
             replica,
             disk,
@@ -81,6 +83,7 @@ impl Machine {
             entrusted,
             carried_over,
             has_revoked,
+            has_heard,
         }
     }
 

@@ -27,8 +27,10 @@ pub struct Notebook {
     saves: BTreeMap<&'static str, Save>,
     /// Deeds that cannot be folded with the saves, and are sealed after them.
     pub errand: Vec<Deed>,
-    /// Values that were saved as the branch showed them, with the commit that the replica made of them.
-    pub restated: Option<(CommitId, Vec<Deed>)>,
+    /// Deeds that the command has put in commits of their own, oldest first.
+    pub committed: Vec<(CommitId, Vec<Deed>)>,
+    /// Whether this is a copy's branch that has not moved yet, and so may hold a merge that its original undid.
+    pub is_fresh_copy: bool,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -57,12 +59,20 @@ struct Save {
     is_disowned: Rc<Cell<bool>>,
 }
 
+/// What a save did to one key.
+#[derive(Clone)]
+pub struct Changed {
+    pub key: &'static str,
+    pub before: Sides,
+    pub after: Sides,
+}
+
 #[derive(Clone)]
 pub enum Move {
     Save {
-        key: &'static str,
-        before: Sides,
-        after: Sides,
+        changes: Vec<Changed>,
+        /// The commit in which it joined provisional values, and their keys.
+        restated: Option<(CommitId, Vec<&'static str>)>,
         seal: Seal,
         /// If the save was an import of the file: what had been saved of it before.
         file_had: Option<Rows>,
@@ -87,7 +97,8 @@ impl Notebook {
             merges_fields,
             saves: BTreeMap::new(),
             errand: Vec::new(),
-            restated: None,
+            committed: Vec::new(),
+            is_fresh_copy: false,
             moves: Vec::new(),
             made: Commits::new(),
             file: None,
@@ -102,8 +113,10 @@ impl Notebook {
         KEYS.map(|key| (key, self.shows(key).clone())).into()
     }
 
-    pub fn has_copied_saves(&self) -> bool {
+    /// Whether it came with saves or merged commits, which its first write may turn into joins.
+    pub fn has_copied_work(&self) -> bool {
         self.saves.values().any(|save| save.is_copied)
+            || (self.is_fresh_copy && !self.sight.pending.is_subset(&self.made))
     }
 
     pub fn save(&mut self, key: &'static str, written: Sides) {
@@ -114,17 +127,16 @@ impl Notebook {
     }
 
     /// A save that `undo` can take back.
-    pub fn save_as_move(&mut self, key: &'static str, after: Sides) {
-        let before = self.shows(key).clone();
-        if before != after {
-            self.save(key, after.clone());
-            self.moves.push(Move::Save { key, before, after, seal: Seal::NotYet, file_had: None });
+    pub fn save_as_move(&mut self, changes: Vec<Changed>) {
+        if !changes.is_empty() {
+            changes.iter().for_each(|change| self.save(change.key, change.after.clone()));
+            self.moves.push(Move::Save { changes, restated: None, seal: Seal::NotYet, file_had: None });
         }
     }
 
     /// The same for an import of the file, of which `rows` had been saved before.
     pub fn save_import(&mut self, key: &'static str, after: Sides, rows: Rows) {
-        self.save_as_move(key, after);
+        self.save_as_move(vec![Changed { key, before: self.shows(key).clone(), after }]);
         if let Some(Move::Save { file_had, .. }) = self.moves.last_mut() {
             *file_had = Some(rows);
         }
@@ -167,14 +179,9 @@ impl Notebook {
         changes.map(deed).collect()
     }
 
-    /// The notebook of a copy of the disk. Either copy may now send what the other takes back.
-    pub fn copy(&mut self) -> Notebook {
-        for step in &mut self.moves {
-            if let Move::Merge { offered, .. } = step {
-                offered.clear();
-            }
-        }
-        let mut copy = self.clone();
+    /// The notebook of a copy of the disk.
+    pub fn copy(&self) -> Notebook {
+        let mut copy = Notebook { is_fresh_copy: true, ..self.clone() };
         copy.saves.values_mut().for_each(|save| save.is_copied = true);
         if !copy.saves.is_empty() {
             copy.moves.clear();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::Range;
 
 use itertools::Itertools;
 use larchdb::{Bytes, Hash, State};
@@ -9,13 +10,18 @@ use larchdb::{Bytes, Hash, State};
 pub const FIELDS: usize = 3;
 /// In place of the last field's letter: the record has no such field.
 const NO_FIELD: u8 = b'_';
+/// In place of the letters of both fields of `site`: the record has no such object.
+const NO_SITE: u8 = b'~';
+/// The fields that lie inside `site`.
+pub const IN_SITE: Range<usize> = 1..FIELDS;
 
 /// What a key can hold.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Value {
     /// The key is not there. It prints as `-`.
     Absent,
-    /// A JSON object with a letter in each field. `Axp` is `{"owner":"A","site":{"use":"x","zone":"p"}}`.
+    /// A JSON object with a letter in each field. `Axp` is `{"owner":"A","site":{"use":"x","zone":"p"}}`, and `A~~`
+    /// is `{"owner":"A"}`.
     Record([u8; FIELDS]),
     /// Anything else. It has no fields, so it never merges.
     Opaque(Bytes),
@@ -30,8 +36,10 @@ impl Value {
     pub fn read(stored: Option<&Bytes>) -> Value {
         let Some(stored) = stored else { return Value::Absent };
         let letter = |offset: usize| stored.get(offset).copied().unwrap_or(NO_FIELD);
-        let record = Value::Record([letter(10), letter(28), letter(39)]);
-        if record.stored().as_ref() == Some(stored) { record } else { Value::Opaque(stored.clone()) }
+        let records =
+            [[letter(10), letter(28), letter(39)], [letter(10), NO_SITE, NO_SITE]].map(Value::Record);
+        let record = records.into_iter().find(|record| record.stored().as_ref() == Some(stored));
+        record.unwrap_or_else(|| Value::Opaque(stored.clone()))
     }
 
     /// The bytes to store, or `None` to delete.
@@ -39,6 +47,9 @@ impl Value {
         match self {
             Value::Absent => None,
             Value::Opaque(bytes) => Some(bytes.clone()),
+            Value::Record([owner, NO_SITE, _]) => {
+                Some(format!(r#"{{"owner":"{}"}}"#, char::from(*owner)).into())
+            }
             Value::Record(letters) => {
                 let [owner, usage, zone] = letters.map(char::from);
                 let zone =
@@ -48,12 +59,19 @@ impl Value {
         }
     }
 
-    /// A value as a step spells it. A dot in a record keeps that field of `shown`, as in `.y.`.
+    /// A value as a step spells it. A dot in a record keeps that field of `shown`, as in `.y.`. An edit
+    /// inside a `site` that is not there makes one.
     pub fn spelled(word: &str, shown: &Value) -> Value {
         let kept = if let Value::Record(letters) = shown { *letters } else { *b"Axp" };
         match <[u8; FIELDS]>::try_from(word.as_bytes()) {
             Ok(new) => {
-                Value::Record(std::array::from_fn(|at| if new[at] == b'.' { kept[at] } else { new[at] }))
+                let laid = std::array::from_fn(|at| if new[at] == b'.' { kept[at] } else { new[at] });
+                Value::Record(match laid {
+                    [_, NO_SITE, NO_SITE] => laid,
+                    [owner, NO_SITE, zone] => [owner, b'x', zone],
+                    [owner, usage, NO_SITE] => [owner, usage, NO_FIELD],
+                    _ => laid,
+                })
             }
             Err(_) if word == "-" => Value::Absent,
             Err(_) => Value::Opaque(Bytes::copy_from_slice(word.as_bytes())),
@@ -62,6 +80,11 @@ impl Value {
 
     pub(crate) fn is_record(&self) -> bool {
         matches!(self, Value::Record(_))
+    }
+
+    /// Whether it has the object that `field` lies directly inside.
+    pub(crate) fn has_room_for(&self, field: usize) -> bool {
+        matches!(self, Value::Record([_, usage, _]) if *usage != NO_SITE || !IN_SITE.contains(&field))
     }
 
     /// A record with dots for all its other fields. Any other value, or a field past the last, is the whole.

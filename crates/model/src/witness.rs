@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use larch_trust::PublicKey;
-use larchdb::{CommitId, MainlineId, Replica, Snapshot};
+use larchdb::{CommitId, KeyRange, MainlineId, Replica, Snapshot, Update};
 
+use crate::actions::known_key;
 use crate::keys::Keys;
 use crate::machine::Machine;
 use crate::notebook::{Contents, KEYS, Notebook};
-use crate::oracle::{Commits, Grain, Intent, Occasion, Oracle, Sight};
+use crate::oracle::{Commits, Deed, Grain, Intent, Occasion, Oracle, Sight};
 use crate::violation::Checked;
 use crate::{Fault, Sides, Value};
 
@@ -21,6 +22,10 @@ pub struct Witness {
     pub commits: Vec<CommitId>,
     /// Those that a default branch has held, and that no undo has taken off it again.
     pub offered: Commits,
+    /// Those that a merge has brought to a default branch while another had them too.
+    pub offered_twice: Commits,
+    /// Those whose one merge was undone. No copy of the machine may send them.
+    pub undone: Commits,
     pub written_off: Commits,
     pub keys: Keys,
     /// For each commit: the key that signed it, and the pending commits that it was made on.
@@ -30,6 +35,8 @@ pub struct Witness {
     /// Saves of a value that the branch showed already. Each has the commits that had written its key by then.
     repeated: Vec<(&'static str, Value, Commits)>,
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
+    /// What the first depot that had each mainline gave as a key's history.
+    histories: BTreeMap<(MainlineId, &'static str), BTreeMap<CommitId, [Sides; 2]>>,
 }
 
 impl Witness {
@@ -64,7 +71,7 @@ impl Witness {
         }
 
         let (sight, own) = sight_of(&snapshot, replica.name(), name)?;
-        let made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
+        let mut made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
         self.commits.extend(&made);
         notebook.made.extend(&made);
         let mut under = notebook.sight.pending.clone();
@@ -72,24 +79,38 @@ impl Witness {
             self.origins.insert(id, (replica.key(), under.clone()));
             under.insert(id);
         }
-        let (restating, restated) = notebook.restated.take().unzip();
-        let sealing = made.first().filter(|id| Some(**id) != restating);
+        let has_rejoined = std::mem::take(&mut notebook.is_fresh_copy)
+            && name == replica.default_branch()
+            && self.read_joined_merges(replica, notebook, (&sight, &mut made), grain)?;
+        let committed = std::mem::take(&mut notebook.committed);
+        let sealing = made.first().filter(|id| committed.iter().all(|(other, _)| other != *id));
         let saves = notebook.seal(sealing.copied());
         let only_sealed = origin.mainline == notebook.origin.mainline
             && sight.pending == notebook.sight.pending.iter().chain(&made).copied().collect();
+        if has_rejoined && origin.mainline == notebook.origin.mainline && errand.is_empty() {
+            let is_kept = expected.iter().all(|(key, sides)| sides.0.is_subset(&found[key].0));
+            Fault::Lost.unless(is_kept, || format!("a copy made {} of {}", show(&found), show(&expected)))?;
+        }
         if only_sealed
+            && !has_rejoined
             && !made.is_empty()
             && errand.is_empty()
-            && restating.is_none()
+            && committed.is_empty()
             && saves.iter().all(|it| it.intent == Intent::Put)
         {
             is_as_left()?;
         }
         let dropped = notebook.sight.all().find(|id| !sight.holds(id) && !self.may_leave(replica, id));
         Fault::Lost.unless(dropped.is_none(), || format!("{name} has dropped a commit"))?;
+        if notebook.sight.merged.iter().any(|id| !sight.holds(id)) {
+            let is_tagged = replica.tags()?.iter().any(|tag| tag.starts_with("before-write-off-"));
+            Fault::Lost
+                .unless(is_tagged, || format!("a write-off took a commit from {name}, and left no tag"))?;
+        }
 
-        let restated = restated.map(|deeds| (deeds, restating.as_ref()));
-        for (deeds, commit) in [(saves, sealing)].into_iter().chain(restated).chain([(errand, made.last())]) {
+        let committed = committed.iter().map(|(commit, deeds)| (deeds.clone(), Some(commit)));
+        for (deeds, commit) in [(saves, sealing)].into_iter().chain(committed).chain([(errand, made.last())])
+        {
             let Some(&commit) = commit else {
                 self.oracle.judge_unsealed(&deeds, &notebook.sight)?;
                 continue;
@@ -105,6 +126,37 @@ impl Witness {
         Fault::WrongView.unless(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
         (notebook.origin, notebook.sight, notebook.sealed) = (origin, sight, found);
         Ok(())
+    }
+
+    /// A copy takes off its default branch the merged commits that its original may have undone, and joins their values
+    /// in the first commit that it `made`. Notes that, if it has.
+    fn read_joined_merges(
+        &mut self,
+        replica: &Replica,
+        notebook: &mut Notebook,
+        (sight, made): (&Sight, &mut Vec<CommitId>),
+        grain: Grain,
+    ) -> Checked<bool> {
+        let first = made.first().map(|id| replica.show(&id.to_string())).transpose()?;
+        let joins =
+            first.filter(|it| it.entry.summary.message.starts_with("A merge that was found on a copy"));
+        let mut merged = &notebook.sight.pending - &notebook.made;
+        // If the original has sent them, they may have come back since.
+        merged.retain(|id| joins.is_some() && !sight.pending.contains(id) || !sight.holds(id));
+        notebook.sight.pending.retain(|id| !merged.contains(id));
+        let Some(joins) = joins else { return Ok(!merged.is_empty()) };
+        let commit = made.remove(0);
+        for update in joins.updates_as_made(KeyRange::ALL)? {
+            let Update { key, old, .. } = update?;
+            let (shown, mut written) = (Sides::from(&old), notebook.sealed[known_key(&key)].clone());
+            if written.is_conflict() {
+                written.0.retain(|side| !shown.0.contains(side));
+            }
+            let occasion = Occasion { commit, author: replica.name(), sight: &notebook.sight, grain };
+            self.oracle.record(occasion, Deed { key, intent: Intent::Join, shown, written }, None);
+        }
+        notebook.sight.pending.insert(commit);
+        Ok(true)
     }
 
     /// Whether a branch of this replica may let go of the commit. Writing off another member's barred commit takes
@@ -147,8 +199,8 @@ impl Witness {
         }
         let (commits, contents) = (sight_of(mainline, "", "")?.0.merged, contents_of(mainline)?);
         self.judge_contents(&commits, &contents)?;
-        Fault::CameBack
-            .unless(commits.is_subset(&self.offered), || "mainline has a merge that was undone".into())?;
+        let is_offered = commits.is_subset(&self.offered) && commits.is_disjoint(&self.undone);
+        Fault::CameBack.unless(is_offered, || "mainline has a merge that was undone".into())?;
         if let Some((_, other)) = self.mainlines.values().find(|(same, _)| *same == commits) {
             return Err(Fault::Order.with(format_args!(
                 "{} here, and {} elsewhere",
@@ -160,15 +212,24 @@ impl Witness {
         Ok(())
     }
 
-    /// The newest line of a key's history on a depot agrees with its mainline.
-    fn judge_history(&self, mainline: &Snapshot) -> Checked {
+    /// The newest line of a key's history on a depot agrees with its mainline, and every line with other depots'.
+    fn judge_history(&mut self, mainline: &Snapshot) -> Checked {
         for (key, held) in contents_of(mainline)? {
-            let Some(newest) = mainline.writes(key, None)?.next().transpose()? else { continue };
+            let writes = mainline.history(key)?.writes;
+            let lines =
+                writes.iter().map(|it| (it.entry.id, [&it.update.old, &it.update.new].map(Sides::from)));
+            let lines = BTreeMap::from_iter(lines);
+            let first =
+                self.histories.entry((mainline.origin().mainline, key)).or_insert_with(|| lines.clone());
+            Fault::FalseHistory.unless(*first == lines, || {
+                format!("depots with one mainline differ on the history of {key}")
+            })?;
+            let Some(newest) = writes.first() else { continue };
             let told = Sides::from(&newest.update.new);
             // An ordinary write may have met others, or have been merged with them by field.
             let is_whole = !told.is_conflict() && !told.last().is_record() && self.written_off.is_empty();
             let agrees = match self.oracle.takes_back(newest.entry.id, key.as_bytes()) {
-                true => told == held || !self.written_off.is_empty(),
+                true => told == held || (newest.is_provisional && !self.written_off.is_empty()),
                 false => !is_whole || told.0.is_subset(&held.0),
             };
             Fault::FalseHistory

@@ -125,3 +125,15 @@ fn neither_undo_nor_a_pick_goes_by_the_old_state_of_a_join() {
     ends("k=B", &format!("{put_back}; v2 set k B; v2 set k C; v2 load d1; v2 set k C; v2 undo"));
     ends("k=A|B", "v1 set k B; v1 sync d1; v1 revert 0; v1 set k A; v1 set k B; v1 sync d1; v1 pick 1");
 }
+
+#[test]
+fn a_save_keeps_a_guessed_field_that_mainline_has_only_from_a_withdrawn_write() {
+    let put_back =
+        "v1 set j ..q; v1 sync d2; v1 set j -; v1 commit; d2 set j .y.; v1 set j B..; v1 send d2; v1 undo";
+    ends("j=Bxp", &format!("fields; {put_back}; v1 set j ..q; v1 load d2; v1 set j .x."));
+}
+
+#[test]
+fn a_raw_copy_joins_a_merge_that_was_undone() {
+    ends("k=A|B", "v1/t set k B; v1 merge t; v1 image; v1 undo; v1 restore; v1 collect");
+}

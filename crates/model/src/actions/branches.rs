@@ -59,6 +59,13 @@ fn merge_in(
     if unless_refused(scene.handle()?.merge(source))?.is_none() {
         return Ok(false);
     }
+    if source == LOCAL {
+        let merged = scene.machine().notebooks[LOCAL].sight.pending.clone();
+        let new = &merged - &scene.notebook().sight.pending;
+        let witness = &mut scene.fleet.witness;
+        witness.offered_twice.extend(&new & &witness.offered);
+        witness.undone.retain(|id| !merged.contains(id));
+    }
     let (before, witness) = (scene.notebook().sight.clone(), &scene.fleet.witness);
     let (known, offered) = (witness.commits.len(), witness.offered.clone());
     scene.observe()?;

@@ -29,6 +29,16 @@ pub fn sync(scene: &mut Scene) -> Checked<bool> {
         return Ok(false);
     }
     Fault::LetIn.unless(!is_barred, || "a depot synced with a key that it had revoked".into())?;
+    if (near.role(), far.role()) == (Role::Depot, Role::Depot) {
+        let ends = scene
+            .fleet
+            .machines
+            .iter_mut()
+            .filter(|(name, _)| [scene.name, scene.peer].contains(&name.as_str()));
+        let mut heard = Vec::from_iter(ends.map(|(_, depot)| &mut depot.has_heard));
+        let both = &*heard[0] | &*heard[1];
+        heard.iter_mut().for_each(|heard| heard.clone_from(&both));
+    }
     if (near.role(), far.role()) == (Role::Van, Role::Depot) {
         let written = sight_of(&near.snapshot("main")?, far.name(), far.default_branch())?.1;
         scene.machine().entrusted.extend(&written - &known);

@@ -12,6 +12,7 @@ use super::writing::{note_repeated, note_repeats, note_restated};
 use super::{Scene, Slot};
 use crate::notebook::{File, KEYS};
 use crate::oracle::{Deed, Intent, repeat};
+use crate::value::IN_SITE;
 use crate::violation::Checked;
 use crate::witness::contents_of;
 use crate::{Fault, Sides, Value};
@@ -131,7 +132,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
 }
 
 fn fits_a_table(value: &Value) -> bool {
-    !matches!(value, Value::Opaque(_))
+    *value == Value::Absent || value.has_room_for(IN_SITE.start)
 }
 
 /// A crew keeps using one name, as crews do.

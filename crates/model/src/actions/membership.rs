@@ -20,8 +20,10 @@ pub fn rekey(scene: &mut Scene) -> Checked<bool> {
     let all = keys.revoked_as.get(machine.replica.name()).map_or(&[][..], Vec::as_slice);
     // That a key is out there shows that the depot has heard only if nothing else could have put it out.
     let is_sole_cause =
-        |key| !keys.spent.contains(key) && all.iter().filter(|(it, _)| it == key).count() == 1;
-    let is_heir = !all.iter().all(|(key, by)| *by == issuer || out.contains(key) && is_sole_cause(key));
+        |key: &_| !keys.spent.contains(key) && all.iter().filter(|(it, _)| it == key).count() == 1;
+    let is_heard =
+        |it @ (key, _): &(_, _)| depot.has_heard.contains(it) || out.contains(key) && is_sole_cause(key);
+    let is_heir = !all.iter().all(is_heard);
     replace_key(scene, is_heir, |scene| {
         let machines = &scene.fleet.machines;
         (issuer, machines[scene.name].rekey_at(&machines[scene.peer]))
@@ -75,7 +77,9 @@ pub fn revoke(scene: &mut Scene) -> Checked<bool> {
     keys.revoked.extend(heirs.map(|it| it.key()).chain([key]));
     keys.revoked_as.entry(name.into()).or_default().push((key, machines[scene.name].key()));
     scene.fleet.witness.keys.spend_heirs(key, &known);
-    scene.machine().has_revoked.insert(key);
+    let machine = scene.machine();
+    machine.has_revoked.insert(key);
+    machine.has_heard.insert((key, machine.replica.key()));
     Ok(true)
 }
 

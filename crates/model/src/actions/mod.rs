@@ -9,7 +9,7 @@ mod taking_back;
 mod upkeep;
 mod writing;
 
-pub use scene::Scene;
+pub use scene::{Scene, known_key};
 pub use writing::import_row;
 
 use crate::Theme;
@@ -59,6 +59,7 @@ pub const ACTIONS: &[Action] = {
     &[
         action(Branch,  "put",       &[Key, Value],  4,  &[Puts],            writing::put),
         action(Branch,  "set",       &[Key, Value],  11, &[],                writing::set),
+        action(Branch,  "save",      &[Value, Value], 4, &[Pairs],           writing::save_both),
         action(Branch,  "keep",      &[Key, Number], 2,  &[],                writing::keep),
         action(Branch,  "import",    &[Key, Value],  3,  &[Joins],           writing::import),
         action(Branch,  "pick",      &[Number],      2,  &[Joins],           writing::pick),
@@ -108,7 +109,7 @@ impl Slot {
             Slot::Branch => Slot::Machine.accepts(word.strip_suffix("/t").unwrap_or(word)),
             Slot::Source => ["t", "main", "home"].contains(&word),
             Slot::Key => KEYS.contains(&word),
-            Slot::Value => word.bytes().all(|it| it.is_ascii_alphabetic() || b"-._".contains(&it)),
+            Slot::Value => word.bytes().all(|it| it.is_ascii_alphabetic() || b"-._~".contains(&it)),
             Slot::Number => word.parse::<usize>().is_ok(),
             Slot::Switch => ["on", "off"].contains(&word),
         }

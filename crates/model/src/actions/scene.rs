@@ -38,7 +38,7 @@ impl<'f, 's> Scene<'f, 's> {
         }
         // A raw copy seals the saves that it came with at its first write, which may then meet a conflict.
         if step.action.place == Slot::Branch
-            && scene.machine().notebooks.values().any(Notebook::has_copied_saves)
+            && scene.machine().notebooks.values().any(Notebook::has_copied_work)
         {
             scene.seal_errand(Vec::new())?;
         }
@@ -74,6 +74,16 @@ impl<'f, 's> Scene<'f, 's> {
     pub fn value(&mut self) -> Value {
         let (key, word) = (self.key(), self.word(Slot::Value));
         Value::spelled(word, self.notebook().shows(key).last())
+    }
+
+    /// A value for each key.
+    pub fn values(&mut self) -> Vec<(&'static str, Value)> {
+        let step = self.step;
+        let notebook = self.notebook();
+        KEYS.into_iter()
+            .zip(&step.words)
+            .map(|(key, word)| (key, Value::spelled(word, notebook.shows(key).last())))
+            .collect()
     }
 
     pub fn number(&self) -> usize {

@@ -1,10 +1,13 @@
 //! Steps that take work back.
 
+use itertools::Itertools;
+use larchdb::{CommitId, KeyRange, Snapshot};
+
 use super::Scene;
-use super::scene::unless_refused;
+use super::scene::{known_key, unless_refused};
 use super::writing::follow;
-use crate::notebook::{Move, Seal};
-use crate::oracle::{Deed, Intent};
+use crate::notebook::{Changed, Move, Notebook, Seal};
+use crate::oracle::{Deed, Intent, repeat};
 use crate::violation::Checked;
 use crate::witness::sight_of;
 use crate::{Fault, Sides};
@@ -18,28 +21,11 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
     };
     scene.notebook().forget_last_move();
     match last {
-        Move::Save { key, before, seal: Seal::NotYet, .. } => scene.notebook().save(key, before),
-        Move::Save { key, before, after, seal: Seal::Done(commit), .. } => {
-            let notebook = scene.notebook();
-            let made_elsewhere = &notebook.sight.pending - &notebook.made;
-            let pending = notebook.sight.pending.clone();
-            let oracle = &scene.fleet.witness.oracle;
-            let goes_too_far =
-                commit.is_some_and(|id| oracle.is_continued(id, key.as_bytes(), &made_elsewhere));
-            Fault::Lost.unless(!goes_too_far, || format!("undo went past what a copy wrote to {key}"))?;
-            let is_first_in = |id: &_| oracle.writes_of(*id).any(|it| it.key == key && it.shown == before);
-            let change = Deed { key: key.into(), intent: Intent::Put, shown: after, written: before.clone() };
-            let commit = commit
-                .filter(is_first_in)
-                .map(|id| (id, oracle.is_undone_afresh(id, key.as_bytes(), &pending)));
-            let (intent, written) = match commit {
-                Some((id, Some(false))) => (Intent::Undo(id), before),
-                Some((_, None)) => (Intent::Unknown(None), Sides::from(&undone.state(key)?)),
-                // A withdrawal is final, so what a put-back took is written afresh.
-                Some((_, Some(true))) | None => return follow(scene, &undone, &[change]).map(|_| true),
-            };
-            let shown = scene.notebook().shows(key).clone();
-            scene.seal_errand(vec![Deed { key: key.into(), intent, shown, written }])?;
+        Move::Save { changes, seal: Seal::NotYet, .. } => {
+            changes.into_iter().for_each(|change| scene.notebook().save(change.key, change.before))
+        }
+        Move::Save { changes, restated, seal: Seal::Done(commit), .. } => {
+            undo_sealed(scene, &undone, changes, commit, restated)?
         }
         Move::Merge { brought, offered } => {
             let sight = sight_of(&undone, "", "")?.0;
@@ -49,31 +35,91 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
             let notebook = scene.notebook();
             notebook.sight.pending.retain(|id| !brought.contains(id));
             notebook.sight.merged.retain(|id| !brought.contains(id));
-            scene.fleet.witness.offered.retain(|id| !offered.contains(id));
+            let witness = &mut scene.fleet.witness;
+            witness.undone.extend(&offered - &witness.offered_twice);
+            witness.offered.retain(|id| !witness.undone.contains(id));
         }
     }
     Ok(true)
 }
 
+/// Notes the undoing of a save that `commit` holds. It may take a commit for each kind of key.
+fn undo_sealed(
+    scene: &mut Scene,
+    undone: &Snapshot,
+    changes: Vec<Changed>,
+    commit: Option<CommitId>,
+    restated: Option<(CommitId, Vec<&'static str>)>,
+) -> Checked {
+    let notebook = scene.notebook().clone();
+    let (pending, oracle) = (&notebook.sight.pending, &scene.fleet.witness.oracle);
+    let (mut deeds, mut afresh) = (Vec::new(), Vec::new());
+    for Changed { key, before, after } in changes {
+        let goes_too_far =
+            commit.is_some_and(|id| oracle.is_continued(id, key.as_bytes(), &(pending - &notebook.made)));
+        Fault::Lost.unless(!goes_too_far, || format!("undo went past what a copy wrote to {key}"))?;
+        let is_first_in = |id: &_| oracle.writes_of(*id).any(|it| it.key == key && it.shown == before);
+        let (intent, written) = match commit
+            .filter(is_first_in)
+            .map(|id| (id, oracle.is_undone_afresh(id, key.as_bytes(), pending)))
+        {
+            Some((id, Some(false))) => (Intent::Undo(id), before),
+            Some((_, None)) => (Intent::Unknown(None), Sides::from(&undone.state(key)?)),
+            // A withdrawal is final, so what a put-back took is written afresh.
+            Some((_, Some(true))) | None => {
+                afresh.push(Deed { key: key.into(), intent: Intent::Put, shown: after, written: before });
+                continue;
+            }
+        };
+        deeds.push(Deed { key: key.into(), intent, shown: notebook.shows(key).clone(), written });
+    }
+    if deeds.is_empty() && restated.is_none() {
+        return follow(scene, undone, &afresh).map(drop);
+    }
+    for change in &afresh {
+        let (key, by_field) = (known_key(&change.key), notebook.merges_fields);
+        deeds.extend(repeat(change, notebook.shows(key), &Sides::from(&undone.state(key)?), by_field)?);
+        scene.notebook().moves.clear();
+    }
+    for (joins, keys) in restated.into_iter() {
+        deeds.extend(keys.into_iter().map(|key| withdrawal(&notebook, key, joins)));
+    }
+
+    let (branch, replica) = (scene.handle()?, scene.replica());
+    branch.commit("")?;
+    for id in &sight_of(&branch.snapshot()?, "", "")?.0.pending - pending {
+        let view = replica.show(&id.to_string())?;
+        let changed = view.updates_as_made(KeyRange::ALL)?.map_ok(|it| it.key);
+        let keys: Vec<_> = changed.chain(view.marks(KeyRange::ALL)?.map_ok(|(key, _)| key)).try_collect()?;
+        let held = deeds.extract_if(.., |deed| keys.contains(&deed.key)).collect();
+        scene.notebook().committed.push((id, held));
+    }
+    scene.fleet.witness.oracle.judge_unsealed(&deeds, &notebook.sight)?;
+    scene.observe()
+}
+
+fn withdrawal(notebook: &Notebook, key: &'static str, commit: CommitId) -> Deed {
+    let shown = notebook.shows(key).clone();
+    Deed { key: key.into(), intent: Intent::Revert(commit), shown, written: Sides::default() }
+}
+
 pub fn revert(scene: &mut Scene) -> Checked<bool> {
     let Some((commit, writes)) = scene.commit() else { return Ok(false) };
-    let outcome = scene.handle()?.revert(&commit.to_string());
     let sight = scene.notebook().sight.clone();
-    // The revert first seals the saves, and one of those may put the commit back.
-    let notebook = scene.notebook();
-    let mut keys = writes.iter().map(|write| super::scene::known_key(&write.key));
-    let is_sealed = keys.all(|key| *notebook.shows(key) == notebook.sealed[key]);
-    let is_due =
-        is_sealed && scene.machine().is_depot() && scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
-    let Some(_) = (if is_due { Some(outcome?) } else { unless_refused(outcome)? }) else { return Ok(false) };
+    if unless_refused(scene.handle()?.revert(&commit.to_string()))?.is_none() {
+        // The revert would first have sealed the saves, and one of those may put the commit back.
+        if scene.machine().is_depot() {
+            scene.seal_errand(Vec::new())?;
+            let sight = scene.notebook().sight.clone();
+            let is_due = scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
+            Fault::Failed.unless(!is_due, || "a depot refused to revert a commit that stands".into())?;
+        }
+        return Ok(false);
+    }
     let is_second = scene.fleet.witness.oracle.is_reverted(commit, &sight.all().copied().collect());
     Fault::WrongView.unless(!is_second, || "a commit was reverted a second time".into())?;
     let notebook = scene.notebook();
-    let withdrawal = |write: Deed| {
-        let shown = notebook.shows(super::scene::known_key(&write.key)).clone();
-        Deed { key: write.key, intent: Intent::Revert(commit), shown, written: Sides::default() }
-    };
-    let deeds = writes.into_iter().map(withdrawal).collect();
+    let deeds = writes.iter().map(|write| withdrawal(notebook, known_key(&write.key), commit)).collect();
     notebook.moves.clear();
     scene.seal_errand(deeds).map(|()| true)
 }

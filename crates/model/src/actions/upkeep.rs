@@ -77,8 +77,8 @@ pub fn twin(scene: &mut Scene) -> Checked<bool> {
     start(scene, name, copy).map(|()| true)
 }
 
-fn copy_notebooks(machine: &mut Machine) -> Notebooks {
-    machine.notebooks.iter_mut().map(|(name, notebook)| (name.clone(), notebook.copy())).collect()
+fn copy_notebooks(machine: &Machine) -> Notebooks {
+    machine.notebooks.iter().map(|(name, notebook)| (name.clone(), notebook.copy())).collect()
 }
 
 fn start(scene: &mut Scene, name: String, (image, notebooks): (Image, Notebooks)) -> Checked {

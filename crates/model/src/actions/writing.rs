@@ -6,7 +6,7 @@ use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, Mark, Snapshot, State};
 
 use super::Scene;
 use super::scene::{known_key, unless_refused};
-use crate::notebook::{Move, Notebook, Seal};
+use crate::notebook::{Changed, Move, Notebook, Seal};
 use crate::oracle::{Deed, Intent, repeat};
 use crate::violation::Checked;
 use crate::witness::contents_of;
@@ -45,25 +45,47 @@ pub fn keep(scene: &mut Scene) -> Checked<bool> {
     note_save(scene, &saved, key, Value::read(sides[position].value.as_ref()))
 }
 
+/// One save of both keys, which resolves any conflict.
+pub fn save_both(scene: &mut Scene) -> Checked<bool> {
+    let (values, branch) = (scene.values(), scene.handle()?);
+    let has_conflict = scene.notebook().contents().values().any(Sides::is_conflict);
+    let branch = if has_conflict { branch.resolving() } else { branch };
+    let saved =
+        branch.save(values.iter().map(|(key, value)| Edit { key: (*key).into(), value: value.stored() }))?;
+    note_saves(scene, &saved, values)
+}
+
 fn note_save(scene: &mut Scene, saved: &Snapshot, key: &'static str, value: Value) -> Checked<bool> {
-    let (shown, written) = (scene.notebook().shows(key).clone(), Sides::from(value.clone()));
-    let is_change = shown != written;
-    let repeated = note_restated(scene, saved, Vec::from_iter((!is_change).then_some((key, value))))?;
+    note_saves(scene, saved, vec![(key, value)])
+}
+
+fn note_saves(scene: &mut Scene, saved: &Snapshot, values: Meant) -> Checked<bool> {
+    let shown = scene.notebook().contents();
+    let (same, changed): (Meant, Meant) =
+        values.into_iter().partition(|(key, value)| shown[key] == value.clone().into());
+    let change = |(key, value): (&'static str, Value)| Changed {
+        key,
+        before: shown[key].clone(),
+        after: value.into(),
+    };
+    let changes = Vec::from_iter(changed.into_iter().map(change));
+    let (is_change, repeated) = (!changes.is_empty(), note_restated(scene, saved, same)?);
     if saved.origin().commits == scene.notebook().origin.commits {
-        scene.notebook().save_as_move(key, written);
+        scene.notebook().save_as_move(changes);
     } else {
-        let (before, after) = (shown.clone(), written.clone());
-        let deed = is_change.then(|| Deed { key: key.into(), intent: Intent::Put, shown, written });
-        scene.seal_errand(Vec::from_iter(deed))?;
+        let keys = |deeds: &[Deed]| deeds.iter().map(|deed| known_key(&deed.key)).collect();
+        let restated = scene.notebook().committed.first().map(|(commit, deeds)| (*commit, keys(deeds)));
+        let deed = |Changed { key, before, after }| Deed {
+            key: key.into(),
+            intent: Intent::Put,
+            shown: before,
+            written: after,
+        };
+        scene.seal_errand(changes.iter().cloned().map(deed).collect())?;
         if is_change {
             let Notebook { moves, origin, .. } = scene.notebook();
-            moves.push(Move::Save {
-                key,
-                before,
-                after,
-                seal: Seal::Done(origin.commits.last().copied()),
-                file_had: None,
-            });
+            let seal = Seal::Done(origin.commits.last().copied());
+            moves.push(Move::Save { changes, restated, seal, file_had: None });
         }
     }
     note_repeated(scene, repeated);
@@ -88,7 +110,7 @@ pub fn note_restated(scene: &mut Scene, saved: &Snapshot, mut meant: Meant) -> C
                 .ok_or_else(|| Fault::FalseConflict.with("a save joined a value of its own accord"))?;
             deeds.push(Deed { key, intent: Intent::Join, written: written.1.clone().into(), shown });
         }
-        notebook.restated = (!deeds.is_empty()).then_some((newest, deeds));
+        notebook.committed.extend((!deeds.is_empty()).then_some((newest, deeds)));
     }
     meant.retain(|(key, value)| {
         *notebook.shows(key) == notebook.sealed[key] && notebook.sealed[key].0.contains(value)

@@ -1,11 +1,12 @@
 //! One deed, with the earlier deeds that it may and must have replaced or taken back.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use larchdb::CommitId;
 
 use super::{Commits, Deed, Grain, Intent, Occasion};
-use crate::value::FIELDS;
+use crate::value::{FIELDS, IN_SITE};
 use crate::{Sides, Value};
 
 /// A deed is judged field by field, and also as a whole, which counts as one more field.
@@ -90,11 +91,17 @@ impl Entry {
             chain: occasion.sight.pending.clone(),
             ..Entry::bare(deed)
         };
-        // A van also writes the fields that it has only guessed: those that its mainline has otherwise.
-        if entry.grain == Grain::Fields && entry.is_on_a_guess(earlier, |it| &it.takes_back.may) {
-            match on_mainline.filter(|held| held.0.iter().all(Value::is_record)) {
+        // A van also writes the fields that it has only guessed: those that its mainline has otherwise, or has from a
+        // write that is being withdrawn.
+        if entry.grain == Grain::Fields && entry.may_be_on_a_guess(earlier) {
+            let withdrawn = &taken_back(earlier, &entry.pending).may - &entry.pending;
+            match on_mainline {
                 Some(held) => {
-                    entry.may_restate = std::array::from_fn(|at| held.field(at) != entry.deed.shown.field(at))
+                    entry.may_restate = std::array::from_fn(|at| {
+                        let is_from =
+                            |&it: &usize| !earlier[it].fields[at].values.0.is_disjoint(&held.field(at).0);
+                        held.field(at) != entry.deed.shown.field(at) || withdrawn.iter().any(is_from)
+                    })
                 }
                 None => entry.grain = Grain::Either,
             }
@@ -115,14 +122,26 @@ impl Entry {
             && self.deed.shown.0.iter().chain(&self.deed.written.0).all(Value::is_record)
     }
 
-    /// Whether it made a record where there was none. Edits of single fields then rest on its other fields.
-    pub fn creates(&self) -> bool {
-        self.deed.shown.0.iter().any(|it| !it.is_record()) && self.deed.written.0.iter().any(Value::is_record)
+    /// If it made an object around `field` where there was none, the fields of the outermost. Edits of single fields
+    /// then rest on its other fields.
+    pub fn creation_around(&self, field: usize) -> Option<Range<usize>> {
+        let Deed { shown, written, .. } = &self.deed;
+        let is_made = |inner| {
+            shown.0.iter().any(|it| !it.has_room_for(inner))
+                && written.0.iter().any(|it| it.has_room_for(inner))
+        };
+        [0..FIELDS, IN_SITE].into_iter().find(|object| object.contains(&field) && is_made(object.start))
     }
 
-    /// Whether its branch had a pending withdrawal of a merged write.
-    fn is_on_a_guess(&self, earlier: &[Entry], taken: fn(&Entry) -> &Positions) -> bool {
-        self.pending.iter().any(|&at| !taken(&earlier[at]).is_subset(&self.pending))
+    /// Whether its branch may have had a pending withdrawal of a merged write.
+    fn may_be_on_a_guess(&self, earlier: &[Entry]) -> bool {
+        !taken_back(earlier, &self.pending).may.is_subset(&self.pending)
+    }
+
+    /// Whether it surely had. A revert passes over a write that mainline has taken back already.
+    fn is_on_a_guess(&self, earlier: &[Entry]) -> bool {
+        let gone = taken_back(earlier, &(&self.knew - &self.pending)).may;
+        !taken_back(earlier, &self.pending).must.is_subset(&(&self.pending | &gone))
     }
 
     /// The crew's own pending writes.
@@ -169,8 +188,7 @@ impl Entry {
         on_mainline: Option<&Sides>,
     ) -> Bounds<usize> {
         // Over a withdrawal of a merged write the branch only guesses, so a save is never a put-back.
-        let is_guess = |taken| self.is_on_a_guess(earlier, taken);
-        if is_guess(|it| &it.takes_back.must) {
+        if self.is_on_a_guess(earlier) {
             return Bounds::default();
         }
         let mut may = Positions::new();
@@ -187,7 +205,7 @@ impl Entry {
                 .all(|&at| is_plain(&earlier[at]) && (at == start || earlier[at].knew.contains(&start)));
             let is_undisturbed = &self.knew ^ &first.knew == run && self.pending.is_superset(&first.pending);
             let is_clear = may.is_empty() && first.takes_back.may.is_empty() && !gone.may.contains(&start);
-            if is_one_line && is_undisturbed && is_clear && !is_guess(|it| &it.takes_back.may) {
+            if is_one_line && is_undisturbed && is_clear && !self.may_be_on_a_guess(earlier) {
                 return Bounds { may: run.clone(), must: run };
             }
             // With no other pending write under the first, only mainline's value can be left.
@@ -261,7 +279,7 @@ impl Entry {
                 let is_shown = shown.0.contains(value);
                 if is_shown {
                     replaces.may.insert((at, value.clone()));
-                    if !gone.must.contains(&at) || (field != WHOLE && entry.creates()) {
+                    if !gone.must.contains(&at) || entry.creation_around(field).is_some() {
                         replaces.may.extend(write.replaces.may.iter().cloned());
                     }
                     if surely_stands && is_comparable {

@@ -9,7 +9,7 @@ use larchdb::CommitId;
 use super::entry::{Bounds, Claim, Entry, Positions, WHOLE, among, taken_back, written_off_under};
 use super::{Commits, Intent, Sight};
 use crate::violation::Checked;
-use crate::{Fault, Sides, Value};
+use crate::{Fault, Sides};
 
 /// The entries that a version holds.
 struct Case<'a> {
@@ -64,7 +64,7 @@ fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)]) -> Checked {
         // A side that disputes one field says nothing about another that is disputed too.
         let is_exact = *field == WHOLE
             || !found.is_conflict()
-            || (!allowed.is_conflict() && found.0.iter().all(Value::is_record));
+            || (!allowed.is_conflict() && found.0.iter().all(|side| side.has_room_for(*field)));
         fault.unless(!is_exact || found.field(*field).0.is_subset(&allowed.0), || {
             format!("{found}, where only {allowed} can stand")
         })?;
@@ -157,24 +157,29 @@ impl<'a> Case<'a> {
     }
 
     /// Creations that were taken back, but stay because an edit of single fields rests on them.
-    fn foundations(&self, standing: &Bounds<usize>) -> Bounds<usize> {
+    fn foundations(&self, field: usize, standing: &Bounds<usize>) -> Bounds<usize> {
         let mut kept = Bounds::default();
-        for &at in self.gone.may.iter().filter(|&&at| self.entries[at].creates()) {
+        for &at in &self.gone.may {
+            let Some(object) = self.entries[at].creation_around(field) else { continue };
             let heirs = |among: &'_ Positions| {
                 let all = among.iter().map(|&it| &self.entries[it]);
                 // If the creation was written off, an heir may know only the writes that were built on it.
                 let inherits = |heir: &Entry| {
-                    heir.fields[..WHOLE].iter().any(|it| it.replaces.may.iter().any(|(by, _)| *by == at))
+                    heir.fields[object.clone()]
+                        .iter()
+                        .any(|it| it.replaces.may.iter().any(|(by, _)| *by == at))
                 };
-                all.filter(|heir| {
-                    (heir.knew.contains(&at) || inherits(heir)) && !heir.deed.written.0.is_empty()
-                })
-                .collect_vec()
+                let writes_in_it =
+                    |heir: &Entry| heir.fields[object.clone()].iter().any(|it| !it.values.0.is_empty());
+                all.filter(|heir| (heir.knew.contains(&at) || inherits(heir)) && writes_in_it(heir))
+                    .collect_vec()
             };
             let rests_on_it = |heir: &&Entry| {
                 heir.may_be_by_field()
                     && !taken_back(self.entries, &heir.knew).may.contains(&at)
-                    && heir.fields[..WHOLE].iter().any(|it| it.replaces.must.iter().any(|(by, _)| *by == at))
+                    && heir.fields[object.clone()]
+                        .iter()
+                        .any(|it| it.replaces.must.iter().any(|(by, _)| *by == at))
             };
             kept.may.extend((!heirs(&standing.may).is_empty()).then_some(at));
             kept.must.extend(heirs(&standing.must).iter().any(rests_on_it).then_some(at));
@@ -188,7 +193,7 @@ impl<'a> Case<'a> {
             may: &self.standing(&self.gone.must, |entry| &entry.takes_back.must) | &self.missing,
             must: self.standing(&self.gone.may, |entry| &entry.takes_back.may),
         };
-        let kept = if field == WHOLE { Bounds::default() } else { self.foundations(&standing) };
+        let kept = self.foundations(field, &standing);
         let replaces = |at: &usize| &self.entries[*at].fields[field].replaces;
         let is_disowned =
             |at: &&usize| matches!(&self.entries[**at].deed.intent, Intent::Copied(flag) if flag.get());
