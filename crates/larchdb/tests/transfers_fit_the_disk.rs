@@ -113,6 +113,33 @@ fn a_branch_that_fills_the_disk_can_be_deleted() {
 }
 
 #[test]
+fn a_van_that_was_moved_to_a_small_disk_sends_its_saves() {
+    for free in [0, 20 * MIB] {
+        let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
+        let van = fleet.van_on("van-1", &disk);
+        home(&van).save(photos(0..24).chain([Edit::put(key(1), "new")])).unwrap();
+        van.gc().unwrap();
+        let small = disk.raw_copy();
+        leave_free(&small, free);
+        let environment =
+            larchdb::Environment { disk: std::sync::Arc::new(small.clone()), ..Default::default() };
+        let moved = Replica::open_in(environment, van.dir()).unwrap();
+        if free > 0 {
+            home(&moved).put(key(1), "newer").unwrap();
+        }
+        deliver(&fleet, &moved);
+        let mainline = states(&main_of(&fleet.depot));
+        assert_eq!(mainline["photo/023".as_bytes()], [None, Some(noise(23, MIB as usize).into())]);
+        let own = if free > 0 { "newer" } else { "new" };
+        assert_eq!(mainline[key(1).as_bytes()], [Some(own.into()), Some("value 1".into())]);
+
+        small.set_capacity(None);
+        fleet.sync(&moved);
+        assert!(states(&home(&moved).snapshot().unwrap()) == mainline);
+    }
+}
+
+#[test]
 fn a_full_van_sends_a_put_back() {
     let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
     let van = fleet.van_on("van-1", &disk);
@@ -124,6 +151,46 @@ fn a_full_van_sends_a_put_back() {
     deliver(&fleet, &van);
     assert_eq!(photos_at(&fleet.depot), 24);
     assert_eq!(states(&main_of(&fleet.depot))[key(1).as_bytes()], [Some("office".into())]);
+}
+
+#[test]
+fn a_full_van_gives_a_restored_depot_its_earlier_days_too() {
+    let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
+    let (van, backup) = (fleet.van_on("van-1", &disk), fleet.dir.path().join("backup"));
+    fleet.depot.back_up(&backup).unwrap();
+    home(&van).put("monday", "work").unwrap();
+    fleet.sync(&van);
+    home(&van).save(photos(0..16)).unwrap();
+    van.gc().unwrap();
+    leave_free(&disk, 0);
+    let depot = Replica::open(&backup).unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, ..fleet };
+    deliver(&fleet, &van);
+    assert_eq!(
+        (text(&main_of(&fleet.depot), "monday").unwrap(), photos_at(&fleet.depot)),
+        ("work".into(), 16)
+    );
+}
+
+#[test]
+fn a_full_van_says_when_its_work_is_stuck_or_only_with_a_neighbour() {
+    let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
+    let (van, neighbour) = (fleet.van_on("van-1", &disk), fleet.van("van-2"));
+    let backup = fleet.dir.path().join("backup");
+    fleet.depot.back_up(&backup).unwrap();
+    van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    home(&van).put("lost", "with the depot").unwrap();
+    fleet.sync(&van);
+    for (peer, numbers, fate) in
+        [(Replica::open(&backup).unwrap(), 0..16, "cannot merge yet"), (neighbour, 16..32, "is no depot")]
+    {
+        disk.set_capacity(None);
+        home(&van).save(photos(numbers)).unwrap();
+        van.gc().unwrap();
+        leave_free(&disk, 0);
+        let error = van.sync(&serve(&peer, &[]).address).unwrap_err().to_string();
+        assert!(error.contains(fate) && !error.contains("delivered"), "{error}");
+    }
 }
 
 #[test]

@@ -144,6 +144,11 @@ impl Caller {
         self.0.state.lock().close_reason.clone()
     }
 
+    /// How many bytes of answers have come on `channel`, counting those that are not whole yet.
+    pub fn answered_bytes(&self, channel: u8) -> u64 {
+        self.0.state.lock().answered[channel as usize]
+    }
+
     /// The bytes so far.
     pub fn traffic(&self) -> Traffic {
         self.0.meter.traffic()

@@ -98,6 +98,9 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         if body.len() + frame.len() > MAX_MESSAGE.min(MAX_UNFINISHED.saturating_sub(elsewhere)) {
             return Err("the peer sent too large a message".into());
         }
+        if matches!(header.kind, Kind::Answer(_)) {
+            self.link.state.lock().answered[header.channel as usize] += frame.len() as u64;
+        }
         // Copied even when whole, so that a small message does not hold on to the whole read buffer.
         body.extend_from_slice(&frame);
         if header.ends_message {

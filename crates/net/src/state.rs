@@ -46,6 +46,8 @@ pub struct State {
     /// The peer's calls whose answers have not left yet.
     pub owed: BTreeMap<CallId, Owed>,
     pub owed_weight: [usize; CHANNELS as usize],
+    /// How many bytes of answers have come on each channel, whole or not.
+    pub answered: [u64; CHANNELS as usize],
     pub pinged: Option<Instant>,
     /// When the peer was last asked for a sign of life.
     pub prodded: Option<Instant>,

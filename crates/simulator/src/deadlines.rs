@@ -159,3 +159,31 @@ fn a_paused_van_moves_nothing_and_its_wait_ends_once_it_resumes() {
         panic!("the wait did not end");
     });
 }
+
+#[test]
+fn nothing_chases_a_depot_that_keeps_committing() {
+    rehearse(
+        || fleet(2, 1, 4),
+        0..12,
+        "sync: succeeds",
+        async |world, _| {
+            then(world, 5.0, |it| it.commit(2, "crew", "day")).await;
+            let mut before = [0; 3];
+            let ended = || ["wait: succeeds", "sync: succeeds", "clone: succeeds"].map(trace::count);
+            for tick in 0..300 {
+                if tick == 20 {
+                    let world = &mut *world.borrow_mut();
+                    before = ended();
+                    world.start_wait(2, Goal::Current);
+                    world.sync(1, 0);
+                    world.enlist(Role::Depot);
+                } else if tick > 20 && ended().iter().zip(before).all(|(now, before)| *now > before) {
+                    return;
+                }
+                world.borrow_mut().commit(0, "office", tick);
+                then(world, 0.15, |it| it.work(0, Task::Integrate)).await;
+            }
+            panic!("of the wait, the sync and the clone, {:?} have ended, from {before:?}", ended());
+        },
+    );
+}

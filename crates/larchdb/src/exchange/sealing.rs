@@ -8,6 +8,9 @@ use crate::history::{Change, tables};
 use crate::replica::{HeadEdit, Locked};
 use crate::{Replica, Result};
 
+/// Writers top the reserve up by less than this.
+const AMPLE_ROOM: u64 = 16 << 20;
+
 /// All the room that could be found for sealing a branch's saves.
 ///
 /// A commit usually stores a copy of its edits. If that does not fit, it keeps the two whole versions, which are
@@ -32,37 +35,45 @@ impl Replica {
         let room = self.room_to_seal(branch)?;
         let mut edit = HeadEdit::adopting_under(turn, self, branch)?;
         edit.may_copy_saves = room.may_copy;
+        if !room.may_copy {
+            tracing::debug!("saves are sealed as whole versions, for want of room");
+        }
         edit.seal("")?;
         edit.finish().map(drop)
     }
 
     pub(crate) fn room_to_seal(&self, branch: &str) -> Result<RoomToSeal> {
-        let weight = self.weight_of_saves(branch)?;
-        let has_room = || Ok::<_, crate::Error>(weight + weight / 4 <= self.free_bytes()?);
-        let borrow = || -> Result<_> {
-            let _reserve = self.store().borrow_reserve()?;
-            Ok(RoomToSeal { may_copy: has_room()?, _reserve })
-        };
+        let copy_bytes = self.room_for_a_copy(branch)?;
         let note = |error: crate::Error| tracing::debug!(%error, "no room could be made to seal saves");
         // A try that failed has left its copy behind.
-        if !has_room()? {
+        if copy_bytes > self.free_bytes()? {
             _ = self.gc().map_err(note);
         }
-        if let Some(room) = Some(borrow()?).filter(|room| room.may_copy) {
+        if let Some(room) = Some(self.with_reserve(copy_bytes)?).filter(|room| room.may_copy) {
             return Ok(room);
         }
         _ = give_way_if_full(self).map_err(note);
-        let room = borrow()?;
-        if !room.may_copy {
-            tracing::debug!("saves are sealed as whole versions, for want of room");
-        }
-        Ok(room)
+        self.with_reserve(copy_bytes)
     }
 
-    fn weight_of_saves(&self, branch: &str) -> Result<u64> {
+    /// For a caller that cannot collect. `None` if there is ample room.
+    pub(crate) fn room_to_seal_joins(&self, branch: &str) -> Result<Option<RoomToSeal>> {
+        // Each value goes into the commit, into a conflict, and perhaps back into the contents.
+        let copy_bytes = self.room_for_a_copy(branch)?.saturating_mul(3);
+        let is_tight = self.free_bytes()? < copy_bytes.saturating_add(AMPLE_ROOM);
+        is_tight.then(|| self.with_reserve(copy_bytes)).transpose()
+    }
+
+    fn with_reserve(&self, copy_bytes: u64) -> Result<RoomToSeal> {
+        let _reserve = self.store().borrow_reserve()?;
+        Ok(RoomToSeal { may_copy: copy_bytes <= self.free_bytes()?, _reserve })
+    }
+
+    fn room_for_a_copy(&self, branch: &str) -> Result<u64> {
         let session = self.session()?;
         let head = tables::BRANCHES.get(&session, &branch.into())?.unwrap_or_default();
         let saves = Change { before: head.sealed, after: head.working };
-        saves.updates(&session).fold_ok(0, |sum, update| sum + update.weight() as u64)
+        let weight = saves.updates(&session).fold_ok(0, |sum, update| sum + update.weight() as u64)?;
+        Ok(weight + weight / 4)
     }
 }

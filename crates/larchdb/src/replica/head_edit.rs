@@ -78,6 +78,9 @@ impl<'a> HeadEdit<'a> {
         replica.notice_copy_once()?;
         let mut edit = HeadEdit::read(turn, replica, name)?;
         if edit.is_doubted()? {
+            // The locks that are held rule out a collection, so this goes by the room that there is.
+            let room = replica.room_to_seal_joins(name)?;
+            edit.may_copy_saves = room.as_ref().is_none_or(|room| room.may_copy);
             edit.seal_doubted()?;
             edit.store()?;
             return HeadEdit::read(edit._turn, replica, name);
@@ -235,6 +238,24 @@ impl<'a> HeadEdit<'a> {
         saves: Measured,
         marks: Tree,
     ) -> Result<CommitId> {
+        let before = BranchHead { working: self.head.sealed, ..self.head.clone() };
+        let id = self.commit_as_saved(message, writes_off, saves, marks)?;
+        // A marked key need not take the state that was saved for it.
+        if !marks.is_empty() {
+            let saved = Some(self.head.working);
+            self.head = before.joined_near(saved, &self.session, &self.fresh, before.mainline, &[id])?;
+        }
+        Ok(id)
+    }
+
+    /// Leaves the branch showing its saves, whatever the marks make of them.
+    pub(super) fn commit_as_saved(
+        &mut self,
+        message: &str,
+        writes_off: Vec<CommitId>,
+        saves: Measured,
+        marks: Tree,
+    ) -> Result<CommitId> {
         if message.len() > MAX_MESSAGE {
             return Err(Error::Invalid(format!("a commit message may have at most {MAX_MESSAGE} bytes")));
         }
@@ -248,7 +269,6 @@ impl<'a> HeadEdit<'a> {
             ..times.dates(&self.session, &self.head.tips, &self.fresh, now)?
         };
         let merges_fields = Policy::read(&self.session)?.merges_fields;
-        let before = BranchHead { working: self.head.sealed, ..self.head.clone() };
         let (identity, ledger) =
             (self.replica.identity(&self.session)?, current(&self.session)?.mainline.ledger);
         // An edit's first commit has all the saves.
@@ -280,11 +300,6 @@ impl<'a> HeadEdit<'a> {
         let id = self.keep_own(held)?;
         if has_the_moves {
             undo::note_held(self, id)?;
-        }
-        // A marked key need not take the state that was saved for it.
-        if !marks.is_empty() {
-            let saved = Some(self.head.working);
-            self.head = before.joined_near(saved, &self.session, &self.fresh, before.mainline, &[id])?;
         }
         Ok(id)
     }

@@ -213,6 +213,8 @@ tagged! {
     /// An answer can overtake notices, so this says how many `News` came before it.
     pub struct Settled {
         1 => news_sent: u64,
+        /// How many of the asker's own commits a serving depot holds and could not merge.
+        50 => commits_stuck: u64,
     }
 }
 

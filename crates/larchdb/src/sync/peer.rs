@@ -80,6 +80,10 @@ pub struct PeerState {
     /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
     pub plan: Vec<PlanStep>,
     pub planned: Option<(MainlineId, MainlineId)>,
+    /// How much news had been heard when that plan was asked for.
+    pub planned_after_news: Option<u64>,
+    /// Set while a new depot fetches its history from this peer, and so takes no later mainline.
+    pub is_giving_history: bool,
     /// If no chain of steps leads from our mainline to this depot's: the commits that only it has merged.
     pub merged_apart: Vec<CommitId>,
     /// Steps that this depot has begun and we have not, and how many commits it will have after its last.

@@ -47,8 +47,11 @@ impl Node {
     }
 
     async fn learn_plan(&self, depot: &Peer) -> Result<()> {
-        let (ours, theirs) =
-            self.until(Some(depot), |view| Some((view.mainline, self.unplanned(depot, view)?))).await;
+        let standing = |view: &View| {
+            let news_heard = depot.state().news_heard;
+            Some((view.mainline, self.unplanned(depot, view)?, news_heard))
+        };
+        let (ours, theirs, news_heard) = self.until(Some(depot), standing).await;
         let has_been_there =
             self.work(move |node| retained(&node.replica.session()?, theirs)).await?.is_some();
         let (plan, merged_apart) = if has_been_there {
@@ -70,6 +73,7 @@ impl Node {
         self.update_peer(depot, |state| {
             state.wanted.extend(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart));
             (state.plan, state.merged_apart, state.planned) = (plan, merged_apart, Some((ours, theirs)));
+            state.planned_after_news = Some(news_heard);
         });
         Ok(())
     }

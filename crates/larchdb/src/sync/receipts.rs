@@ -42,12 +42,14 @@ impl Node {
     async fn try_to_confirm(&self, goal: Goal) -> Result<bool> {
         let turn = self.until(None, |view| view.tickets.open(goal)).await;
         let lot = (self.replica.environment().random)()[0];
+        let mut first_heard = None;
         let (ticket, peer) = self
             .until(None, |view| {
                 let peer = self.way_to_depot(lot).filter(|_| !view.has_saves())?;
                 // Asking for the newest hurries a depot's merging, so a van first takes all that it knows of.
                 let is_ready = goal == Goal::Delivered
-                    || view.inbox_of(self.replica.name()).next().is_none() && has_all_of(&peer, view);
+                    || view.inbox_of(self.replica.name()).next().is_none()
+                        && has_caught_up(&peer, view, &mut first_heard);
                 is_ready.then(|| (view.tickets.open(goal).unwrap_or(turn), peer))
             })
             .await;
@@ -160,12 +162,14 @@ impl Node {
     }
 }
 
-/// Whether this van has the peer's mainline, and the peer knows of no longer one.
-fn has_all_of(peer: &Peer, view: &View) -> bool {
+/// Whether this van has the peer's mainline, and the peer knows of no longer one. A busy peer is always ahead, so it is
+/// enough to have more commits than were `first_heard` of.
+fn has_caught_up(peer: &Peer, view: &View, first_heard: &mut Option<u64>) -> bool {
     let state = peer.state();
-    let has_more_coming =
-        state.is_behind || state.coming.iter().any(|step| step.claim.commits > view.commits);
-    has_passed_through(view, state.mainline()) && !has_more_coming
+    let coming = state.coming.iter().map(|step| step.claim.commits).max().unwrap_or(0);
+    let has_all = has_passed_through(view, state.mainline()) && coming <= view.commits;
+    let first_heard = *first_heard.get_or_insert(state.commits().max(coming));
+    !state.is_behind && (has_all || view.commits > first_heard && !view.has_fork)
 }
 
 /// Whether it seems so, which says when to ask. Only the ledgers can end a wait.

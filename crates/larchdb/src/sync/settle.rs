@@ -44,15 +44,16 @@ impl Node {
         let follows = !self.replica.is_depot() || self.view().branch.is_none();
         // A clone has no crew to make room for.
         let is_cloned = self.view().branch.is_some();
-        let following = async {
-            loop {
-                self.follow().await?;
-            }
+        let following = async |peer: &Peer| loop {
+            let until = |is_paused| {
+                self.until(Some(peer), move |_| (peer.state().is_giving_history == is_paused).then_some(()))
+            };
+            tokio::select! { biased; () = until(true) => until(false).await, ended = self.follow() => ended? }
         };
         self.visit(link, async |peer| {
             tokio::select! { biased;
                 synced = self.drive(peer, follows) => synced,
-                failed = following, if follows => failed,
+                failed = following(peer), if follows => failed,
                 never = self.mind_downloads(), if is_cloned => match never {},
             }
         })
@@ -83,7 +84,9 @@ impl Node {
             }
             return Err(error);
         }
-        let is_settled = peer.state().mainline() == self.view().mainline
+        // A new depot has just found that its source has all of its mainline.
+        let is_within_peers = peer.state().is_giving_history;
+        let is_settled = (is_within_peers || peer.state().mainline() == self.view().mainline)
             && self.view().inbox.is_empty()
             && self.sought_upstream().is_empty();
         if follows && peer.is_depot() && !is_settled {
@@ -153,7 +156,7 @@ impl Node {
             self.look_for_sought().await?;
         }
         self.announce(peer, &self.view());
-        let Settled { news_sent } = ask::<Result<_, Refusal>>(&peer.caller, &Request::Settle).await??;
+        let Settled { news_sent, .. } = ask::<Result<_, Refusal>>(&peer.caller, &Request::Settle).await??;
         self.until(Some(peer), |_| (peer.state().news_heard >= news_sent).then_some(())).await;
         self.caught_up_with(peer, follows).await?;
         if self.view().branch.is_some() || !self.replica.is_depot() || self.fetch_history(peer).await? {
@@ -171,7 +174,9 @@ impl Node {
     /// A depot holds the change of every commit in its mainline. False if the peer does not have them all.
     async fn fetch_history(&self, depot: &Peer) -> Result<bool> {
         let mut asked = BTreeSet::new();
-        // Mainline may move meanwhile, and bring commits that were never offered.
+        // A busy source's mainline would otherwise bring more commits during each round trip.
+        self.update_peer(depot, |state| state.is_giving_history = true);
+        // A step that was being stored may still move mainline.
         loop {
             let lacking = self.work(|node| lacking_changes(&node.replica.session()?)).await?;
             if lacking.is_empty() || lacking.iter().any(|id| asked.contains(id)) {
@@ -188,12 +193,15 @@ impl Node {
         self.until_done(peer, |_| offers.have_ended(&peer.state())).await
     }
 
-    /// Waits until this replica has all that it will take of what the peer has now.
+    /// Waits until this replica has all that it will take of what the peer has now. The peer may go on for ever.
     async fn caught_up_with(&self, peer: &Peer, follows: bool) -> Result<()> {
-        let (target, commits) = {
+        let (target, commits, news_heard) = {
             let state = peer.state();
-            (state.mainline(), state.commits())
+            (state.mainline(), state.commits(), state.news_heard)
         };
+        if std::mem::take(&mut peer.state().is_giving_history) {
+            self.wake();
+        }
         self.until_done(peer, |view| {
             if follows {
                 let state = peer.state();
@@ -201,7 +209,8 @@ impl Node {
                     |id| id == view.mainline || view.reached.contains(&id) || state.out_of_reach == Some(id);
                 has_tried(target) || has_tried(state.mainline()) || view.commits > commits
             } else {
-                !peer.is_depot() || self.unplanned(peer, view).is_none()
+                let is_planned = peer.state().planned_after_news >= Some(news_heard);
+                !peer.is_depot() || is_planned || self.unplanned(peer, view).is_none()
             }
         })
         .await?;
@@ -213,7 +222,7 @@ impl Node {
     pub(super) async fn settle(&self, peer: &Peer) -> Result<(Settled, bool)> {
         let _hurry = self.hurry.clone();
         self.refresh().await?;
-        let mut is_sealed = true;
+        let (mut is_sealed, mut commits_stuck) = (true, 0);
         if self.view().has_saves() {
             self.wait_for_twin(peer).await?;
             is_sealed = self.update_branch_unless_held(true).await?;
@@ -243,7 +252,8 @@ impl Node {
             .await?;
             self.update_branch_unless_held(true).await?;
             let view = self.view();
-            let may_wait = view.inbox_of(peer.name()).next().is_some() || !view.accepted.is_empty();
+            commits_stuck = view.inbox_of(peer.name()).count() as u64;
+            let may_wait = commits_stuck > 0 || !view.accepted.is_empty();
             if may_wait && self.claims.lock().is_empty() {
                 self.seek(self.missing().await?);
             }
@@ -251,7 +261,7 @@ impl Node {
         if peer.is_brief {
             self.note_custody(peer).await.ok();
         }
-        Ok((Settled { news_sent: self.announce(peer, &self.view()) }, is_sealed))
+        Ok((Settled { news_sent: self.announce(peer, &self.view()), commits_stuck }, is_sealed))
     }
 
     /// Waits for `is_done`, or fails with whatever has gone wrong with the peer's work or the node's.

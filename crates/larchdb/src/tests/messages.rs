@@ -181,7 +181,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("answer route", encode(&Directions { steps: vec![head], why_none: Vec::new() })),
         ("answer plan", encode(&Some(vec![PlanStep { from, to, commits: vec![id] }]))),
         ("answer roots", encode(&(head, mainline.roots()))),
-        ("answer settle", encode(&Ok::<_, Refusal>(Settled { news_sent: 300 }))),
+        ("answer settle", encode(&Ok::<_, Refusal>(Settled { news_sent: 300, commits_stuck: 0 }))),
         (
             "answer history",
             encode(

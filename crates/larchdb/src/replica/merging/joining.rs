@@ -85,6 +85,13 @@ impl HeadEdit<'_> {
             return Ok(None);
         }
         let marks = self.draft().joins()?;
-        self.commit_marked(message, Vec::new(), marks).map(Some)
+        if self.may_copy_saves {
+            return self.commit_marked(message, Vec::new(), marks).map(Some);
+        }
+        // Conflicts hold copies of their sides, so the branch shows them only once it follows mainline. A write
+        // meanwhile replaces only the side that it saw.
+        let whole = Change { before: self.head.sealed, after: self.head.working };
+        let saves = whole.measure(&self.session, false, |_| Ok(()))?;
+        self.commit_as_saved(message, Vec::new(), saves, marks).map(Some)
     }
 }

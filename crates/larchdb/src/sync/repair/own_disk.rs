@@ -59,14 +59,14 @@ impl Replica {
         }
         match outcome {
             Err(error) if error.is_full_disk() && !self.is_depot() => {
-                self.call_on(address, observer.clone(), async |node, link| {
+                let fate = self.call_on(address, observer.clone(), async |node, link| {
                     node.blame_own_disk(node.deliver(link).await)
                 })?;
                 let cause =
                     if matches!(error, Error::Io(_)) { error.to_string() } else { "the disk is full".into() };
                 let advice = format!(
-                    "{cause}, so this replica's work was delivered but mainline was not fetched: free some space or \
-                    collect garbage, then sync again"
+                    "{cause}, so mainline was not fetched: free some space or collect garbage, then sync again. This \
+                    replica's work {fate}"
                 );
                 Err(Error::Io(io::Error::new(ErrorKind::StorageFull, advice)))
             }
@@ -97,8 +97,8 @@ impl Node {
         }
     }
 
-    /// Hands the van's work over, and takes no mainline.
-    async fn deliver(&self, link: Link) -> Result<()> {
+    /// Hands the van's work over, and takes no mainline. Says what has become of that work.
+    async fn deliver(&self, link: Link) -> Result<String> {
         let borrow = || self.work(|node| node.replica.store().borrow_reserve());
         let room = borrow().await?;
         self.visit(link, async |peer| {
@@ -111,9 +111,21 @@ impl Node {
             // Earlier commits can go even if the saves cannot be sealed.
             let sealed = self.write_branch(|node, turn| node.replica.seal_on_full_disk(turn)).await;
             let _room = borrow().await?;
+            self.look_for_sought().await?;
+            // Without the depot's mainline, this van cannot tell whether that has lost some of its own.
+            if peer.is_depot() && peer.state().mainline() != self.view().mainline {
+                self.offer_everything(peer).await?;
+            }
             self.announce(peer, &self.view());
-            ask::<Result<Settled, Refusal>>(&peer.caller, &Request::Settle).await??;
-            sealed
+            let settled = ask::<Result<Settled, Refusal>>(&peer.caller, &Request::Settle).await??;
+            let name = peer.name();
+            sealed.map(|()| match settled.commits_stuck {
+                _ if !peer.is_depot() => format!("was handed to {name}, which is no depot"),
+                0 => "was delivered".into(),
+                _ => format!(
+                    "has reached {name} but cannot merge yet; `larch status` there says what it waits for"
+                ),
+            })
         })
         .await
     }

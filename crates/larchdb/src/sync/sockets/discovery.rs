@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixDatagram;
+use std::time::Duration;
 
 use futures::TryFutureExt;
 use itertools::Itertools;
@@ -12,6 +13,7 @@ use larch_tree::Hash;
 use larch_trust::SecretKey;
 use mdns_sd::{IfKind, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::timeout;
 
 use crate::sync::Node;
 use crate::{Error, Result};
@@ -20,6 +22,8 @@ const SERVICE: &str = "_larch._tcp.local.";
 /// Anybody on the network can announce neighbours, and each costs a socket.
 const MOST_DIALLED: usize = 64;
 const MOST_ADDRESSES: usize = 4;
+/// Queries back off to one an hour. A van that comes back into range with the same address announces nothing.
+const ASK_AFRESH_AFTER: Duration = Duration::from_secs(60);
 
 /// Announces this replica on one interface, and hears of others there, until it is dropped.
 pub(super) struct Discovery {
@@ -55,6 +59,16 @@ impl Discovery {
         discovery.daemon.register(service.enable_addr_auto())?;
         Ok(discovery)
     }
+
+    /// `None` once the daemon has stopped.
+    async fn next_event(&mut self) -> Option<ServiceEvent> {
+        loop {
+            if let Ok(event) = timeout(ASK_AFRESH_AFTER, self.events.recv_async()).await {
+                return event.ok();
+            }
+            self.events = self.daemon.browse(SERVICE).ok()?;
+        }
+    }
 }
 
 impl Drop for Discovery {
@@ -66,10 +80,10 @@ impl Drop for Discovery {
 
 impl Node {
     /// Stays linked to the neighbours that are announced. Of each pair, the one whose name sorts first dials.
-    pub(super) async fn keep_discovering(self, discovery: Discovery, key: SecretKey) -> Infallible {
+    pub(super) async fn keep_discovering(self, mut discovery: Discovery, key: SecretKey) -> Infallible {
         let mut tasks = JoinSet::new();
         let mut dialled = BTreeMap::<String, (Vec<String>, AbortHandle)>::new();
-        while let Ok(event) = discovery.events.recv_async().await {
+        while let Some(event) = discovery.next_event().await {
             let (name, addresses) = match event {
                 ServiceEvent::ServiceResolved(found) => {
                     (found.get_fullname().to_owned(), addresses_of(&found))

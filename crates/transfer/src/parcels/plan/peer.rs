@@ -15,6 +15,8 @@ use crate::parcels::pace::{SLACK, window};
 use crate::parcels::push::Pushed;
 use crate::parcels::{PIECES, Parcel};
 
+/// Fewer bytes of a piece than this are no progress.
+const LEAST_PART: u64 = 1000;
 /// Asking pauses while this many of a peer's pieces wait for our disk.
 const MAX_BACKLOG: usize = 64;
 const FIRST_REST: Duration = Duration::from_secs(5);
@@ -39,6 +41,8 @@ pub struct Peer {
     pub backlog: Arc<()>,
     /// Since when it has been asked and has delivered nothing.
     pub fruitless_since: Option<Instant>,
+    /// How many bytes of pieces it had sent when that was last reviewed.
+    answered_bytes: u64,
     /// Until then it is asked only for what nobody else has.
     pub benched_until: Option<Instant>,
     pub rest: Duration,
@@ -75,6 +79,7 @@ impl Peer {
             usual_wait: None,
             backlog: Arc::default(),
             fruitless_since: None,
+            answered_bytes: 0,
             benched_until: None,
             rest: Duration::ZERO,
             watching: BTreeMap::new(),
@@ -97,6 +102,15 @@ impl Peer {
         let wait = ask.at.elapsed();
         self.usual_wait = Some(self.usual_wait.map_or(wait, |usual| (usual * 3 + wait) / 4));
         (self.last_answer, self.fruitless_since) = (Some(Instant::now()), None);
+    }
+
+    /// On the thinnest links one piece takes minutes, so a part of one counts as fruit.
+    pub fn note_parts(&mut self) {
+        let answered_bytes = self.caller.answered_bytes(crate::PIECES);
+        if answered_bytes - self.answered_bytes >= LEAST_PART {
+            self.answered_bytes = answered_bytes;
+            self.fruitless_since = self.fruitless_since.map(|_| Instant::now());
+        }
     }
 
     /// How long an answer usually takes.

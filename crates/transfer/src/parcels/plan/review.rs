@@ -93,6 +93,7 @@ impl Plan {
     }
 
     fn end_unavailable(&mut self) {
+        self.peers.values_mut().for_each(Peer::note_parts);
         let delivers =
             |peer: &Peer| peer.fruitless_since.is_none_or(|since| since.elapsed() < FRUITLESS_AFTER);
         let (mut unavailable, mut busy_holders) = (Vec::new(), BTreeSet::new());

@@ -1,0 +1,16 @@
+# N33: a full van said that its work was delivered when it was not
+
+Found by a tester, and by an experiment on that tester's lead. The fix of N4 added the path.
+
+**How it showed.** A depot was restored from before a van's Monday. The full van sent Tuesday, and said "this replica's work was delivered". Tuesday could not merge, and
+Monday was on the van alone. It said the same after handing its work to another van.
+
+**Cause.** Delivering without mainline made one `Settle` and ended. An ordinary sync finds both things out from the mainline that it takes.
+
+**Fix.** A full van offers a depot all the commits that it keeps, unless they are on one mainline. The depot's answer counts the van's commits that cannot merge.
+The message tells apart delivered, stuck, and with a van.
+
+**Tests.** `a_full_van_gives_a_restored_depot_its_earlier_days_too` and `a_full_van_says_when_its_work_is_stuck_or_only_with_a_neighbour`, in
+`crates/larchdb/tests/transfers_fit_the_disk.rs`.
+
+**Cost.** The ids of those commits cross the link. `Settled` has a new field, which a depot of e7d3cb9 does not send, so with one of those stuck work still reads as delivered.
