@@ -280,3 +280,60 @@ fn a_cursor_at_a_commit_that_joined_a_conflict_outlasts_a_collection() {
         assert_eq!(resumed(&van, &old.watch_cursor()).unwrap(), updates(old, &crew.snapshot().unwrap()));
     }
 }
+
+#[test]
+fn another_crews_branch_is_read_and_watched_through_a_gap_in_its_commits() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van-1");
+    let save =
+        |key: &'static str, value: Vec<u8>| support::commit_edit(&home(&van), larchdb::Edit::put(key, value));
+    save("first", b"1".into());
+    fleet.sync(&van);
+    let mut watch = fleet.depot.watch("crew/van-1").unwrap();
+    save("large", support::noise(1, 3 << 20));
+    let last = save("small", b"1".into());
+    support::eventually("the later commit has come alone", || {
+        van.sync(&support::cut_after(&fleet.served.address, [300 << 10, u64::MAX])).unwrap_err();
+        fleet.depot.status().unwrap().waiting.iter().any(|it| it.id == last)
+    });
+    assert!(watch.poll().unwrap().is_none());
+    assert_eq!(fleet.depot.snapshot("crew/van-1").unwrap().root(), support::main_of(&fleet.depot).root());
+    fleet.sync(&van);
+    let changed = watch.poll().unwrap().unwrap();
+    assert_eq!(updates(&changed.old, &changed.new).len(), 2);
+}
+
+#[test]
+fn another_crews_stamps_resume_and_work_on_a_newer_mainline_waits_for_it() {
+    let fleet = Fleet::with_keys(3);
+    let (van, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
+    let served = serve(&carrier, &[]);
+    let seen = ["a", "b", "c"].map(|key| {
+        home(&van).put(key, "1").unwrap();
+        van.sync(&served.address).unwrap();
+        carrier.snapshot("crew/van-1").unwrap()
+    });
+    drop(served);
+    let resume_all = || {
+        let now = carrier.snapshot("crew/van-1").unwrap();
+        for old in &seen {
+            let mut watch = carrier.watch_since("crew/van-1", &old.stamp().to_string()).unwrap();
+            assert_eq!(
+                watch.poll().unwrap().map_or(Vec::new(), |it| updates(&it.old, &it.new)),
+                updates(old, &now)
+            );
+        }
+    };
+    resume_all();
+    home(&fleet.depot).put("news", "1").unwrap();
+    fleet.sync(&van);
+    home(&van).put("d", "1").unwrap();
+    let mut bundle = Vec::new();
+    van.write_bundle(&larchdb::bundle::Scope::Commits, &mut bundle).unwrap();
+    carrier.apply_bundle(&bundle[..]).unwrap();
+    assert_eq!(support::text(&carrier.snapshot("crew/van-1").unwrap(), "d"), None);
+    resume_all();
+    fleet.sync(&carrier);
+    assert_eq!(support::text(&carrier.snapshot("crew/van-1").unwrap(), "d").unwrap(), "1");
+    resume_all();
+}

@@ -1,5 +1,7 @@
 //! Turning what a user typed into a version.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use itertools::Itertools;
 use larch_store::Session;
 
@@ -16,7 +18,7 @@ pub enum Revision {
     Head(BranchHead),
     /// One commit.
     Commit(CommitId),
-    /// Another crew's branch: those of its commits that are here and not in mainline.
+    /// Another crew's branch: those of its commits that are here with their ancestors, and not in mainline.
     Crew(Vec<CommitId>),
 }
 
@@ -74,9 +76,9 @@ impl Revision {
                     vec![id],
                 )
             }
-            Revision::Crew(tips) => {
-                let mainline = base_for(session, &[current(session)?.mainline], &tips)?;
-                (mainline.ok_or_else(|| Error::MainlineBehind("that crew's branch".into()))?, tips)
+            Revision::Crew(commits) => {
+                let mainline = current(session)?.mainline;
+                (mainline, fitting(session, mainline, commits)?)
             }
         };
         BranchHead::at(mainline).joined(session, &[], mainline, &tips)
@@ -98,6 +100,50 @@ pub fn base_for(session: &Session, candidates: &[Mainline], tips: &[CommitId]) -
     Ok(None)
 }
 
+/// Those of `commits` that had seen no mainline work which `mainline` lacks.
+pub(super) fn fitting(
+    session: &Session,
+    mainline: Mainline,
+    commits: Vec<CommitId>,
+) -> Result<Vec<CommitId>> {
+    let fits = |id| Ok(base_for(session, &[mainline], &[id])?.map(|_| id));
+    commits.into_iter().map(fits).flatten_ok().collect()
+}
+
+/// Those of `commits` whose ancestors are all here or in `mainline`. Commits arrive in any order.
+pub(super) fn with_ancestors(
+    session: &Session,
+    mainline: Mainline,
+    mut commits: Vec<CommitId>,
+) -> Result<Vec<CommitId>> {
+    let (mut parents, mut frontier) = (BTreeMap::new(), commits.clone());
+    while let Some(id) = frontier.pop() {
+        if parents.contains_key(&id) {
+            continue;
+        }
+        if mainline.ledger.lists(session, id)? {
+            parents.insert(id, Vec::new());
+        } else if let Some(held) = tables::COMMITS.get(session, &id)? {
+            frontier.extend(&held.commit.parents);
+            parents.insert(id, held.commit.parents);
+        }
+    }
+    // A commit is higher than its parents, so it comes after them.
+    let mut whole = BTreeSet::new();
+    for (id, parents) in parents {
+        if parents.iter().all(|parent| whole.contains(parent)) {
+            whole.insert(id);
+        }
+    }
+    commits.retain(|id| whole.contains(id));
+    Ok(commits)
+}
+
+/// A merge makes no commit, so a crew's branch also has those that it made on local branches.
+pub(super) fn is_of_crew(summary: &Summary, branch: &str) -> bool {
+    summary.branch != names::MAIN && branch.strip_prefix(names::CREW) == Some(&summary.author)
+}
+
 pub fn retained(session: &Session, id: MainlineId) -> Result<Option<Mainline>> {
     if id == Mainline::default().id() {
         return Ok(Some(Mainline::default()));
@@ -107,19 +153,16 @@ pub fn retained(session: &Session, id: MainlineId) -> Result<Option<Mainline>> {
 
 /// `None` if nothing of that branch has ever come here.
 fn crew_commits(session: &Session, branch: &str) -> Result<Option<Vec<CommitId>>> {
-    // A merge makes no commit, so a crew's branch also has those that it made on local branches.
-    let is_of_crew =
-        |it: &Summary| it.branch != names::MAIN && branch.strip_prefix(names::CREW) == Some(&it.author);
-    let mut commits = Vec::new();
+    let (mainline, mut commits) = (current(session)?.mainline, Vec::new());
     for id in tables::INBOX.keys(session)? {
-        if is_of_crew(&held(session, id)?.commit.summary) {
+        if is_of_crew(&held(session, id)?.commit.summary, branch) {
             commits.push(id);
         }
     }
-    let merged = current(session)?.mainline.ledger.commits(session, &[]).rev();
+    let merged = mainline.ledger.commits(session, &[]).rev();
     let known = !commits.is_empty()
-        || merged.process_results(|mut all| all.any(|(_, summary)| is_of_crew(&summary)))?;
-    Ok(known.then_some(commits))
+        || merged.process_results(|mut all| all.any(|(_, summary)| is_of_crew(&summary, branch)))?;
+    known.then(|| with_ancestors(session, mainline, commits)).transpose()
 }
 
 /// The commit that `text`, such as `17-9f3a`, names.
@@ -132,7 +175,7 @@ pub fn find_commit(session: &Session, text: &str) -> Result<Option<CommitId>> {
     let merged = current(session)?.mainline.ledger.commits(session, &height).map_ok(|(id, _)| id);
     let here = tables::COMMITS.starting_with(session, &height).map_ok(|(id, _)| id);
     let found = merged.chain(here).filter_ok(|id| id.hash.to_string().starts_with(digits));
-    only(text, found.collect::<Result<std::collections::BTreeSet<_>>>()?)
+    only(text, found.collect::<Result<BTreeSet<_>>>()?)
 }
 
 pub fn find_mainline(session: &Session, digits: &str) -> Result<Option<Mainline>> {

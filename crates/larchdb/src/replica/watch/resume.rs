@@ -7,11 +7,11 @@ use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
 
-use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Version, tables};
+use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Retained, Version, tables};
 use crate::proof::stamp_of;
-use crate::replica::revision::{find_commit, retained};
+use crate::replica::revision::{find_commit, fitting, is_of_crew, retained, with_ancestors};
 use crate::replica::{Replica, Snapshot, undo};
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, ErrorKind, Result, names};
 
 /// Needs no escaping in a URL or a shell.
 const SEPARATOR: &str = ".";
@@ -31,8 +31,9 @@ impl Replica {
         let (session, mut parts) = (&now.session, since.split(SEPARATOR));
         if let Some(Ok(stamp)) = parts.next().map(str::parse) {
             let is_it = |version: &Version| stamp_of(&version.roots()) == stamp;
-            let head = match self.kept(&now, branch, is_it)? {
-                None => self.rebuilt(session, parts, is_it)?,
+            let head = match self.kept(&now, is_it)? {
+                None if since.contains(SEPARATOR) => self.rebuilt(session, parts, is_it)?,
+                None if branch != self.default_branch() => earlier_of_crew(session, branch, is_it)?,
                 found => found,
             };
             if let Some(head) = head {
@@ -52,22 +53,21 @@ impl Replica {
     }
 
     /// Looks among the versions that are stored whole.
-    fn kept(
-        &self,
-        now: &Snapshot,
-        branch: &str,
-        is_it: impl Fn(&Version) -> bool,
-    ) -> Result<Option<BranchHead>> {
+    fn kept(&self, now: &Snapshot, is_it: impl Fn(&Version) -> bool) -> Result<Option<BranchHead>> {
         let session = &now.session;
         let named = tables::BRANCHES.all(session).chain(tables::TAGS.all(session)).map_ok(|(_, head)| head);
         let mainlines = tables::RETAINED.all(session).map_ok(|(_, it)| BranchHead::at(it.mainline));
-        for head in named.chain(mainlines).chain([Ok(BranchHead::at(Mainline::default()))]) {
+        for head in
+            named.chain(mainlines).chain([now.head.clone(), BranchHead::at(Mainline::default())].map(Ok))
+        {
             let head = head?;
             if let Some(working) = [head.working, head.sealed].into_iter().find(&is_it) {
                 return Ok(Some(BranchHead { working, ..head }));
             }
         }
-        let saved = undo::whole_versions(session, branch)?.into_iter().find(&is_it);
+        let logs =
+            tables::BRANCHES.keys(session)?.into_iter().map(|name| undo::whole_versions(session, &name));
+        let saved = logs.flatten_ok().process_results(|mut versions| versions.find(&is_it))?;
         let saved = if saved.is_some() { saved } else { super::passed::find(session, is_it)? };
         Ok(saved.map(|working| BranchHead { working, ..now.head.clone() }))
     }
@@ -122,4 +122,38 @@ impl Replica {
         }
         Ok(BranchHead { working, sealed: working, ..head })
     }
+}
+
+/// Another crew's branch is never stored, and a bare stamp does not say where to look. So this goes over its past
+/// again: each retained mainline, with the crew's commits in the order that they came.
+fn earlier_of_crew(
+    session: &Session,
+    branch: &str,
+    is_it: impl Fn(&Version) -> bool,
+) -> Result<Option<BranchHead>> {
+    if !branch.starts_with(names::CREW) {
+        return Ok(None);
+    }
+    let of_crew = tables::COMMITS.all(session).filter_ok(|(_, it)| is_of_crew(&it.commit.summary, branch));
+    let mut commits: Vec<_> = of_crew.map_ok(|(id, held)| (held.arrived, id)).try_collect()?;
+    commits.sort();
+    let mut mainlines: Vec<_> = tables::RETAINED.all(session).map_ok(|(_, it)| it).try_collect()?;
+    mainlines.push(Retained::default());
+    mainlines.sort_by_key(|it| it.number);
+    let ends = mainlines.iter().skip(1).map(|next| next.arrived).chain([u64::MAX]);
+    for (&Retained { mainline, .. }, end) in mainlines.iter().zip(ends) {
+        let (mut head, mut come) = (BranchHead::at(mainline), Vec::new());
+        for &(_, id) in commits.iter().take_while(|(arrived, _)| *arrived <= end) {
+            if mainline.ledger.has_merged(session, id)? {
+                continue;
+            }
+            come.push(id);
+            let tips = fitting(session, mainline, with_ancestors(session, mainline, come.clone())?)?;
+            head = head.joined(session, &[], mainline, &tips)?;
+            if is_it(&head.working) {
+                return Ok(Some(head));
+            }
+        }
+    }
+    Ok(None)
 }
