@@ -71,14 +71,66 @@ fn a_van_whose_commit_waits_for_a_barred_one_is_not_up_to_date() {
 }
 
 #[test]
-fn tonight_is_when_the_depot_took_the_work() {
+fn an_offer_that_was_taken_back_marks_a_van_only_until_its_next_call() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van-1");
+    let image = van.back_up_anywhere(fleet.dir.path().join("image")).unwrap();
+    home(&van).put("scan", noise(1, 3 << 20)).unwrap();
+    van.sync(&cut_after(&fleet.served.address, [1 << 20, u64::MAX])).unwrap_err();
+    eventually("the cut is stored", || says(&fleet.depot, &["1 work to deliver"]));
+    fleet.sync(&image);
+    eventually("it is forgotten", || says(&fleet.depot, &["Healthy", "1 of 1 van", "None is held up"]));
+}
+
+#[test]
+fn work_that_is_only_on_a_local_branch_is_outstanding() {
+    let fleet = Fleet::with_keys(3);
+    for replica in [&fleet.van("van-1"), &fleet.depot] {
+        replica.create_branch("survey", "main").unwrap().put("lot", "1").unwrap();
+        assert!(says(replica, &["Work outstanding", "1 edit only on local branches or tags"]));
+        replica.delete_branch("survey").unwrap();
+        assert!(says(replica, &["Healthy", "None is held up"]));
+    }
+    drop(fleet.served);
+    home(&fleet.depot).put("unmerged", "1").unwrap();
+    assert!(says(&fleet.depot, &["Work outstanding", "1 saved edit"]));
+}
+
+/// A fleet whose depot's clock is set by hours and minutes since the time that is returned.
+fn fleet_with_a_clock() -> (Fleet, impl Fn(u64, u64), u64) {
     let (dir, minutes) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
     let (start, later) = ((Environment::default().clock)(), minutes.clone());
     let clock = Arc::new(move || start + 60 * later.load(SeqCst));
     let environment = Environment { clock, ..Environment::default() };
     let depot = Replica::init_in(environment, &dir.path().join("depot"), "depot-1").unwrap();
-    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
-    let at = |hours: u64, more: u64| minutes.store(hours * 60 + more, SeqCst);
+    let at = move |hours: u64, more: u64| minutes.store(hours * 60 + more, SeqCst);
+    (Fleet { served: serve(&depot, &[]), depot, dir }, at, start)
+}
+
+#[test]
+fn a_delivery_in_the_morning_does_not_stand_for_the_evenings() {
+    for has_a_night_before in [true, false] {
+        let (fleet, at, _) = fleet_with_a_clock();
+        let van = fleet.van("van-1");
+        for number in (0..2).filter(|_| has_a_night_before) {
+            home(&van).put("evening", number.to_string()).unwrap();
+            fleet.sync(&van);
+        }
+        home(&van).put("a", "1").unwrap();
+        at(15, 0);
+        fleet.sync(&van);
+        eventually("the call is stored", || says(&fleet.depot, &["1 of 1 van"]));
+        drop(fleet.served);
+        at(17, 0);
+        assert!(says(&fleet.depot, &["1 of 1 van"]));
+        at(if has_a_night_before { 19 } else { 25 }, 0);
+        assert!(says(&fleet.depot, &["0 of 1 van", "1 not heard from tonight"]));
+    }
+}
+
+#[test]
+fn tonight_is_when_the_depot_took_the_work() {
+    let (fleet, at, start) = fleet_with_a_clock();
     let van = fleet.van("van-1");
     home(&van).put("a", "1").unwrap();
     home(&van).commit("").unwrap();

@@ -14,15 +14,15 @@ use super::sightings::{HOUR, recent_start};
 use super::step::steps_from;
 use crate::Result;
 use crate::exchange::sightings::Sighting;
-use crate::history::{CommitId, Mainline, MainlineId, held, tables};
+use crate::history::{CommitId, Mainline, MainlineId, Retained, held, tables};
 use crate::replica::arrivals::Order;
 use crate::replica::current;
-use crate::tables::{ARRIVALS, JOINED_WITH};
+use crate::replica::overnight::LEAST_DAY;
+use crate::tables::{ARRIVALS, JOINED_WITH, OVERNIGHT};
 
 /// Bounds the work of one look. That is ten commits each for the largest fleet.
 const MOST_COMMITS_READ: usize = 20_000;
-/// This long after mainline took a van's work, the van may well have another day's.
-const NEXT_DAY_AFTER: u64 = 18 * HOUR;
+const DAY: u64 = 24 * HOUR;
 
 /// The fleet as one replica sees it. "Recent" is the last [`RECENT_HOURS`](super::RECENT_HOURS) hours.
 #[derive(Clone, Debug)]
@@ -140,11 +140,12 @@ impl Node {
             (sightings.by_name.clone(), sightings.total)
         };
         let session = self.replica.session()?;
-        let mainline = current(&session)?.mainline;
+        let Retained { mainline, arrived, .. } = current(&session)?;
         let (work, recent) = (newest_work(&session, mainline)?, recent_work(&session, mainline, time)?);
         let unmerged = tables::INBOX.keys(&session)?.into_iter().filter(|_| self.replica.is_depot());
         let unmerged = unmerged.map(|id| Ok(held(&session, id)?.author().to_owned()));
         let unmerged: BTreeSet<_> = unmerged.collect::<Result<_>>()?;
+        let night_began = OVERNIGHT.get(&session, &())?.map_or(arrived, |night| night.since);
         let mut distances = BTreeMap::from([(mainline.id(), Some(0))]);
 
         // A replica that replaced another has its name, and stands for both.
@@ -158,7 +159,7 @@ impl Node {
                 None => Standing::Unseen,
                 Some(seen) if seen.commits > mainline.ledger.len() => Standing::Ahead,
                 Some(seen) if seen.mainline == mainline.id() => {
-                    let is_due = link.is_none() && is_due(seen, work, time);
+                    let is_due = link.is_none() && is_due(seen, work, night_began, time);
                     if is_due { Standing::Absent } else { Standing::Current }
                 }
                 Some(seen) => match work.filter(|_| link.is_none()) {
@@ -203,10 +204,15 @@ impl Node {
     }
 }
 
-/// Whether a member that lacked nothing when `seen` should have called again by `now`.
-fn is_due(seen: &Sighting, work: Option<&Work>, now: u64) -> bool {
-    let next_day = work.and_then(|work| work.taken).map(|taken| taken.saturating_add(NEXT_DAY_AFTER));
-    seen.time < recent_start(now) || next_day.is_some_and(|begun| seen.time < begun && begun <= now)
+/// Whether a member that lacked nothing when `seen` should have called again by `now`. A morning's call belongs to
+/// the night before. Either that night shows it, or the age of the work that the call delivered.
+fn is_due(seen: &Sighting, work: Option<&Work>, night_began: u64, now: u64) -> bool {
+    let came_late = |work: &&Work| {
+        work.taken.is_some_and(|taken| taken.abs_diff(seen.time) < HOUR && work.made < recent_start(taken))
+    };
+    let late = work.filter(came_late);
+    let next_days = [Some(night_began.saturating_add(LEAST_DAY)), late.map(|work| work.made + DAY)];
+    seen.time < recent_start(now) || next_days.into_iter().flatten().any(|day| seen.time < day && day <= now)
 }
 
 impl Work {

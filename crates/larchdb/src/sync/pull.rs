@@ -43,6 +43,7 @@ impl Node {
             // The peer may have undone the merge that it offered, or know of a twin only from its mainline.
             if matches!(error, Error::MissingChange(_)) && !peer.state().has_planned(id) {
                 tracing::debug!(?id, peer = peer.name(), "a commit is no longer on offer");
+                self.sight_withdrawal(peer, id);
                 is_here = false;
                 break;
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larch_net::Traffic;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Node;
 use super::peer::Peer;
@@ -28,8 +28,8 @@ pub const RECENT_HOURS: u64 = 12;
 #[derive(Default)]
 pub struct Sightings {
     pub by_name: BTreeMap<String, Sighting>,
-    /// When the link began on which each member last offered commits.
-    offered_on: BTreeMap<String, Instant>,
+    /// The members that have told this node what they have to deliver.
+    have_offered: BTreeSet<String>,
     unsaved: BTreeSet<String>,
     save_soon: Arc<Notify>,
     /// On all links, since the node started.
@@ -87,14 +87,19 @@ impl Node {
 
     /// On a depot, remembers what a peer has to deliver, in case its link drops.
     pub(super) fn sight_offers(&self, peer: &Peer, offers: &[CommitId]) {
-        if offers.is_empty() || !self.replica.is_depot() {
+        // A link's first news offers all that is left, which may be nothing.
+        let is_first = peer.state().news_heard == 1;
+        if offers.is_empty() && !is_first || !self.replica.is_depot() {
             return;
         }
         self.sight(peer);
-        let Sightings { by_name, offered_on, unsaved, save_soon, .. } = &mut *self.sightings.lock();
+        let Sightings { by_name, have_offered, unsaved, save_soon, .. } = &mut *self.sightings.lock();
         let Some(Sighting { offered, .. }) = by_name.get_mut(peer.name()) else { return };
-        // Each link is offered all that is left.
-        if offered_on.insert(peer.name().into(), peer.since) != Some(peer.since) {
+        have_offered.insert(peer.name().into());
+        if offers.is_empty() && offered.0.is_empty() {
+            return;
+        }
+        if is_first {
             *offered = Offered::default();
         }
         offered.0.extend(offers);
@@ -103,6 +108,15 @@ impl Node {
         }
         unsaved.insert(peer.name().into());
         save_soon.notify_one();
+    }
+
+    /// The peer has answered that it no longer has a commit to give.
+    pub(super) fn sight_withdrawal(&self, peer: &Peer, id: CommitId) {
+        let Sightings { by_name, unsaved, save_soon, .. } = &mut *self.sightings.lock();
+        if by_name.get_mut(peer.name()).is_some_and(|seen| seen.offered.0.remove(&id)) {
+            unsaved.insert(peer.name().into());
+            save_soon.notify_one();
+        }
     }
 
     /// Takes in what other processes have seen since, such as a `sync` beside this server.
@@ -149,16 +163,19 @@ impl Node {
     /// A failure, as on a full disk, must not fail the visit.
     pub(super) fn note_visit(&self) {
         let noted = read_sightings(&self.replica).and_then(|stored| {
-            for (name, seen) in &mut self.sightings.lock().by_name {
+            let mut sightings = self.sightings.lock();
+            let Sightings { by_name, have_offered, .. } = &mut *sightings;
+            for (name, seen) in by_name {
                 let Some(earlier) = stored.get(name) else { continue };
                 for (&hour, bytes) in earlier.hours.range(recent_start(seen.time) / HOUR..) {
                     let sum = seen.hours.entry(hour).or_default();
                     *sum = (sum.0 + bytes.0, sum.1 + bytes.1);
                 }
-                if seen.offered.0.is_empty() {
+                if !have_offered.contains(name) {
                     seen.offered = earlier.offered.clone();
                 }
             }
+            drop(sightings);
             self.save_sightings()
         });
         _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note how the peer stood"));

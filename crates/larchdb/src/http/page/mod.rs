@@ -35,7 +35,9 @@ impl Facts {
     /// Whether any work is known of that mainline lacks.
     fn has_work_outstanding(&self) -> bool {
         let has_own = self.status.transfers.as_ref().is_some_and(|it| it.work != Whereabouts::InMainline);
-        has_own || !self.status.inbox.is_empty() || self.overview.undelivered_commits() > 0
+        let Status { unsealed_edits, inbox, local_work, .. } = &self.status;
+        let has_here = *unsealed_edits > 0 || !inbox.is_empty() || !local_work.is_empty();
+        has_own || has_here || self.overview.undelivered_commits() > 0
     }
 }
 

@@ -109,6 +109,7 @@ fn tiles(status: &Status, overview: &Overview) -> Markup {
 fn unmerged(status: &Status, overview: &Overview) -> String {
     let counted = |how_many: u64, text: String| (how_many > 0).then_some(text);
     let (waiting, undelivered) = (status.waiting.len() as u64, overview.undelivered_commits());
+    let local = status.local_work.iter().map(|work| work.edits).fold(0, u64::saturating_add);
     let own = status.transfers.as_ref().and_then(|transfers| match transfers.work {
         Whereabouts::OnlyHere => Some("some work is only on this van"),
         Whereabouts::WithVan => Some("another van is carrying some work"),
@@ -120,6 +121,7 @@ fn unmerged(status: &Status, overview: &Overview) -> String {
         counted(waiting, format!("{} waiting for others", number(waiting))),
         counted(undelivered, format!("{} offered and not delivered", number(undelivered))),
         own.map(String::from),
+        counted(local, format!("{} only on local branches or tags", count(local, "edit"))),
         status.links.is_paused.then(|| "links are paused".into()),
     ];
     match all.into_iter().flatten().join("; ") {
