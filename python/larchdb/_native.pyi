@@ -25,11 +25,13 @@ __all__ = [
     "MAX_VALUE",
     "VERSION",
     "Branch",
+    "Handover",
     "Replica",
     "Scan",
     "Server",
     "Snapshot",
     "Stream",
+    "Tracer",
     "Transaction",
     "Unsearched",
     "Wait",
@@ -133,6 +135,15 @@ class Wait:
 class Watch:
     def position(self) -> Snapshot: ...
     def wait_briefly(self, seconds: float) -> None: ...
+
+@final
+class Handover:
+    def tracer(self) -> Tracer: ...
+    def is_lost(self) -> bool: ...
+
+@final
+class Tracer:
+    def note_read(self) -> None: ...
 
 @final
 class Server:

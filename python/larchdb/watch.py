@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Iterator
+from functools import cached_property
 from typing import NamedTuple
 
 from . import _native
@@ -26,32 +27,62 @@ class Moved(NamedTuple):
         return self.old.diff(self.new)
 
 
+class _Traced(Snapshot):
+    """One end of a move. It tells the watch whether the move has been looked at."""
+
+    def __init__(self, replica: _native.Replica, snapshot: _native.Snapshot, tracer: _native.Tracer) -> None:
+        self._replica, self._unread, self._tracer = replica, snapshot, tracer
+
+    @cached_property
+    def _snapshot(self) -> _native.Snapshot:  # type: ignore[override]
+        self._tracer.note_read()
+        return self._unread
+
+
+class _Step(NamedTuple):
+    """The last thing that a watch did."""
+
+    old: _native.Snapshot
+    new: _native.Snapshot
+    handover: _native.Handover
+
+    def position(self) -> _native.Snapshot:
+        return self.old if self.handover.is_lost() else self.new
+
+    def moved(self, replica: _native.Replica) -> Moved:
+        tracer = self.handover.tracer()
+        return Moved(_Traced(replica, self.old, tracer), _Traced(replica, self.new, tracer))
+
+
 class Watch(Iterator[Moved]):
     """The moves of a branch since the watch was made, by any process. Iterating waits for each."""
 
     def __init__(self, replica: _native.Replica, branch: str, since: str | None = None) -> None:
-        # The native watch runs ahead. Only `_position` says what the caller has been handed.
+        # The native watch runs ahead. Only `_last` says what the caller has been handed.
         self._replica, self._watch = replica, replica.watch(branch, since)
-        self._position = self._watch.position()
+        start = self._watch.position()
+        self._last = _Step(start, start, _native.Handover())
 
     @property
     def cursor(self) -> str:
         """Resumes a watch after the last move that this one returned, as `watch(since=cursor)`."""
-        return self._position.watch_cursor()
+        return self._last.position().watch_cursor()
 
     def wait(self, timeout: float | None = None) -> Moved | None:
         """The next move, or None if `timeout` seconds pass first. An exception leaves the move to come."""
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         while True:
-            old = self._position
+            last = self._last
+            old = last.position()
             is_behind = old.stamp() != self._watch.position().stamp()
             self._watch.wait_briefly(0 if is_behind else deadline - time.monotonic())
             new = self._watch.position()
             is_move, is_late = old.stamp() != new.stamp(), time.monotonic() >= deadline
-            moved = Moved(Snapshot(self._replica, old), Snapshot(self._replica, new)) if is_move else None
+            step = _Step(old, new, _native.Handover())
+            moved = step.moved(self._replica) if is_move else None
             # Python runs signal handlers and switches threads only at calls and loops, so none may follow.
-            if self._position is old:
-                self._position = new
+            if self._last is last:
+                self._last = step
                 if is_move or is_late:
                     return moved
 

@@ -1,7 +1,9 @@
 """A signal handler runs at each point where Python could run one, in turn."""
 
+import _thread
 import asyncio
 import itertools
+import signal
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +13,7 @@ from types import FrameType
 
 import larchdb
 import pytest
-from larchdb import Branch, InvalidError, Replica
+from larchdb import Branch, InvalidError, Moved, Replica, Watch
 
 
 @contextmanager
@@ -92,13 +94,16 @@ def test_a_handler_that_saves_does_so_or_is_refused(main: Branch, write: Callabl
 
 
 @pytest.mark.parametrize("resumes", [False, True])
-def test_a_watch_skips_no_move(main: Branch, resumes: bool) -> None:
+@pytest.mark.parametrize(
+    "take", [lambda watch: watch.wait(0), lambda watch: next(watch)], ids=["wait", "next"]
+)
+def test_a_watch_skips_no_move(main: Branch, resumes: bool, take: Callable[[Watch], Moved | None]) -> None:
     watch = main.watch()
     for step in itertools.count():
         main[str(step)] = "1"
         moved = None
         with signalled(step, interrupt) as ran, suppress(KeyboardInterrupt):
-            moved = watch.wait(0)
+            moved = take(watch)
         if resumes:
             watch = main.watch(since=watch.cursor)
         moved = moved or watch.wait(0)
@@ -107,6 +112,33 @@ def test_a_watch_skips_no_move(main: Branch, resumes: bool) -> None:
         if not ran:
             break
     assert step > 3
+
+
+def test_a_real_signal_as_next_returns_leaves_the_move_to_come(main: Branch) -> None:
+    watch = main.watch()
+    main["a"] = "1"
+    # Built-ins alone take the move and then send the signal, so Python first looks once they have returned.
+    signals = map(_thread.interrupt_main, [signal.SIGUSR1])
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            next(zip(watch, signals, strict=False))
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    moved = watch.wait(0)
+    assert moved and [change.key for change in moved.changes()] == [b"a"]
+
+
+def test_a_move_that_was_passed_over_or_read_does_not_come_again(main: Branch) -> None:
+    watch = main.watch()
+    main["a"] = "1"
+    next(watch)
+    assert watch.wait(0) is None
+    main["b"] = "1"
+    # The error drops the last reference to a snapshot that has been read.
+    with pytest.raises(TypeError):
+        sum(filter(len, [next(watch).new]))  # type: ignore[arg-type]
+    assert watch.wait(0) is None
 
 
 def test_an_iterator_never_passes_off_a_part_as_the_whole(main: Branch) -> None:

@@ -44,7 +44,7 @@ print(len(list(items)), db.verify().damaged)
 
 # The daemon wants the GIL back once the exit is under way, while it is inside a native call.
 EXITING = """
-import threading, time
+import gc, itertools, threading, time
 inside, exiting = threading.Event(), threading.Event()
 def wait(*_):
     inside.set()
@@ -56,6 +56,18 @@ class Last:
     def __del__(self, wake=exiting.set, sleep=time.sleep):
         wake()
         sleep(0.2)
+class Slow(str):
+    __del__ = wait
+def collected():
+    # Each item is a tuple that native code makes, and making one can start the cycle collector.
+    gc.disable()
+    steps = itertools.chain(iter(gc.enable, None), main.scan())
+    cycle = [Slow()]
+    cycle.append(cycle)
+    del cycle
+    spare_tuples = [(number, number) for number in range(5000)]
+    gc.set_threshold(1)
+    next(steps)
 main["before"] = "1"
 larchdb.records.Commit.__new__ = wait
 sys.modules["last"] = Last()
@@ -117,7 +129,15 @@ def test_a_forked_child_is_refused_and_leaves_its_parent_alone(depot: Replica) -
         assert process.communicate(timeout=60)[0].split() == ["refused"] * 5 + ["20000", "0"]
 
 
-@pytest.mark.parametrize("work", ["main.update(readings())", "main.commit() and list(main.log())"])
+@pytest.mark.parametrize(
+    "work",
+    [
+        "main.update(readings())",
+        "main.commit() and list(main.log())",
+        "main.update((key, Slow()) for key in 'ab')",
+        "collected()",
+    ],
+)
 def test_python_exits_cleanly_under_a_daemon_thread(depot: Replica, main: Branch, work: str) -> None:
     with running(depot, EXITING.format(work=work)) as process:
         assert process.wait(timeout=60) == 0

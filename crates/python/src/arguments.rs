@@ -18,6 +18,7 @@ impl FromPyObject<'_, '_> for Data {
     type Error = PyErr;
 
     fn extract(object: Borrowed<PyAny>) -> PyResult<Data> {
+        crate::calling::sleep_if_ended_at_exit();
         Ok(Data(if let Ok(bytes) = object.cast::<PyBytes>() {
             Bytes::copy_from_slice(bytes.as_bytes())
         } else if let Ok(text) = object.cast::<PyString>() {

@@ -15,8 +15,65 @@ struct SleepsIfUnwound;
 
 impl Drop for SleepsIfUnwound {
     fn drop(&mut self) {
-        loop {
-            std::thread::park();
+        sleep_for_ever()
+    }
+}
+
+fn sleep_for_ever() -> ! {
+    loop {
+        std::thread::park();
+    }
+}
+
+/// Covers Python code that Rust runs without calling it: any allocation or release may run a `__del__`.
+#[inline]
+pub fn sleep_if_ended_at_exit() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        thread_local!(static HANDLER: glibc::ExitHandler = glibc::ExitHandler::push());
+        _ = HANDLER.try_with(|_| ());
+    }
+}
+
+/// Other C libraries do not unwind a thread that exits.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod glibc {
+    use std::ffi::{c_int, c_void};
+
+    /// Room for `struct _pthread_cleanup_buffer`.
+    type Buffer = [usize; 4];
+
+    unsafe extern "C" {
+        fn _pthread_cleanup_push(buffer: *mut Buffer, run: extern "C" fn(*mut c_void), argument: *mut c_void);
+        fn _pthread_cleanup_pop(buffer: *mut Buffer, runs: c_int);
+    }
+
+    /// `pthread_exit` runs a handler once it has unwound past the handler's buffer. One that is not on the stack
+    /// counts as passed from the start, so it runs before any of Rust's frames is touched.
+    pub struct ExitHandler(*mut Buffer);
+
+    impl ExitHandler {
+        pub fn push() -> ExitHandler {
+            extern "C" fn run(_: *mut c_void) {
+                // SAFETY: it needs no GIL. It is false from the moment that Python starts to end daemon threads.
+                if unsafe { pyo3::ffi::Py_IsInitialized() } == 0 {
+                    super::sleep_for_ever()
+                }
+            }
+            let buffer = Box::into_raw(Box::default());
+            // SAFETY: the buffer stays until it is popped.
+            unsafe { _pthread_cleanup_push(buffer, run, std::ptr::null_mut()) };
+            ExitHandler(buffer)
+        }
+    }
+
+    impl Drop for ExitHandler {
+        fn drop(&mut self) {
+            // SAFETY: this thread pushed it, and is ending.
+            unsafe {
+                _pthread_cleanup_pop(self.0, 0);
+                drop(Box::from_raw(self.0));
+            }
         }
     }
 }

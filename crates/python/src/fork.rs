@@ -8,6 +8,7 @@ use std::mem::ManuallyDrop;
 use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use crate::calling::sleep_if_ended_at_exit;
 use crate::errors::{ForkError, Result};
 
 static IS_CHILD: AtomicBool = AtomicBool::new(false);
@@ -28,6 +29,8 @@ pub fn watch_for_forks() -> Result<()> {
 fn check() -> Result<()> {
     const ADVICE: &str = "this process was forked from one that had opened a replica, so it cannot use \
         Larch; start workers with multiprocessing.get_context('spawn'), or fork before opening any replica";
+    // Every call that uses a replica comes this way.
+    sleep_if_ended_at_exit();
     if IS_CHILD.load(Relaxed) { Err(ForkError::new_err(ADVICE).into()) } else { Ok(()) }
 }
 

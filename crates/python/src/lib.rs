@@ -6,6 +6,7 @@ mod branch;
 mod calling;
 mod errors;
 mod fork;
+mod handover;
 mod marks;
 mod owners;
 mod records;
@@ -23,6 +24,7 @@ mod _native {
     use crate::{
         arguments::to_bytes,
         branch::Branch,
+        handover::{Handover, Tracer},
         replica::{Replica, Wait, Watch},
         scan::Scan,
         server::Server,
