@@ -13,6 +13,7 @@ The replacements in the first table have had no second reader.
 | Crew model: a depot could refuse a revert while it had any unsealed save | A wrong refusal | After a refusal the saves are committed, and the commit must then be taken back already |
 | `own_writes_show`, after a depot's restore and a write-off | An own write that is in neither branch nor tag | Each checkpoint reads the `before-write-off` tags, and one must account for the write, also for a read of `main` |
 | Histories of marked commits could differ between depots | Any wrong value in such a row | They may not differ: the product changed ([S31](bugs/S31-depots-tell-different-histories.md)) |
+| A replica that had ever been restored could replace its token any number of times | A token that lapses with no cause | One change for each restore, counted from the token on the restored disk |
 | An unreadable parcel was excused in any run with a failed read | Damage before the fault | Only after the first such fault |
 
 Seeds seldom reach the first two (19 and 4 times in 3,000), so each has a script. With restating taken out of the product, and with

@@ -49,6 +49,8 @@ class Replica:
         self.port: int | None = None
         self.http_port: int | None = None
         self.token = ""
+        self._may_replace_token = True
+        self._token_turn = threading.Lock()
         self.server: Process | None = None
         self.log = logs / f"{name}.log"
         self.environment: dict[str, str] = {}
@@ -136,13 +138,21 @@ class Replica:
             raise RuntimeError(f"{self.name}: larch {' '.join(arguments)}: {outcome} {lines}")
         return lines
 
+    def note_token(self, token: str) -> None:
+        """Takes the present token. Unasked, a replica makes one at first, and one for each restore."""
+        if token != self.token:
+            what = f"{self.writer} replaces its token only once for each restore"
+            self.record.claim(what, self._may_replace_token, equals=True)
+            self.token, self._may_replace_token = token, False
+
     def has_replaced(self, refused_token: str) -> bool:
-        """Whether it has a new token, which is then read. Only a restored replica may make one unasked."""
-        if self.life > 0 and self.token == refused_token:
-            done = subprocess.run(self.command("token"), capture_output=True, env=ENVIRONMENT)
-            if done.returncode == 0:
-                self.token = json.loads(done.stdout)["token"]
-        return self.token != refused_token
+        """Whether it has a new token, which is then read."""
+        with self._token_turn:
+            if self.token == refused_token:
+                done = subprocess.run(self.command("token"), capture_output=True, env=ENVIRONMENT)
+                if done.returncode == 0:
+                    self.note_token(json.loads(done.stdout)["token"])
+            return self.token != refused_token
 
     def serve(self) -> None:
         """Starts `serve` unless it is running, and waits until it listens or ends."""
@@ -244,3 +254,7 @@ class Replica:
             shutil.copytree(copy[0], self.directory, dirs_exist_ok=True)
         self.record.note("restore", self.name, self.life, copied_at=copy[1] if copy else 0.0, how=how)
         self.life += 1
+        # The old disk may bring back an old token, which is not the replica's doing.
+        stored = self.directory / "http-token"
+        self.token = stored.read_text().strip() if stored.exists() else self.token
+        self._may_replace_token = True

@@ -104,7 +104,7 @@ class Stage:
         return done.stdout
 
     def read_token(self, replica: Replica) -> None:
-        replica.token = self.secret(replica, "token").decode()
+        replica.note_token(self.secret(replica, "token").decode().strip())
 
     def invite(self, depot: Replica, joiner: Replica) -> bytes:
         return self.secret(depot, "invite", joiner.name, "--role", "depot" if joiner.is_depot else "van")
