@@ -4,7 +4,12 @@
 
 mod cli_support;
 
+use std::fs::File;
+use std::io::Read;
+use std::process::Command;
+
 use cli_support::Scratch;
+use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 
 const NASTY: &str = "\x1b]0;title\x07\u{9b}2J\u{202e}\x7f";
 
@@ -33,20 +38,44 @@ fn listings_and_messages_are_escaped_even_in_a_pipe() {
     assert_eq!(larch.ok("get a"), NASTY);
 }
 
+/// The exit code of a command that is given a terminal by `connect`, and what the terminal got.
+fn on_a_terminal(mut command: Command, connect: fn(&mut Command, File) -> &mut Command) -> (i32, Vec<u8>) {
+    let screen = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
+    grantpt(&screen).and_then(|()| unlockpt(&screen)).unwrap();
+    let path = ptsname(&screen, Vec::new()).unwrap().into_string().unwrap();
+    let code =
+        connect(&mut command, File::options().write(true).open(path).unwrap()).status().unwrap().code();
+    drop(command);
+    let mut shown = Vec::new();
+    // A terminal reports its end as an error.
+    _ = File::from(screen).read_to_end(&mut shown);
+    (code.unwrap(), shown)
+}
+
 #[test]
 fn raw_output_is_escaped_on_a_terminal() {
-    use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
-    use std::io::Read;
     let larch = nasty_depot();
     for command in ["get a", "export", "export --format csv", "scan --json"] {
-        let screen = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
-        grantpt(&screen).and_then(|()| unlockpt(&screen)).unwrap();
-        let path = ptsname(&screen, Vec::new()).unwrap().into_string().unwrap();
-        let terminal = std::fs::File::options().write(true).open(path).unwrap();
-        assert!(larch.command(command).stdout(terminal).status().unwrap().success());
-        let mut shown = Vec::new();
-        // A terminal reports its end as an error.
-        _ = std::fs::File::from(screen).read_to_end(&mut shown);
+        let (code, shown) = on_a_terminal(larch.command(command), Command::stdout);
+        assert_eq!(code, 0);
         assert_harmless(command, &shown);
     }
+}
+
+#[test]
+fn so_is_an_argument_that_a_usage_error_quotes() {
+    let larch = Scratch::with_depot();
+    for command in ["title", "get k --title", "scan --limit title"].map(|start| format!("{start}{NASTY}")) {
+        let mut wrong = larch.command(&command);
+        wrong.env("CLICOLOR_FORCE", "1");
+        let (code, shown) = on_a_terminal(wrong, Command::stderr);
+        assert_eq!(code, 2);
+        assert_harmless(&command, &shown);
+    }
+    let help = larch
+        .command("serve --help")
+        .envs(["DIR", "BRANCH", "LOG"].map(|it| (format!("LARCH_{it}"), NASTY)))
+        .output()
+        .unwrap();
+    assert!(help.status.success() && !str::from_utf8(&help.stdout).unwrap().contains('\u{202e}'));
 }

@@ -33,7 +33,7 @@ Exit codes:
 
 /// A versioned, ordered key-value store whose replicas sync by exchanging only what differs.
 #[derive(Parser)]
-#[command(name = "larch", version, after_help = EXAMPLES, max_term_width = 110)]
+#[command(name = "larch", bin_name = "larch", version, after_help = EXAMPLES, max_term_width = 110)]
 struct Arguments {
     #[command(flatten)]
     global: Global,
@@ -46,9 +46,10 @@ struct Arguments {
 struct Global {
     /// The replica's directory [default: the current one]
     #[arg(short = 'C', long = "dir", id = "replica", value_name = "DIR", env = "LARCH_DIR", global = true)]
+    #[arg(hide_env_values = true)]
     dir: Option<PathBuf>,
     /// The branch to work on [default: main on a depot, crew/NAME on a van]
-    #[arg(short, long, env = "LARCH_BRANCH", global = true)]
+    #[arg(short, long, env = "LARCH_BRANCH", hide_env_values = true, global = true)]
     branch: Option<String>,
     /// Print JSON, one object on each line
     #[arg(long, global = true)]
@@ -102,12 +103,12 @@ fn parse() -> Result<Arguments, clap::Error> {
     Arguments::try_parse()
 }
 
-/// Prints help, or an error in the arguments. That may quote a secret, which only our own printing cuts out.
+/// Prints help, or an error in the arguments. That may quote a secret or a control code, which only our own
+/// printing keeps back.
 fn wrong_usage(error: &clap::Error) -> ! {
-    let message = error.to_string();
-    if larchdb::without_secrets(&message) == message {
+    if !error.use_stderr() {
         error.exit()
     }
-    message.lines().for_each(|line| output::to_stderr(line.as_bytes()));
+    error.render().to_string().lines().for_each(|line| output::to_stderr(line.as_bytes()));
     std::process::exit(error.exit_code())
 }
