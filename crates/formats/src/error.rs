@@ -37,7 +37,7 @@ pub enum Error {
         /// Why it does not fit.
         problem: &'static str,
     },
-    /// The temporary file of a large sort failed.
+    /// The system refused what a large job spreads onto: the temporary file of a sort, or a thread.
     #[error("{}", spill_problem(.0))]
     Spill(io::Error),
     /// The input or the output failed.
@@ -59,6 +59,10 @@ fn spill_problem(error: &io::Error) -> String {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
             "the disk is full: free some space, or collect garbage. Sorting a save needs a temporary file \
              of up to its size"
+                .into()
+        }
+        io::ErrorKind::WouldBlock => {
+            "the system allows no more threads; raise `ulimit -u`, or the container's or the service's limit on tasks"
                 .into()
         }
         _ => format!("cannot use the temporary file for sorting: {error}"),

@@ -31,11 +31,13 @@ pub(crate) fn convert<P: Send, R: Send>(
     let (to_sink, converted) = mpsc::sync_channel::<Vec<Result<R>>>(0);
     let work = &work;
     thread::scope(|scope| {
-        thread::Builder::new().spawn_scoped(scope, move || {
-            cut.iter().try_for_each(|cut| to_sink.send(cut.into_par_iter().map(work).collect()))
-        })?;
+        thread::Builder::new()
+            .spawn_scoped(scope, move || {
+                cut.iter().try_for_each(|cut| to_sink.send(cut.into_par_iter().map(work).collect()))
+            })
+            .map_err(crate::Error::Spill)?;
         let sink_all = move || converted.iter().flatten().try_for_each(|result| sink(result?));
-        let sunk = thread::Builder::new().spawn_scoped(scope, sink_all)?;
+        let sunk = thread::Builder::new().spawn_scoped(scope, sink_all).map_err(crate::Error::Spill)?;
         let mut pieces = first;
         while !pieces.is_empty() && to_convert.send(pieces).is_ok() {
             pieces = batch(&mut next, &mut end);

@@ -1,10 +1,19 @@
-//! Keeping within a limit on threads, such as a container's. Rayon panics at one, and Tokio waits for ever.
+//! Keeping within a limit on threads, such as a container's. Rayon and Tokio panic at one.
+//!
+//! Other programs may take the room at any time. So the threads that those two cannot do without start at once.
 
+use std::error::Error;
+use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, mpsc};
+use std::time::Duration;
 
 use rustix::process::{Resource, geteuid, getrlimit};
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use crate::Result;
 
@@ -14,17 +23,24 @@ pub const FOR_LOCAL_WORK: usize = 8;
 pub const FOR_LINKS: usize = 24;
 /// Under a higher limit than this, the user's other threads are not worth counting.
 const PLENTY: usize = 4096;
+const TRY_AGAIN_EVERY: Duration = Duration::from_secs(1);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+const ADVICE: &str = "raise `ulimit -u`, or the container's or the service's limit on tasks";
 
 /// How many more threads could be started when this process first asked. The shared pool is made to fit.
 static ROOM: LazyLock<usize> = LazyLock::new(|| {
-    let room = [users_room(), groups_room()].into_iter().flatten().min().unwrap_or(usize::MAX);
+    let room = room_now();
+    if room < FOR_LOCAL_WORK {
+        return room;
+    }
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     // A codec makes a second pool of the same size for each change that it works on.
-    if (FOR_LOCAL_WORK..PLENTY).contains(&room) && room / 8 < cores() {
+    let fitting = (room < PLENTY && room / 8 < cores()).then_some(room / 8);
+    match rayon::ThreadPoolBuilder::new().num_threads(fitting.unwrap_or_default()).build_global() {
+        Err(refused) if refused.source().is_some() => 0,
         // If the program has made the pool already, its size is the program's choice.
-        _ = rayon::ThreadPoolBuilder::new().num_threads(room / 8).build_global();
+        _ => room,
     }
-    room
 });
 
 pub fn room() -> usize {
@@ -35,12 +51,55 @@ pub fn require(needed: usize) -> Result<()> {
     if room() >= needed {
         return Ok(());
     }
-    let message = format!(
-        "this needs room for {needed} more threads, and the system allows {}; raise `ulimit -u`, or the container's \
-         or the service's limit on tasks",
-        room()
-    );
-    Err(std::io::Error::other(message).into())
+    let message =
+        format!("this needs room for {needed} more threads, and the system allows {}; {ADVICE}", room());
+    Err(io::Error::other(message).into())
+}
+
+fn refused() -> crate::Error {
+    io::Error::other(format!("the system allows no more threads; {ADVICE}")).into()
+}
+
+/// Builds a multi-thread Tokio runtime whose blocking jobs wait while the system allows no more threads, and do
+/// not panic.
+pub fn start_runtime(builder: &mut Builder) -> Result<Runtime> {
+    require(FOR_LINKS)?;
+    let runtime = builder.enable_all().build().map_err(|cause| match cause.kind() {
+        io::ErrorKind::WouldBlock => refused(),
+        _ => cause.into(),
+    })?;
+    if room_now() == 0 {
+        return Err(refused());
+    }
+    // Tokio panics only if it has no thread at all to leave the job to, so this one stays. The room can still go
+    // in the instant since it was measured.
+    let (running, stopped) = mpsc::channel::<()>();
+    catch_unwind(AssertUnwindSafe(|| runtime.spawn_blocking(move || stopped.recv())))
+        .map_err(|_| refused())?;
+    // It tries to start a thread only as a job comes, so the jobs that wait need another to come after them.
+    runtime.spawn(async move {
+        let _running = running;
+        loop {
+            sleep(TRY_AGAIN_EVERY).await;
+            spawn_blocking(|| ());
+        }
+    });
+    Ok(runtime)
+}
+
+/// Ends once this runtime's blocking jobs are waiting for threads that the system does not allow.
+pub async fn starved() -> crate::Error {
+    loop {
+        sleep(TRY_AGAIN_EVERY).await;
+        let is_held_up = timeout(GIVE_UP_AFTER, spawn_blocking(|| ())).await.is_err();
+        if is_held_up && std::thread::Builder::new().spawn(|| ()).is_err() {
+            return refused();
+        }
+    }
+}
+
+fn room_now() -> usize {
+    [users_room(), groups_room()].into_iter().flatten().min().unwrap_or(usize::MAX)
 }
 
 /// Root is not held to this limit.

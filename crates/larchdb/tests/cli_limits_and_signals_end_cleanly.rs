@@ -8,14 +8,14 @@ mod support;
 
 use std::fmt::Display;
 use std::io::{BufRead, BufReader, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 use cli_support::{Running, Scratch};
 use http_support::{Client, Served, status_line};
-use rustix::process::{Pid, Signal, geteuid, kill_process};
+use rustix::process::{Pid, Resource, Signal, geteuid, getrlimit, kill_process};
 
 /// Runs the program with a limit on threads. Root is held to none, so it becomes a user with no other process.
 struct Limited(Scratch, u32);
@@ -25,7 +25,7 @@ impl Limited {
         let scratch = Scratch::new();
         std::fs::set_permissions(scratch.path(""), PermissionsExt::from_mode(0o777)).unwrap();
         assert!(scratch.shell("cp \"$(command -v larch)\" larch").status.success());
-        Limited(scratch, 1_000_000 + std::process::id() * 2 + test)
+        Limited(scratch, 1_000_000 + std::process::id() * 4 + test)
     }
 
     fn command(&self, threads: impl Display, line: &str) -> Command {
@@ -36,6 +36,22 @@ impl Limited {
         let script = format!("ulimit -u {threads} && exec ./larch -C depot {line}");
         command.args(["-c", &script]).current_dir(self.0.path("")).env_remove("RAYON_NUM_THREADS");
         command
+    }
+
+    /// As if other programs had taken all the room, or given it back.
+    fn set_limit(&self, process: u32, threads: &str) {
+        let mut prlimit = Command::new("prlimit");
+        if geteuid().is_root() {
+            prlimit.uid(self.1).gid(self.1);
+        }
+        assert!(
+            prlimit
+                .arg(format!("--pid={process}"))
+                .arg(format!("--nproc={threads}:"))
+                .status()
+                .unwrap()
+                .success()
+        );
     }
 
     fn code(&self, threads: impl Display, line: &str) -> Option<i32> {
@@ -56,6 +72,63 @@ fn few_threads_are_enough_and_too_few_are_refused() {
     for line in ["serve --listen 127.0.0.1:0", "serve --http 127.0.0.1:0"] {
         assert_eq!(larch.code(10, line), Some(9), "{line}");
     }
+}
+
+#[test]
+fn room_that_goes_after_the_start_gives_no_panic() {
+    let larch = Limited::new(2);
+    assert_eq!(larch.code("hard", "init"), Some(0));
+    let rows = String::from_iter((0..50_000).map(|n| format!("{{\"key\":\"{n}\",\"value\":\"{n:060}\"}}\n")));
+    for line in ["put large --file -", "import - --format jsonl"] {
+        let mut command = larch.command("hard", line);
+        let mut child = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        // This is more than a pipe holds, so the command is reading by then.
+        let (mut input, (start, rest)) = (child.stdin.take().unwrap(), rows.as_bytes().split_at(1 << 17));
+        input.write_all(start).unwrap();
+        larch.set_limit(child.id(), "1");
+        _ = input.write_all(rest);
+        drop(input);
+        let output = child.wait_with_output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.success() || output.status.code() == Some(9) && said.contains("threads"),
+            "{line}: {said}"
+        );
+    }
+}
+
+#[test]
+fn a_server_outlasts_a_time_with_no_room_and_a_sync_ends() {
+    let (larch, fleet) = (Limited::new(3), support::Fleet::with_keys(50_000));
+    larch.0.write("invite", fleet.depot.invite("van-1", larchdb::Role::Van).unwrap().to_string());
+    assert_eq!(larch.code("hard", &format!("clone {} depot --invite invite", fleet.served.address)), Some(0));
+    let most = getrlimit(Resource::Nproc).maximum.map_or("unlimited".into(), |most| most.to_string());
+
+    // The sync is held up in its dial until the room has gone.
+    let gate = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut sync = larch.command("hard", &format!("sync {}", gate.local_addr().unwrap()));
+    let sync = sync.stderr(Stdio::piped()).spawn().unwrap();
+    let (near, _) = gate.accept().unwrap();
+    larch.set_limit(sync.id(), "1");
+    let far = TcpStream::connect(&fleet.served.address).unwrap();
+    for (from, to) in [(&near, &far), (&far, &near)] {
+        let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+    }
+    let output = sync.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || output.status.code() == Some(9) && said.contains("threads"), "{said}");
+
+    let mut server =
+        Running::of(larch.command("hard", "serve --listen 127.0.0.1:0 --http 127.0.0.1:0 --json"));
+    let url = server.until(|line| line["event"] == "http")["url"].as_str().unwrap().to_owned();
+    larch.set_limit(server.id(), "1");
+    let asking = Client::new(&url, "").raw("GET /health", "Accept: */*");
+    // Time for it to fail in. A sound server passes however long this is.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    larch.set_limit(server.id(), &most);
+    assert!(status_line(&asking).contains("200"));
+    assert!(server.terminate().success());
 }
 
 #[test]

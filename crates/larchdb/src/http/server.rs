@@ -84,15 +84,14 @@ impl HttpServer {
                  --http-key for HTTPS, or serve on 127.0.0.1 and reach it through `ssh -L` or a TLS proxy"
             )));
         }
-        threads::require(threads::FOR_LINKS)?;
         Token::load(node.replica())?;
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .max_blocking_threads(THREADS_EACH * MOST_CONNECTIONS)
-            .thread_keep_alive(IDLE_THREADS_END_AFTER)
-            .thread_name("http")
-            .enable_all()
-            .build()?;
+        let runtime = threads::start_runtime(
+            tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(1)
+                .max_blocking_threads(THREADS_EACH * MOST_CONNECTIONS + 1)
+                .thread_keep_alive(IDLE_THREADS_END_AFTER)
+                .thread_name("http"),
+        )?;
         let listener = listen(&runtime, address).map_err(cannot)?;
         let url = format!("http{}://{}", if tls.is_some() { "s" } else { "" }, listener.local_addr()?);
         let shared = Arc::new(Shared {

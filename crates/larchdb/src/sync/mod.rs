@@ -76,6 +76,7 @@ use crate::exchange::step;
 pub use crate::exchange::no_delta::{NoDelta, TreeComparisons};
 pub(crate) use crate::exchange::parcels::set_aside_damaged_parcels;
 pub use crate::replica::{Barred, Membership, Recovered};
+pub use crate::threads::start_runtime;
 pub use clone::{CloneOptions, clone_over};
 pub use event::{Event, Observer};
 pub use health::{Health, TaskFailures};

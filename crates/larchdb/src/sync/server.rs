@@ -74,7 +74,7 @@ impl Replica {
         });
         let thread = std::thread::Builder::new().name("larch-serve".into()).spawn(move || {
             let runtime =
-                tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+                crate::threads::start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(2))?;
             let until_stopped = async {
                 if options.listen.is_none() {
                     _ = started.send(None);

@@ -142,6 +142,10 @@ impl Running {
         Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
     }
 
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn until(&mut self, is_wanted: impl Fn(&Value) -> bool) -> Value {
         self.lines.by_ref().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).find(is_wanted).unwrap()
     }

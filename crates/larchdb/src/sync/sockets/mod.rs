@@ -259,6 +259,7 @@ impl Replica {
 }
 
 fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
-    threads::require(threads::FOR_LINKS)?;
-    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(job)
+    threads::start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(2))?.block_on(async {
+        tokio::select! { biased; done = job => done, error = threads::starved() => Err(error) }
+    })
 }

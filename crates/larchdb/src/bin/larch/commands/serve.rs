@@ -37,7 +37,7 @@ pub struct Serve {
     #[arg(long, value_name = "FILE", requires = "http_cert")]
     http_key: Option<PathBuf>,
     /// How much to log on standard error: error, warn, info, debug or trace
-    #[arg(long, value_name = "LEVEL", env = "LARCH_LOG", default_value = "info")]
+    #[arg(long, value_name = "LEVEL", env = "LARCH_LOG", hide_env_values = true, default_value = "info")]
     log: tracing::Level,
 }
 
@@ -48,11 +48,11 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let alone = replica.lock_for_serving()?;
     // The workers only move bytes. Whatever takes time runs on other threads.
     let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(workers)
-        .thread_keep_alive(THREAD_KEEP_ALIVE)
-        .enable_all()
-        .build()?;
+    let runtime = larchdb::sync::start_runtime(
+        tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(workers)
+            .thread_keep_alive(THREAD_KEEP_ALIVE),
+    )?;
     let _inside = runtime.enter();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Log rotation and closing terminals send this one. There is nothing to reload, so serving goes on.
