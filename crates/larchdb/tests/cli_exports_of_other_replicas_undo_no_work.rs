@@ -156,7 +156,7 @@ fn a_row_that_was_added_elsewhere_and_deleted_does_not_come_back() {
         larch.ok(&format!("-C van-1 sync {address}"));
     }
     larch.edit("work.csv", "work.csv", &[("b1,Wen", "b1,Kofi")]);
-    larch.fails(4, "import work.csv --key lot", "saved before");
+    larch.fails(4, "import work.csv --key lot", "deletion of \"b1\"");
 }
 
 #[test]

@@ -167,3 +167,19 @@ fn whole_values_and_records_are_not_taken_for_each_other() {
     larch.edit("work.csv", "work.csv", &[("unit,", ""), ("a,m,", "a,")]);
     larch.fails(4, "import work.csv", "with --key");
 }
+
+#[test]
+fn a_row_that_is_added_outside_the_exported_range_replaces_nothing() {
+    for tidying in ["root", "gc"] {
+        let larch = parcels();
+        for line in
+            ["commit", "export --prefix a1 -o work.jsonl", "put a2 crew", "delete a3", "commit", tidying]
+        {
+            larch.ok(line);
+        }
+        larch.write("work.jsonl", larch.text("work.jsonl") + &rows(&[("a2", "x"), ("a3", "x"), ("a9", "x")]));
+        larch.fails(4, "import work.jsonl", "for \"a2\"\n");
+        larch.fails(4, "import work.jsonl", "deletion of \"a3\"\n");
+        assert!(larch.ok("import work.jsonl --keep-newer").contains("1 added, 0 changed"));
+    }
+}

@@ -239,7 +239,7 @@ fn a_row_that_has_lost_its_stamp_does_not_bring_back_a_deleted_record() {
     larch.ok("delete a1");
     larch.drop_row("work.csv", "a1,");
     larch.write("work.csv", larch.text("work.csv") + "a1,Ines,orchard\n");
-    larch.fails(4, "import work.csv --key lot", "for \"a1\"\n");
+    larch.fails(4, "import work.csv --key lot", "deletion of \"a1\"\n");
 }
 
 #[test]

@@ -34,6 +34,13 @@ fn a_stale_district_replaces_only_its_own_edits() {
     assert_eq!(replica.snapshot("main").unwrap().get("a1").unwrap(), later.get("a1").unwrap());
     assert_eq!(import("overwrite=true", &file).is(200).json()["changed"], 1);
 
+    let mut dump = Vec::new();
+    replica
+        .export("main", &ExportOptions { format: Format::JsonLines, ..options }, &mut dump, |_| ())
+        .unwrap();
+    let refusal = client.send("POST /v1/save", &[], str::from_utf8(&dump).unwrap()).is(400).text();
+    assert!(refusal.contains("send them to import"));
+
     let plain = "id,n\nb1,y\n";
     assert!(import("name=plain.csv", plain).is(400).text().contains("plain.csv"));
     assert_eq!(import("dry_run=true", plain).is(200).json()["doubted_keys"][0], "b1");

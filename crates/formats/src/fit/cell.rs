@@ -1,6 +1,7 @@
 //! Whether one field of a file's record was edited, only respelt, or could be either.
 
 use super::Overlay;
+use crate::Format;
 use crate::error::excerpt;
 use crate::json::text_of;
 use crate::key::{column_name, with_line_feeds};
@@ -20,8 +21,8 @@ pub(super) struct Cell<'a> {
     pub untyped: bool,
     /// It had an apostrophe, so no program has touched it.
     pub is_guarded: bool,
-    /// Its row was exported with a guard on each cell that needs one.
-    pub had_guards: bool,
+    /// The format that its row's stamp names.
+    pub exported_as: Option<Format>,
 }
 
 impl Cell<'_> {
@@ -41,10 +42,18 @@ impl Cell<'_> {
         }
         let (Ok(cell), Ok(stored)) = (text_of(self.json), text_of(had)) else { return Ok(false) };
         let is_cut = sheet::is_cut_short(&cell, &stored) && stored.starts_with(&*cell);
+        let is_typed = !matches!(Kind::of(had), None | Some(Kind::Text)) && !self.overlay.key.uses(self.name);
+        if self.is_guarded && self.had_guards() && is_typed {
+            return Ok(false);
+        }
+        // A shapefile has no empty text.
+        if (self.json, had) == ("null", "\"\"") && self.exported_as.is_some() {
+            return Ok(true);
+        }
         if self.untyped && (is_cut || with_line_feeds(&cell) == with_line_feeds(&stored)) {
             return Ok(true);
         }
-        if self.is_guarded {
+        if self.is_guarded && !self.has_lost_letters(&cell, &stored) {
             // A program may have taken the guard off a text that starts with an apostrophe.
             return Ok(stored.strip_prefix('\'') == Some(&cell));
         }
@@ -65,7 +74,8 @@ impl Cell<'_> {
     }
 
     fn doubt_of_respelling(&self, cell: &str, stored: &str) -> Option<&'static str> {
-        if self.had_guards && self.had.and_then(Kind::of) == Some(Kind::Text) && sheet::needs_guard(stored) {
+        if self.had_guards() && self.had.and_then(Kind::of) == Some(Kind::Text) && sheet::needs_guard(stored)
+        {
             return Some(
                 "The cell has lost its apostrophe, so either a person or a program changed it. Write the text \
                  that is meant, with an apostrophe before it",
@@ -82,11 +92,32 @@ impl Cell<'_> {
         )
     }
 
-    /// A cell that had a guard was safe from programs, so a person has cleared or retyped it.
+    /// Whether its row was exported with a guard on each cell that needs one.
+    fn had_guards(&self) -> bool {
+        self.exported_as == Some(Format::Csv)
+    }
+
+    /// A row with no stamp changes a record only when asked to, so its texts are taken as they are.
+    fn is_exported_text(&self) -> bool {
+        self.exported_as.is_some() && self.had.and_then(Kind::of) == Some(Kind::Text)
+    }
+
+    /// A cell that had a guard was safe from this, so a person has cleared or retyped it.
     fn may_be_misread(&self, cell: &str, stored: &str) -> bool {
-        self.had.and_then(Kind::of) == Some(Kind::Text)
-            && !(self.had_guards && sheet::needs_guard(stored))
+        self.is_exported_text()
+            && !(self.had_guards() && sheet::needs_guard(stored))
             && sheet::may_be_misread(stored, cell, self.untyped)
+    }
+
+    /// LibreOffice drops tabs and other control characters. A shapefile drops the spaces around a text, and has `?` for
+    /// each letter that Latin-1 lacks.
+    fn has_lost_letters(&self, cell: &str, stored: &str) -> bool {
+        let in_sheet = stored.chars().filter(|letter| *letter == '\n' || !letter.is_ascii_control());
+        let kept = if self.had_guards() { stored } else { stored.trim_matches(' ') };
+        let in_shapefile = || kept.chars().map(|letter| if letter > '\u{ff}' { '?' } else { letter });
+        let is_lost =
+            (self.untyped && in_sheet.eq(cell.chars())) || kept == cell || in_shapefile().eq(cell.chars());
+        self.is_exported_text() && cell != stored && is_lost
     }
 
     fn doubt_of_edit(&self, cell: &str, stored: &str) -> Option<&'static str> {
@@ -102,11 +133,11 @@ impl Cell<'_> {
                 "A program may have cut it short, as a shapefile does. Drop that column from the file. If the value \
                  is meant, import that record alone with --exact",
             )
-        } else if self.may_be_misread(cell, stored) {
+        } else if self.may_be_misread(cell, stored) || self.has_lost_letters(cell, stored) {
             Some(
-                "A program may have taken the text for a date, a number, a truth or a missing value. Drop that column \
-                 from the file, or write the text as it is stored. If the value is meant, import that record alone \
-                 with --exact",
+                "A program may have taken the text for something else, or dropped what it could not hold. Drop that \
+                 column from the file, or write the text as it is stored. If the value is meant, import that record \
+                 alone with --exact",
             )
         } else {
             None

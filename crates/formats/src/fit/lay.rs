@@ -74,7 +74,7 @@ impl Laying<'_> {
                 had,
                 untyped: row.untyped,
                 is_guarded: row.guarded.contains(&name[..]),
-                had_guards: self.exported_as() == Some(Format::Csv),
+                exported_as: self.exported_as(),
             };
             let is_added = is_new || (is_new_column && self.is_edition);
             if !is_added && cell.is_unedited()? {
@@ -206,11 +206,13 @@ impl Laying<'_> {
         // A feature that names no system is in degrees, unless a program only lost the name.
         let is_in_degrees =
             || members.get("geometry").is_some_and(|json| json != "null" && geometry::may_be_degrees(json));
+        // A table never names one, so there the stored coordinates must show that it has changed.
+        let was_projected = || old.member("geometry").is_some_and(|json| !geometry::may_be_degrees(json));
         let crs = match named.as_deref() {
             Some(named) if crs::system(Some(named)) != crs::system(had) => {
                 crs::system(Some(named)).map(|_| named)
             }
-            None if row.has_crs && has_moved && is_in_degrees() => None,
+            None if (row.has_crs || was_projected()) && has_moved && is_in_degrees() => None,
             None if is_new
                 && around.is_err()
                 && members.get("geometry").is_some_and(|json| json != "null") =>
@@ -272,7 +274,12 @@ impl Laying<'_> {
                 .then(|| self.shape.field_names().find(is_respelt));
             stored.flatten().map(|stored| stored.to_owned().into()).unwrap_or(name)
         };
-        let has_wkt = row.fields.keys().any(|name| is_wkt(name) && !is_stored(name));
+        // An empty cell does not make a feature of a stored record.
+        let is_plain = old.is_some_and(|old| old.members.is_none());
+        let has_wkt = row
+            .fields
+            .iter()
+            .any(|(name, json)| is_wkt(name) && !is_stored(name) && !(is_plain && is_blank(json)));
         let (has_crs, untyped) =
             (row.members.is_some(), self.overlay.was_table || (has_wkt && row.members.is_some()));
         let is_feature = match old {

@@ -5,13 +5,14 @@ use std::io::{BufReader, Read};
 use super::header::{Header, declared_delimiter, name};
 use super::table::{Rows, Table};
 use super::text::NOT_UTF8;
-use super::{Intake, Parsed, Totals, check_is_record, units};
+use super::{Intake, Parsed, Totals, check_is_record, check_is_whole, units};
 use crate::error::excerpt;
 use crate::json::write_string;
 use crate::key::{KeyPattern, with_line_feeds};
 use crate::marks::mark_named;
 use crate::pipeline::{PIECE_BYTES, convert};
 use crate::spelling::date::Orders;
+use crate::spelling::number;
 use crate::spelling::sheet::Guards;
 use crate::{Error, Marks, Result, Stamp};
 
@@ -166,10 +167,16 @@ impl<'a> Columns<'a> {
         let (mut marks, guards) =
             (Marks::with(stamp), stamp.map_or(*guards, |it| Guards::of(it.export.format)));
         let Some(pattern) = self.pattern else {
-            if stamp.is_some_and(|stamp| !stamp.is_whole) {
-                return Err(
-                    "this export has records, not whole values. Name their id field with --key".into()
-                );
+            check_is_whole(stamp)?;
+            let exported = number::parse(cells[1]).map(|it| it.to_string()).filter(|it| it != cells[1]);
+            if let Some(exported) =
+                exported.filter(|it| stamp.is_some_and(|stamp| stamp.is_of(it.as_bytes())))
+            {
+                return Err(format!(
+                    "{:?} was exported as {exported}, and the file has {}, as a program may write it. Put the exported \
+                     text back, or an apostrophe before the new one",
+                    cells[0], cells[1]
+                ));
             }
             let [key, value] = [cells[0], cells[1]].map(|cell| guards.take_off(cell).as_bytes());
             return parsed.add(line, key, Some(value), &marks);

@@ -10,12 +10,13 @@ use memchr::{memchr_iter, memmem, memrchr};
 use serde::Deserialize;
 
 use super::text::NOT_UTF8;
-use super::{Intake, Parsed, records};
+use super::{Intake, Parsed, check_is_whole, records};
 use crate::format::line_ending;
 use crate::json::{self, Text};
 use crate::key::KeyPattern;
 use crate::marks::PROVISIONAL;
 use crate::pipeline::{PIECE_BYTES, convert};
+use crate::spelling::sheet::Guards;
 use crate::{Error, Format, Marks, Result, Stamp};
 
 /// The longest row that can be valid: every byte of it spelled as `\u0000`.
@@ -99,7 +100,7 @@ fn parse(piece: &Piece, key_field: Option<&KeyPattern>, has_guards: bool) -> Res
         let added = match key_field {
             _ if text.is_empty() => Ok(()),
             Some(_) => records::add(&mut parsed, line, text.as_bytes(), key_field, None, has_guards),
-            None => add_row(&mut parsed, line, text),
+            None => add_row(&mut parsed, line, text, has_guards),
         };
         added.map_err(|problem| refusal(line, text.as_bytes(), &problem))?;
     }
@@ -129,18 +130,23 @@ struct Row<'a> {
     larch_base: Option<Text<'a>>,
 }
 
-fn add_row(parsed: &mut Parsed, line: u64, text: &str) -> Result<(), String> {
+fn add_row(parsed: &mut Parsed, line: u64, text: &str, has_guards: bool) -> Result<(), String> {
     if !text.starts_with('{') {
         return Err(format!("this is not a JSON object. {SHAPE}"));
     }
     let row: Row = serde_json::from_str(text)
         .map_err(|error| format!("{} at column {}. {SHAPE}", json::problem(&error), error.column()))?;
-    let key = bytes("key", &row.key, &row.key_base64)?.ok_or_else(|| format!("there is no key. {SHAPE}"))?;
-    let value = bytes("value", &row.value, &row.value_base64)?;
+    let stamp = Stamp::in_cell(row.larch_base.as_ref().map_or("", |Text(text)| text))?;
+    check_is_whole(stamp)?;
+    let guards = stamp
+        .map_or(if has_guards { Guards::Exported } else { Guards::None }, |it| Guards::of(it.export.format));
+    let key = bytes("key", &row.key, &row.key_base64, guards)?
+        .ok_or_else(|| format!("there is no key. {SHAPE}"))?;
+    let value = bytes("value", &row.value, &row.value_base64, guards)?;
     if row.conflict == Some(true) {
         parsed.note_columns([PROVISIONAL].into_iter());
     }
-    let marks = Marks::with(Stamp::in_cell(row.larch_base.as_ref().map_or("", |Text(text)| text))?);
+    let marks = Marks::with(stamp);
     match (&value, row.delete == Some(true)) {
         (Some(_), true) => Err(format!("there is both a value and \"delete\". {SHAPE}")),
         (None, false) => Err(format!("there is neither a value nor \"delete\". {SHAPE}")),
@@ -152,10 +158,11 @@ fn bytes<'a>(
     name: &str,
     text: &'a Option<Text>,
     base64: &Option<Text>,
+    guards: Guards,
 ) -> Result<Option<Cow<'a, [u8]>>, String> {
     match (text, base64) {
         (None, None) => Ok(None),
-        (Some(Text(text)), None) => Ok(Some(text.as_bytes().into())),
+        (Some(Text(text)), None) => Ok(Some(guards.take_off(text).as_bytes().into())),
         (None, Some(Text(encoded))) => match BASE64_STANDARD.decode(encoded.as_bytes()) {
             Ok(decoded) => Ok(Some(decoded.into())),
             Err(error) => Err(format!("{name}_base64 is not padded, standard base64: {error}")),

@@ -320,6 +320,14 @@ fn check_is_record<'a>(stamp: Option<Stamp>, mut names: impl Iterator<Item = &'a
     Ok(())
 }
 
+/// A record's field that is called `value` would replace the whole record.
+fn check_is_whole(stamp: Option<Stamp>) -> Result<(), String> {
+    if stamp.is_some_and(|stamp| !stamp.is_whole) {
+        return Err("this export has records, not whole values. Name their id field with --key".into());
+    }
+    Ok(())
+}
+
 fn unknown_field<'a>(key: Option<&'a KeyPattern>, fields: &[String]) -> Option<&'a str> {
     key?.fields().find(|field| !fields.iter().any(|name| name == field))
 }

@@ -153,7 +153,8 @@ pub(crate) fn is_same(new: &str, old: &str, untyped: bool) -> bool {
         Some(minutes * 60_000 + (time.nanoseconds / MILLISECOND) as i64)
     };
     (is_same_day && is_same_clock && is_same_zone)
-        || (!is_same_zone && instant(&new, new_time).is_some_and(|at| Some(at) == instant(&old, old_time)))
+        // Programs move a time to UTC, and to no other zone. What looks like a zone may be the end of a span.
+        || (!is_same_zone && new_time.zone == Some(0) && instant(&new, new_time).is_some_and(|at| Some(at) == instant(&old, old_time)))
 }
 
 /// An edited date in the spelling of `example`, if that is an ISO date. It fails if day and month could be swapped.

@@ -8,11 +8,22 @@ use crate::json::Object;
 const MAX_DEPTH: usize = 8;
 
 /// Programs also wrap a geometry in a "multi" of one part, and wind its rings the other way. Shapely drops one
-/// that it cannot read, or closes its rings.
+/// that it cannot read, or closes its rings. A shapefile gives every position a height if one has any.
 pub(crate) fn is_same(new: &str, old: &str) -> bool {
     new == old
         || (new == "null" && is_malformed(old))
         || compare(new, old, 0).unwrap_or_else(|| super::is_same(new, old, false))
+        || compare(&without_zero_heights(new), old, 0) == Some(true)
+}
+
+fn without_zero_heights(geometry: &str) -> String {
+    let flatten = |piece: &str| {
+        let (position, rest) = piece.split_once(']')?;
+        let (plane, height) = position.rsplit_once(',')?;
+        (numbers(plane).count() == 2 && number::parse(height.trim())? == 0.0)
+            .then(|| format!("{plane}]{rest}"))
+    };
+    geometry.split('[').map(|piece| flatten(piece).unwrap_or_else(|| piece.into())).join("[")
 }
 
 pub(crate) fn is_malformed(geometry: &str) -> bool {

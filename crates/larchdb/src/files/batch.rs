@@ -1,12 +1,15 @@
 //! Judges a batch of rows on all cores, in bounded memory.
 
+use std::path::Path;
+
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::fit::{Overlay, Shape};
+use larch_formats::{Sorted, Sorter};
 
 use super::outcome::{Judge, Outcome};
 use super::past::Past;
-use super::rows::{Row, in_parts, keys_of};
+use super::rows::{Row, batches, in_parts, keys_of, rows_of};
 use crate::Result;
 use crate::history::{BranchHead, CommitId};
 
@@ -57,11 +60,6 @@ impl<'a, B: Iterator<Item = Result<Vec<Row>>>> Judging<'a, B> {
     }
 
     fn start(&mut self, batch: Vec<Row>) -> Result<Vec<Waiting>> {
-        if let Some(overlay) = self.judge.overlay {
-            for shape in in_parts(&batch, |part| survey(&self.judge, part, overlay))? {
-                self.judge.shape.join(shape);
-            }
-        }
         let judge = &self.judge;
         let outcomes = in_parts(&batch, |part| judge_part(judge, part))?.into_iter().flatten();
         let waiting = batch.into_iter().zip(outcomes).map(|(row, outcome)| Waiting {
@@ -99,17 +97,34 @@ fn judge_part(judge: &Judge, part: &[Row]) -> Result<Vec<Option<Outcome>>> {
     Ok(outcomes)
 }
 
-/// Stored values are looked up twice, since a batch of them may not fit in memory.
+/// Learns the shape of the file's table, and gives its rows back afresh. A column may first have a value in the last
+/// of them, so none can be judged before.
+pub fn learn_shape(judge: &mut Judge, edits: Sorted, spill_dir: &Path) -> Result<Sorted> {
+    let Some(overlay) = judge.overlay else { return Ok(edits) };
+    let mut sorter = Sorter::new(spill_dir);
+    for batch in batches(rows_of(edits)) {
+        let batch = batch?;
+        for shape in in_parts(&batch, |part| survey(judge, part, overlay))? {
+            judge.shape.join(shape);
+        }
+        for Row { edit, marks, .. } in batch {
+            sorter.push_row(larch_formats::Row { edit, marks })?;
+        }
+    }
+    Ok(sorter.finish()?)
+}
+
 fn survey(judge: &Judge, rows: &[Row], overlay: &Overlay) -> Result<Shape> {
     let (session, contents) = (judge.session, judge.version.contents);
     let (mut shape, mut first_edited) = (Shape::default(), None);
-    for row in rows.iter().filter(|row| row.is_in_file) {
+    for row in rows {
         let stored = contents.get(session, &row.edit.key)?;
+        stored.iter().for_each(|value| shape.add(value));
         if stored != row.edit.value {
             // The record that was exported may be the last of its kind.
             let shown = judge.origin_of(row).and_then(|(_, origin)| origin.shown.as_ref());
             let exported = shown.map(|it| it.get(session, &row.edit.key)).transpose()?.flatten();
-            stored.iter().chain(&exported).dedup().for_each(|value| shape.add(value));
+            exported.iter().filter(|it| Some(*it) != stored.as_ref()).for_each(|value| shape.add(value));
             first_edited.get_or_insert(&row.edit.key);
         }
     }

@@ -7,9 +7,9 @@ use larch_formats::{Capacity, Import, Marks, Sorted, Sorter};
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 
-use super::batch::Judging;
+use super::batch::{Judging, learn_shape};
 use super::outcome::Judge;
-use super::rows::{Row, batches};
+use super::rows::{Row, batches, rows_of};
 use super::strays::Strays;
 use super::tally::Tally;
 use super::unstamped::Search;
@@ -121,10 +121,12 @@ impl Branch {
         let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
         let gone =
             shown.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range.clone()));
-        let rows = with_deletions(with_lacking(session, contents, edits, replaced), gone).map(|row| {
-            each_row()?;
-            row
-        });
+        let all_rows = |edits| {
+            with_deletions(with_lacking(session, contents, edits, replaced), gone).map(move |row| {
+                each_row()?;
+                row
+            })
+        };
         let is_first = version.is_empty()
             && head.tips.is_empty()
             && lookalikes.is_empty()
@@ -132,9 +134,9 @@ impl Branch {
             && !overlay.is_some_and(Overlay::makes_features);
         let mut shape = Shape::default();
         if is_first {
-            save(edit, rows.filter_map_ok(|row| tally.add_first(row.edit)), options)?;
+            save(edit, all_rows(edits).filter_map_ok(|row| tally.add_first(row.edit)), options)?;
         } else {
-            let judge = Judge {
+            let mut judge = Judge {
                 session,
                 version,
                 guesses: self.snapshot()?.guesses()?,
@@ -150,7 +152,8 @@ impl Branch {
                 is_edition,
                 shape,
             };
-            let mut judging = Judging::new(judge, head, batches(rows));
+            let edits = learn_shape(&mut judge, edits, self.replica.dir())?;
+            let mut judging = Judging::new(judge, head, batches(all_rows(edits)));
             let outcomes = std::iter::from_fn(|| judging.next().transpose());
             save(
                 edit,
@@ -222,9 +225,7 @@ fn with_lacking<'a>(
     edits: Sorted,
     replaced: Option<&KeyRange>,
 ) -> impl Iterator<Item = Result<Row>> + use<'a> {
-    let rows = edits
-        .rows()
-        .map(|row| Ok(row.map(|row| Row { edit: row.edit, marks: row.marks, is_in_file: true })?));
+    let rows = rows_of(edits);
     let Some(range) = replaced else { return Either::Left(rows) };
     Either::Right(with_deletions(rows, contents.range(session, range.clone()).map(|entry| Ok(entry?.0))))
 }

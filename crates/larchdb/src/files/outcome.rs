@@ -225,8 +225,8 @@ impl Judge<'_> {
         let is_own_row = stray.is_none() && *self.capacity == Capacity::Anything;
         Ok(match self.first_origin() {
             _ if current.is_none() && is_moved => Base::Unproven(Doubt::OtherKeys),
-            Some((id, origin)) if current.is_none() && !self.was_shown(key)? => Base::Shown(id, origin, None),
-            None if current.is_none() && self.was_deleted(key, history)? => Base::Unproven(Doubt::WasDeleted),
+            _ if current.is_none() && self.was_deleted(key, history)? => Base::Unproven(Doubt::WasDeleted),
+            Some((id, origin)) if current.is_none() => Base::Shown(id, origin, None),
             None if current.is_none() => Base::Stored,
             _ if is_own_row && self.is_as_exported(key, current)? => Base::Stored,
             _ => Base::Unproven(Doubt::NoStamp),
@@ -246,30 +246,35 @@ impl Judge<'_> {
         Ok(false)
     }
 
-    /// Whether an absent key is in an earlier table, or history shows its deletion.
+    /// Whether an absent key was there when the file or an earlier table was exported, or history shows its deletion.
+    /// Undoing the import that added it is none.
     fn was_deleted(&self, key: &Bytes, history: History) -> Result<bool> {
+        if let Some((_, origin)) = self.first_origin()
+            && origin.receipts.was_undone(self.session, key)?
+        {
+            return Ok(false);
+        }
+        // Outside its range an export has the keys of its version, or of the last collection. Either has been there.
+        for shown in self.origins.values().filter_map(|it| it.shown.as_ref()) {
+            if shown.get(self.session, key)?.is_some() {
+                return Ok(true);
+            }
+        }
         let is_in_history = |(past, writers): (&Past, _)| past.has_deleted(self.session, key, writers);
         Ok(self.has_left_a_lookalike(key, None)? || history.map_or(Ok(false), is_in_history)?)
     }
 
-    /// Whether the file's exports are known here, and none shows that the key has changed since.
+    /// Whether the file's exports are known here, and those that cover the key showed it as it is. At least one must.
     fn is_as_exported(&self, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
+        let mut is_covered = false;
         for origin in self.origins.values() {
             let Some(shown) = &origin.shown else { return Ok(false) };
-            if shown.range().contains(key) && shown.get(self.session, key)?.as_ref() != current {
+            if shown.covers_key(key) && shown.get(self.session, key)?.as_ref() != current {
                 return Ok(false);
             }
+            is_covered |= shown.covers_key(key);
         }
-        Ok(true)
-    }
-
-    /// Whether one of the file's exports had the key, so that a row for it has lost its stamp.
-    fn was_shown(&self, key: &[u8]) -> Result<bool> {
-        let covering =
-            self.origins.values().filter_map(|it| it.shown.as_ref()).filter(|it| it.range().contains(key));
-        covering
-            .map(|shown| shown.get(self.session, key))
-            .process_results(|mut all| all.any(|value| value.is_some()))
+        Ok(is_covered)
     }
 
     /// A file may delete a key only if each of its exports that covers the key showed the same for it.

@@ -68,7 +68,8 @@ impl Past {
         by_commits.flatten_ok().chain(by_steps.filter_ok(|[old, new]| old != new))
     }
 
-    /// Whether somebody deleted a key that is absent now. A crew that only took back its own addition does not count.
+    /// Whether somebody deleted a key that is absent now. A crew that only took back its own addition does not count,
+    /// unless that was after the file's export.
     pub fn has_deleted(&self, session: &Session, key: &Bytes, writers: &[CommitId]) -> Result<bool> {
         for version in self.steps.iter().flatten().chain([&self.mainline]) {
             if version.contents.get_unloaded(session, key)?.is_some() {
@@ -80,7 +81,8 @@ impl Past {
             let update =
                 held.change.updates_of(session, std::slice::from_ref(key))?.next().transpose()?.flatten();
             if update.is_some_and(|it| it.old.value().is_some() && it.new.value().is_none())
-                && !matches!(Mark::of(session, held.marks, key)?, Some(Mark::PutBack(_)))
+                && !(self.may_be_older
+                    && matches!(Mark::of(session, held.marks, key)?, Some(Mark::PutBack(_))))
             {
                 return Ok(true);
             }

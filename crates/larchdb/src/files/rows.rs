@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::Marks;
+use larch_formats::{Marks, Sorted};
 use larch_tree::Edit;
 use rayon::prelude::*;
 
@@ -21,6 +21,10 @@ pub struct Row {
     pub marks: Marks,
     /// If not, the key is one that the file lacks, in a range that it replaces.
     pub is_in_file: bool,
+}
+
+pub fn rows_of(edits: Sorted) -> impl Iterator<Item = Result<Row>> {
+    edits.rows().map(|row| Ok(row.map(|row| Row { edit: row.edit, marks: row.marks, is_in_file: true })?))
 }
 
 pub fn batches(mut rows: impl Iterator<Item = Result<Row>>) -> impl Iterator<Item = Result<Vec<Row>>> {

@@ -17,8 +17,12 @@ const LARGEST_GROUPED: usize = 256 << 10;
 pub fn save(call: &mut Call) -> Outcome {
     let branch = call.branch()?;
     let is_small = (1..=LARGEST_GROUPED).contains(&call.upload.bytes.len());
-    let (format, keep) = (Some(Format::JsonLines), Some(Keep::Last));
-    let file = read(call, &ReadOptions { format, keep, ..ReadOptions::default() })?;
+    let file = read(call, &ReadOptions { format: Some(Format::JsonLines), ..ReadOptions::default() })?;
+    if !file.exports.is_empty() {
+        let problem =
+            "these rows are an export, and saving them all would undo any later work; send them to import";
+        return Err(Error::Invalid(problem.into()).into());
+    }
     let mut keys = 0;
     let edits = file.edits.inspect(|_| keys += 1);
     let version = if is_small {
