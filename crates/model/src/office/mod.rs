@@ -4,6 +4,8 @@
 
 mod desk;
 mod errand;
+#[cfg(test)]
+mod known;
 mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
