@@ -31,6 +31,7 @@ pub mod files;
 mod history;
 #[cfg(feature = "http")]
 pub mod http;
+mod limits;
 mod names;
 mod ports;
 mod proof;
@@ -52,6 +53,8 @@ pub use history::{
 pub use larch_store::{Collected, OnProgress, Progress, Salvaged, Stage, Usage};
 pub use larch_tree::{Edit, Hash, KeyRange, MAX_KEY, MAX_VALUE};
 pub use larch_trust::{FleetId, Invitation, PublicKey, RecoveryKey, Refusal, Role, without_secrets};
+#[doc(hidden)]
+pub use limits::Limits;
 pub use proof::{Proof, Proven};
 pub use replica::{
     Ahead, Arrival, Barred, Branch, Changed, Choice, CommitView, Comparison, Conflict, Cursor, FolderId,

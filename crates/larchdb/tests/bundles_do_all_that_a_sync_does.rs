@@ -34,6 +34,12 @@ fn mainline(replica: &Replica) -> larchdb::MainlineId {
     main_of(replica).origin().mainline
 }
 
+/// Collects every mainline but the current one. The stored steps stay for `change_days`.
+fn drop_old_mainlines(replica: &Replica, change_days: u32) {
+    replica.set_settings(&Settings { version_days: 0, change_days }).unwrap();
+    replica.gc().unwrap();
+}
+
 #[test]
 fn the_first_round_reports_a_lost_commit_and_the_second_brings_it_back() {
     for (has_new_work, is_the_offices) in [(true, false), (false, false), (true, true), (false, true)] {
@@ -317,4 +323,128 @@ fn word_of_what_two_depots_have_reaches_a_van_through_vans_and_lapses_with_eithe
         }
         assert_eq!(is_kept(), is_retired);
     }
+}
+
+#[test]
+fn a_reply_that_was_made_before_the_first_bundle_was_applied_reports_only_what_that_did_not_carry() {
+    for is_restored in [false, true] {
+        let fleet = Fleet::with_keys(3);
+        let second = fleet.join("depot-2", Role::Depot);
+        let Fleet { depot: first, served, dir } = fleet;
+        drop(served);
+        let restored = second.back_up(dir.path().join("backup")).unwrap();
+        home(&first).put("monday", "work").unwrap();
+        (0..2).for_each(|_| drop(round(&first, &second)));
+        home(&first).put("tuesday", "work").unwrap();
+
+        let out = bundle(&first, Scope::Commits);
+        let reply = bundle(if is_restored { &restored } else { &second }, reply_to(&out));
+        assert_eq!(first.apply_bundle(&reply[..]).unwrap().commits_stuck, u64::from(is_restored));
+    }
+}
+
+#[test]
+fn one_reply_brings_the_second_copy_of_a_depots_work_whatever_the_depot_has_dropped() {
+    // With its steps the depot answers with those, and without them with all of mainline.
+    for (change_days, edits) in [(45, 1), (45, 110_000), (0, 1500), (0, 110_000)] {
+        let fleet = Fleet::with_keys(3);
+        let (van, restored) = (fleet.van("van"), backup_of(&fleet));
+        let Fleet { depot, served, dir: _dir } = fleet;
+        drop(served);
+        for (value, edits) in [("first", edits), ("second", 1)] {
+            home(&depot).save((0..edits).map(|n| Edit::put(key(n), value))).unwrap();
+            bundle(&depot, Scope::Commits);
+        }
+        drop_old_mainlines(&depot, change_days);
+
+        round(&van, &depot);
+        assert_eq!(van.status().unwrap().missing_copies, MissingCopies::default(), "{change_days} {edits}");
+        (0..2).for_each(|_| drop(round(&van, &restored)));
+        assert_eq!(main_of(&restored).root(), main_of(&depot).root());
+    }
+}
+
+#[test]
+fn a_van_asks_for_a_bulk_load_that_came_by_way_of_another_van() {
+    let fleet = Fleet::with_keys(3);
+    let ([van, neighbour], restored) = (["van", "neighbour"].map(|name| fleet.van(name)), backup_of(&fleet));
+    home(&fleet.depot).save((0..110_000).map(|n| Edit::put(key(n), "imported"))).unwrap();
+    round(&neighbour, &fleet.depot);
+    round(&van, &neighbour);
+    for depot in [&fleet.depot, &restored, &restored] {
+        round(&van, depot);
+    }
+    assert_eq!(van.status().unwrap().missing_copies, MissingCopies::default());
+    assert_eq!(main_of(&restored).root(), main_of(&fleet.depot).root());
+}
+
+#[test]
+fn one_round_brings_a_small_step_of_mainline_to_the_van_that_did_not_begin_it() {
+    for is_linked in [false, true] {
+        let fleet = Fleet::with_keys(3);
+        let [ahead, behind, further] = ["ahead", "behind", "further"].map(|name| fleet.van(name));
+        for (day, vans) in [("monday", vec![&ahead, &behind]), ("tuesday", vec![&ahead])] {
+            home(&fleet.depot).put(day, "office").unwrap();
+            for van in vans {
+                if is_linked { drop(fleet.sync(van)) } else { drop(round(van, &fleet.depot)) }
+            }
+        }
+        for van in [&behind, &further] {
+            assert_eq!(stuck(round(&ahead, van)), [0, 0]);
+            assert_eq!(mainline(van), mainline(&ahead));
+            assert_eq!(text(&home(van).snapshot().unwrap(), "tuesday").unwrap(), "office");
+        }
+    }
+}
+
+#[test]
+fn a_van_that_a_round_leaves_behind_is_reported_and_gets_mainline_in_the_next() {
+    for keeps_old_mainlines in [true, false] {
+        let fleet = Fleet::with_keys(3);
+        let [ahead, behind] = ["ahead", "behind"].map(|name| fleet.van(name));
+        let night = |number: usize| {
+            home(&fleet.depot).put(key(number), noise(number, 100_000)).unwrap();
+            round(&ahead, &fleet.depot);
+        };
+        night(0);
+        if !keeps_old_mainlines {
+            drop_old_mainlines(&ahead, 0);
+        }
+        assert!(bundle(&ahead, Scope::Commits).len() < 10_000);
+
+        assert_eq!(stuck(round(&ahead, &behind)), [0, 1]);
+        assert_eq!(stuck(round(&ahead, &behind)), [0, 0]);
+        assert_eq!(mainline(&behind), mainline(&ahead));
+        assert!(bundle(&ahead, Scope::Commits).len() < 10_000);
+
+        // Now each knows where the other stands.
+        night(1);
+        assert_eq!(stuck(round(&ahead, &behind)), [0, 0]);
+        assert_eq!(mainline(&behind), mainline(&ahead));
+    }
+}
+
+#[test]
+fn all_of_mainline_goes_in_only_one_bundle_for_a_van_that_has_nothing_in_common() {
+    let fleet = Fleet::with_keys(3);
+    let [ahead, behind] = ["ahead", "behind"].map(|name| fleet.van(name));
+    home(&fleet.depot).put("office", noise(0, 100_000)).unwrap();
+    round(&ahead, &fleet.depot);
+    drop_old_mainlines(&ahead, 0);
+    round(&ahead, &behind);
+    assert_eq!([(); 2].map(|()| bundle(&ahead, Scope::Commits).len() > 100_000), [true, false]);
+}
+
+#[test]
+fn a_bulk_commit_reaches_a_van_that_is_behind() {
+    let fleet = Fleet::with_keys(3);
+    let [ahead, behind] = ["ahead", "behind"].map(|name| fleet.van(name));
+    home(&fleet.depot).put("office", "work").unwrap();
+    fleet.sync(&ahead);
+    home(&ahead).save((0..110_000).map(|n| Edit::put(key(n), "imported"))).unwrap();
+
+    assert_eq!(stuck(round(&ahead, &behind)), [1, 0]);
+    assert_eq!(stuck(round(&ahead, &behind)), [0, 0]);
+    round(&behind, &fleet.depot);
+    assert_eq!(text(&main_of(&fleet.depot), &key(9)).unwrap(), "imported");
 }

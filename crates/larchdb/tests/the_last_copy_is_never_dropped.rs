@@ -32,6 +32,12 @@ fn is_reached(van: &Replica, goal: Goal) -> bool {
     van.wait(goal, Some(Duration::from_secs(4))).unwrap()
 }
 
+/// Collects every mainline but the current one. The stored steps stay for `change_days`.
+fn drop_old_mainlines(replica: &Replica, change_days: u32) {
+    replica.set_settings(&Settings { version_days: 0, change_days }).unwrap();
+    replica.gc().unwrap();
+}
+
 #[test]
 fn a_replaced_vans_day_is_carried_home_named_and_accepted() {
     for is_relayed in [false, true] {
@@ -322,4 +328,52 @@ fn what_a_restored_depot_waits_for_is_listed_whole_and_not_over_and_over() {
     assert!(waiting.iter().all(|it| it.needs.len() < 20));
     vans[0].sync(&served.address).unwrap();
     assert_eq!(main_of(&restored).root(), main_of(&fleet.depot).root());
+}
+
+#[test]
+fn a_van_keeps_a_bulk_load_whichever_end_has_dropped_the_mainline_before_it() {
+    for (has_van_dropped, has_depot_dropped) in [(true, false), (false, true), (true, true)] {
+        let fleet = Fleet::with_keys(3);
+        let ([van, neighbour], restored) =
+            (["van", "neighbour"].map(|name| fleet.van(name)), backup_of(&fleet, &fleet.depot));
+        home(&fleet.depot).save((0..110_000).map(|n| Edit::put(key(n), noise(n, 16)))).unwrap();
+        fleet.sync(&neighbour);
+        home(&fleet.depot).put("later", "work").unwrap();
+        fleet.sync(&neighbour);
+        let values = van.sync(&serve(&neighbour, &[]).address).unwrap().traffic.received;
+        for (replica, _) in
+            [(&van, has_van_dropped), (&fleet.depot, has_depot_dropped)].iter().filter(|it| it.1)
+        {
+            drop_old_mainlines(replica, 45);
+        }
+
+        let copy = fleet.sync(&van).traffic.received;
+        assert_eq!(van.status().unwrap().missing_copies, MissingCopies::default());
+        assert!(copy < values / 4, "{copy} bytes against {values}");
+        van.sync(&serve(&restored, &[]).address).unwrap();
+        assert_eq!(main_of(&restored).root(), main_of(&fleet.depot).root());
+    }
+}
+
+#[test]
+fn a_sync_does_not_call_a_commit_stuck_that_the_other_side_of_a_split_has_merged() {
+    for far_commits in [0, 3] {
+        let fleet = Fleet::with_keys(3);
+        let second = fleet.join("depot-2", Role::Depot);
+        let [van, neighbour] = ["van", "neighbour"].map(|name| fleet.van(name));
+        let day = commit_edit(&home(&van), Edit::put("day", "work"));
+        for (depot, commits) in [(&fleet.depot, 2), (&second, far_commits)] {
+            for n in 0..commits {
+                commit_edit(&home(depot), Edit::put(key(n), depot.name().to_owned()));
+            }
+        }
+        fleet.sync(&neighbour);
+        van.sync(&serve(&neighbour, &[]).address).unwrap();
+
+        let synced = van.sync(&serve(&second, &[]).address).unwrap();
+        assert!(main_of(&second).log().unwrap().any(|entry| entry.unwrap().id == day));
+        // The van may also have reported the split, by a commit that does wait.
+        let waiting = second.status().unwrap().waiting.len();
+        assert_eq!((synced.commits_stuck, synced.is_same_mainline), (waiting, false));
+    }
 }

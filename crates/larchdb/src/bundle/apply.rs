@@ -8,6 +8,7 @@ use larch_trust::{Certificate, Fact, Role, Roster};
 
 use super::commits::Carried;
 use super::header::{Bundle, Header, Leg};
+use super::offers::Taken;
 use super::safekeeping::Safekept;
 use super::stream::Reader;
 use crate::exchange::{Exchange, sections};
@@ -27,7 +28,7 @@ pub struct Applied {
     pub commits_refused: u64,
     /// How many commits cannot merge yet, as [`Synced::commits_stuck`](crate::sync::Synced::commits_stuck) counts them
     /// for a sync. That includes a bulk load which was left out, because it was made for a mainline that is not here,
-    /// and on a depot, whatever another depot's reply shows that it still lacks of the mainline that it answers.
+    /// and whatever the round has left another depot, or one of two vans, lacking of the mainline that began it.
     /// Another round of bundles brings what they need, if its maker holds that.
     pub commits_stuck: u64,
     /// Whether the bundle's mainline was left out, because the depot's key that signed it has been revoked or replaced.
@@ -93,16 +94,21 @@ impl Replica {
             let new = sections::Reader::new(reader.blocks()).apply_step(&session, base, leg.step.claim.to)?;
             unkept = Some((session, base, new, leg));
         }
-        let (last, applied) = match &unkept {
-            Some((session, base, new, _)) => (session.clone(), Some((*base, *new))),
+        let (last, brought) = match &unkept {
+            Some((session, _, new, _)) => (session.clone(), Some(*new)),
             None => (session.clone(), None),
         };
-        let safekept = Safekept::read(self, &mut reader, &last, &header.legs, applied)?;
+        let (safekept, offers) = if header.outlook.offered.is_empty() {
+            (Safekept::read(self, &mut reader, &last, &header, brought)?, Taken::default())
+        } else {
+            (Safekept::default(), Taken::read(self, &mut reader, &last, &header, &roster)?)
+        };
         reader.finish()?;
 
         unkept.map(keep).transpose()?;
         safekept.keep(self)?;
         self.take_word(&header, &maker, &roster)?;
+        let not_taken = offers.keep(&exchange, &header)?;
         if maker.role() == Role::Depot {
             self.accept_on_word_of(maker.key(), &merged_by_maker)?;
         }
@@ -119,7 +125,7 @@ impl Replica {
                 exchange.commit_on_mainline(&turn)?;
             }
         }
-        let unreceived = self.count_unreceived(&header, &maker, &named)?;
+        let unreceived = not_taken + self.count_unreceived(&header, &maker, &named)?;
         let commits_stuck = left_out + unreceived + self.count_stuck(&maker, &carried, is_stranded)?;
         let after = current(&self.session()?)?.mainline;
         Ok(Applied {

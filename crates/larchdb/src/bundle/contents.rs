@@ -4,19 +4,20 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use larch_store::Session;
+use larch_tree::Hash;
 use larch_trust::Role;
 
 use super::header::{Bundle, Leg};
+use super::legs::choose_legs;
+use super::offers;
 use super::safekeeping::Safekept;
 use super::write::Scope;
 use crate::exchange::Exchange;
-use crate::exchange::route::{Holdings, Steps};
-use crate::exchange::step::Step;
 use crate::history::{CommitId, HeldCommit, Ledger, Mainline, MainlineId, tables};
 use crate::replica::custody::InCommon;
-use crate::replica::{current, held, on_two_depots, retained};
-use crate::tables::{DEPOTS_AT, HEAD};
-use crate::{Error, Replica, Result};
+use crate::replica::{current, held, retained};
+use crate::tables::DEPOTS_AT;
+use crate::{Replica, Result};
 
 /// A bundle's contents, before they are encoded.
 #[derive(Default)]
@@ -27,13 +28,22 @@ pub struct Contents {
     /// What the trees of bulk commits are deltas from.
     pub bulk_base: Mainline,
     pub legs: Vec<Leg>,
+    /// Legs that a recipient takes only if they fit.
+    pub offered: Vec<Leg>,
     pub safekept: Safekept,
+    /// The commits include all that mainline has merged beyond each of these ledgers.
+    pub carries_since: Vec<Hash>,
 }
 
 pub fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<Contents> {
     let (maker, nothing) = (&exchange.replica, Mainline::default().id());
     let (starts, request) = match scope {
-        Scope::Commits => return for_anyone(maker, session),
+        Scope::Commits => {
+            return Ok(Contents {
+                offered: offers::choose(exchange, session),
+                ..for_anyone(maker, session)?
+            });
+        }
         Scope::Whole => (vec![nothing], None),
         Scope::Since(start) => (vec![*start], None),
         Scope::Reply(request) if request.role == Role::Depot => return for_depot(maker, session, request),
@@ -50,12 +60,6 @@ pub fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<C
         // A van gets other crews' work from a depot through mainline. Its own it may have lost.
         for id in tables::INBOX.keys(session)? {
             ids.extend((held(session, id)?.author() == request.maker).then_some(id));
-        }
-        let (mirrored, own) =
-            (on_two_depots(session, &*maker.roster(session)?)?, current(session)?.mainline.ledger);
-        for &id in request.outlook.unkept.iter().filter(|id| !safekept.has(**id)) {
-            let is_only_here = own.has_merged(session, id)? && !mirrored.has_merged(session, id)?;
-            ids.extend((is_only_here && !tables::BULK.has(session, &id)?).then_some(id));
         }
     }
     let known = known.unwrap_or_default();
@@ -105,10 +109,11 @@ fn mainline_or_nothing(session: &Session, id: Option<MainlineId>) -> Result<Main
 fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
     let mut ids = bound_for_depots(maker, session)?;
     let roster = maker.roster(session)?;
-    let mut bases = Vec::new();
+    let (mut bases, mut carries_since) = (Vec::new(), Vec::new());
     for depot in roster.depots().filter(|it| maker.is_depot() && it.name() != maker.name()) {
         let common = DEPOTS_AT.get(session, &depot.name().into())?.unwrap_or_default();
         ids.extend(merged_since(session, common.ledger)?);
+        carries_since.push(common.ledger.hash());
         bases.push(common.mainline);
     }
     let bulk = tables::BULK.keys(session)?;
@@ -121,7 +126,7 @@ fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
     let bases: Vec<_> = bases.into_iter().map(|id| mainline_or_nothing(session, id)).try_collect()?;
     // The maker's own mainline is only a guess. A restored depot may have a longer one, and never have had this.
     let bulk_base = bases.into_iter().min_by_key(|it| it.ledger.len()).unwrap_or(current(session)?.mainline);
-    Contents::of(session, ids, Ledger::default(), bulk_base)
+    Ok(Contents { carries_since, ..Contents::of(session, ids, Ledger::default(), bulk_base)? })
 }
 
 /// Depots merge for themselves, so they need the commits and not the mainline.
@@ -130,63 +135,6 @@ fn for_depot(maker: &Replica, session: &Session, request: &Bundle) -> Result<Con
     let mut ids = bound_for_depots(maker, session)?;
     ids.extend(merged_since(session, common.ledger)?);
     ids.extend(request.outlook.sought.keys());
-    Contents::of(session, ids, common.ledger, mainline_or_nothing(session, common.mainline)?)
-}
-
-/// The way to this replica's mainline, unless the maker of `request` is there or beyond.
-fn choose_legs(
-    exchange: &Exchange,
-    session: &Session,
-    mut starts: Vec<MainlineId>,
-    request: Option<&Bundle>,
-) -> Result<Vec<Leg>> {
-    let own = current(session)?.mainline;
-    let is_shorter = request.is_none_or(|it| it.makers_commits < own.ledger.len());
-    if let Some(request) = request {
-        if request.makers_commits > own.ledger.len() || starts.contains(&own.id()) {
-            return Ok(Vec::new());
-        }
-        // A ledger of the same length has gained a commit that was written off, or else is of a fork. Only the
-        // recipient can tell, and that is not worth all of mainline.
-        starts.extend(is_shorter.then(|| Mainline::default().id()));
-    }
-    if let Some(legs) = legs_from_an_older_mainline(exchange, session, &starts)? {
-        return Ok(legs);
-    }
-    for start in starts {
-        if let Some(legs) = legs_from(exchange, session, start)? {
-            return Ok(legs);
-        }
-    }
-    if is_shorter { Err(Error::NotRetained("that mainline".into())) } else { Ok(Vec::new()) }
-}
-
-/// One direct leg if this replica still has the trees of `from`, or else the steps that it has stored.
-fn legs_from(exchange: &Exchange, session: &Session, from: MainlineId) -> Result<Option<Vec<Leg>>> {
-    let Some(head) = HEAD.get(session, &())?.filter(|head| head.claim.to != from) else {
-        return Ok(Some(Vec::new()));
-    };
-    if retained(session, from)?.is_some() {
-        return Ok(Some(vec![Leg { from, step: head }]));
-    }
-    let steps = exchange.chain(session, from, head.claim.to)?;
-    Ok(steps.map(legs_of))
-}
-
-/// The stored route, if the cheapest one starts from an older mainline of the recipient's, as after a revert.
-fn legs_from_an_older_mainline(
-    exchange: &Exchange,
-    session: &Session,
-    starts: &[MainlineId],
-) -> Result<Option<Vec<Leg>>> {
-    let starts = starts.iter().copied().filter(|id| *id != Mainline::default().id()).collect_vec();
-    let Some(&newest) = starts.first() else { return Ok(None) };
-    let route = exchange.route_to_head(session, &Holdings { starts, ..Holdings::default() }, Steps::Plain)?;
-    Ok(route
-        .filter(|route| route.start().is_some_and(|start| start != newest))
-        .map(|route| legs_of(route.steps)))
-}
-
-fn legs_of(steps: Vec<Step>) -> Vec<Leg> {
-    steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()
+    let contents = Contents::of(session, ids, common.ledger, mainline_or_nothing(session, common.mainline)?)?;
+    Ok(Contents { carries_since: vec![common.ledger.hash()], ..contents })
 }

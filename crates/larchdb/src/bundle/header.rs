@@ -42,7 +42,7 @@ pub struct Header {
 }
 
 /// A delta from one mainline to the one that `step` vouches for.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Leg {
     pub from: MainlineId,
     pub step: Step,

@@ -9,6 +9,8 @@ mod commits;
 mod contents;
 mod facts;
 mod header;
+mod legs;
+mod offers;
 mod outlook;
 mod safekeeping;
 mod seed;
@@ -18,5 +20,6 @@ mod write;
 
 pub use apply::Applied;
 pub use header::Bundle;
+pub(crate) use offers::Neighbour;
 pub(crate) use seed::Seed;
 pub use write::Scope;

@@ -7,7 +7,10 @@ use larch_store::Session;
 use larch_tree::Hash;
 use larch_trust::{Certificate, Role};
 
-use super::header::{Bundle, Header};
+use super::contents::Contents;
+use super::header::{Bundle, Header, Leg};
+use super::offers::left_behind_by;
+use crate::exchange::safekeeping::Around;
 use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::custody::{Hops, InCommon, Mirrored};
 use crate::replica::{current, inbox, retained};
@@ -27,11 +30,26 @@ tagged! {
         4 => answers: Option<(String, MainlineId)>,
         /// From a van: the depots' own commits that it has yet to take a second copy of.
         5 => unkept: Vec<CommitId>,
+        /// The mainlines that the commits to keep safe refer to. With none, those are the ends of the only leg.
+        40 => copies_refer_to: Option<Around>,
+        /// From a depot: the bundle has all that its mainline has merged beyond each of these ledgers.
+        41 => carries_since: Vec<Hash>,
+        /// In a reply: the same, of the bundle that it answers.
+        42 => was_carried_since: Vec<Hash>,
+        /// From a van that begins a round: [ways to its mainline](super::offers).
+        43 => offered: Vec<Leg>,
+        /// In a van's reply to a van: by how many commits the round leaves it behind.
+        44 => left_behind_by: u64,
     }
 }
 
 impl Outlook {
-    pub fn of(maker: &Replica, session: &Session, request: Option<&Bundle>) -> Result<Outlook> {
+    pub fn of(
+        maker: &Replica,
+        session: &Session,
+        request: Option<&Bundle>,
+        contents: &Contents,
+    ) -> Result<Outlook> {
         let mut lacking = if maker.is_depot() { awaited(maker, session)? } else { maker.sought(session)? };
         for id in lacking.keys().copied().collect_vec() {
             if tables::COMMITS.has(session, &id)? {
@@ -45,6 +63,11 @@ impl Outlook {
             mirrored: Mirrored::read(session, &*maker.roster(session)?)?,
             answers: request.and_then(|it| Some((it.maker.clone(), *it.makers_mainlines.first()?))),
             unkept: if wants_copies { UNKEPT.keys(session)? } else { Vec::new() },
+            copies_refer_to: contents.safekept.named_ends(),
+            carries_since: contents.carries_since.clone(),
+            was_carried_since: request.map(|it| it.outlook.carries_since.clone()).unwrap_or_default(),
+            offered: contents.offered.clone(),
+            left_behind_by: request.map_or(Ok(0), |it| left_behind_by(maker, session, it))?,
         })
     }
 }
@@ -77,8 +100,9 @@ fn landmarks(session: &Session) -> Result<Vec<Hash>> {
 }
 
 impl Replica {
-    /// On a depot, how many commits of the mainline that another depot answers are still lacking there. The first bundle
-    /// of a round starts from what the two last had in common, which is too late if the other has since been restored.
+    /// How many commits of the mainline that a reply answers are lacking at its maker, and were not in the answered
+    /// bundle. A depot's starts from what the two last had in common, which is too late if the other has since been
+    /// restored. A van's may offer no way that fits.
     pub(super) fn count_unreceived(
         &self,
         reply: &Header,
@@ -86,18 +110,30 @@ impl Replica {
         carried: &BTreeSet<CommitId>,
     ) -> Result<u64> {
         let Some((asker, asked)) = &reply.outlook.answers else { return Ok(0) };
-        if !self.is_depot() || maker.role() != Role::Depot || asker != self.name() {
+        if maker.role() != self.role() || asker != self.name() {
             return Ok(0);
         }
         let session = self.session()?;
+        if !self.is_depot() {
+            let can_be_sent = self.vouched_head(&session)?.is_some();
+            return Ok(if can_be_sent { reply.outlook.left_behind_by } else { 0 });
+        }
         let asked = retained(&session, *asked)?.unwrap_or(current(&session)?.mainline).ledger;
         let common = InCommon::among(&session, &reply.mainlines, &reply.outlook.ledgers)?.ledger;
         // A reply carries all that its maker has merged beyond this.
         let base = tables::LEDGERS.get(&session, &reply.ledger_base)?.map(|it| it.ledger).unwrap_or_default();
+        // The answered bundle left out only what all of these have. One that is not here says nothing.
+        let mut sent_since = Vec::new();
+        for hash in &reply.outlook.was_carried_since {
+            let nothing = Some(Ledger::default()).filter(|it| it.hash() == *hash);
+            sent_since.extend(tables::LEDGERS.get(&session, hash)?.map(|it| it.ledger).or(nothing));
+        }
         let mut lacking = 0;
         for gained in asked.gained_since(&session, common) {
             let (id, _) = gained?;
-            lacking += u64::from(!carried.contains(&id) && !base.has_merged(&session, id)?);
+            let merged = sent_since.iter().map(|ledger| ledger.has_merged(&session, id));
+            let was_sent = merged.process_results(|mut merged| merged.contains(&false))?;
+            lacking += u64::from(!was_sent && !carried.contains(&id) && !base.has_merged(&session, id)?);
         }
         Ok(lacking)
     }
@@ -112,6 +148,9 @@ impl Replica {
             return is_from_depot.then(|| self.note_in_common(maker, common)).transpose().map(|_| false);
         }
         outlook.mirrored.map(|word| self.note_mirrored(word)).transpose()?;
+        if !is_from_depot {
+            self.note_neighbour(header, maker.name())?;
+        }
         let own = current(&session)?.mainline;
         let is_stranded = is_from_depot
             && outlook.answers == Some((self.name().into(), own.id()))

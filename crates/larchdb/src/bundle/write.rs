@@ -9,10 +9,11 @@ use larch_trust::{Certificate, Role};
 
 use super::contents::{Contents, choose};
 use super::facts::facts_to_carry;
-use super::header::{Bundle, Header, Leg};
+use super::header::{Bundle, Header};
 use super::outlook::Outlook;
 use super::stream::Writer;
 use super::trail::{Trail, add_step_across_a_fork};
+use super::{legs, offers};
 use crate::encoding::encode;
 use crate::exchange::sections::{self, blocks_between};
 use crate::exchange::{
@@ -21,8 +22,8 @@ use crate::exchange::{
     route::{likeliest_starts, newest_first},
 };
 use crate::history::{HeldCommit, Ledger, MainlineId, Version};
-use crate::replica::{Lock, Policy, current, retained};
-use crate::{Error, Replica, Result};
+use crate::replica::{Lock, Policy, current};
+use crate::{Replica, Result};
 
 /// How many of its mainlines a bundle names, for the sake of a reply.
 const NAMED_MAINLINES: usize = 16;
@@ -30,7 +31,8 @@ const NAMED_MAINLINES: usize = 16;
 /// What a bundle is to carry. All but [`Scope::Whole`] carry the commits that mainline lacks.
 #[derive(Clone, Debug)]
 pub enum Scope {
-    /// Only those commits, on their way to a depot, and any that depots are known to lack.
+    /// Those commits, on their way to a depot, and any that depots are known to lack. A van also offers its mainline to
+    /// vans that are only just behind it, or have lately answered it.
     Commits,
     /// All of mainline, which seeds a new replica and suits any van.
     Whole,
@@ -64,8 +66,9 @@ impl Replica {
         }
         let session =
             self.despite_full_disk(|| self.session_for_sending(|_| !matches!(scope, Scope::Whole)))?;
-        let Contents { commits, ledger_base: mut ledger, bulk_base, legs, safekept } =
-            choose(&exchange, &session, scope)?;
+        let contents = choose(&exchange, &session, scope)?;
+        let outlook = Outlook::of(self, &session, request, &contents)?;
+        let Contents { commits, ledger_base: mut ledger, bulk_base, legs, offered, safekept, .. } = contents;
 
         let mine = current(&session)?.mainline;
         let is_for_depot = recipient
@@ -88,7 +91,7 @@ impl Replica {
             bulk_base: bulk_base.id(),
             legs,
             trail: if self.is_depot() { Trail::default() } else { Trail::behind(&session, mine.ledger)? },
-            outlook: Outlook::of(self, &session, request)?,
+            outlook,
         };
 
         let maker = self.identity(&session)?;
@@ -105,9 +108,13 @@ impl Replica {
             )?;
         }
         for leg in &header.legs {
-            write_leg(&mut writer, &exchange, &session, leg)?;
+            writer.blocks(legs::blocks_of(&exchange, &session, leg)?)?;
         }
-        safekept.write(&mut writer, &session)?;
+        if offered.is_empty() {
+            safekept.write(&mut writer, &session)?;
+        } else {
+            offers::write(&mut writer, &exchange, &session, &offered)?;
+        }
         writer.finish().map(|()| bundle)
     }
 
@@ -143,22 +150,4 @@ fn write_commit(
         old.into_iter().chain([Tree::EMPTY]),
         new.into_iter().chain([held.marks]),
     ))
-}
-
-fn write_leg(
-    writer: &mut Writer<impl Write>,
-    exchange: &Exchange,
-    session: &Session,
-    leg: &Leg,
-) -> Result<()> {
-    let claim = leg.step.claim;
-    if let Some(parcel) = claim.parcel.filter(|parcel| claim.from == leg.from && exchange.shelf.has(*parcel))
-    {
-        return writer.blocks(exchange.shelf.blocks(parcel)?);
-    }
-    let trees = |id| retained(session, id)?.ok_or_else(|| Error::NotRetained(format!("mainline {id}")));
-    let (old, new) = (trees(leg.from)?, trees(claim.to)?);
-    let edits =
-        if old.version.is_empty() { u64::MAX } else { old.ledger.edits_until(session, new.ledger)? };
-    writer.blocks(sections::step_blocks(session, edits, old, new))
 }

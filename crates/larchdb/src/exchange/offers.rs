@@ -5,11 +5,11 @@ use larch_store::{Batch, Session};
 use super::Exchange;
 use crate::Result;
 use crate::history::{CommitId, HeldCommit, MainlineId, tables};
+use crate::limits::limits;
 use crate::replica::{current, held, retained};
 
 /// The most mainlines that one question may name.
 pub const MOST_ASKED: usize = 64;
-const MOST_OFFERED_AGAIN: usize = 20_000;
 
 impl Exchange {
     /// Whether a commit that a peer offers should be fetched.
@@ -53,7 +53,7 @@ impl Exchange {
         let merged = |id| Ok(ledger.has_merged(&session, id)?.then_some(id));
         let held =
             tables::COMMITS.keys(&session)?.into_iter().rev().map(merged).filter_map(Result::transpose);
-        let mut newest = held.take(MOST_OFFERED_AGAIN).collect::<Result<Vec<_>>>()?;
+        let mut newest = held.take(limits().offered_again).collect::<Result<Vec<_>>>()?;
         newest.reverse();
         Ok(newest)
     }

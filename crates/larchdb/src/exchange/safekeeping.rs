@@ -12,12 +12,10 @@ use super::Exchange;
 use super::references::resolve_references;
 use super::sections::Reader;
 use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, tables};
+use crate::limits::limits;
 use crate::replica::{commit_if_any, current, on_two_depots, retained};
 use crate::tables::UNKEPT;
 use crate::{Error, Result};
-
-/// How many commits a van asks for before it notes how far it has got.
-const ROUND: usize = 1024;
 
 /// A mainline that lacks a commit, and a later one that has it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,7 +78,7 @@ pub fn to_ask_for(session: &Session, roster: &Roster, depots: &[String]) -> Resu
         if let Some(depot) = depots.iter().position(may_ask) {
             wanted.push((depot, id, around(session, &mainlines, id)?));
         }
-        if wanted.len() == ROUND {
+        if wanted.len() == limits().copies_in_a_round {
             break;
         }
     }

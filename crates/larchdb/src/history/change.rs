@@ -6,10 +6,8 @@ use larch_tree::{Hash, KeyRange, Nodes, Tree, Value};
 use super::{Counts, Tally, Update, Version};
 use crate::Result;
 use crate::encoding::digest;
+use crate::limits::limits;
 use crate::streams::batches;
-
-/// A change is bulk when it has more edits than this, and edits over a quarter of the keys.
-const FEWEST_BULK_EDITS: u64 = 100_000;
 
 /// Usually `before` and `after` hold only the keys that changed. A bulk change keeps the whole
 /// versions instead, so that its data is not stored twice.
@@ -32,7 +30,7 @@ impl Change {
         let whole = Change { before, after };
         if before.is_empty() {
             let counts = whole.counts(nodes)?;
-            return Ok(Measured { change: whole, counts, bulk: counts.edits > FEWEST_BULK_EDITS });
+            return Ok(Measured { change: whole, counts, bulk: counts.edits > limits().fewest_bulk_edits });
         }
         whole.measure(nodes, true, |_| Ok(()))
     }
@@ -46,7 +44,8 @@ impl Change {
         mut visit: impl FnMut(Vec<Update>) -> Result<()>,
     ) -> Result<Measured> {
         let Change { before, after } = self;
-        let most_sparse_edits = FEWEST_BULK_EDITS.max(before.contents.len().max(after.contents.len()) / 4);
+        let most_sparse_edits =
+            limits().fewest_bulk_edits.max(before.contents.len().max(after.contents.len()) / 4);
         let (mut sparse, mut counts) = (Change::default(), Counts::default());
         for batch in batches(self.updates(nodes), Update::weight) {
             let batch = batch?;

@@ -9,16 +9,12 @@ use larch_store::{Batch, Collected, OnProgress, Usage};
 use super::watch::passed;
 use super::{Lock, Replica, Settings, commit_if_any, current, undo};
 use crate::history::{Retained, tables};
+use crate::limits::limits;
 use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, NEXT, OVERNIGHT};
 use crate::{Error, Result};
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
 pub const BYTES_PER_EDIT: u64 = 6000;
-/// A replica smaller than this keeps versions by age alone.
-const SMALL_VAN: u64 = 64 << 20;
-const SMALL_DEPOT: u64 = 1 << 30;
-/// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
-const MOST_VAN_MAINLINES: usize = 64;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
 /// Below this much room, a save looks whether to collect first. It is ample for the largest value.
@@ -96,9 +92,9 @@ impl Replica {
 
     fn version_allowance(&self, usage: &Usage) -> u64 {
         let (share, small) = if self.is_depot() {
-            (usage.disk_bytes / 4 * 3, SMALL_DEPOT)
+            (usage.disk_bytes / 4 * 3, limits().small_depot)
         } else {
-            (usage.disk_bytes / 32, SMALL_VAN)
+            (usage.disk_bytes / 32, limits().small_van)
         };
         if usage.disk_bytes < small.min(usage.free_bytes) {
             u64::MAX
@@ -127,7 +123,7 @@ impl Replica {
         let published = head.transpose()?.flatten().filter(|_| self.is_depot());
         let mut all: Vec<Retained> = tables::RETAINED.all(&session).map_ok(|(_, it)| it).try_collect()?;
         all.sort_by_key(|retained| Reverse(retained.number));
-        let most = if self.is_depot() { usize::MAX } else { MOST_VAN_MAINLINES };
+        let most = if self.is_depot() { usize::MAX } else { limits().van_mainlines };
         // Whatever their cost: the bases of a depot's next step, of a van's step under way, of any restore, and of a
         // comparison with the evening.
         let mut bases = BEFORE_LOSS.keys(&session)?;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_store::Session;
 use tokio::time::{sleep, timeout};
 
 use super::Node;
@@ -14,13 +15,14 @@ use super::peer::Peer;
 use super::view::View;
 use crate::Result;
 use crate::history::{CommitId, Ledger, tables};
+use crate::limits::limits;
 use crate::replica::current;
 
 /// Commits arrive out of order, so one is missing only if it is awaited at two looks in a row.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// Depots that are only slow, or parted for a moment, catch up within this.
 const STRANDED_AFTER: Duration = Duration::from_secs(60);
-pub const MOST_SOUGHT: usize = 4096;
+pub const MOST_SOUGHT: usize = crate::Limits::REAL.sought;
 
 /// The commits that depots lack and wait for.
 #[derive(Clone, Default, PartialEq)]
@@ -59,7 +61,7 @@ impl Node {
 
     pub(super) fn seek(&self, missing: BTreeSet<CommitId>) {
         self.set_search(Search {
-            sought: missing.into_iter().take(MOST_SOUGHT).collect(),
+            sought: missing.into_iter().take(limits().sought).collect(),
             ..Search::default()
         });
     }
@@ -103,7 +105,7 @@ impl Node {
                 for id in asked {
                     if tables::COMMITS.has(&session, &id)? {
                         search.found.insert(id);
-                    } else if search.sought.len() < MOST_SOUGHT
+                    } else if search.sought.len() < limits().sought
                         && (upstream.contains(&id) || view.sought.contains(&id))
                     {
                         search.sought.insert(id);
@@ -123,7 +125,7 @@ impl Node {
     }
 
     pub(super) fn sought_upstream(&self) -> BTreeSet<CommitId> {
-        self.upstream().iter().flat_map(|peer| peer.state().sought.clone()).take(MOST_SOUGHT).collect()
+        self.upstream().iter().flat_map(|peer| peer.state().sought.clone()).take(limits().sought).collect()
     }
 
     pub(super) fn is_sought(&self, id: CommitId) -> bool {
@@ -174,17 +176,37 @@ impl Node {
 
     /// Whether the depot's ledger lacks a commit of this van's that the van's own mainline has.
     async fn lacks_own_work(&self, depot: &Peer) -> Result<bool> {
+        let (sessions, theirs) = self.published_ledger(depot).await?;
+        self.work(move |node| {
+            let ours = current(&sessions[0])?.mainline.ledger;
+            let lacked = ours.gained_since(&sessions[sessions.len() - 1], theirs);
+            lacked.process_results(|mut lacked| lacked.any(|(_, it)| it.author == node.replica.name()))
+        })
+        .await
+    }
+
+    /// How many of `commits` the depot has not merged. After a split, its mainline is not one that this van can move to.
+    pub(super) async fn count_unmerged_at(&self, depot: &Peer, commits: Vec<CommitId>) -> Result<usize> {
+        if commits.is_empty() || depot.state().mainline() == self.view().mainline {
+            return Ok(commits.len());
+        }
+        let (sessions, theirs) = self.published_ledger(depot).await?;
+        self.work(move |_| {
+            let merged = commits.iter().map(|id| theirs.has_merged(&sessions[sessions.len() - 1], *id));
+            merged.process_results(|merged| merged.filter(|is_merged| !is_merged).count())
+        })
+        .await
+    }
+
+    /// The ledger that the depot has published, and the sessions that keep it.
+    async fn published_ledger(&self, depot: &Peer) -> Result<(Vec<Session>, Ledger)> {
         let mut sessions = vec![self.replica.session()?];
         let (ours, mut theirs) = (current(&sessions[0])?.mainline.ledger, Ledger::default());
         if depot.state().head.is_some() {
             let (_, [root, ..]) = self.borrow_head(depot, true).await?;
             theirs = Ledger(self.fetch_tree(depot, root, ours.0, &mut sessions).await?);
         }
-        self.work(move |node| {
-            let lacked = ours.gained_since(&sessions[sessions.len() - 1], theirs);
-            lacked.process_results(|mut lacked| lacked.any(|(_, it)| it.author == node.replica.name()))
-        })
-        .await
+        Ok((sessions, theirs))
     }
 
     fn is_stranded(&self, view: &View) -> bool {

@@ -13,7 +13,7 @@ use crate::exchange::packing::{HeadStart, Rebuilt, unpack_from, unpack_rest};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::Reader;
 use crate::history::{Change, CommitId, HeldCommit, Mainline, Version};
-use crate::replica::current;
+use crate::replica::{current, retained};
 use crate::{Error, Result};
 
 /// How to ask for a commit's change.
@@ -82,7 +82,9 @@ impl Node {
         let mut arriving = Arriving { held, sessions: vec![session.clone()] };
 
         let (base, bytes) = match &cargo {
-            Cargo::Trees(roots) => return self.take_trees(peer, arriving, *roots).await.map(|()| true),
+            Cargo::Trees(roots) => {
+                return self.take_trees(peer, arriving, *roots, around).await.map(|()| true);
+            }
             Cargo::Blocks { base, blocks } => (*base, blocks.iter().map(|block| block.len() as u64).sum()),
             Cargo::Parcel { base, parcel } => (*base, parcel.bytes),
         };
@@ -152,7 +154,13 @@ impl Node {
     }
 
     /// A bulk change has whole versions, which are compared with mainline's. Any other has only its own keys.
-    async fn take_trees(&self, peer: &Peer, arriving: Arriving, roots: [[Hash; 3]; 2]) -> Result<()> {
+    async fn take_trees(
+        &self,
+        peer: &Peer,
+        arriving: Arriving,
+        roots: [[Hash; 3]; 2],
+        around: Option<Around>,
+    ) -> Result<()> {
         let Arriving { mut held, mut sessions } = arriving;
         if Change::digest(&roots) != held.commit.change {
             return Err(Error::Malformed(format!("commit {}: its trees do not match it", held.id.short())));
@@ -163,10 +171,12 @@ impl Node {
         let fetching = async {
             let marks = held.commit.marks.unwrap_or(Tree::EMPTY.hash());
             let marks = self.fetch_tree(peer, marks, Tree::EMPTY, &mut sessions).await?;
-            let mine =
-                if held.commit.bulk { current(&sessions[0])?.mainline.version } else { Version::default() };
-            let before = self.fetch_version(peer, roots[0], mine, &mut sessions).await?;
-            let nearest = if before.is_empty() { mine } else { before };
+            let mine = if held.commit.bulk { current(&sessions[0])?.mainline } else { Mainline::default() };
+            let earlier = around.filter(|_| held.commit.bulk).map(|it| retained(&sessions[0], it.0));
+            let earlier = earlier.transpose()?.flatten().unwrap_or(mine);
+            let is_merged = mine.ledger.has_merged(&sessions[0], held.id)?;
+            let before = self.fetch_version(peer, roots[0], earlier.version, &mut sessions).await?;
+            let nearest = if before.is_empty() || is_merged { mine.version } else { before };
             let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
             Ok((Change { before, after }, marks))
         };

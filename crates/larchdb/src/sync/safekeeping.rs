@@ -75,7 +75,7 @@ impl Node {
         if matches!(kept, Err(Error::MissingChange(_))) { Ok(()) } else { kept }
     }
 
-    /// `None` if the van need not keep the commit, or if it cannot be sent for less than the data's own size.
+    /// `None` if the van need not keep the commit.
     pub(super) async fn package_for_safekeeping(
         &self,
         van: &Peer,
@@ -90,18 +90,18 @@ impl Node {
             let ends = around.map(|it| it.mainlines(&session)).transpose()?.flatten();
             let refer = |ends| node.cargo_of(node.put_within_room(references(&session, ends, &held)?)?, None);
             match ends.map(refer) {
-                Some(Ok(cargo)) => Ok(Some(Some(Package::of(held, cargo)))),
+                Some(Ok(cargo)) => Ok(Some(Ok(Package::of(held, cargo)))),
                 Some(Err(error)) if !error.is_full_disk() => Err(error),
-                // A bulk commit would then cost each van much of the data over again.
-                _ => Ok((!held.commit.bulk).then_some(None)),
+                // As a delta, a bulk commit would bring the van all of its values over again.
+                _ => Ok(Some(Err(if held.commit.bulk { Form::Trees } else { Form::Patched }))),
             }
         });
         let referred = referring.await?;
         drop(turn);
         match referred {
             // One end has dropped the mainlines to refer to, or this disk is full, so it travels as any other commit.
-            Some(None) => self.package(van, id, Form::Patched, false).await,
-            referred => Ok(referred.flatten()),
+            Some(Err(form)) => self.package(van, id, form, false).await,
+            referred => Ok(referred.and_then(Result::ok)),
         }
     }
 }

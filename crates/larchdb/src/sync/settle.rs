@@ -111,7 +111,7 @@ impl Node {
         if has_depot_merged && follows {
             self.take_for_safekeeping(&[peer]).await?;
         }
-        let commits_stuck = if has_depot_merged { self.count_stuck(&offered).await? } else { 0 };
+        let commits_stuck = if has_depot_merged { self.count_stuck(peer, &offered).await? } else { 0 };
         self.store_underway().await;
         let write_off_tags = self.work(|node| node.replica.write_off_tags()).await?;
         let view = self.view();
@@ -136,11 +136,12 @@ impl Node {
         if has_twin { self.caught_up_with(peer, !self.replica.is_depot()).await } else { Ok(()) }
     }
 
-    /// A van's own commits, and those that it has merged, that were `offered` and have not come back in mainline. A depot can tell for itself.
-    async fn count_stuck(&self, offered: &View) -> Result<usize> {
+    /// A van's own commits, and those that it has merged, that were `offered` and that `depot` has not merged. A depot can tell for itself.
+    async fn count_stuck(&self, depot: &Peer, offered: &View) -> Result<usize> {
         if !self.replica.is_depot() {
             let own = self.work(|node| OwnWork::read(&node.replica, &node.replica.session()?)).await?;
-            return Ok(own.commits.keys().filter(|id| offered.inbox.contains_key(id)).count());
+            let waiting = own.commits.into_keys().filter(|id| offered.inbox.contains_key(id));
+            return self.count_unmerged_at(depot, waiting.collect()).await;
         }
         self.work(|node| {
             let session = node.replica.session()?;

@@ -215,6 +215,8 @@ schema! {
     UNKEPT = "unkept/", CommitId => ();
     /// The ledger up to which Larch 0.2 had asked for those. [`UNKEPT`] goes on from there.
     ASKED_UP_TO = "safekept", () => KeptLedger, Drop;
+    /// On a van: where each van stood that has answered its bundles.
+    NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour;
     /// The second copies that a van has had to drop.
     GIVEN_UP = "given-up", () => custody::GivenUp;
 

@@ -10,16 +10,13 @@ use larch_trust::Role;
 use super::{has_one_depot, note_missing_copies, on_two_depots};
 use crate::Result;
 use crate::history::{CommitId, Ledger, Mainline, tables};
+use crate::limits::limits;
 use crate::replica::{Lock, Replica, commit_if_any, current, days, undo};
 use crate::tables::{BARRED, OVERNIGHT};
 
 /// Of the commits that two depots have, and of those of deleted branches, a van keeps one edit for so many keys.
 /// With its old value, that is a thirtieth of the data.
 const KEYS_PER_SPARE_EDIT: u64 = 64;
-/// And no more commits than this, which is over a month for a crew that is linked all day.
-const MOST_SPARE_COMMITS: usize = 20_000;
-/// A replica smaller than this keeps them by number alone.
-const SMALL_REPLICA: u64 = 64 << 20;
 
 /// Why a commit that no branch, tag or inbox names is still here.
 #[derive(Clone, Copy, PartialEq)]
@@ -57,7 +54,7 @@ impl Replica {
     ) -> Result<Vec<(CommitId, Reason)>> {
         let change_days = self.settings()?.change_days;
         let (keeps_any, oldest) = (change_days > 0, self.now().saturating_sub(days(change_days)));
-        let is_small = self.store().usage()?.disk_bytes < SMALL_REPLICA;
+        let is_small = self.store().usage()?.disk_bytes < limits().small_van;
         let _commits = self.lock(Lock::Commits)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let Mainline { ledger, version, .. } = current(&session)?.mainline;
@@ -72,7 +69,7 @@ impl Replica {
         for it in self.candidates(&session, ledger, mirrored)?.into_iter().rev() {
             let mut is_within_budget = || {
                 let (edits, commits) = &mut spare[usize::from(it.reason == Reason::ThirdCopy)];
-                let fits = *edits <= most_edits && *commits < MOST_SPARE_COMMITS;
+                let fits = *edits <= most_edits && *commits < limits().spare_commits;
                 (*edits, *commits) = (edits.saturating_add(it.edits), *commits + 1);
                 fits
             };

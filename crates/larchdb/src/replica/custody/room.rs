@@ -8,13 +8,13 @@ use larch_tree::Tree;
 use super::dropping::Reason;
 use crate::Result;
 use crate::history::{CommitId, tables};
+use crate::limits::limits;
 use crate::replica::Replica;
 
 /// A disk is short of room when less is free than one part in so many of the store.
 const FREE_SHARE: u64 = 4;
-/// Copies that take less than one part in so many of the store, or than these bytes, would free too little to help.
+/// Copies that take less than one part in so many of the store would free too little to help.
 const NEGLIGIBLE_SHARE: u64 = 64;
-const NEGLIGIBLE_BYTES: u64 = 4 << 20;
 const SAMPLES: u64 = 16;
 
 /// The free bytes below which copies give way.
@@ -47,7 +47,8 @@ impl Replica {
         drop(session);
         let is_in_reach = wanted <= copies.iter().map(|it| it.bytes).sum();
         let shortfall = if is_in_reach { usual.max(wanted) } else { usual };
-        let chosen = choose(copies, shortfall, NEGLIGIBLE_BYTES.max(usage.disk_bytes / NEGLIGIBLE_SHARE));
+        let chosen =
+            choose(copies, shortfall, limits().negligible_copies.max(usage.disk_bytes / NEGLIGIBLE_SHARE));
         if !chosen.is_empty() {
             self.drop_commits(&chosen)?;
         }

@@ -46,7 +46,7 @@ pub struct Create {
     /// Carry all of mainline, for `larch clone --seed`
     #[arg(long, group = "scope")]
     whole: bool,
-    /// Carry only the commits that mainline lacks
+    /// Carry the commits that mainline lacks, as the first bundle of a round
     #[arg(long, group = "scope")]
     commits: bool,
 }
@@ -146,9 +146,9 @@ fn apply(context: &mut Context, file: &Path) -> Result<()> {
     if commits_stuck > 0 {
         let stuck = show::count(commits_stuck, "commit");
         return Err(Waiting(format!(
-            "{stuck} cannot merge yet: a depot lacks this work or what it was built on, or a revoked member made that. Nothing \
-             is lost. Finish this round of bundles and make another, which carries what is lacking; `larch status` on the \
-             depot names any work that it waits for"
+            "{stuck} cannot merge yet: one of the two replicas lacks this work or what it was built on, or a revoked member made \
+             that. Nothing is lost. Finish this round of bundles and make another, which carries what is lacking; `larch status` \
+             on a depot names any work that it waits for"
         )).into());
     }
     Ok(())

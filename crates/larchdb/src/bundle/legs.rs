@@ -1,0 +1,93 @@
+//! The way from another replica's mainline to this one's.
+
+use bytes::Bytes;
+use itertools::{Either, Itertools};
+use larch_store::Session;
+
+use super::header::{Bundle, Leg};
+use crate::exchange::route::{Holdings, Steps};
+use crate::exchange::step::Step;
+use crate::exchange::{Exchange, sections};
+use crate::history::{Mainline, MainlineId};
+use crate::replica::{current, retained};
+use crate::tables::HEAD;
+use crate::{Error, Result};
+
+/// The way to this replica's mainline, unless the maker of `request` is there or beyond.
+pub fn choose_legs(
+    exchange: &Exchange,
+    session: &Session,
+    mut starts: Vec<MainlineId>,
+    request: Option<&Bundle>,
+) -> Result<Vec<Leg>> {
+    let own = current(session)?.mainline;
+    let is_shorter = request.is_none_or(|it| it.makers_commits < own.ledger.len());
+    if let Some(request) = request {
+        if request.makers_commits > own.ledger.len() || starts.contains(&own.id()) {
+            return Ok(Vec::new());
+        }
+        // A ledger of the same length has gained a commit that was written off, or else is of a fork. Only the
+        // recipient can tell, and that is not worth all of mainline.
+        starts.extend(is_shorter.then(|| Mainline::default().id()));
+    }
+    match way_from(exchange, session, &starts)? {
+        None if is_shorter => Err(Error::NotRetained("that mainline".into())),
+        legs => Ok(legs.unwrap_or_default()),
+    }
+}
+
+/// The way from the first of `starts` that has one.
+pub fn way_from(exchange: &Exchange, session: &Session, starts: &[MainlineId]) -> Result<Option<Vec<Leg>>> {
+    if let Some(legs) = legs_from_an_older_mainline(exchange, session, starts)? {
+        return Ok(Some(legs));
+    }
+    starts.iter().find_map(|start| legs_from(exchange, session, *start).transpose()).transpose()
+}
+
+/// One direct leg if this replica still has the trees of `from`, or else the steps that it has stored.
+fn legs_from(exchange: &Exchange, session: &Session, from: MainlineId) -> Result<Option<Vec<Leg>>> {
+    let Some(head) = HEAD.get(session, &())?.filter(|head| head.claim.to != from) else {
+        return Ok(Some(Vec::new()));
+    };
+    if retained(session, from)?.is_some() {
+        return Ok(Some(vec![Leg { from, step: head }]));
+    }
+    let steps = exchange.chain(session, from, head.claim.to)?;
+    Ok(steps.map(legs_of))
+}
+
+/// The stored route, if the cheapest one starts from an older mainline of the recipient's, as after a revert.
+fn legs_from_an_older_mainline(
+    exchange: &Exchange,
+    session: &Session,
+    starts: &[MainlineId],
+) -> Result<Option<Vec<Leg>>> {
+    let starts = starts.iter().copied().filter(|id| *id != Mainline::default().id()).collect_vec();
+    let Some(&newest) = starts.first() else { return Ok(None) };
+    let route = exchange.route_to_head(session, &Holdings { starts, ..Holdings::default() }, Steps::Plain)?;
+    Ok(route
+        .filter(|route| route.start().is_some_and(|start| start != newest))
+        .map(|route| legs_of(route.steps)))
+}
+
+fn legs_of(steps: Vec<Step>) -> Vec<Leg> {
+    steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()
+}
+
+/// The stored parcel of the leg, or else a delta between its two mainlines.
+pub fn blocks_of<'a>(
+    exchange: &'a Exchange,
+    session: &'a Session,
+    leg: &Leg,
+) -> Result<impl Iterator<Item = larch_transfer::Result<Bytes>> + use<'a>> {
+    let claim = leg.step.claim;
+    if let Some(parcel) = claim.parcel.filter(|parcel| claim.from == leg.from && exchange.shelf.has(*parcel))
+    {
+        return Ok(Either::Left(exchange.shelf.blocks(parcel)?));
+    }
+    let trees = |id| retained(session, id)?.ok_or_else(|| Error::NotRetained(format!("mainline {id}")));
+    let (old, new) = (trees(leg.from)?, trees(claim.to)?);
+    let edits =
+        if old.version.is_empty() { u64::MAX } else { old.ledger.edits_until(session, new.ledger)? };
+    Ok(Either::Right(sections::step_blocks(session, edits, old, new)))
+}

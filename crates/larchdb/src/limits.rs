@@ -1,0 +1,61 @@
+//! The sizes and counts at which a replica keeps less, or sends less at once.
+//!
+//! Only a large or an old fleet reaches them, so the simulator scales them down until a small one does.
+
+use std::cell::Cell;
+
+/// See the module. None is a setting: a replica always has [`Limits::REAL`].
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// A van with fewer bytes than this keeps versions by age alone, and spare commits by number alone.
+    pub small_van: u64,
+    /// A depot with fewer keeps versions by age alone.
+    pub small_depot: u64,
+    /// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
+    pub van_mainlines: usize,
+    /// The most commits that a van keeps of those that two depots have, and of those of deleted branches. It is over a
+    /// month for a crew that is linked all day.
+    pub spare_commits: usize,
+    /// Copies that take fewer bytes than this would free too little to help a disk that is short of room.
+    pub negligible_copies: u64,
+    /// A whole bundle seeds new vans, which keep nothing from before their time. So it refers to only this many edits.
+    pub edits_in_a_seed: u64,
+    /// The most bytes of mainline that a van's bundle offers unasked.
+    pub unasked_bytes: usize,
+    /// How many copies a van asks for before it notes how far it has got.
+    pub copies_in_a_round: usize,
+    /// The most commits of its mainline that a van offers to a depot that lacks some.
+    pub offered_again: usize,
+    /// The most missing commits that are sought at once.
+    pub sought: usize,
+    /// A change is bulk when it has more edits than this, and edits over a quarter of the keys.
+    pub fewest_bulk_edits: u64,
+}
+
+impl Limits {
+    /// What holds outside the simulator.
+    pub const REAL: Limits = Limits {
+        small_van: 64 << 20,
+        small_depot: 1 << 30,
+        van_mainlines: 64,
+        spare_commits: 20_000,
+        negligible_copies: 4 << 20,
+        edits_in_a_seed: 1000,
+        unasked_bytes: 32 << 10,
+        copies_in_a_round: 1024,
+        offered_again: 20_000,
+        sought: 4096,
+        fewest_bulk_edits: 100_000,
+    };
+
+    /// Makes these the limits of every replica that works on this thread.
+    pub fn simulate(self) {
+        IN_FORCE.set(self);
+    }
+}
+
+thread_local!(static IN_FORCE: Cell<Limits> = const { Cell::new(Limits::REAL) });
+
+pub fn limits() -> Limits {
+    IN_FORCE.get()
+}
