@@ -10,6 +10,7 @@ use larch_model::oracle::Sight;
 use larch_trust::PublicKey;
 use larchdb::{CommitId, Hash, KeyRange, MainlineId, Mark, Origin, Replica, Role, Snapshot};
 
+use crate::custody::Copies;
 use crate::model::{BranchModel, Change, Commits, Contents, History, Made, Purpose, Seen};
 use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
@@ -29,6 +30,7 @@ pub struct Known {
     pub is_copy: bool,
     /// Whether it was restored from copied files, and no crew has written to it since.
     pub is_unused_copy: bool,
+    pub copies: Copies,
     /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
     pub last_read: BTreeMap<String, (Origin, Hash)>,
 }

@@ -9,6 +9,7 @@ use tempfile::NamedTempFile;
 
 use crate::audit::holds;
 use crate::machine::Machine;
+use crate::model::Commits;
 use crate::violation::Problem;
 use crate::world::World;
 use crate::{Check, trace};
@@ -40,7 +41,7 @@ impl World {
                 if self.one_in(4) {
                     self.apply_damaged(index, &carried)
                 } else {
-                    self.apply(index, &carried, false)
+                    self.apply(index, &carried, false).map(drop)
                 }
             }
         }
@@ -49,17 +50,41 @@ impl World {
     /// The four commands of the manual. A fresh reply always fits, and brings a van the maker's mainline.
     pub fn exchange_bundles(&mut self, near: usize, far: usize) -> Option<()> {
         let out = self.make_bundle(near, &Scope::Commits)?;
-        self.apply(far, &out, true)?;
+        let had = self.machines[near].known.commits.clone();
+        let stuck = self.apply(far, &out, true)?;
         let back = self.make_bundle(far, &reply_to(&out))?;
-        self.apply(near, &back, true)?;
+        let stuck = stuck + self.apply(near, &back, true)?;
         trace::note("bundle: goes there and back", "");
+        self.check_second_copies(near, far, &had)?;
         let (near_machine, far_machine) = (&self.machines[near], &self.machines[far]);
         let (ours, theirs) = (&near_machine.known.commits, &far_machine.known.commits);
         let is_plain = !near_machine.is_ailing && !far_machine.is_ailing && !self.has_lost_a_depot;
         let is_due = is_plain && far_machine.role == Role::Depot && self.history.written_off.is_empty();
         let is_behind = ours.is_subset(theirs) && ours != theirs;
         let detail = || format!("a reply left it at {ours:?}, behind {theirs:?}");
-        self.judge(near, Check::BundlesDeliver.require(!(is_due && is_behind), detail))
+        self.judge(near, Check::BundlesDeliver.require(!(is_due && is_behind), detail))?;
+
+        // A mainline goes no further once the key that signed it is gone.
+        let are_vans = [near_machine, far_machine].iter().all(|it| it.role == Role::Van);
+        let is_due = is_plain && are_vans && !self.has_changed_keys && self.history.written_off.is_empty();
+        let is_ahead = theirs.is_subset(&had) && *theirs != had;
+        let detail = || format!("a round left it at {theirs:?}, behind {had:?}, and did not say so");
+        self.judge(far, Check::BundlesDeliver.require(!(is_due && is_ahead && stuck == 0), detail))
+    }
+
+    /// A depot's reply brings a van a copy of whatever it has gained that was made there, and is on no other depot.
+    fn check_second_copies(&self, near: usize, far: usize, had: &Commits) -> Option<()> {
+        let (van, depot) = (&self.machines[near], &self.machines[far]);
+        let is_due = (van.role, depot.role) == (Role::Van, Role::Depot) && !van.known.copies.has_lacked_room;
+        let Some(replica) = van.replica.as_ref().filter(|_| is_due && !van.is_ailing) else {
+            return Some(());
+        };
+        let is_only_there =
+            |id: &&CommitId| self.history.commits[id].author == depot.name && self.depots_with(**id) < 2;
+        let lacking =
+            van.known.commits.difference(had).filter(is_only_there).find(|id| !holds(replica, **id));
+        let detail = || format!("a reply brought it no copy of {lacking:?}");
+        self.judge(near, Check::ChangesAreKept.require(lacking.is_none(), detail))
     }
 
     fn make_bundle(&mut self, maker: usize, scope: &Scope) -> Option<Rc<Carried>> {
@@ -87,7 +112,8 @@ impl World {
         self.bundles.last().cloned()
     }
 
-    fn apply(&mut self, index: usize, carried: &Carried, must_fit: bool) -> Option<()> {
+    /// Gives how many commits were said to be stuck.
+    fn apply(&mut self, index: usize, carried: &Carried, must_fit: bool) -> Option<u64> {
         let before = self.standing(index);
         let applied =
             self.command(index, "applying a bundle", |replica| replica.apply_bundle(&carried.bytes[..]))?;
@@ -99,8 +125,8 @@ impl World {
                     "bundle: is applied",
                     format_args!("{:?}", applied.as_ref().map(|it| it.mainline)),
                 );
-                self.judge(index, applied.map_err(Problem::from))?;
-                return self.check_taken(index, carried);
+                let stuck = self.judge(index, applied.map_err(Problem::from))?.commits_stuck;
+                return self.check_taken(index, carried, stuck).map(|()| stuck);
             }
         };
         let error = applied.err()?;
@@ -132,12 +158,14 @@ impl World {
         })
     }
 
-    fn check_taken(&self, index: usize, carried: &Carried) -> Option<()> {
+    fn check_taken(&self, index: usize, carried: &Carried, stuck: u64) -> Option<()> {
         let machine = &self.machines[index];
         let Some(replica) = machine.replica.as_ref().filter(|_| !machine.is_ailing) else { return Some(()) };
         let is_here = |id: &&CommitId| machine.known.commits.contains(id) || holds(replica, **id);
-        let lacking =
-            carried.unmerged.iter().find(|id| !is_here(id) && !self.machines[carried.maker].has_left);
+        let mut lacking =
+            carried.unmerged.iter().filter(|id| !is_here(id) && !self.machines[carried.maker].has_left);
+        // A bulk commit may be left for the next round, if that is reported. Only scaled limits make any.
+        let lacking = lacking.nth(if self.plan.follows_copies { stuck as usize } else { 0 });
         self.judge(
             index,
             Check::BundlesDeliver.require(lacking.is_none(), || format!("it lacks {lacking:?}")),

@@ -219,7 +219,8 @@ impl World {
 
     /// Collects, usually with the least retention.
     fn collect(&mut self, index: usize, replica: &Replica) -> larchdb::Result<String> {
-        if !self.one_in(4) {
+        // Most fleets that follow copies keep the default settings, so that their limits decide.
+        if if self.plan.follows_copies { self.one_in(12) } else { !self.one_in(4) } {
             replica.set_settings(&Settings { version_days: 0, change_days: 0 })?;
         }
         let known = &self.machines[index].known;
@@ -230,12 +231,10 @@ impl World {
         let held = all.unique().filter(|id| holds(replica, *id)).collect_vec();
         let collected = replica.gc()?;
 
-        // Whoever made it, only a second depot lets a copy go, unless the operator has asked to keep no changes.
-        let may_be_alone = self.has_lost_a_depot || self.plan.depots < 2;
-        let needed = if may_be_alone && replica.settings()?.change_days == 0 { 1 } else { 2 };
+        let needed = self.depots_needed(index, replica)?;
         for id in held.into_iter().filter(|id| !holds(replica, *id)) {
             trace::note("work: a van drops a change", format_args!("{id:?}"));
-            let depots = self.history.merged_at.get(&id).map_or(0, |depots| depots.len());
+            let depots = self.depots_with(id);
             let detail = || format!("it dropped {id:?}, which only {depots} depots had");
             self.judge(index, Check::ChangesAreKept.require(depots >= needed, detail));
         }

@@ -190,6 +190,7 @@ impl World {
     fn fill_disk(&mut self, index: usize) {
         let (room, machine) = (self.random.pick(&[0, 0, 300, 5000]), &mut self.machines[index]);
         trace::note("fault: a disk fills", room);
+        machine.known.copies.has_lacked_room = true;
         machine.is_ailing = true;
         let disk = machine.disk.clone();
         disk.set_capacity(Some(disk.used_bytes() + room));

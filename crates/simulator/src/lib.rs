@@ -8,6 +8,7 @@ mod bundles;
 #[cfg(test)]
 mod copy_lessons;
 mod crew;
+mod custody;
 #[cfg(test)]
 mod deadlines;
 mod episodes;
@@ -45,9 +46,18 @@ pub use violation::{Check, Violation};
 
 /// Runs one seed, on one thread.
 pub fn run(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || scenario::play(seed)))
+}
+
+/// Runs one seed with retention's limits scaled down, and follows every copy of every commit.
+pub fn run_custody(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || custody::play(seed)))
+}
+
+fn on_a_new_thread(run: impl FnOnce() -> Outcome + Send) -> Outcome {
     // Larch shares a large save among its pool's threads, whose timing no seed decides.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("one more thread can start");
-    pool.install(|| simulate(verbosity, || scenario::play(seed)))
+    pool.install(run)
 }
 
 /// Runs one seed's bad nights on this thread, and weighs each van's bytes.

@@ -230,6 +230,7 @@ impl World {
         let earlier = machine.known.commits.clone();
         let audited = revoked_keys(&replica).and_then(|revoked| {
             let has_moved = self.machines[index].known.audit(&replica, index, &mut self.history)?;
+            self.audit_copies(index, &replica)?;
             self.audit_revoked(index, revoked, &earlier).map(|()| has_moved)
         });
         let has_moved = self.judge(index, audited);

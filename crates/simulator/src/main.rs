@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use larch_simulator::{Cost, Outcome, Verbosity, run, run_nights};
+use larch_simulator::{Cost, Outcome, Verbosity, run, run_custody, run_nights};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -36,6 +36,9 @@ struct Arguments {
     /// How many to run at once.
     #[arg(long, default_value_t = thread::available_parallelism().map_or(1, usize::from))]
     threads: usize,
+    /// Scales retention's limits down, loses depots often, and follows every copy of every commit.
+    #[arg(long, conflicts_with = "nights")]
+    custody: bool,
     /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
     #[arg(long)]
     nights: bool,
@@ -46,7 +49,11 @@ struct Arguments {
 
 impl Arguments {
     fn runner(&self) -> fn(u64, Verbosity) -> Outcome {
-        if self.nights { run_nights } else { run }
+        match (self.nights, self.custody) {
+            (true, _) => run_nights,
+            (_, true) => run_custody,
+            _ => run,
+        }
     }
 }
 

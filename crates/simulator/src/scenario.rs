@@ -76,6 +76,8 @@ pub struct Plan {
     /// Whether depots go on to switch that off and on.
     pub switches_fields: bool,
     pub carries_bundles: bool,
+    /// Whether every disk is held to the [standing rule of custody](crate::custody).
+    pub follows_copies: bool,
     pub slow_jobs_in_sixteen: u64,
     pub episode: Option<Episode>,
     /// Whether its megabytes may meet the thinnest links, which earns the fleet more time.
@@ -87,7 +89,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    fn new(random: &mut Random) -> Plan {
+    pub fn new(random: &mut Random) -> Plan {
         fn some<T: Copy>(random: &mut Random, all: &[(T, usize)], in_four: u64) -> Vec<T> {
             let kept = all.iter().filter(|_| random.below(4) < in_four);
             kept.flat_map(|&(item, weight)| std::iter::repeat_n(item, weight)).collect()
@@ -107,6 +109,7 @@ impl Plan {
             merges_fields,
             switches_fields: merges_fields && random.below(3) == 0,
             carries_bundles: random.below(3) == 0,
+            follows_copies: false,
             slow_jobs_in_sixteen: random.pick(&[0, 1, 2, 6]),
             episode: None,
             is_episode_slow: false,
@@ -151,7 +154,10 @@ impl Plan {
 
 pub async fn play(seed: u64) {
     let mut random = Random::new(seed);
-    let plan = Plan::new(&mut random);
+    play_out(Plan::new(&mut random), random).await;
+}
+
+pub async fn play_out(plan: Plan, random: Random) {
     let actions = plan.actions;
     let act = async |world: &Shared| {
         for _ in (0..actions).take_while(|_| !trace::has_failed()) {

@@ -126,6 +126,7 @@ impl World {
                     barred.iter().any(|it| it.is_here && !self.is_named_at_a_depot(it.id)),
                     "hides a barred commit",
                 ),
+                (barred.iter().any(|it| self.is_to_be_accepted(it)), "has a barred commit to accept"),
                 (!inbox.is_empty(), "has commits that are not merged"),
                 (machine.known.mainline != mainline, "is on another mainline"),
                 (origin.has_saves, "has saves that are not shared"),
@@ -134,6 +135,7 @@ impl World {
             ];
             let reason = reasons.iter().find(|(applies, _)| *applies);
             unsettled = unsettled.or(reason.map(|(_, reason)| format!("{} {reason}", machine.name)));
+            needed.extend(barred.iter().filter(|it| self.is_to_be_accepted(it)).map(|it| it.id));
             needed.extend(inbox.iter().chain(machine.known.commits.iter()));
             needed.extend(status.waiting.iter().flat_map(|waiting| &waiting.needs));
         }

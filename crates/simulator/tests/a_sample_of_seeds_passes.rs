@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use larch_simulator::{Verbosity, run};
+use larch_simulator::{Verbosity, run, run_custody};
 
 /// A sample that missed any of these would say little.
 const MUST_HAPPEN: [&str; 19] = [
@@ -45,6 +45,25 @@ fn sample(seeds: Range<u64>) {
 fn a_wait_for_a_barred_commit_lets_the_fleet_go_quiet() {
     for seed in [21967, 22580] {
         assert_eq!(run(seed, Verbosity::Silent).violation, None, "see `larch-sim --replay {seed}`");
+    }
+}
+
+#[test]
+fn no_copy_is_lost_when_small_stores_cross_the_limits_of_retention() {
+    let mut happened = BTreeSet::new();
+    for seed in 0..100 {
+        let outcome = run_custody(seed, Verbosity::Silent);
+        assert_eq!(outcome.violation, None, "see `larch-sim --custody --replay {seed}`");
+        happened.extend(outcome.counts.into_keys());
+    }
+    for kind in [
+        "custody: a copy is dropped that 2 depots had",
+        "fault: a depot is restored from a copy",
+        "fault: a van is revoked",
+        "bundle: goes there and back",
+        "crew: Collect",
+    ] {
+        assert!(happened.contains(kind), "no seed led to {kind:?}");
     }
 }
 
