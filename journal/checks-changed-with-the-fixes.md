@@ -24,7 +24,7 @@ the image's joins taken out, those scripts fail.
 | Check | What it allows | Why it stays |
 |---|---|---|
 | A twin's original may seal joins, once the twin has merged a commit that both had only on a local branch | A needless side, and no loss | The original cannot tell which of the two is the copy. Until that merge it is held to plain saves |
-| By field, the oracle lets a save over a guessed record write the fields that may be guesses, and every field if it has not read that mainline | A needless dispute in such a field | Larch restates those fields, or the save could be lost |
+| By field, the oracle lets a save over a guessed record write the fields that mainline has otherwise or that a withdrawn write wrote, and every field if it has not read that mainline | A needless dispute in such a field | Larch restates those fields, or the save could be lost |
 | `own_writes_show` reads no tag for a disk that is lost before the checkpoint | A write hidden until the checkpoint, which is strict | The tags are lost with the disk |
 | `no_stale_reads` allows a replaced value as a side after any write-off | A needless side between checkpoints | It is documented, but the rule does not ask which keys the lost commit wrote |
 | An unreadable parcel after a failed read, on any replica | A parcel damaged by something else | It is fetched again, and `verify` stays strict |

@@ -14,3 +14,7 @@ that was pending or had merged. Promise 67 has its first wording again.
 `own_writes_show` now require the tag.
 
 **Cost.** More vans make the tag, which keeps a version until it is deleted. The author's branch shows no newer work until a depot has the commit again.
+
+**Tests that changed.** Three histories of the model have a van write on a mainline that has written off its own commit: both of `a_late_commit_stays_withdrawn.rs`, and
+`a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work`. The branch now waits, so it showed the van's own value, which the write rightly replaced.
+Each has a `merge main` added to reach the old situation, and expects what it did before.

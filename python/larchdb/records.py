@@ -51,12 +51,17 @@ class Conflict(NamedTuple):
     sides: Sides
 
 
-class Change(NamedTuple):
-    """How a key differs between two versions. None is absence."""
-
+class _Change(NamedTuple):
     key: bytes
     old: bytes | None
     new: bytes | None
+
+
+class Change(_Change):
+    """How a key differs between two versions. None is absence."""
+
+    provisional: bool = False
+    """Whether mainline may never have `new`, as when it is a van's guess at a withdrawal."""
 
 
 class Mark(NamedTuple):
@@ -97,7 +102,7 @@ class Write(_Write):
     """What one commit did to a key."""
 
     provisional: bool = False
-    """Whether `new` is only what the author expected of taking writes back. A depot gives the real result."""
+    """Whether mainline may never have had `new`, as when it is a van's guess at a withdrawal."""
 
 
 class History(NamedTuple):

@@ -53,3 +53,18 @@ def test_a_van_can_say_what_changed_overnight(depot: Replica, tmp_path: Path) ->
     evening = van.snapshot("main@evening")
     assert dict(evening) == {b"old": b"1"} and van.snapshot(night.evening).root == evening.root
     assert list(evening.diff(van.snapshot("main"))) == [(b"new", None, b"2"), (b"old", b"1", None)]
+
+
+def test_changes_say_what_is_only_a_vans_guess(depot: Replica, tmp_path: Path) -> None:
+    with depot.serve("127.0.0.1:0") as server:
+        van = larchdb.clone(server.address, tmp_path / "van", depot.invite("van-1"))
+        crew = van.branch()
+        crew["a"] = "1"
+        van.sync(server.address)
+    crew.revert(next(crew.log()).id)
+    crew["b"] = "2"
+    assert [(it.key, it.provisional) for it in van.snapshot("main").diff(crew)] == [
+        (b"a", True),
+        (b"b", False),
+    ]
+    assert [it.provisional for it in van.changes(next(crew.log()).id)] == [True]

@@ -1,10 +1,12 @@
 //! A van can only guess what withdrawing a merged write leaves. No save is lost to that guess, and a depot makes none.
 #![allow(clippy::unwrap_used)]
 
+mod http_support;
 mod story;
 mod support;
 
 use itertools::Itertools;
+use larchdb::files::{ExportOptions, Format, ImportOptions, ReadOptions, read};
 use larchdb::{Edit, ErrorKind, KeyRange, Role, State};
 use story::{KEY, Story};
 use support::{home, main_of};
@@ -187,4 +189,38 @@ fn undo_takes_back_the_guessed_value_with_the_rest_of_its_save() {
         assert_eq!(branch.undo().unwrap().get("earlier").unwrap(), None);
         story.ends_as("B");
     }
+}
+
+#[test]
+fn an_export_says_that_it_has_a_guess() {
+    let story = Story::whole(WRONG_GUESS);
+    let notes = |range| {
+        let (van, options) =
+            (story.replica("v1"), ExportOptions { format: Format::JsonLines, range, name: None });
+        van.export(van.default_branch(), &options, std::io::sink(), drop).unwrap().notes
+    };
+    assert!(notes(KeyRange::ALL).concat().contains("\"k\", and perhaps others, is provisional"));
+    assert!(notes(KeyRange::prefix(b"j")).is_empty());
+}
+
+#[test]
+fn so_do_a_diff_and_a_watch_over_http() {
+    let story = Story::whole(WRONG_GUESS);
+    story.replica("v1").tag("before", "main").unwrap();
+    let served = http_support::Served::of(story.replica("v1"), tempfile::tempdir().unwrap());
+    for request in ["GET /v1/diff", "GET /v1/watch?since=before"] {
+        let row = served.client.stream(request).next().unwrap().unwrap();
+        assert_eq!((&row["key"], &row["provisional"]), (&KEY.into(), &true.into()), "{request}");
+    }
+}
+
+#[test]
+fn a_file_that_replaces_all_deletes_a_key_that_is_guessed_to_be_absent() {
+    let story =
+        Story::tell(false, "-", "v1 put B as mine; v2 put B; v2 sync; v1 sync; v1 revert mine; v1 shows -");
+    let file =
+        read(&br#"{"key":"j","value":"1"}"#[..], &ReadOptions::default(), story.fleet.dir.path()).unwrap();
+    let options = ImportOptions { replace: Some(KeyRange::ALL), force: true, ..ImportOptions::default() };
+    home(&story.replica("v1")).import_with(file, &options, || Ok(())).unwrap();
+    story.ends_as("-|B");
 }

@@ -61,3 +61,54 @@ fn a_restored_depot_serves_old_vans_and_takes_back_later_work() {
     }
     assert_eq!(states(&main_of(&away)), expected);
 }
+
+#[test]
+fn a_backup_that_waits_for_a_transaction_has_all_that_was_done_meanwhile() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    let survey = van.create_branch("survey", "main").unwrap();
+    van.create_branch("idea", "main").unwrap().put("idea", "merged").unwrap();
+    survey.put("draft", "unsealed").unwrap();
+    home(&van).put("early", "unsealed").unwrap();
+    let copy = std::thread::scope(|scope| {
+        let mut backing_up = None;
+        let saved = survey.transaction(|entries| {
+            backing_up = Some(scope.spawn(|| van.back_up(fleet.dir.path().join("copy")).unwrap()));
+            let crew = scope.spawn(|| {
+                eventually("the backup has begun", || !van.snapshot("idea").unwrap().origin().has_saves);
+                home(&van).merge("idea").unwrap();
+                home(&van).put("first", "save").unwrap();
+            });
+            crew.join().unwrap();
+            entries.put("second", "save");
+            Ok::<_, larchdb::Error>(())
+        });
+        saved.unwrap();
+        backing_up.unwrap().join().unwrap()
+    });
+    assert!(copy.snapshot("survey").unwrap().contains("second").unwrap());
+    assert!(home(&copy).snapshot().unwrap().contains("first").unwrap());
+    home(&van).undo().unwrap();
+    assert!(home(&van).undo().is_err());
+}
+
+#[test]
+fn a_backup_of_two_busy_branches_is_of_one_moment() {
+    let fleet = Fleet::with_keys(1);
+    let (van, is_done) = (fleet.van("van-1"), AtomicBool::new(false));
+    let branches = [home(&van), van.create_branch("survey", "main").unwrap()];
+    let save = |round: u32| branches.iter().for_each(|it| drop(it.put("round", round.to_string()).unwrap()));
+    save(0);
+    let copies = std::thread::scope(|scope| {
+        scope.spawn(|| (1..).take_while(|_| !is_done.load(Relaxed)).for_each(save));
+        let copies = [0, 1, 2, 3].map(|number| van.back_up(fleet.dir.path().join(format!("copy-{number}"))));
+        is_done.store(true, Relaxed);
+        copies
+    });
+    for copy in copies.map(Result::unwrap) {
+        let versions = branches.each_ref().map(|it| copy.snapshot(it.name()).unwrap());
+        assert!(versions.iter().all(|it| !it.origin().has_saves));
+        let [first, second] = versions.map(|it| text(&it, "round").unwrap().parse::<u32>().unwrap());
+        assert!(first == second || first == second + 1, "{first} {second}");
+    }
+}

@@ -121,3 +121,15 @@ fn a_van_shows_the_earlier_save_that_it_put_a_side_back_to() {
     let disputed = "v1 put B; v1 put C; v1 send; v2 put Z; v2 sync";
     Story::whole(&format!("{disputed}; v1 put B; v1 get; v1 shows B|Z")).ends_as("B|Z");
 }
+
+#[test]
+fn no_side_has_a_value_that_was_replaced() {
+    Story::by_field("v1 put Bx; v1 put By; v2 put Cw").ends_as("By|Cw");
+    // Each of these crews is a party to one dispute, and found the other field as it was before both.
+    let story = Story::by_field("v1 put Bx; v2 put Cx; v3 put Ay; d put Az; v1 sync; v2 sync; v3 sync");
+    let text = sides(&story.fleet.depot).concat();
+    assert_eq!(
+        ["A", "B", "C", "x", "y", "z"].map(|it| text.contains(it)),
+        [false, true, true, false, true, true]
+    );
+}

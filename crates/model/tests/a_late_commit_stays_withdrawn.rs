@@ -10,7 +10,8 @@ fn end_of_k(history: &str) -> String {
 }
 
 const TWO_WRITES: &str = "d1 put k -; v1 set k B; v1 sync d3; v1 set k C";
-const WRITTEN_OFF: &str = "v1 send d1; d1 write-off; v1 load d1; v1 set k D";
+/// The branch would wait for its own commit, so the crew merges the mainline that lacks it.
+const WRITTEN_OFF: &str = "v1 send d1; d1 write-off; v1 load d1; v1 merge main; v1 set k D";
 
 #[test]
 fn the_write_under_one_that_was_undone_is_a_side() {

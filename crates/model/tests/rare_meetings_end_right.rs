@@ -43,7 +43,10 @@ fn a_rewritten_row_conflicts_with_a_deletion_though_an_older_export_lacks_it() {
 fn a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work() {
     let resolved =
         "fields; v2 set j C..; v1 put j ..q; v2 send d1; v2 set j ..q; v2 sync d2; v1 sync d2; v1 set j ..q";
-    ends("j=-|Axq", &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v1 load d1; v1 set j -"));
+    ends(
+        "j=-|Axq",
+        &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v1 load d1; v1 merge main; v1 set j -"),
+    );
     let disputed = "fields; v1 set k .y.; d2 set k Byp; v1 sync d2; d2 set k .._; v1 set k ..q; v1 load d2";
     ends("k=Cy_|Cyq", &format!("{disputed}; v1 send d1; d1 write-off; v1 revert 3; d1 set k C.."));
 }
@@ -130,7 +133,25 @@ fn neither_undo_nor_a_pick_goes_by_the_old_state_of_a_join() {
 fn a_save_keeps_a_guessed_field_that_mainline_has_only_from_a_withdrawn_write() {
     let put_back =
         "v1 set j ..q; v1 sync d2; v1 set j -; v1 commit; d2 set j .y.; v1 set j B..; v1 send d2; v1 undo";
-    ends("j=Bxp", &format!("fields; {put_back}; v1 set j ..q; v1 load d2; v1 set j .x."));
+    ends("j=Axq|Bxp", &format!("fields; {put_back}; v1 set j ..q; v1 load d2; v1 set j .x."));
+}
+
+#[test]
+fn or_the_absence_of_one_that_the_van_has_never_seen() {
+    let whole = "v1 set k .~~; v1 commit; v1 set k B..; v1 commit; v1 revert 1; d1 fields on; v1 sync d1";
+    ends("k=Bxp|B~~", &format!("records; {whole}; v1 revert 0; v1 set k B.."));
+}
+
+#[test]
+fn or_one_that_stood_only_while_a_withdrawn_edit_rested_on_it() {
+    let resolved =
+        "fields; v1 set k B..; d2 set k T; v1 load d2; v1 set k .x.; v1 sync d1; v1 set k .y.; v1 commit";
+    ends("k=Ayp|Byp|T", &format!("{resolved}; v1 revert 1; v1 sync d1; v1 revert 0; v1 set k .y."));
+}
+
+#[test]
+fn undo_takes_back_both_keys_of_a_save_that_restated_one() {
+    ends("k=B", "v1 set k B; v2 set k B; v2 sync d1; v1 sync d1; v1 revert 0; v1 save C A; v1 undo");
 }
 
 #[test]

@@ -78,9 +78,15 @@ impl Record for Conflict {
     }
 }
 
-impl Record for Update {
+/// With whether it is provisional.
+impl Record for (Update, bool) {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        record!(py, Change(self.key.to_python(py)?, self.old.to_python(py)?, self.new.to_python(py)?))
+        let (Update { key, old, new }, is_provisional) = self;
+        let change = record!(py, Change(key.to_python(py)?, old.to_python(py)?, new.to_python(py)?))?;
+        if is_provisional {
+            change.setattr("provisional", true)?;
+        }
+        Ok(change)
     }
 }
 

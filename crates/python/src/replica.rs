@@ -148,7 +148,7 @@ impl Replica {
 
     fn changes(&self, py: Python, commit: &str, keys: Keys) -> Result<Stream> {
         Stream::new(self.read(py, |replica| replica.show(commit))?, |view| {
-            Ok(Box::new(view.updates(keys.0)?))
+            Ok(Box::new(view.changes(keys.0)?))
         })
     }
 

@@ -108,7 +108,9 @@ impl Snapshot {
 
     fn diff(&self, new: &Snapshot, keys: Keys) -> Result<Stream> {
         let versions = larchdb::Comparison { old: self.0.get()?.clone(), new: new.0.get()?.clone() };
-        Stream::new(versions, |versions| Ok(Box::new(versions.updates(keys.0))))
+        Stream::new(versions, |versions| {
+            Ok(Box::new(versions.new.guesses()?.marking(versions.updates(keys.0))))
+        })
     }
 
     fn log(&self, after: Option<&str>) -> Result<Stream> {

@@ -76,9 +76,9 @@ pub trait Item: Record + Send + 'static {
     fn bytes(&self) -> usize;
 }
 
-impl Item for Update {
+impl Item for (Update, bool) {
     fn bytes(&self) -> usize {
-        [&self.old, &self.new].into_iter().filter_map(State::value).map(Bytes::len).sum()
+        [&self.0.old, &self.0.new].into_iter().filter_map(State::value).map(Bytes::len).sum()
     }
 }
 

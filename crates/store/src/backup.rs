@@ -7,7 +7,7 @@ use crate::directory::Directory;
 use crate::processes::Word;
 use crate::record::is_set_aside;
 use crate::walk::Walk;
-use crate::{Batch, Options, Result, Store};
+use crate::{Batch, Options, Result, Session, Store};
 
 impl Store {
     /// Copies every record, and the nodes that they reach, into a new store in `dir`.
@@ -15,7 +15,12 @@ impl Store {
     /// Writes and collections go on meanwhile. The copy shares no file with this store, and does not
     /// open until it is whole and durable. If any node is damaged, no copy is left.
     pub fn back_up(&self, dir: &Path) -> Result<Store> {
-        let (session, log) = (self.session()?, &self.core.log);
+        self.back_up_as_of(self.session()?, dir)
+    }
+
+    /// [`back_up`](Store::back_up), of what one of its sessions reads.
+    pub fn back_up_as_of(&self, session: Session, dir: &Path) -> Result<Store> {
+        let log = &self.core.log;
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
             let (mut walk, mut left_out) = (Walk::marking(&self.core), Batch::default());
             walk.mark(&session.catalog().fold.trees())?;

@@ -37,6 +37,7 @@ impl Replica {
     ) -> Result<Exported> {
         let (from, range) = (self.snapshot(revision)?, &options.range);
         let has_conflicts = from.stored_conflicts(range.clone()).next().transpose()?.is_some();
+        let guess = from.guesses()?.keys(range.clone()).next().transpose()?;
         let mut source = Selection::new(&from, range.clone());
         (source.has_conflicts, source.progress) = (has_conflicts, &progress);
         let (mut left_out, mut left_out_count) = (Vec::new(), 0);
@@ -50,9 +51,15 @@ impl Replica {
         let keys = larch_formats::write(&how, &source, out, leave_out)?;
         // A replica on a full or read-only disk must still give up its data.
         let failure = self.note_export(&from, revision, export, options).err();
-        let notes = Vec::from_iter(failure.map(|error| {
+        let mut notes = Vec::from_iter(failure.map(|error| {
             let file = options.name.as_deref().unwrap_or("this file");
             format!("the export could not be noted, so an import of {file} may refuse rows that other work has changed: {error}")
+        }));
+        notes.extend(guess.map(|key| {
+            format!(
+                "the key \"{}\", and perhaps others, is provisional until a depot has merged a withdrawal; for a file that is certain, sync and export again",
+                key.escape_ascii()
+            )
         }));
         Ok(Exported { keys, left_out_count, left_out, has_conflicts, notes, from })
     }

@@ -121,11 +121,17 @@ impl Branch {
         let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
         let gone =
             shown.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range.clone()));
+        // A file that is to be the whole range also means the absence of a key which is only guessed to be absent.
+        let guesses = edit.guesses()?;
+        let is_whole_range = !needs_proof || (is_list && !has_stamps && lookalikes.is_empty());
+        let guessed =
+            replaced.filter(|_| is_whole_range).into_iter().flat_map(|range| guesses.keys(range.clone()));
         let all_rows = |edits| {
-            with_deletions(with_lacking(session, contents, edits, replaced), gone).map(move |row| {
-                each_row()?;
-                row
-            })
+            with_deletions(with_deletions(with_lacking(session, contents, edits, replaced), gone), guessed)
+                .map(move |row| {
+                    each_row()?;
+                    row
+                })
         };
         let is_first = version.is_empty()
             && head.tips.is_empty()

@@ -117,6 +117,9 @@ impl Judge<'_> {
             }
             Base::Unproven(doubt) => {
                 self.overwrite(row, state, &mut outcome)?;
+                if self.if_stale == IfStale::Overwrite {
+                    self.restate(key, state, &mut outcome)?;
+                }
                 // One more side of an open conflict replaces nothing, and so needs no proof. In an export, the row
                 // may have been imported before.
                 let is_a_side =

@@ -8,7 +8,7 @@ use larch_trust::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::change::Measured;
-use super::rules::SoundRecords;
+use super::rules::{CurrentSides, SoundRecords};
 use super::sight::Sight;
 use super::version::write_near;
 use super::{Change, Commit, CommitId, HeldCommit, Mainline, Rules, Stored, Summary, Version, view};
@@ -89,7 +89,11 @@ impl BranchHead {
             writes_off,
             certificate: identity.certificate.clone(),
             summary: Summary { edits: counts.edits.max(marks.len()), tally: Some(counts.tally), ..summary },
-            rules: if merges_fields { Rules::default().with(&SoundRecords) } else { Rules::default() },
+            rules: if merges_fields {
+                Rules::default().with(&SoundRecords).with(&CurrentSides)
+            } else {
+                Rules::default()
+            },
             marks: Commit::root_of_marks(marks),
         };
         let (id, signature, arrived) = (commit.id(), commit.sign(identity), commit.summary.sealed());

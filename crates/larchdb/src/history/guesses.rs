@@ -10,10 +10,9 @@ use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::branch::beyond;
-use super::settle::{Act, guessed_fields, may_be_object};
+use super::settle::{guessed_fields, may_be_object};
 use super::{
     BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, Version, is_on_a_depot, plain_record,
-    tables,
 };
 use crate::Result;
 use crate::encoding::encode;
@@ -107,51 +106,25 @@ impl Guesses {
         updates.map(move |update| update.and_then(|update| self.contains(&update.key).map(|is| (update, is))))
     }
 
-    /// `marks`, with one for each of them that `saves` edit as a record, if they leave a guessed field as it seemed.
+    /// `marks`, with one for each of them that `saves` edit as a record. It names the fields that they leave as they
+    /// seemed, though `mainline` has them otherwise. A depot finds any others that were guessed wrongly.
     pub(crate) fn mark_restated(&self, mainline: Version, saves: Change, mut marks: Tree) -> Result<Tree> {
         let is_record = |state: &State| state.values().all(|it| it.as_deref().is_some_and(may_be_object));
         let is_by_field = |it: &Update| is_record(&it.old) && is_record(&it.new) && !it.new.is_conflict();
         let mark = |save: Result<Update>| {
             let save = save?;
-            let mut paths = guessed_fields(
-                &mainline.state(&self.session, &save.key)?,
-                &save,
-                &self.withdrawn(&save.key)?,
-            );
+            let mut paths = guessed_fields(&mainline.state(&self.session, &save.key)?, &save);
             if encode(&paths).len() > MOST_PATH_BYTES {
                 paths = vec![Vec::new()];
             }
-            Ok((!paths.is_empty()).then_some((save.key, Mark::Restate(paths))))
+            Ok((save.key, Mark::Restate(paths)))
         };
         for keys in batches(self.keys(KeyRange::ALL), |key| key.len() + size_of::<Update>()) {
             let keys = keys?;
             let edited = saves.updates_of(&self.session, &keys)?.flatten_ok().filter_ok(is_by_field);
-            marks =
-                Mark::add(&self.session, marks, edited.map(mark).flatten_ok().collect::<Result<Vec<_>>>()?)?;
+            marks = Mark::add(&self.session, marks, edited.map(mark).collect::<Result<Vec<_>>>()?)?;
         }
         Ok(marks)
-    }
-
-    /// The merged writes to `key` that the version withdraws, as far as their commits are here.
-    fn withdrawn(&self, key: &Bytes) -> Result<Vec<Act>> {
-        let (session, mut acts) = (&self.session, Vec::new());
-        for &marks in &self.marks {
-            for &target in Mark::of(session, marks, key)?.iter().flat_map(Mark::targets) {
-                if self.ledger.has_merged(session, target)?
-                    && let Some(held) = tables::COMMITS.get(session, &target)?
-                {
-                    let update = held
-                        .change
-                        .updates_of(session, std::slice::from_ref(key))?
-                        .next()
-                        .transpose()?
-                        .flatten();
-                    let mark = Mark::of(session, held.marks, key)?;
-                    acts.extend(update.map(|update| Act::new(&held, Some(update), mark)));
-                }
-            }
-        }
-        Ok(acts)
     }
 
     /// Those in `range`, ascending.

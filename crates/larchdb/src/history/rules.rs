@@ -11,7 +11,7 @@ use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 /// Every rule that this release can merge by. A tag is never used for another rule.
-const KNOWN: &[Known] = &[known::<SoundRecords>()];
+const KNOWN: &[Known] = &[known::<SoundRecords>(), known::<CurrentSides>()];
 
 /// A commit travels in one message. A rule that has more to say puts it in the commit's marks.
 pub const MOST_RULE_BYTES: usize = 32 << 10;
@@ -33,6 +33,17 @@ pub struct SoundRecords;
 
 impl Rule for SoundRecords {
     const TAG: u32 = 1;
+}
+
+/// Rule 2, which every commit that merges by field names too:
+///
+/// - Where several fields are in dispute, a side has one of the latest values in each.
+/// - A key that is marked [`Restate`](super::Mark::Restate) also has the fields written that its branch guessed wrongly.
+#[derive(Serialize, Deserialize)]
+pub struct CurrentSides;
+
+impl Rule for CurrentSides {
+    const TAG: u32 = 2;
 }
 
 struct Known {

@@ -11,7 +11,7 @@ use larch_tree::Hash;
 use super::contest::Contest;
 use super::reader::KeyReader;
 use super::replay::{Replay, is_on_lost_work};
-use super::settle::{Act, Case, Kind};
+use super::settle::{Act, Case, Kind, restate_wrong_guesses};
 use super::sight::Listing;
 use super::{CommitId, HeldCommit, Ledger, Sight, State, format_1};
 use crate::Result;
@@ -107,11 +107,12 @@ impl<'a> Window<'a> {
     }
 
     fn verdict(&self, start: Option<&State>) -> Result<(State, bool)> {
-        let acts = if self.do_buried_writes_matter()? {
+        let mut acts: Vec<_> = if self.do_buried_writes_matter()? {
             self.inside.iter().map(|&id| self.act(id)).try_collect()?
         } else {
             self.acts.values().cloned().collect_vec()
         };
+        restate_wrong_guesses(self.sight, start, &mut acts)?;
         let verdict = Case::new(self.sight, start, &acts).settle(|id| !self.acts.contains_key(&id))?;
         Ok((verdict.state.with_base(self.base(&verdict.writers)?), verdict.has_nameless_side))
     }

@@ -6,7 +6,6 @@
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use itertools::Itertools;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
@@ -222,40 +221,8 @@ impl Replica {
         Ok(found)
     }
 
-    /// Seals every branch's saves, and returns the branches. A disk that is full must still be backed up, so
-    /// there it leaves out those that it could not seal, and their saves are as in any other copy.
-    pub(super) fn seal_for_backup(&self) -> Result<Vec<String>> {
-        // A restored backup sends what the default branch has merged, and would never hear of an undo.
-        match self.session_for_sending(|_| true) {
-            Err(error) if error.is_full_disk() => {
-                tracing::warn!(%error, "do not undo a merge that this backup holds")
-            }
-            barred => drop(barred?),
-        }
-        let mut sealed = Vec::new();
-        let heads: Vec<_> = tables::BRANCHES.all(&self.session()?).try_collect()?;
-        for (name, head) in heads {
-            match head.has_saves().then(|| self.sealed(&name)).transpose() {
-                Ok(_) => sealed.push(name),
-                Err(error) if matches!(error.kind(), crate::ErrorKind::Disk | crate::ErrorKind::NotFound) => {
-                    tracing::warn!(branch = name, %error, "backing up a branch without committing its saves");
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(sealed)
-    }
-
-    /// Makes this fresh copy a backup of the moment when the `sealed` branches were sealed. Any saves that
-    /// they took after it came later than the call for a backup.
-    pub(super) fn finish_backup(&self, sealed: &[String]) -> Result<()> {
-        for name in tables::BRANCHES.keys(&self.session()?)?.iter().filter(|name| sealed.contains(name)) {
-            let mut edit = HeadEdit::begin_mending(self, name)?;
-            if edit.head.has_saves() {
-                edit.go_back(BranchHead { working: edit.head.sealed, ..edit.head.clone() })?;
-                edit.finish()?;
-            }
-        }
+    /// Makes this fresh copy a backup, which is a copy wherever it is put.
+    pub(super) fn finish_backup(&self) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         LIFE.set(&mut batch, &(), &Life { id: life(&session)?, place: None });
         Ok(session.commit(batch)?)

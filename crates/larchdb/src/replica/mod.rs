@@ -1,6 +1,7 @@
 //! The public API: every interface is a thin layer on [`Replica`].
 
 pub(crate) mod arrivals;
+mod backup;
 mod branch;
 mod comparison;
 pub(crate) mod copies;
@@ -237,8 +238,7 @@ impl Replica {
     /// goes on. The copy is verified. It has this replica's key: it is for taking this one's place, not for
     /// running beside it.
     pub fn back_up_anywhere(&self, dir: impl AsRef<Path>) -> Result<Replica> {
-        let sealed = self.seal_for_backup()?;
-        let store = self.0.store.back_up(dir.as_ref())?;
+        let store = self.0.store.back_up_as_of(self.moment_for_backup()?, dir.as_ref())?;
         let verified = store.verify();
         if !verified.as_ref().is_ok_and(|verified| verified.damaged.is_empty()) {
             store.discard()?;
@@ -249,7 +249,7 @@ impl Replica {
         }
         let copy =
             Replica::assemble(self.0.environment.clone(), dir.as_ref(), store, self.0.identity.clone());
-        copy.finish_backup(&sealed)?;
+        copy.finish_backup()?;
         Ok(copy)
     }
 

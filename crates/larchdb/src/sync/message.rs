@@ -72,7 +72,9 @@ pub const COMMITS_AS_TREES: Ability = "trees";
 pub const FACT_PAGES: Ability = "facts";
 /// Merges by [`SoundRecords`](crate::history::SoundRecords).
 pub const RULE_1: Ability = "rule 1";
-pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES, FACT_PAGES, RULE_1];
+/// And by [`CurrentSides`](crate::history::CurrentSides).
+pub const RULE_2: Ability = "rule 2";
+pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES, FACT_PAGES, RULE_1, RULE_2];
 
 tagged! {
     pub struct Hello {

@@ -80,6 +80,18 @@ fn an_older_edit_borrows_no_type_from_a_newer_one() {
 }
 
 #[test]
+fn a_conflict_of_older_commits_keeps_its_sides() {
+    let (fleet, [twice, once]) = fleet_with_vans();
+    put_without_the_rule(&fleet, &twice, feature("Polygon", 1, "B"));
+    put_without_the_rule(&fleet, &twice, feature("Polygon", 2, "B"));
+    put_without_the_rule(&fleet, &once, feature("Polygon", 3, "C"));
+    assert_eq!(
+        sides(&fleet),
+        [(1, "B"), (2, "B"), (3, "C")].map(|(at, owner)| feature("Polygon", at, owner))
+    );
+}
+
+#[test]
 fn a_depot_without_the_rule_cannot_clone_even_when_the_setting_is_off_again() {
     let (fleet, [van]) = fleet_with_vans();
     put(&fleet, &van, feature("Polygon", 2, "A"));

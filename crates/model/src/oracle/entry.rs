@@ -91,16 +91,15 @@ impl Entry {
             chain: occasion.sight.pending.clone(),
             ..Entry::bare(deed)
         };
-        // A van also writes the fields that it has only guessed: those that its mainline has otherwise, or has from a
-        // write that is being withdrawn.
+        // A van also writes the fields that it has guessed: those that its mainline has otherwise, and any that prove
+        // wrong. Only a withdrawn write can have hidden a field, and one that wrote a whole value may have hidden any.
         if entry.grain == Grain::Fields && entry.may_be_on_a_guess(earlier) {
-            let withdrawn = &taken_back(earlier, &entry.pending).may - &entry.pending;
+            let withdrawn = taken_back(earlier, &entry.knew).may;
             match on_mainline {
                 Some(held) => {
                     entry.may_restate = std::array::from_fn(|at| {
-                        let is_from =
-                            |&it: &usize| !earlier[it].fields[at].values.0.is_disjoint(&held.field(at).0);
-                        held.field(at) != entry.deed.shown.field(at) || withdrawn.iter().any(is_from)
+                        let wrote_it = |&it: &usize| !earlier[it].fields[at].values.0.is_empty();
+                        held.field(at) != entry.deed.shown.field(at) || withdrawn.iter().any(wrote_it)
                     })
                 }
                 None => entry.grain = Grain::Either,

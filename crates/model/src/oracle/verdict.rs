@@ -61,10 +61,9 @@ fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)]) -> Checked {
     for (field, claims) in claims {
         let allowed = Sides(claims.may.iter().map(|(_, value)| value.clone()).collect());
         is_disputed |= allowed.is_conflict();
-        // A side that disputes one field says nothing about another that is disputed too.
-        let is_exact = *field == WHOLE
-            || !found.is_conflict()
-            || (!allowed.is_conflict() && found.0.iter().all(|side| side.has_room_for(*field)));
+        // Where a deletion meets an edit, the edit's side needs the rest of its object.
+        let is_exact =
+            *field == WHOLE || !found.is_conflict() || found.0.iter().all(|side| side.has_room_for(*field));
         fault.unless(!is_exact || found.field(*field).0.is_subset(&allowed.0), || {
             format!("{found}, where only {allowed} can stand")
         })?;

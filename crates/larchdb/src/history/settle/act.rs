@@ -4,7 +4,7 @@ use bytes::Bytes;
 use larch_tree::Hash;
 
 use super::fields::may_be_object;
-use crate::history::rules::SoundRecords;
+use crate::history::rules::{CurrentSides, SoundRecords};
 use crate::history::{CommitId, HeldCommit, Mark, Side, State, Update};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +32,12 @@ pub struct Act {
     pub is_by_field: bool,
     /// The paths of the fields that it writes even so.
     pub restated: Vec<Vec<String>>,
+    /// Whether its branch only guessed at the fields that it leaves alone, and rule 2 has that checked.
+    pub is_on_a_guess: bool,
     /// Whether its commit names [`SoundRecords`].
     pub keeps_records_sound: bool,
+    /// Whether it names [`CurrentSides`].
+    pub keeps_sides_current: bool,
     /// Whether the fields that it leaves alone may hold the values of commits that are written off.
     pub may_carry_lost_work: bool,
     /// Such a write replaces all that it had seen.
@@ -47,6 +51,7 @@ impl Act {
     /// `update` is `None` for a key that the commit only marks.
     pub fn new(held: &HeldCommit, update: Option<Update>, mark: Option<Mark>) -> Act {
         let keeps_records_sound = held.commit.rules.has::<SoundRecords>();
+        let has_guessed = matches!(mark, Some(Mark::Restate(_)));
         // Without the rule, that mark makes no sense.
         let (mark, restated) = match mark {
             Some(Mark::Restate(_)) if !keeps_records_sound => (Some(Mark::Join), Vec::new()),
@@ -55,6 +60,7 @@ impl Act {
         };
         let mut act = Act { keeps_records_sound, restated, ..Act::draft(held.author(), update, mark) };
         act.id = held.id;
+        act.keeps_sides_current = held.commit.rules.has::<CurrentSides>();
         act.is_format_1 = held.commit.is_format_1();
         act.cuts_fields = held.commit.merges_fields && !act.is_format_1;
         act.is_by_field = held.commit.merges_fields
@@ -64,6 +70,7 @@ impl Act {
                 .iter()
                 .flat_map(|it| it.values())
                 .all(|it| it.as_deref().is_some_and(may_be_object));
+        act.is_on_a_guess = has_guessed && act.keeps_sides_current && act.is_by_field;
         act
     }
 
@@ -87,7 +94,9 @@ impl Act {
             cuts_fields: false,
             is_by_field: false,
             restated: Vec::new(),
+            is_on_a_guess: false,
             keeps_records_sound: false,
+            keeps_sides_current: false,
             may_carry_lost_work: false,
             is_format_1: false,
         }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::json::Object;
 
-use super::Act;
 use crate::history::{State, Update};
 
 /// Deeper objects merge whole, which bounds the work on any value.
@@ -62,28 +61,12 @@ pub fn may_be_object(text: &[u8]) -> bool {
     text.trim_ascii_start().starts_with(b"{")
 }
 
-/// The paths of the outermost fields that `save` leaves as its branch showed them, though that may be a guess: either
-/// `mainline` has them otherwise, or it may have them only thanks to one of the `withdrawn` writes.
-pub fn guessed_fields(mainline: &State, save: &Update, withdrawn: &[Act]) -> Vec<Vec<String>> {
+/// The paths of the outermost fields that `save` leaves as its branch showed them, which is not as `mainline` has them.
+pub fn guessed_fields(mainline: &State, save: &Update) -> Vec<Vec<String>> {
     let values = [mainline, &save.old, &save.new].map(|state| state.values().cloned().collect_vec());
-    let theirs = withdrawn
-        .iter()
-        .map(|act| [&act.old, &act.new].map(|it| it.values().cloned().collect_vec()))
-        .collect_vec();
-    let mut fields = Fields::of(values.iter().chain(theirs.iter().flatten()).flatten());
+    let mut fields = Fields::of(values.iter().flatten());
     let [merged, old, new] = values.map(|values| fields.distinct_parts(&values));
-    let mut is_doubtful = merged.iter().zip(&old).map(|(merged, old)| merged != old).collect_vec();
-    for (act, values) in withdrawn.iter().zip(theirs) {
-        let [found, left] = values.map(|values| fields.distinct_parts(&values));
-        let restated =
-            HashSet::<_>::from_iter(fields.at_paths(&act.restated).flat_map(|it| fields.within(it)));
-        for field in 0..fields.len() {
-            let is_written = !act.is_by_field || found[field] != left[field] || restated.contains(&field);
-            is_doubtful[field] |=
-                is_written && left[field].iter().any(|it| !it.is_object() && merged[field].contains(it));
-        }
-    }
-    let is_guessed = |field: usize| is_doubtful[field] && old[field] == new[field];
+    let is_guessed = |field: usize| merged[field] != old[field] && old[field] == new[field];
     let outermost = (0..fields.len()).filter(|&it| fields.around(it).find(|&it| is_guessed(it)) == Some(it));
     outermost.map(|field| fields.path(field)).collect()
 }

@@ -3,6 +3,7 @@
 
 mod act;
 mod fields;
+mod guessing;
 mod replacing;
 mod sides;
 
@@ -13,6 +14,7 @@ pub use act::{Act, Kind};
 use bytes::Bytes;
 use fields::{Fields, Part, Parts};
 pub use fields::{guessed_fields, may_be_object};
+pub use guessing::restate_wrong_guesses;
 use itertools::Itertools;
 use replacing::Judge;
 
@@ -226,7 +228,7 @@ impl<'a> Case<'a> {
             let Claim { act, covers, .. } = &self.claims[*claim];
             !covers.contains(&true) && is_left(claim) && act.is_some_and(|act| judge.stands(act))
         });
-        Ok(sides::verdict(self, cells.collect::<Result<_>>()?, respellings.collect()))
+        sides::verdict(self, cells.collect::<Result<_>>()?, respellings.collect())
     }
 
     /// The positions of an act's claims.

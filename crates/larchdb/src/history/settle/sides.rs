@@ -7,10 +7,11 @@ use larch_tree::MAX_VALUE;
 
 use super::fields::{Part, Parts};
 use super::{Case, Verdict};
+use crate::Result;
 use crate::history::{Side, State};
 
 /// `cells` has the latest claims at each field, ascending.
-pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>) -> Verdict {
+pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>) -> Result<Verdict> {
     // A joined record is a side as it stands, since its author did not say which fields it meant.
     let is_joined = |claim: &usize| {
         case.claims[*claim].act.is_some_and(|act| case.acts[act].adds_sides())
@@ -31,6 +32,11 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
         disputed.iter().flat_map(|&field| cells[field].iter().copied()).collect()
     };
 
+    let is_under_rule_2 =
+        |claim: &usize| case.claims[*claim].act.is_some_and(|act| case.acts[act].keeps_sides_current);
+    let disputes =
+        (disputed.len() > 1 && deciding.iter().any(is_under_rule_2)).then(|| agreement.disputes(&disputed));
+
     // The newest spelling of a value is kept.
     let spellings = cells.iter().flatten().chain(&respellings).sorted().rev().dedup();
     let sources = spellings.map(|&it| (&case.claims[it].side.value, &case.claims[it].parts)).collect_vec();
@@ -38,15 +44,17 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
     let mut with_agreed_fields = |claim: &usize| {
         let own = &case.claims[*claim];
         if case.fields.len() == 1 && !own.parts[0].is_object() {
-            return own.side.clone();
+            return Ok(own.side.clone());
         }
-        let value = values.entry(agreement.applied_to(&own.parts));
+        let current =
+            disputes.as_ref().map(|disputes| agreement.brought_up_to_date(*claim, disputes)).transpose()?;
+        let value = values.entry(agreement.applied_to(current.as_ref().unwrap_or(&own.parts)));
         let value = value.or_insert_with_key(|parts| case.fields.join(parts, &sources));
         let fits = value.as_ref().is_none_or(|value| value.len() <= MAX_VALUE);
         all_fit &= fits;
-        Side { value: if fits { value.clone() } else { own.side.value.clone() }, ..own.side.clone() }
+        Ok(Side { value: if fits { value.clone() } else { own.side.value.clone() }, ..own.side.clone() })
     };
-    let mut sides = deciding.iter().map(&mut with_agreed_fields).collect_vec();
+    let mut sides = deciding.iter().map(&mut with_agreed_fields).collect::<Result<Vec<_>>>()?;
     if !all_fit && cells.iter().flatten().any(|&claim| case.keeps_records_sound(claim)) {
         deciding = carriers(case, &cells);
         sides = deciding.iter().map(|&claim| case.claims[claim].side.clone()).collect();
@@ -55,11 +63,11 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
         sides.into_iter().chain(joined.iter().map(|&claim| case.claims[claim].side.clone())),
     );
     let acts = deciding.union(&joined).filter(|_| state.is_conflict()).map(|&claim| case.claims[claim].act);
-    Verdict {
+    Ok(Verdict {
         writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),
         has_nameless_side: acts.clone().any(|act| act.is_none()),
         state,
-    }
+    })
 }
 
 /// For a record that is too large to merge: the newest claims that, as they stand, hold every field's latest values.
@@ -108,6 +116,54 @@ impl Agreement<'_> {
                 && case.fields.is_geometry(&case.claims[claim].parts, field)
                 && members.iter().all(|cell| cell.binary_search(&claim).is_ok())
         })
+    }
+
+    /// For each field, the claims that are latest in a `disputed` field at or inside it, and that have a part there.
+    fn disputes(&self, disputed: &[usize]) -> Vec<BTreeSet<usize>> {
+        let mut parties = vec![BTreeSet::new(); self.cells.len()];
+        for &field in disputed {
+            for outer in self.case.fields.around(field) {
+                let has_part = |claim: &&usize| self.case.claims[**claim].parts[outer] != Part::Outside;
+                parties[outer].extend(self.cells[field].iter().filter(has_part));
+            }
+        }
+        parties
+    }
+
+    /// The claim's parts. In a dispute that it is no party to, what it has may have been replaced, so it takes a party's.
+    fn brought_up_to_date(&self, claim: usize, disputes: &[BTreeSet<usize>]) -> Result<Parts> {
+        let case = self.case;
+        let (mut parts, mut next) = (case.claims[claim].parts.clone(), vec![(0, claim)]);
+        while let Some((field, mut source)) = next.pop() {
+            if !disputes[field].contains(&source)
+                && let Some(party) = self.nearest(source, field, &disputes[field])?
+            {
+                let span = case.fields.within(field);
+                parts[span.clone()].copy_from_slice(&case.claims[party].parts[span]);
+                source = party;
+            }
+            if parts[field].is_object() {
+                next.extend(case.fields.inside(field).map(|inner| (inner, source)));
+            }
+        }
+        Ok(parts)
+    }
+
+    /// The newest of `parties` that agrees with the claim at `field`, or else that had seen it, or else of them all.
+    fn nearest(&self, claim: usize, field: usize, parties: &BTreeSet<usize>) -> Result<Option<usize>> {
+        let (claims, span) = (&self.case.claims, self.case.fields.within(field));
+        let agrees = |party: &usize| claims[*party].parts[span.clone()] == claims[claim].parts[span.clone()];
+        if let Some(party) = parties.iter().copied().rfind(agrees) {
+            return Ok(Some(party));
+        }
+        for &party in parties.iter().rev() {
+            if let Some((later, act)) = claims[party].act.zip(claims[claim].act)
+                && self.case.saw(later, act)?
+            {
+                return Ok(Some(party));
+            }
+        }
+        Ok(parties.last().copied())
     }
 
     /// One side's parts, with every field that nobody disputes as its latest writes have it.

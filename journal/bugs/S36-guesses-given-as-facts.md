@@ -1,0 +1,15 @@
+# S36. Some interfaces gave a van's guess as a fact
+
+**Found by** a tester of the interfaces, and the author of S6's fix, by reading.
+
+**How it showed.** After a van reverted a merged commit, HTTP's `diff` and `watch`, Python's `diff`, `changes` and watches, and exports gave the guessed value with no sign.
+
+**Cause.** Each interface asked for the guesses by itself, and these did not.
+
+**Fix.** `Guesses::marking` and `CommitView::changes` give each update with its flag, and every interface lists those. An export has a note that names the first such key.
+
+**Tests.** `an_export_says_that_it_has_a_guess` and `so_do_a_diff_and_a_watch_over_http`, in `a_guess_is_never_taken_for_a_fact.rs`, and Python's `test_changes_say_what_is_only_a_vans_guess`.
+
+**Cost.** None to speak of.
+
+**Left as it is.** Python's lookups and scans give plain bytes, and `is_provisional(key)` tells. An exported row has no mark: the one for conflicts changes what an import of it does.
