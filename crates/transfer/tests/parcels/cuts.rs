@@ -114,9 +114,9 @@ async fn a_download_ends_though_no_link_lasts_for_a_full_tls_record() {
 #[tokio::test(start_paused = true)]
 async fn a_link_on_which_one_piece_takes_minutes_still_delivers() {
     let (depot, van) = (Replica::new("depot"), Replica::new("van"));
-    let parcel = depot.put(100_000, 1);
+    let parcel = depot.put(MB, 1);
     let down = van.dial_at(&depot, 0.0024, 600).await;
     van.swarm.fetch(parcel, "depot").await.unwrap();
     van.assert_holds(parcel);
-    assert!(down.carried() < 120_000, "{}", down.carried());
+    assert!(down.carried() < 1_200_000, "{}", down.carried());
 }
