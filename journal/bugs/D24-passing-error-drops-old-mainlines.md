@@ -15,5 +15,17 @@ The keys to withdraw have no test of their own.
 
 **Cost.** Such a mainline takes room for up to 45 days. It is no longer a base for steps, and backups leave it out.
 
-**What is left.** Moves of the undo log, remembered exports and imports, and the order of commits are still dropped. They may be out
-of date by the time they can be read. Keeping them in place would let one lasting bad sector stop merging or collection for good, as in D7.
+**The rest.** Moves of the undo log, remembered exports and imports, and the order of commits were still dropped. Now the schema says
+of each table whether it holds anything of its own, and no such record is dropped for a failed read.
+
+- Most stay in their tables, so that undo, sending and imports keep them up to date. A second record tells the store to collect and
+  back up around them. Only the work that needs one fails. It goes after 45 days, or once a checksum shows that it is wrong.
+- The order of commits is written at every merge, so a new one starts, and the two are joined when the old can be read. An upgrade
+  that could not read the dates of old mainlines tries again.
+- A commit that had been set aside used to return to the inbox, even if it was a deleted branch's. It now returns to where it was.
+
+`a_sector_that_fails_for_a_while_costs_nothing` and `failing_reads_cost_nothing` in `crates/larchdb/tests/every_fault_in_turn` show it.
+While a sector stays unreadable, an undo or an import that needs it exits with 9, and backups leave that record out.
+
+Moving each record aside was the first plan. Each table would then need its own rule for what has gone stale meanwhile: a merge that
+was sent, an import that was undone, a branch that was deleted.

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use larch_store::{Access, Disk, MemoryDisk};
 use larchdb::bundle::Scope;
 use larchdb::sync::{CloneOptions, clone_over};
-use larchdb::{Bytes, Edit, Environment, Error, Replica, Role};
+use larchdb::{Bytes, Edit, Environment, Error, Goal, Replica, Role, Whereabouts};
 use support::damage::{frames, is_named};
 use support::*;
 
@@ -444,4 +444,237 @@ fn saves_that_outlive_a_salvage_replace_nothing() {
     let (depot, (van, has_lost)) = (open(&disks.depot), open_or_salvage(&disk));
     bundle(&van, &depot).unwrap();
     assert!(has_lost && states(&main_of(&depot))[key(0).as_bytes()].contains(&Some("surveyed".into())));
+}
+
+#[test]
+fn a_revert_holds_although_the_van_has_saved_that_commit_again() {
+    let sound = Disks::new();
+    let (depot, van, start) = (open(&sound.depot), open(&sound.van), frames(&sound.van).len());
+    home(&van).save([7, 150, 290].map(|n| Edit::put(key(n), "wrong"))).unwrap();
+    let bad = home(&van).commit("").unwrap().unwrap();
+    let day = Vec::from_iter(frames(&sound.van).into_iter().skip(start).filter(|(.., is_node)| *is_node));
+    bundle(&van, &depot).unwrap();
+    home(&depot).revert(&bad.to_string()).unwrap();
+    depot.integrate().unwrap();
+    home(&van).put(key(290), "right").unwrap();
+    for (one, other) in day.iter().tuple_combinations() {
+        println!("{one:?} and {other:?}");
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        van.tag("any", "main").unwrap();
+        [one, other, day.last().unwrap()]
+            .iter()
+            .for_each(|(path, at, _)| disks.van.spoil(path, *at).unwrap());
+        bundle(&van, &depot).unwrap();
+        disks.van.heal();
+        night(&van, &serve(&depot, &[]).address);
+        let arrived = states(&main_of(&depot));
+        for n in [7, 150] {
+            assert_eq!(arrived[key(n).as_bytes()], [Some(noise(n, 64).into())]);
+        }
+        assert!(arrived[key(290).as_bytes()].contains(&Some("right".into())));
+    }
+}
+
+#[test]
+fn a_bundle_leaves_local_branches_alone() {
+    let sound = Disks::new();
+    let start = frames(&sound.van).len();
+    open(&sound.van).create_branch("draft", "main").unwrap().put(key(7), "drafted").unwrap();
+    let disks = sound.copy();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    van.tag("any", "main").unwrap();
+    let nodes = frames(&sound.van).into_iter().skip(start).filter(|(.., is_node)| *is_node);
+    nodes.for_each(|(path, offset, _)| disks.van.spoil(&path, offset).unwrap());
+    bundle(&van, &depot).unwrap();
+    disks.van.heal();
+    assert_eq!(text(&van.snapshot("draft").unwrap(), &key(7)).unwrap(), "drafted");
+}
+
+#[test]
+fn edits_that_can_be_read_again_are_in_all_that_speaks_for_the_branch() {
+    let sound = Disks::new();
+    home(&open(&sound.van)).put("shed", "new").unwrap();
+    let has_shed = |snapshot: larchdb::Snapshot| assert_eq!(text(&snapshot, "shed").unwrap(), "new");
+    after_passing_errors(&sound, |van, _| {
+        has_shed(home(&van.back_up("/backup").unwrap()).snapshot().unwrap())
+    });
+    after_passing_errors(&sound, |van, depot| {
+        let served = serve(depot, &[]);
+        let _van = serve(van, &[&served.address]);
+        assert!(van.wait(Goal::Current, None).unwrap());
+        has_shed(main_of(depot));
+    });
+    after_passing_errors(&sound, |van, depot| {
+        home(van).put("typo", "oops").unwrap();
+        bundle(van, depot).unwrap();
+        let crew = home(van).undo().unwrap();
+        assert_eq!(text(&crew, "typo"), None);
+        has_shed(crew);
+    });
+}
+
+#[test]
+fn a_loss_that_nobody_was_told_of_ends_a_wait_unless_the_edits_are_back() {
+    let sound = Disks::new();
+    let start = frames(&sound.van).len();
+    home(&open(&sound.van)).put("shed", "new").unwrap();
+    for passes in [false, true] {
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        van.tag("any", "main").unwrap();
+        let nodes = frames(&sound.van).into_iter().skip(start).filter(|(.., is_node)| *is_node);
+        nodes.for_each(|(path, offset, _)| disks.van.spoil(&path, offset).unwrap());
+        bundle(&van, &depot).unwrap();
+        assert_eq!(van.transfers().unwrap().unwrap().work, Whereabouts::OnlyHere);
+        if passes {
+            disks.van.heal();
+            assert_eq!(text(&home(&open(&disks.van.copy())).snapshot().unwrap(), "shed").unwrap(), "new");
+        } else {
+            let served = serve(&depot, &[]);
+            let _van = serve(&van, &[&served.address]);
+            assert!(matches!(van.wait(Goal::Delivered, None), Err(Error::EditsLost(_))));
+        }
+    }
+}
+
+/// Zeroes 512 bytes of the log at each of many places between two frames, and checks the replica that salvage leaves.
+fn after_each_lost_sector(disk: &MemoryDisk, (start, end): (usize, usize), check: impl Fn(&Replica)) {
+    let all = frames(disk);
+    for offset in (all[start].1 + 64..all[end - 1].1 - 512).step_by(96) {
+        println!("byte {offset}");
+        let disk = disk.copy();
+        disk.open(&all[start].0, Access::Write).unwrap().write_at(&[0; 512], offset).unwrap();
+        let (replica, has_lost) = open_or_salvage(&disk);
+        has_lost.then(|| check(&replica));
+    }
+}
+
+#[test]
+fn a_lone_depot_keeps_what_it_merged_after_a_lost_sector() {
+    let disk = MemoryDisk::new();
+    let depot = Replica::init_in(on(&disk), Path::new(DIR), "depot-1").unwrap();
+    let merge = |key: String| {
+        home(&depot).put(key, "saved").unwrap();
+        depot.integrate().unwrap();
+        frames(&disk).len()
+    };
+    let marks = Vec::from_iter((0..8).map(|n| merge(format!("office/{n}"))));
+    depot.tag("evening", "main").unwrap();
+    after_each_lost_sector(&disk, (marks[0], marks[3]), |depot| {
+        let main = depot.integrate().unwrap().main;
+        assert!(depot.status().unwrap().waiting.is_empty());
+        assert_eq!(states(&main), states(&depot.snapshot("evening").unwrap()));
+        assert_eq!((main.len(), main.conflict_count()), (8, 0));
+    });
+}
+
+/// The lost sector may hold nodes of the last mainline, or of its ledger.
+#[test]
+fn a_lone_depot_keeps_or_names_what_it_merged_last() {
+    let disk = MemoryDisk::new();
+    let depot = Replica::init_in(on(&disk), Path::new(DIR), "depot-1").unwrap();
+    home(&depot).put("first", "saved").unwrap();
+    depot.integrate().unwrap();
+    let start = frames(&disk).len();
+    for key in ["one", "two"] {
+        home(&depot).put(key, "saved").unwrap();
+        home(&depot).commit("").unwrap();
+    }
+    depot.integrate().unwrap();
+    let end = frames(&disk).len();
+    home(&depot).put("last", "saved").unwrap();
+    after_each_lost_sector(&disk, (start, end), |depot| {
+        let named = depot.report_lost_edits().map_or_else(|lost| lost.to_string(), |()| String::new());
+        let main = depot.integrate().unwrap().main;
+        assert!(depot.status().unwrap().waiting.is_empty());
+        for key in ["first", "one", "two", "last"] {
+            assert!(text(&main, key).is_some() || !named.is_empty() && is_named(&named, key), "{key}");
+        }
+        depot.gc().unwrap();
+    });
+}
+
+#[test]
+fn a_deleted_branch_stays_unsent_although_its_commit_was_set_aside() {
+    let sound = Disks::new();
+    let (van, start) = (open(&sound.van), frames(&sound.van).len());
+    van.create_branch("trial", "main").unwrap().put("trial", "rejected").unwrap();
+    van.delete_branch("trial").unwrap();
+    let disks = sound.copy();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    van.tag("any", "main").unwrap();
+    let nodes = frames(&sound.van).into_iter().skip(start).filter(|(.., is_node)| *is_node);
+    nodes.for_each(|(path, offset, _)| disks.van.spoil(&path, offset).unwrap());
+    let served = serve(&depot, &[]);
+    van.repair(&served.address).unwrap();
+    disks.van.heal();
+    night(&van, &served.address);
+    assert_eq!(text(&main_of(&depot), "trial"), None);
+}
+
+#[test]
+fn corrections_after_a_lost_sector_outlive_a_salvage() {
+    let disks = Disks::new();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    let start = frames(&disks.van).len();
+    home(&van).put("slip", "wrong").unwrap();
+    home(&van).commit("").unwrap();
+    home(&van).delete("slip").unwrap();
+    home(&van).commit("").unwrap();
+    let end = frames(&disks.van).len();
+    home(&depot).save([key(0), "shed".into()].map(|key| Edit::put(key, "wrong"))).unwrap();
+    let mut mainline = Vec::new();
+    depot.write_bundle(&Scope::Since(main_of(&van).origin().mainline), &mut mainline).unwrap();
+    van.apply_bundle(&mainline[..]).unwrap();
+    home(&van).save([Edit::put(key(0), "surveyed"), Edit::delete("shed")]).unwrap();
+    after_each_lost_sector(&disks.van, (start, end), |van| {
+        let depot = open(&disks.depot.copy());
+        night(van, &serve(&depot, &[]).address);
+        let arrived = states(&main_of(&depot));
+        assert!(arrived[key(0).as_bytes()].contains(&Some("surveyed".into())));
+        for deleted in ["shed", "slip"] {
+            assert!(arrived.get(deleted.as_bytes()).is_none_or(|sides| sides.contains(&None)), "{deleted}");
+        }
+    });
+}
+
+#[test]
+fn edits_of_a_local_branch_come_back_for_its_merge_or_after_its_deletion() {
+    let sound = Disks::new();
+    let start = frames(&sound.van).len();
+    open(&sound.van).create_branch("draft", "main").unwrap().put("shed", "drafted").unwrap();
+    for is_deleted in [false, true] {
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        van.tag("any", "main").unwrap();
+        let nodes = frames(&sound.van).into_iter().skip(start).filter(|(.., is_node)| *is_node);
+        nodes.for_each(|(path, offset, _)| disks.van.spoil(&path, offset).unwrap());
+        van.repair(&serve(&depot, &[]).address).unwrap();
+        if is_deleted {
+            assert!(matches!(home(&van).merge("draft"), Err(Error::EditsLost(_))));
+            van.delete_branch("draft").unwrap();
+        }
+        disks.van.heal();
+        assert_eq!(text(&home(&van).merge("draft").unwrap(), "shed").unwrap(), "drafted");
+    }
+}
+
+/// The other keys of that leaf are only at the depot, so no save can rewrite it.
+#[test]
+fn a_save_into_a_ruined_leaf_of_mainline_is_refused_until_a_peer_has_mended_it() {
+    let (sound, mut refusals) = (Disks::new(), 0);
+    let before = sound.saved();
+    for (path, offset, _) in frames(&sound.van).into_iter().filter(|(.., is_node)| *is_node) {
+        let disks = sound.copy();
+        scribble(&disks.van, &path, offset);
+        let van = open(&disks.van);
+        let Err(error) = home(&van).put(key(150), "later") else { continue };
+        refusals += 1;
+        assert!(error.kind() == larchdb::ErrorKind::Damaged && !error.is_outcome_unknown(), "{error}");
+        assert_whole(&van, &serve(&open(&disks.depot), &[]).address);
+        let after = states(&home(&van).put(key(150), "later").unwrap());
+        assert_eq!(differences(&before, &after).into_iter().dedup().collect_vec(), [key(150)]);
+    }
+    assert!(refusals > 0);
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use crate::collect::{Haste, copy_live};
 use crate::directory::Directory;
 use crate::processes::Word;
-use crate::record::is_set_aside;
+use crate::record::SetAside;
 use crate::walk::Walk;
 use crate::{Batch, Options, Result, Session, Store};
 
@@ -24,9 +24,10 @@ impl Store {
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
             let (mut walk, mut left_out) = (Walk::marking(&self.core), Batch::default());
             walk.mark(&session.catalog().fold.trees())?;
+            let aside = SetAside::read(&session)?;
             for item in session.scan(&[]) {
                 let (name, record) = item?;
-                if is_set_aside(&name) { left_out.remove(name) } else { walk.mark(&record.trees)? }
+                if aside.holds(&name, &record) { left_out.remove(name) } else { walk.mark(&record.trees)? }
             }
             for (&id, live) in &walk.into_marks()?.0 {
                 if !copy_live(&self.core, directory, id, live, Haste::Full)? {

@@ -59,7 +59,7 @@ pub use log::{Later, Salvaged};
 pub use options::Options;
 pub use processes::Guard;
 pub use progress::{OnProgress, Progress, Stage};
-pub use record::{Batch, Record, SET_ASIDE};
+pub use record::{Batch, Record, SET_ASIDE, SET_ASIDE_IN_PLACE};
 pub use repair::{Damage, Scrub, Verified};
 pub use reserve::BorrowedRoom;
 pub use session::{Appended, Session};

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use larch_tree::{MAX_KEY, MAX_VALUE, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, Result, Session};
 
 const MAX_BATCH: usize = 256 << 20;
 /// So many small changes are far below that.
@@ -18,8 +19,24 @@ const FIELD_BYTES: usize = 64;
 /// it can reach of them, their damage does not count against the store, and a backup leaves them out.
 pub const SET_ASIDE: &str = "aside/";
 
-pub(crate) fn is_set_aside(name: &[u8]) -> bool {
-    name.starts_with(SET_ASIDE.as_bytes())
+/// A record with this before its name sets aside the record of that name, which stays where it is, for as long as
+/// the two have the same trees.
+pub const SET_ASIDE_IN_PLACE: &str = "aside/record/";
+
+/// Tells which records are set aside.
+#[derive(Default)]
+pub(crate) struct SetAside(BTreeMap<Bytes, Vec<Tree>>);
+
+impl SetAside {
+    pub fn read(session: &Session) -> Result<SetAside> {
+        let found = session.scan(SET_ASIDE_IN_PLACE.as_bytes());
+        let by_name = found.map_ok(|(name, record)| (name.slice(SET_ASIDE_IN_PLACE.len()..), record.trees));
+        by_name.try_collect().map(SetAside)
+    }
+
+    pub fn holds(&self, name: &[u8], record: &Record) -> bool {
+        name.starts_with(SET_ASIDE.as_bytes()) || self.0.get(name) == Some(&record.trees)
+    }
 }
 
 /// What a name holds. Records are the only roots of collection.

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use larch_tree::{Kind, Link, Node, Place, Tree};
 
 use crate::nodes::map_batch;
-use crate::record::is_set_aside;
+use crate::record::SetAside;
 use crate::segment::{Entry, SegmentId, split};
 use crate::store::Core;
 use crate::{Error, Record, Result};
@@ -104,6 +104,7 @@ pub(crate) struct Walk<'a> {
     marks: Marks,
     /// Marked, and still to be read. The last go first, so that a walk goes down before it goes on.
     unread: Vec<Reached>,
+    pub aside: SetAside,
     set_aside: Vec<Tree>,
     pub nodes_read: u64,
     pub bytes_read: u64,
@@ -123,6 +124,7 @@ impl<'a> Walk<'a> {
             reached,
             marks,
             unread,
+            aside: SetAside::default(),
             set_aside: Vec::new(),
             nodes_read,
             bytes_read,
@@ -137,7 +139,7 @@ impl<'a> Walk<'a> {
 
     /// Adds a record's trees. Those that are set aside wait for [`mark_set_aside`](Walk::mark_set_aside).
     pub fn mark_record(&mut self, name: &[u8], record: &Record) -> Result<()> {
-        if !is_set_aside(name) {
+        if !self.aside.holds(name, record) {
             return self.mark(&record.trees);
         }
         self.set_aside.extend(&record.trees);

@@ -11,11 +11,11 @@ use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::current;
+use super::{Lock, Replica, current};
 use crate::Result;
 use crate::exchange::step::Claim;
 use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, plain_record};
-use crate::tables::{ARRIVALS, ORDER};
+use crate::tables::{ARRIVALS, ORDER, ORDERS_ASIDE};
 
 /// A new replica's first mainline brings every commit at once.
 const COMMITS_PER_WRITE: usize = 1 << 16;
@@ -65,6 +65,31 @@ impl Order {
 
     pub fn starting_after(undated: Ledger) -> Order {
         Order { undated, ..Order::default() }
+    }
+
+    /// Starts a new order after the current mainline, and keeps the one that cannot be read.
+    pub fn set_aside(session: &Session, batch: &mut Batch) -> Result<()> {
+        let unread = Order::read(session)?;
+        let Order { arrivals, last_sealed, .. } = unread;
+        let new = Order::starting_after(current(session)?.mainline.ledger);
+        ORDERS_ASIDE.set(batch, &arrivals, &unread);
+        ORDER.set(batch, &(), &Order { arrivals, last_sealed, ..new });
+        Ok(())
+    }
+
+    /// This order, continued by the one that was started in its place.
+    fn followed_by(mut self, session: &Session, later: &Order) -> Result<Order> {
+        for tree in [self.by_place, self.places, self.undated.0] {
+            tree.range(session, KeyRange::ALL).try_for_each(|entry| entry.map(drop))?;
+        }
+        for entries in &later.places.range(session, KeyRange::ALL).chunks(COMMITS_PER_WRITE) {
+            let placed = entries.map(|entry| {
+                let (id, place) = entry?;
+                Ok::<_, crate::Error>((CommitId::from_bytes(&id)?, place.to_vec()))
+            });
+            self.place(session, placed.try_collect()?)?;
+        }
+        Ok(Order { arrivals: later.arrivals, last_sealed: later.last_sealed, ..self })
     }
 
     /// Notes that `mainlines` became current in turn, after the one that had the ledger `old`.
@@ -171,5 +196,21 @@ impl Order {
             is_undated.then(|| CommitId::from_bytes(&id)).transpose()
         });
         Ok(dated.chain(undated.flatten_ok()))
+    }
+}
+
+impl Replica {
+    /// Joins the orders that were set aside to the present one, newest first, for as long as they can be read.
+    pub(super) fn take_back_order(&self) -> Result<()> {
+        for number in ORDERS_ASIDE.keys(&self.session()?)?.into_iter().rev() {
+            let _turn = self.lock(Lock::Mainline)?;
+            let (session, mut batch) = (self.session()?, Batch::default());
+            if let Some(earlier) = ORDERS_ASIDE.get(&session, &number)? {
+                ORDER.set(&mut batch, &(), &earlier.followed_by(&session, &Order::read(&session)?)?);
+                ORDERS_ASIDE.remove(&mut batch, &number);
+                session.commit(batch)?;
+            }
+        }
+        self.date_if_undated()
     }
 }

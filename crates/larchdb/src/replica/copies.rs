@@ -15,7 +15,7 @@ use super::undo::merges::Unsent;
 use super::{HeadEdit, Replica, current, held, undo};
 use crate::encoding::digest;
 use crate::history::{BranchHead, CommitId, Summary, plain_record, tables};
-use crate::tables::{DOUBTED, LIFE};
+use crate::tables::{DOUBTED, LIFE, REPLACED};
 use crate::{Error, Result};
 
 plain_record!(Life);
@@ -207,7 +207,11 @@ impl Replica {
         let merged = home.mainline.ledger.difference(session, ledger)?.gained;
         let mut found = Vec::new();
         for id in merged.into_iter().chain(tables::INBOX.keys(session)?) {
-            if pending.contains(&id) || home.mainline.ledger.lists(session, id)? {
+            // A rescue may have taken it off the branch.
+            if pending.contains(&id)
+                || home.mainline.ledger.lists(session, id)?
+                || REPLACED.has(session, &id)?
+            {
                 continue;
             }
             let summary = match ledger.summary(session, id)? {

@@ -171,6 +171,11 @@ impl Replica {
         identity.certificate.require_enforced()?;
         let replica = Replica::assemble(environment, dir, store, identity);
         replica.note_place_after_upgrade()?;
+        // A replica must open for repair whatever is damaged.
+        rescue::unless_damaged(replica.take_back_edits_if_able())?;
+        if let Some(lost) = rescue::unless_damaged(replica.lost_edits())?.flatten() {
+            tracing::warn!("{lost}");
+        }
         Ok(replica)
     }
 
@@ -238,6 +243,11 @@ impl Replica {
     /// goes on. The copy is verified. It has this replica's key: it is for taking this one's place, not for
     /// running beside it.
     pub fn back_up_anywhere(&self, dir: impl AsRef<Path>) -> Result<Replica> {
+        self.take_back_edits_if_able()?;
+        // A backup leaves out what is set aside. A replica that cannot be written to must still be backed up.
+        if let Err(error) = self.review_unread_records(0) {
+            tracing::warn!(%error, "records that could not be read are left out of the backup");
+        }
         let store = self.0.store.back_up_as_of(self.moment_for_backup()?, dir.as_ref())?;
         let verified = store.verify();
         if !verified.as_ref().is_ok_and(|verified| verified.damaged.is_empty()) {
@@ -249,7 +259,10 @@ impl Replica {
         }
         let copy =
             Replica::assemble(self.0.environment.clone(), dir.as_ref(), store, self.0.identity.clone());
-        copy.finish_backup()?;
+        if let Err(error) = copy.finish_backup() {
+            copy.store().clone().discard()?;
+            return Err(error);
+        }
         Ok(copy)
     }
 

@@ -110,6 +110,8 @@ pub struct OwnWork {
     pub saves: Option<Change>,
     /// Each commit, with its number of edits.
     pub commits: BTreeMap<CommitId, (Whereabouts, u64)>,
+    /// Whether a rescue has left saves out, and nobody has been told.
+    pub has_untold_loss: bool,
 }
 
 impl OwnWork {
@@ -134,12 +136,14 @@ impl OwnWork {
                 };
                 (held.id, (place, held.commit.summary.edits))
             });
-        Ok(OwnWork { saves, commits: commits.collect() })
+        let has_untold_loss = crate::tables::LOST.has(session, &replica.default_branch().into())?;
+        Ok(OwnWork { saves, commits: commits.collect(), has_untold_loss })
     }
 
     pub fn whereabouts(&self) -> Whereabouts {
         let places = self.commits.values().map(|(place, _)| *place);
-        places.chain(self.saves.map(|_| Whereabouts::OnlyHere)).min().unwrap_or(Whereabouts::InMainline)
+        let only_here = (self.saves.is_some() || self.has_untold_loss).then_some(Whereabouts::OnlyHere);
+        places.chain(only_here).min().unwrap_or(Whereabouts::InMainline)
     }
 }
 

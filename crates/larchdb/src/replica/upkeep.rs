@@ -6,7 +6,7 @@ use larch_store::{Damage, OnProgress, Salvaged, Store};
 use larch_tree::Hash;
 
 use super::{Replica, copies, rescue};
-use crate::tables::IDENTITY;
+use crate::tables::{HEADS_ASIDE, IDENTITY, TAGS_ASIDE};
 use crate::{Environment, Result};
 
 /// What [`Replica::verify`] found.
@@ -47,15 +47,20 @@ impl Replica {
     pub fn salvage_in(environment: Environment, dir: &Path) -> Result<Salvaged> {
         let on_loss = |later| {
             let mut batch = copies::becoming_a_copy();
-            rescue::set_aside::keep_later_heads(later, &mut batch);
+            rescue::salvage::keep_later(later, &mut batch);
             batch
         };
-        let salvaged = Store::salvage(environment.disk.clone(), dir, on_loss)?;
+        let mut salvaged = Store::salvage(environment.disk.clone(), dir, on_loss)?;
         let store = Store::open(environment.disk.clone(), dir)?;
-        store.mend_catalog()?;
+        salvaged.mended_catalog = store.mend_catalog()?;
         if salvaged.lost_commits && IDENTITY.has(&store.session()?, &())? {
             drop(store);
-            Replica::open_in(environment, dir)?.take_back_set_aside()?;
+            let replica = Replica::open_in(environment, dir)?;
+            replica.take_back_set_aside()?;
+            let session = replica.session()?;
+            for name in [HEADS_ASIDE.keys(&session)?, TAGS_ASIDE.keys(&session)?].concat() {
+                tracing::warn!(name, "a later branch or tag cannot be read, and waits for a peer to mend it");
+            }
         }
         Ok(salvaged)
     }

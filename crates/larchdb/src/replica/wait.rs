@@ -91,13 +91,19 @@ impl Wait {
     }
 
     fn is_over(&self) -> Result<bool> {
-        Ok(Tickets::read(&self.replica.session()?)?.0[self.goal as usize].closed >= self.ticket)
+        let is_closed = Tickets::read(&self.replica.session()?)?.0[self.goal as usize].closed >= self.ticket;
+        if is_closed {
+            // The receipt is for what a rescue left on the branch.
+            self.replica.report_lost_edits()?;
+        }
+        Ok(is_closed)
     }
 }
 
 impl Replica {
     /// On a van, waits until `goal` is reached, and gives false if `timeout` runs out first. It opens no link
-    /// itself, so this or another process must [`serve`](Replica::serve) the van.
+    /// itself, so this or another process must [`serve`](Replica::serve) the van. If damage has cost saves that
+    /// nobody has been told of, it ends with [`Error::EditsLost`] once the rest has reached the goal.
     pub fn wait(&self, goal: Goal, timeout: Option<Duration>) -> Result<bool> {
         self.start_wait(goal)?.at_most(timeout.unwrap_or(Duration::MAX))
     }
@@ -122,8 +128,9 @@ impl Replica {
         delivered: &BTreeSet<CommitId>,
         depots: MainlineId,
     ) -> Result<bool> {
+        self.take_back_edits_if_able()?;
         let session = self.session()?;
-        let OwnWork { saves, commits } = OwnWork::read(self, &session)?;
+        let OwnWork { saves, commits, .. } = OwnWork::read(self, &session)?;
         let is_reached = match goal {
             Goal::Delivered => commits.keys().all(|id| delivered.contains(id)),
             Goal::Current => {

@@ -8,6 +8,7 @@ mod table;
 
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use larch_store::Scrub;
 use larch_tree::Hash;
 use larch_trust::{Fact, Identity, PublicKey};
@@ -28,18 +29,30 @@ use crate::replica::{
 
 /// What becomes of a record with a damaged tree, once no peer has mended it. Tables that hold no trees need no
 /// policy, since the store keeps the records themselves twice.
-#[derive(PartialEq)]
-enum IfDamaged {
+#[derive(Clone, Copy, PartialEq)]
+pub enum IfDamaged {
     /// It stays, and is reported until some peer has the node. This is the default.
     Fetch,
     /// What can be read of it is kept, and the rest is made again or set aside: see [`rescue`].
     Rescue,
-    /// It is removed, or [set aside](rescue::set_aside). The replica makes it again, or does without.
+    /// Work could not go on past it, so it moves to a table under `aside/`.
+    SetAside,
+    /// If a read failed it stays, and only work that needs it fails. If a checksum failed it is removed.
+    Wait,
+    /// It is removed. It holds nothing of its own, so that costs only time.
     Drop,
 }
 
-pub fn is_dropped_if_damaged(record: &[u8]) -> bool {
-    POLICIES.iter().any(|(table, policy)| *policy == IfDamaged::Drop && record.starts_with(table.as_bytes()))
+impl IfDamaged {
+    /// Whether the replica can do without the record.
+    pub fn is_spare(self) -> bool {
+        !matches!(self, IfDamaged::Fetch | IfDamaged::Rescue)
+    }
+}
+
+pub fn if_damaged(record: &[u8]) -> IfDamaged {
+    let found = POLICIES.iter().find(|(table, _)| record.starts_with(table.as_bytes()));
+    found.map_or(IfDamaged::Fetch, |(_, policy)| *policy)
 }
 
 macro_rules! schema {
@@ -57,7 +70,7 @@ schema! {
     /// The replica's current mainline.
     MAINLINE = "mainline", () => Retained, Fetch;
     /// Recent mainlines, the current one included.
-    RETAINED = "retained/", MainlineId => Retained, Drop;
+    RETAINED = "retained/", MainlineId => Retained, SetAside;
     /// The number of the last mainline that was retained.
     LAST_NUMBER = "last-mainline", () => u64;
     /// On a depot: the mainline that followed each one.
@@ -69,7 +82,7 @@ schema! {
     /// Counted from 1, in the order that the mainlines became current here.
     ARRIVALS = "arrival/", u64 => arrivals::Arrival;
     /// The order in which mainline took its commits here.
-    ORDER = "commit-order", () => arrivals::Order, Drop;
+    ORDER = "commit-order", () => arrivals::Order, SetAside;
     /// Ledgers by root. They outlive their mainlines, because late commits name them.
     LEDGERS = "ledger/", Hash => KeptLedger, Drop;
     /// The commits whose changes are here.
@@ -110,10 +123,24 @@ schema! {
     EDITS_ASIDE = "aside/edits/", Hash => rescue::set_aside::Edits;
     /// Commits that could not be read, and that no branch needs. Here `arrived` is when each was set aside.
     COMMITS_ASIDE = "aside/commit/", CommitId => HeldCommit;
-    /// Branches as salvage found them after a commit that was lost, until their saves have been taken back.
+    /// Those of them that were bound for mainline.
+    INBOX_ASIDE = "aside/inbox/", CommitId => ();
+    /// Branches as salvage found them after a commit that was lost, until they have been taken back.
     HEADS_ASIDE = "aside/head/", String => BranchHead;
+    /// The same for [`TAGS`], and the four below for [`MAINLINE`], [`HEAD`], [`FACTS`] and [`IDENTITY`].
+    TAGS_ASIDE = "aside/tag/", String => BranchHead;
+    MAINLINE_ASIDE = "aside/mainline", () => Retained;
+    HEAD_STEP_ASIDE = "aside/step", () => step::Step;
+    FACTS_ASIDE = "aside/fact/", u64 => Fact;
+    IDENTITY_ASIDE = "aside/identity", () => Identity;
+    /// Orders of commits that could not be read, by the last arrival in each.
+    ORDERS_ASIDE = "aside/order/", u64 => arrivals::Order;
+    /// By the name of a record that waits for its reads to succeed. The store knows this prefix.
+    UNREAD_RECORDS = "aside/record/", Bytes => rescue::UnreadRecord;
+    /// Commits that hold the edits of [`REPLACED`] ones.
+    STAND_INS = "aside/stand-in/", CommitId => rescue::StandIn;
     /// This replica's commits that a rescue has turned back into saves.
-    REPLACED = "replaced/", CommitId => rescue::Replaced, Drop;
+    REPLACED = "replaced/", CommitId => rescue::Replaced, SetAside;
     /// Those of them whose keys could not all be read.
     UNREAD_COMMITS = "aside/unread/", CommitId => rescue::Unread;
     /// Records of [`REPLACED`] that could not be read.
@@ -121,15 +148,15 @@ schema! {
     /// Old mainlines that could not be read whole. Only readers use them. Here `arrived` is when each was set aside.
     RETAINED_ASIDE = "aside/retained/", MainlineId => Retained;
     /// Each branch's moves that can be undone.
-    MOVES = "undo/", undo::Place => undo::Move, Drop;
+    MOVES = "undo/", undo::Place => undo::Move, Wait;
     /// Versions that have left that log since the last collection, by branch and the store's sequence.
-    PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Drop;
+    PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Wait;
     /// The commit that holds a move, and the moves below it down to the next entry.
     HELD_BY = "undo-held/", undo::Place => CommitId;
     /// The commit of joins that a save made as it was saved, which is as much a part of it as the move.
     RESTATED_BY = "undo-restated/", undo::Place => CommitId;
     /// A merge can be undone only while it has a record here. Sending its commits removes that.
-    MERGES = "undo-merge/", undo::Place => undo::merges::Merge, Drop;
+    MERGES = "undo-merge/", undo::Place => undo::merges::Merge, Wait;
 
     // This replica.
 
@@ -238,13 +265,13 @@ schema! {
     // Files.
 
     /// What each export showed, by its id.
-    EXPORTS = "export/", String => shown::Shown, Drop;
+    EXPORTS = "export/", String => shown::Shown, Wait;
     /// What imports of exports have brought to each branch, in order.
-    IMPORTS = "import/", (String, u64) => receipts::Returned, Drop;
+    IMPORTS = "import/", (String, u64) => receipts::Returned, Wait;
     /// Word of each branch's imports, for its next commit to carry.
     NOTICES = "import-notices/", String => notices::Waiting;
     /// What exports showed before their rows had stamps.
-    BASELINES = "baseline/", Hash => baselines::Baseline, Drop;
+    BASELINES = "baseline/", Hash => baselines::Baseline, Wait;
     /// The layouts of imported files.
     LAYOUTS = "layout/", u64 => layouts::Kept;
 }

@@ -54,6 +54,7 @@ macro_rules! key {
 
 key!((), |_unit| [], |name| name.is_empty().then_some(()));
 key!(String, |text| text.as_bytes(), |name| String::from_utf8(name.to_vec()).ok());
+key!(Bytes, |name| name.clone(), |name| Some(Bytes::copy_from_slice(name)));
 key!(u64, |number| number.to_be_bytes(), |name| name.try_into().ok().map(u64::from_be_bytes));
 key!(Hash, |hash| hash.0, |name| name.try_into().ok().map(Hash));
 key!(MainlineId, |id| id.0.0, |name| Hash::from_name(name).map(MainlineId));

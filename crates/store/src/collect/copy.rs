@@ -80,6 +80,13 @@ fn read(from: &Core, id: SegmentId, ordinals: &[usize]) -> Result<Vec<Copied>> {
             // Any failure is met again, and reported, by reading that entry alone.
             let stored = stored.map_or_else(|| row.read(&**file), Ok)?;
             let is_intact = Entry::is_intact(&stored, row.fingerprint, id.place(ordinal));
+            // No read uses the row's fingerprint, so rot there shows only here. The entry gives it back.
+            if !is_intact
+                && let Some((_, row)) =
+                    Entry::identify(&stored).filter(|it| it.0 == id.place(ordinal) && it.1.len == row.len)
+            {
+                return Ok(Copied { ordinal, fingerprint: row.fingerprint, stored, is_intact: true });
+            }
             let unread = (!is_intact)
                 .then(|| find_unread(&from.log.directory, id.place(ordinal), row.fingerprint))
                 .flatten();

@@ -6,6 +6,7 @@ use super::Room;
 use crate::catalog::Catalog;
 use crate::log::{History, Position};
 use crate::processes::{Pinned, Word};
+use crate::record::SetAside;
 use crate::segment::{Segment, SegmentId};
 use crate::store::Core;
 use crate::walk::{Marks, Walk};
@@ -50,7 +51,7 @@ impl Roots {
     pub fn mark(&self, store: &Store, gauge: &dyn Fn(u64)) -> Result<(Marks, BTreeSet<SegmentId>)> {
         let (directory, nodes) = (&store.core.log.directory, &store.session()?);
         let mut walk = Walk::marking(&store.core);
-        walk.gauge = gauge;
+        (walk.gauge, walk.aside) = (gauge, SetAside::read(nodes)?);
         // A session may begin in the current log at any time, so all of it counts, whatever the pins say.
         let current = History::read(directory, self.end.at(0), self.end)?;
         walk.mark(&current.first.fold.trees())?;

@@ -13,10 +13,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::DiskFile;
 use crate::catalog::Update;
+use crate::correct::corrected_by_a_bit;
 use crate::segment::SegmentId;
 
 pub(super) const HEADER: usize = 24;
 const LENGTH_BITS: u32 = 30;
+/// Opening after a crash tries to correct a frame of up to this length, which takes a second or two.
+const LONGEST_CORRECTED: usize = 64 << 10;
 
 /// A point in the sequence of logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -152,6 +155,19 @@ impl Cursor {
         self.pass(body.len(), checksum);
     }
 
+    /// Makes the unsound frame at the front of `bytes` sound, if one wrong bit is all that spoils it.
+    pub fn correct_frame(&self, bytes: &mut [u8]) -> Option<()> {
+        let (header, rest) =
+            bytes.split_at_mut_checked(HEADER).filter(|(header, _)| **header != [0; HEADER])?;
+        let Some(Header { len, checksum, .. }) = Header::parse(header, self.at) else {
+            header.copy_from_slice(&corrected_by_a_bit(header, |it| Header::parse(it, self.at).is_some())?);
+            return Some(());
+        };
+        let body = rest.get_mut(..len).filter(|_| len <= LONGEST_CORRECTED)?;
+        body.copy_from_slice(&corrected_by_a_bit(body, |it| xxh3_64_with_seed(it, self.chain) == checksum)?);
+        Some(())
+    }
+
     /// The sound frames at the front of `bytes`. A node that ends by `trusted` counts as sound whatever
     /// it holds: it cannot be torn, and rot in it is found, and mended, like rot in any other node.
     pub fn frames(mut self, mut bytes: &[u8], trusted: u32) -> impl Iterator<Item = Frame<'_>> {
@@ -184,11 +200,14 @@ pub(super) struct Survey {
     pub used: u32,
     /// No frame goes past this, though one may end in zeros.
     pub frames_end: u32,
+    /// Where the last frame ends whose header calls it a commit.
+    pub last_commit_end: u32,
 }
 
 impl Survey {
     pub fn of(file: &dyn DiskFile, size: u32, start: Position) -> std::io::Result<Survey> {
-        let mut survey = Survey { durable: start.offset, used: 0, frames_end: start.offset };
+        let mut survey =
+            Survey { durable: start.offset, used: 0, frames_end: start.offset, last_commit_end: 0 };
         let (mut bytes, mut from) = (Vec::new(), 0);
         for length in read_lengths() {
             if from >= size {
@@ -206,7 +225,8 @@ impl Survey {
 
     /// The same for a log that has been read.
     pub fn of_bytes(bytes: &[u8], start: Position) -> Survey {
-        let mut survey = Survey { durable: start.offset, used: 0, frames_end: start.offset };
+        let mut survey =
+            Survey { durable: start.offset, used: 0, frames_end: start.offset, last_commit_end: 0 };
         survey.add(bytes, start.at(0), bytes.len() as u32);
         survey
     }
@@ -222,6 +242,9 @@ impl Survey {
                 Some(header) => {
                     offset += (HEADER + header.len) as u32;
                     (self.frames_end, self.durable) = (offset, self.durable.max(header.durable));
+                    if header.kind == Kind::Commit {
+                        self.last_commit_end = offset;
+                    }
                 }
                 None => offset += 1,
             }

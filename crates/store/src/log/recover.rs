@@ -134,11 +134,29 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
         write_head(directory, start)?;
     }
     let mut durable = start.at(survey.durable);
-    let unsure = read_range(&*tail.file, durable.offset, survey.frames_end.saturating_sub(durable.offset))?;
-    tail.accept(&unsure, durable);
+    // A frame whose header has rotted is not in the survey, and may end in zeros.
+    let reach =
+        if survey.used > survey.frames_end { survey.used + options.log_step() } else { survey.frames_end };
+    let reach = reach.min(tail.size_from(directory, durable.offset)?);
+    let mut unsure = read_range(&*tail.file, durable.offset, reach.saturating_sub(durable.offset))?;
+    let mut is_corrected = false;
+    loop {
+        tail.accept(&unsure[(tail.end().offset - durable.offset) as usize..], durable);
+        // The sign that a commit was acknowledged may not have reached the disk, so rot must not pass for a tear.
+        match tail.cursor.correct_frame(&mut unsure[(tail.end().offset - durable.offset) as usize..]) {
+            Some(()) => is_corrected = true,
+            None => break,
+        }
+    }
 
     let (end, used) = (tail.end(), survey.used);
-    let needs_sync = is_writable && (tail.last_commit_end > durable.offset || used > end.offset);
+    if is_writable && survey.last_commit_end > end.offset {
+        tracing::warn!(
+            "the last write before a crash is not whole, and is dropped; if it had been confirmed, the disk has damaged it"
+        );
+    }
+    let needs_sync =
+        is_writable && (tail.last_commit_end > durable.offset || used > end.offset || is_corrected);
     if needs_sync {
         // The last commits may be in memory only, and even marked clean there by a sync that failed.
         tail.file.write_at(&unsure[..(end.offset - durable.offset) as usize], durable.offset.into())?;

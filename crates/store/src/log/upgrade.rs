@@ -1,5 +1,7 @@
 //! Taking a store over from format 1. Only the number in `head` changes, which keeps Larch 0.1 out from then on.
 
+use std::time::{Duration, Instant};
+
 use super::head::{ACKNOWLEDGED, read_head, write_head};
 use super::rotate::FIRST_FRAME;
 use crate::directory::{Directory, FORMAT, RUN};
@@ -8,6 +10,9 @@ use crate::{Access, Error, Lock, Result};
 
 /// A process of 0.1 holds this while it joins the others. If there are none, it reads `head` again.
 const OLD_DOOR: &str = "run/door.lock";
+/// A process that has been stopped or killed keeps its locks for a moment.
+const DYING_TAKES: Duration = Duration::from_secs(5);
+const TRY_EVERY: Duration = Duration::from_millis(20);
 
 /// The caller holds the door, and no other process of this format has the store open.
 pub(super) fn upgrade(directory: &Directory) -> Result<()> {
@@ -33,9 +38,14 @@ pub(super) fn without_old_processes(directory: &Directory, stamp: impl FnOnce() 
     let names = directory.disk.list(&directory.path(RUN))?.into_iter().map(|name| format!("{RUN}/{name}"));
     let old_files: Vec<_> =
         names.filter(|name| ![LOCK_FILE, FIRST_FRAME, OLD_DOOR].contains(&name.as_str())).collect();
+    let started = Instant::now();
     for slot in old_files.iter().filter(|name| name.starts_with("run/pins-")) {
-        if !directory.open(slot, Access::Read)?.try_lock(Lock::Shared)? {
-            return Err(Error::UpgradeBlocked(directory.root.clone()));
+        let slot = directory.open(slot, Access::Read)?;
+        while !slot.try_lock(Lock::Shared)? {
+            if started.elapsed() > DYING_TAKES {
+                return Err(Error::UpgradeBlocked(directory.root.clone()));
+            }
+            std::thread::sleep(TRY_EVERY);
         }
     }
     stamp()?;

@@ -1,12 +1,13 @@
 //! Checking every node that the records reach.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use bytes::Bytes;
 use larch_tree::{Link, Tree};
 
 use super::Damage;
-use crate::record::is_set_aside;
+use crate::error::unless_unreadable;
+use crate::record::SetAside;
 use crate::walk::{Inspects, Walk};
 use crate::{OnProgress, Result, Stage, Store};
 
@@ -34,32 +35,38 @@ impl Store {
         self.inspect(&|_| true, on_progress)
     }
 
-    /// The names that `is_spare` picks, of records which reach a `damaged` node that no other record needs.
+    /// The names that `is_spare` picks, of records which reach `damaged` nodes that no other record needs. Each comes
+    /// with those nodes.
     pub fn spare_records_with(
         &self,
         damaged: &[Damage],
         is_spare: impl Fn(&[u8]) -> bool,
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<BTreeMap<Bytes, Vec<Link>>> {
         let (session, places) =
             (self.session()?, HashSet::<u64>::from_iter(damaged.iter().map(|it| it.link.place.0)));
         let inspects = |link: &Link| places.contains(&link.place.0);
-        let (mut walk, mut names) = (Walk::inspecting(&self.core, &inspects), Vec::new());
+        let (mut walk, mut names) = (Walk::inspecting(&self.core, &inspects), BTreeMap::<_, Vec<_>>::new());
+        let aside = SetAside::read(&session)?;
         for wants_spare in [false, true] {
             for found in session.scan(b"") {
                 let (name, record) = found?;
-                if is_set_aside(&name) || is_spare(&name) != wants_spare {
+                if aside.holds(&name, &record) || is_spare(&name) != wants_spare {
                     continue;
                 }
                 for tree in record.trees {
                     for node in walk.find_damage(tree)?.iter().filter(|_| wants_spare) {
                         walk.forget_way_to(tree, node)?;
-                        names.push(name.clone());
+                        names.entry(name.clone()).or_default().push(node.link);
                     }
                 }
             }
         }
-        names.dedup();
         Ok(names)
+    }
+
+    /// Reads one node from the disk again. The error tells a failed read from wrong bytes.
+    pub fn check_node(&self, link: &Link) -> Result<()> {
+        self.core.load(link).map(drop)
     }
 
     /// Checks the nodes that `inspects` picks, and those on the way to them.
@@ -79,14 +86,17 @@ impl Store {
         let (mut damaged, mut set_aside, mut last) = (Vec::new(), Vec::new(), Vec::new());
         visit(&Bytes::new(), &session.catalog().fold.trees(), &mut damaged)?;
         let is_catalog_sound = damaged.is_empty();
+        let aside = unless_unreadable(SetAside::read(&session))?.unwrap_or_default();
         for found in session.scan(b"") {
             match found {
                 Err(error) if error.is_unreadable() && !is_catalog_sound => break,
                 Err(error) => return Err(error),
-                Ok((name, record)) if is_set_aside(&name) => last.push((name, record)),
+                Ok((name, record)) if aside.holds(&name, &record) => last.push((name, record)),
                 Ok((name, record)) => visit(&name, &record.trees, &mut damaged)?,
             }
         }
+        // Of two records with the same trees, the first is named, so that must be the one whose name says it.
+        last.sort_by_key(|(name, _)| !name.starts_with(crate::SET_ASIDE.as_bytes()));
         last.iter().try_for_each(|(name, record)| visit(name, &record.trees, &mut set_aside))?;
         Ok(Verified { nodes: walk.nodes_read, bytes: walk.bytes_read, damaged, set_aside })
     }

@@ -54,8 +54,9 @@ impl Store {
         Some(Entry::decode(&stored, link).ok()?.canonical().clone())
     }
 
-    /// Mends the tree of records, without which no other tree can be found. It reads no other.
-    pub fn mend_catalog(&self) -> Result<()> {
+    /// Mends the tree of records, without which no other tree can be found. It reads no other, and says whether it mended any node.
+    pub fn mend_catalog(&self) -> Result<bool> {
+        let mut has_mended = false;
         loop {
             let (session, mut damaged) = (self.session()?, Vec::new());
             let mut walk = Walk::inspecting(&self.core, &|_| true);
@@ -63,8 +64,9 @@ impl Store {
                 damaged.extend(walk.find_damage(root)?.iter().map(|it| Damage::at(it, root, Bytes::new())));
             }
             if unless_unreadable(self.mend_from_within(&damaged))?.unwrap_or(0) == 0 {
-                return Ok(());
+                return Ok(has_mended);
             }
+            has_mended = true;
         }
     }
 }

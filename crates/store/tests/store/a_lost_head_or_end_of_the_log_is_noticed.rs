@@ -189,3 +189,28 @@ fn whatever_stretch_of_the_log_is_lost_the_rest_is_kept_or_handed_over() {
         );
     }
 }
+
+#[test]
+fn one_wrong_bit_in_the_last_commit_costs_nothing_although_no_sign_of_its_sync_is_left() {
+    let (disk, store) = new_store();
+    let log = segments(&disk).remove(0);
+    let used = |disk: &MemoryDisk| {
+        disk.read(&log, u64::MAX).unwrap().iter().rposition(|byte| *byte != 0).unwrap() + 1
+    };
+    save(&store, "head", &entries(0..1, 0)).unwrap();
+    let start = used(&disk);
+    save(&store, "head", &entries(0..2, 1)).unwrap();
+    // As after a power cut that neither the mark nor `acknowledged` has outlived.
+    let (disk, end) = (disk.copy(), used(&disk) - 24);
+    write_over(&disk, &log, &[0; 24], end);
+    disk.remove(Path::new(ACKNOWLEDGED)).unwrap();
+    for offset in start..end {
+        let disk = disk.copy();
+        write_over(&disk, &log, &[disk.read(&log, u64::MAX).unwrap()[offset] ^ 1 << (offset % 8)], offset);
+        for _ in 0..2 {
+            let store = open(&disk).unwrap();
+            assert_eq!(load(&store, "head").unwrap(), entries(0..2, 1), "byte {offset}");
+            disk.crash(offset as u64);
+        }
+    }
+}

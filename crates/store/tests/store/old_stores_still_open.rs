@@ -100,3 +100,21 @@ fn write_the_fixture() {
     save(&store, "small", &entries(0..2, 0)).unwrap();
     copy_store(&disk, Path::new(DIR), &OsDisk, &fixture(1));
 }
+
+#[test]
+fn an_upgrade_waits_for_an_old_process_that_is_ending() {
+    let disk = copy_of_format_1();
+    disk.create_dir_all(Path::new("/store/run")).unwrap();
+    let slot = disk.open(Path::new("/store/run/pins-1"), Access::Create).unwrap();
+    slot.lock(Lock::Exclusive).unwrap();
+    std::thread::scope(|scope| {
+        let opening = scope.spawn(|| open(&disk));
+        // The upgrade makes that file just before it looks for old processes.
+        while disk.file_len(Path::new("/store/run/door.lock")).is_err() && !opening.is_finished() {
+            std::thread::yield_now();
+        }
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        drop(slot);
+        assert_sound(&opening.join().unwrap().unwrap());
+    });
+}

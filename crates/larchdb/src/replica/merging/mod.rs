@@ -52,6 +52,10 @@ impl Branch {
             self.replica.seal_branch_on_full_disk(&self.replica.lock_branch(revision)?, revision)?;
         }
         let room = is_full.then(|| self.replica.room_to_seal(&self.name)).transpose()?;
+        self.replica.take_back_edits_if_able()?;
+        if crate::tables::LOST.has(&self.replica.session()?, &revision.into())? {
+            self.replica.report_lost_edits()?;
+        }
         let sealed = self.replica.sealed(revision)?;
         let mut edit = HeadEdit::begin_adopting(&self.replica, &self.name)?;
         self.check_expected(&mut edit)?;

@@ -9,8 +9,9 @@ pub(crate) mod save_times;
 use larch_store::{Batch, Session, Store};
 
 use crate::replica::Lock;
-use crate::tables::STEPS_DONE;
-use crate::{Error, Result};
+use crate::replica::rescue::unless_damaged;
+use crate::tables::{IDENTITY, ORDER, STEPS_DONE};
+use crate::{Error, Replica, Result};
 
 /// Reads old records and puts their successors in the batch, which is stored whole or not at all. A step
 /// runs once on every store, a new and empty one too. It declares for itself how the old records were laid out.
@@ -24,12 +25,20 @@ const STEPS: &[Step] = &[
 
 /// For a step that only adds dates. No repair could run on a replica that did not open for want of them.
 fn if_readable(dated: Result<()>) -> Result<()> {
-    super::rescue::unless_damaged(dated).map(drop)
+    unless_damaged(dated).map(drop)
 }
 
 /// Runs the steps that `store` has not had, and gives it back. A read-only one stays as it is, so reads must
 /// work without them.
 pub fn migrated(store: Store) -> Result<Store> {
+    let session = store.session()?;
+    // No repair could run on a replica that does not open.
+    if unless_damaged(STEPS_DONE.has(&session, &()).and(IDENTITY.has(&session, &())))?.is_none()
+        && !store.is_read_only()
+    {
+        store.mend_catalog()?;
+    }
+    drop(session);
     if steps_left(&store.session()?)?.is_empty() || store.is_read_only() {
         return Ok(store);
     }
@@ -63,4 +72,19 @@ fn run_steps(store: &Store) -> Result<()> {
         }
     }
     Ok(())
+}
+
+impl Replica {
+    /// Gives the dates that an upgrade could not read, unless mainline has moved since.
+    pub(super) fn date_if_undated(&self) -> Result<()> {
+        if ORDER.has(&self.session()?, &())? {
+            return Ok(());
+        }
+        let _turn = self.lock(Lock::Mainline)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        if !ORDER.has(&session, &())? {
+            arrivals::date_retained_mainlines(&session, &mut batch)?;
+        }
+        super::commit_if_any(&session, batch)
+    }
 }

@@ -10,15 +10,15 @@ use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::ranges::{Gap, around, unreadable};
+use super::ranges::{Gap, around, readable_ledger, unreadable};
 use super::{Losses, unless_damaged, updates_in, with_updates};
 use crate::history::{
-    BranchHead, Change, CommitId, HeldCommit, Mark, State, Stored, Update, Version, tables,
+    BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, State, Stored, Update, Version, tables,
 };
 use crate::replica::{HeadEdit, Lock, commit_if_any, held, retained, undo};
 use crate::streams::batches;
-use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, REPLACED, REPLACED_ASIDE, UNREAD_COMMITS};
-use crate::{Replica, Result};
+use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, INBOX_ASIDE, REPLACED, REPLACED_ASIDE, UNREAD_COMMITS};
+use crate::{Error, Replica, Result};
 
 /// The keys on which saves have taken a commit's place. It need not have written them all.
 #[derive(Clone, Serialize, Deserialize)]
@@ -104,43 +104,102 @@ impl Replica {
             if let Some(change) = rebuilt(&session, &held)? {
                 tables::COMMITS.set(&mut batch, &id, &HeldCommit { change, ..held });
             } else if losses == Losses::Allowed && !pending.contains(&id) {
-                self.set_commit_aside(&mut batch, held);
+                self.set_commit_aside(&session, &mut batch, held)?;
             }
         }
         commit_if_any(&session, batch)
     }
 
-    pub(super) fn set_commit_aside(&self, batch: &mut Batch, held: HeldCommit) {
+    pub(super) fn set_commit_aside(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        held: HeldCommit,
+    ) -> Result<()> {
+        if tables::INBOX.has(session, &held.id)? {
+            INBOX_ASIDE.set(batch, &held.id, &());
+        }
         drop_commit(batch, &held, false);
         COMMITS_ASIDE.set(batch, &held.id.clone(), &HeldCommit { arrived: self.now(), ..held });
+        Ok(())
+    }
+
+    /// Stores the commits that were set aside and can be read now, parents first.
+    pub(super) fn take_back_commits(&self) -> Result<()> {
+        let ids = BTreeSet::from_iter(
+            [COMMITS_ASIDE.keys(&self.session()?)?, INBOX_ASIDE.keys(&self.session()?)?].concat(),
+        );
+        ids.into_iter().try_for_each(|id| unless_damaged(self.take_back_commit(id)).map(drop))
+    }
+
+    fn take_back_commit(&self, id: CommitId) -> Result<()> {
+        let _commits = self.lock(Lock::Commits)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        COMMITS_ASIDE.remove(&mut batch, &id);
+        INBOX_ASIDE.remove(&mut batch, &id);
+        let held = match (tables::COMMITS.get(&session, &id)?, COMMITS_ASIDE.get(&session, &id)?) {
+            (Some(held), _) => held,
+            (None, Some(held)) => match readable_ledger(&session, held.ledger)? {
+                Some(ledger) if is_readable(&session, &held)? => HeldCommit { ledger, ..held },
+                _ => return Ok(()),
+            },
+            (None, None) => return Ok(session.commit(batch)?),
+        };
+        if self.was_shared(&session, &held)? {
+            return self.keep_shared(&session, batch, &[held]);
+        }
+        HeadEdit::store_commit(&mut batch, &held, false);
+        Ok(session.commit(batch)?)
+    }
+
+    /// Whether a commit that is set aside goes back on its way to mainline. One of a local branch or an undone merge was
+    /// on no such way, and one of this replica's that lacks a parent could never merge.
+    fn was_shared(&self, session: &Session, held: &HeldCommit) -> Result<bool> {
+        let was_in_inbox = INBOX_ASIDE.has(session, &held.id)?;
+        if !was_in_inbox || held.author() != self.name() || self.is_accepted(session, held.id)? {
+            return Ok(was_in_inbox);
+        }
+        let mainline = Mainline { ledger: held.ledger, ..Mainline::default() };
+        let parents = BranchHead { tips: held.commit.parents.clone(), ..BranchHead::at(mainline) };
+        match parents.pending(session, &[]) {
+            Err(Error::MissingChange(_)) => Ok(false),
+            found => found.map(|_| true),
+        }
     }
 }
 
 impl HeadEdit<'_> {
-    fn has(&self, id: CommitId) -> Result<bool> {
+    pub(super) fn has(&self, id: CommitId) -> Result<bool> {
         Ok(self.head.mainline.ledger.has_merged(&self.session, id)? || self.pending()?.contains(&id))
     }
 
     /// Withdraws each commit that a rescue has replaced with saves, and that has reached the branch all the same.
     pub(crate) fn withdraw_replaced(&mut self) -> Result<()> {
-        let (session, mut arrived) = (self.session.clone(), Vec::new());
+        let (session, stand_ins) = (self.session.clone(), self.needless_stand_ins()?);
+        let mut withdrawn = Vec::from_iter(stand_ins.iter().map(|(id, _, keys)| (*id, *keys)));
         for item in REPLACED.all(&session) {
-            let (id, replaced) = item?;
+            let (id, Replaced { mut keys }) = item?;
             if self.has(id)? {
-                arrived.push((id, replaced.keys));
+                for (.., repeated) in stand_ins.iter().filter(|(_, originals, _)| originals.contains(&id)) {
+                    keys = keys.apply(
+                        &session,
+                        repeated.range(&session, KeyRange::ALL).map_ok(|(key, _)| Edit::delete(key)),
+                    )?;
+                }
+                withdrawn.push((id, keys));
+                REPLACED.remove(&mut self.batch, &id);
             }
         }
-        for (id, keys) in arrived {
+        for (id, keys) in withdrawn {
             let marked =
                 keys.range(&session, KeyRange::ALL).map_ok(|(key, _)| (key, Mark::Withdraw(vec![id])));
             let marks = marked.process_results(|marked| Mark::add(&session, Tree::EMPTY, marked))??;
             if !marks.is_empty() {
                 self.seal("")?;
-                let message = format!("Withdraw {}, which was saved again after damage", id.short());
+                let message = format!("Withdraw {}, whose edits were saved twice after damage", id.short());
                 self.commit_marked(&message, Vec::new(), marks)?;
                 undo::forget_after_seal(self)?;
             }
-            REPLACED.remove(&mut self.batch, &id);
         }
         Ok(())
     }

@@ -6,8 +6,10 @@
 
 mod commits;
 mod ranges;
+pub(crate) mod salvage;
 pub(crate) mod set_aside;
 mod spare;
+mod stand_ins;
 
 use std::ops::Bound;
 
@@ -16,8 +18,11 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
 use ranges::{Gap, around, unreadable};
+use set_aside::Origin;
 
 pub(crate) use self::commits::{Replaced, Unread};
+pub(crate) use self::spare::UnreadRecord;
+pub(crate) use self::stand_ins::StandIn;
 use super::{HeadEdit, Replica, undo};
 use crate::history::{BranchHead, Change, Update, Version, plain_record, tables};
 use crate::tables::{LOST, REPLACED, UNREAD_COMMITS};
@@ -42,7 +47,15 @@ pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
 }
 
 impl Replica {
-    /// Makes the work that mainline lacks readable again, as far as it can be. Damage to mainline is an error.
+    /// Makes every branch readable again, as far as it can be. Damage to mainline is an error.
+    pub(crate) fn rescue_every_branch(&self) -> Result<()> {
+        self.rescue()?;
+        let branches = tables::BRANCHES.keys(&self.session()?)?;
+        let mut local = branches.iter().filter(|name| *name != self.default_branch());
+        local.try_for_each(|name| self.rescue_branch(name, Losses::Allowed))
+    }
+
+    /// The same for the work that is bound for mainline, which is all that sending needs.
     pub(crate) fn rescue(&self) -> Result<()> {
         self.rescue_with(Losses::Allowed)
     }
@@ -50,9 +63,7 @@ impl Replica {
     pub(crate) fn rescue_with(&self, losses: Losses) -> Result<()> {
         self.take_back_set_aside()?;
         self.rebuild_commits(losses)?;
-        let mut branches = tables::BRANCHES.keys(&self.session()?)?;
-        branches.sort_by_key(|name| name != self.default_branch());
-        branches.iter().try_for_each(|name| self.rescue_branch(name, losses))
+        self.rescue_branch(self.default_branch(), losses)
     }
 
     /// Names the saves that damage has cost and that nobody has been told of, as an error.
@@ -107,9 +118,9 @@ impl Replica {
         if !gaps.is_empty() && losses == Losses::None {
             return Ok(());
         }
-        let mut named = gaps.clone();
-        if edit.is_home() && !spoilt.is_empty() {
-            let saves = Change { before: old.sealed, after: old.working };
+        let (mut named, saves) = (gaps.clone(), Change { before: old.sealed, after: old.working });
+        let originals = spoilt.iter().filter(|_| edit.is_home()).map(|held| held.id).collect_vec();
+        if !originals.is_empty() {
             let changes = spoilt.iter().map(|held| held.change).chain([work, saves]);
             let replaced = Replaced { keys: keys_of(&session, changes, &gaps)? };
             spoilt.iter().for_each(|held| REPLACED.set(&mut edit.batch, &held.id, &replaced));
@@ -120,14 +131,25 @@ impl Replica {
             }
         }
         if !named.is_empty() {
-            edit.set_aside(Change { before: working, after: old.working }, named, Some(edit.moment()?))?;
+            let origin =
+                Origin { left_at: Some(edit.moment()?), commits: originals.clone(), sealed: old.sealed };
+            edit.set_aside(Change { before: working, after: old.working }, named, origin)?;
         }
         let needed = pending_on_others(&session, name)?;
         for held in &spoilt {
             commits::drop_commit(&mut edit.batch, held, needed.contains(&held.id));
         }
         edit.go_back(BranchHead { tips: base.tips, sealed: base.sealed, working, ..old })?;
-        edit.finish().map(drop)
+        edit.finish()?;
+        if !originals.is_empty() {
+            let mut edit = HeadEdit::begin(self, name)?;
+            // A save that has come between would be taken for an edit of the originals.
+            if edit.head.working == working {
+                edit.seal_stand_in(originals, saves)?;
+            }
+            edit.finish()?;
+        }
+        Ok(())
     }
 }
 

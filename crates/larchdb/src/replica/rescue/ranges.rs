@@ -4,12 +4,14 @@ use std::fmt;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use larch_store::Session;
 use larch_tree::{KeyRange, Kind, Link, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::unless_damaged;
+use super::{unless_damaged, with_updates};
 use crate::Result;
-use crate::history::Version;
+use crate::history::{Change, Ledger, Mainline, Version, tables};
+use crate::replica::{current, retained};
 
 /// The keys above `after`, up to and including `through`. An end that is `None` is open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +63,39 @@ pub fn unreadable(nodes: &dyn Nodes, base: Version, version: Version) -> Result<
     }
     gaps.sort();
     Ok(gaps)
+}
+
+/// `version` in nodes that can all be read, if it differs from the sound `base` in none that cannot.
+pub fn readable_version(session: &Session, base: Version, version: Version) -> Result<Option<Version>> {
+    let gaps = unreadable(session, base, version)?;
+    if gaps.is_empty() {
+        return Ok(Some(version));
+    }
+    let change = Change { before: base, after: version };
+    let made =
+        around(&gaps).into_iter().try_fold(base, |made, keys| with_updates(session, made, change, keys))?;
+    Ok((made == version).then_some(made))
+}
+
+/// The same for a ledger.
+pub fn readable_ledger(session: &Session, ledger: Ledger) -> Result<Option<Ledger>> {
+    if let Some(kept) = tables::LEDGERS.get(session, &ledger.hash())? {
+        return Ok(Some(kept.ledger));
+    }
+    let [base, version] = [current(session)?.mainline.ledger, ledger]
+        .map(|it| Version { contents: it.0, ..Version::default() });
+    Ok(unreadable(session, base, version)?.is_empty().then_some(ledger))
+}
+
+/// The same for a mainline.
+pub fn readable_mainline(session: &Session, mainline: Mainline) -> Result<Option<Mainline>> {
+    if let Some(kept) = retained(session, mainline.id())? {
+        return Ok(Some(kept));
+    }
+    let version = readable_version(session, current(session)?.mainline.version, mainline.version)?;
+    Ok(version
+        .zip(readable_ledger(session, mainline.ledger)?)
+        .map(|(version, ledger)| Mainline { version, ledger }))
 }
 
 /// The keys in none of `gaps`.

@@ -1,18 +1,18 @@
 //! Work that could not be read, kept in case it can be later: a read error may pass, and a peer may mend a node.
 
 use itertools::Itertools;
-use larch_store::{Batch, Later};
+use larch_store::Batch;
 use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::commits::is_readable;
 use super::ranges::{Gap, around, unreadable};
 use super::{Lost, unless_damaged, with_updates};
 use crate::encoding::digest;
-use crate::history::{BranchHead, Change, MainlineId, Stored, Update, tables};
+use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, Version, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, copies, current, days};
 use crate::tables::{
-    COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, LOST, REPLACED_ASIDE, RETAINED_ASIDE, UNREAD_COMMITS,
+    ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LOST, MOVES, ORDERS_ASIDE,
+    REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, STAND_INS, TAGS_ASIDE, UNREAD_COMMITS,
 };
 use crate::{Replica, Result};
 
@@ -26,10 +26,20 @@ pub struct Edits {
     time: u64,
     /// As they were named in [`Lost`].
     gaps: Vec<Gap>,
-    /// Only while the branch is still there can none of the keys have been written since.
-    left_at: Option<Moment>,
+    origin: Origin,
     #[serde(skip)]
     change: Change,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Origin {
+    /// Only while the branch is still there can none of the keys have been written since.
+    pub left_at: Option<Moment>,
+    /// Those that held some of the edits, and may have been sent.
+    pub commits: Vec<CommitId>,
+    /// The version after them.
+    #[serde(skip)]
+    pub sealed: Version,
 }
 
 /// Where a branch stands. Its values would not do, since a key that was written and put back looks untouched.
@@ -42,7 +52,7 @@ pub(super) struct Moment {
 
 impl Stored for Edits {
     fn trees(&mut self) -> Vec<&mut Tree> {
-        self.change.trees_mut().collect()
+        self.change.trees_mut().chain(self.origin.sealed.trees_mut()).collect()
     }
 }
 
@@ -55,19 +65,20 @@ impl HeadEdit<'_> {
     /// For an undo, which can return the branch to a [`Moment`] that it had left.
     pub(in crate::replica) fn doubt_set_aside(&mut self) -> Result<()> {
         for item in EDITS_ASIDE.all(&self.session).filter_ok(|(_, edits)| edits.branch == self.name) {
-            let (id, edits) = item?;
-            EDITS_ASIDE.set(&mut self.batch, &id, &Edits { left_at: None, ..edits });
+            let (id, mut edits) = item?;
+            edits.origin.left_at = None;
+            EDITS_ASIDE.set(&mut self.batch, &id, &edits);
         }
         Ok(())
     }
 
     /// Keeps a change that is unreadable in `gaps`, and names those as lost.
-    pub(super) fn set_aside(
-        &mut self,
-        change: Change,
-        gaps: Vec<Gap>,
-        left_at: Option<Moment>,
-    ) -> Result<()> {
+    pub(super) fn set_aside(&mut self, change: Change, gaps: Vec<Gap>, origin: Origin) -> Result<()> {
+        tracing::warn!(
+            branch = self.name,
+            "saves to {} cannot be read, and are set aside",
+            gaps.iter().join(", and to ")
+        );
         let Lost(earlier) = LOST.get(&self.session, &self.name)?.unwrap_or_default();
         LOST.set(&mut self.batch, &self.name, &Lost([earlier, gaps.clone()].concat()));
         if change.before == change.after {
@@ -77,48 +88,79 @@ impl HeadEdit<'_> {
         EDITS_ASIDE.set(
             &mut self.batch,
             &id,
-            &Edits { branch: self.name.clone(), time: self.replica.now(), gaps, left_at, change },
+            &Edits { branch: self.name.clone(), time: self.replica.now(), gaps, origin, change },
         );
         Ok(())
     }
 
     /// Saves all that can be read of `change`, and returns the rest with its gaps. Where a key has changed since, or
-    /// `may_be_stale`, the two values are a conflict.
-    fn take_back(&mut self, mut change: Change, may_be_stale: bool) -> Result<(Change, Vec<Gap>)> {
+    /// `may_be_stale`, the two values are a conflict. If they are to be `alone`, the crew's own saves are committed first.
+    pub(super) fn take_back(
+        &mut self,
+        mut change: Change,
+        may_be_stale: bool,
+        alone: bool,
+    ) -> Result<(Change, Vec<Gap>)> {
         let session = self.session.clone();
         let (gaps, mut readable) = (unreadable(&session, change.before, change.after)?, change.before);
         for range in around(&gaps) {
             readable = with_updates(&session, readable, change, range)?;
         }
         if readable != change.before {
+            if alone {
+                self.seal("")?;
+            }
             // With no old value to replace, a pick joins.
             let doubted = |update: Update| match may_be_stale && !update.new.is_conflict() {
                 true => Update { old: update.new.clone(), ..update },
                 false => update,
             };
+            let moves = self.head.moves;
             self.pick(Change { before: change.before, after: readable }.updates(&session).map_ok(doubted))?;
+            // It is no save of the crew's, so `undo` must pass over it.
+            MOVES.remove(&mut self.batch, &(self.name.clone(), moves));
+            RESTATED_BY.remove(&mut self.batch, &(self.name.clone(), moves));
+            self.head.moves = moves;
         }
         change.before = readable;
         Ok((change, gaps))
     }
 }
 
-/// Keeps the branches which salvage found after a lost commit.
-pub fn keep_later_heads(later: Later, batch: &mut Batch) {
-    for (name, record) in later {
-        if let Some((branch, record)) = tables::BRANCHES.key_in(&name).zip(record) {
-            batch.set(HEADS_ASIDE.name(&branch), record);
-        }
-    }
-}
-
 impl Replica {
+    /// For whoever is about to show a branch, or to vouch for it. What cannot come back now stays named.
+    pub(crate) fn take_back_edits_if_able(&self) -> Result<()> {
+        let session = self.session()?;
+        // It must not wait for a transaction, which may be the caller's own.
+        let unless_busy = |branches: &[String], take_back: &dyn Fn() -> Result<()>| {
+            let is_free =
+                |branch: &String| matches!(Lock::Branch(branch).try_take(self.store()), Ok(Some(_)));
+            if branches.iter().all(is_free) {
+                _ = take_back().inspect_err(|error| tracing::debug!(%error, "saves stay set aside"));
+            }
+        };
+        // A salvage was cut short.
+        if let later @ [_, ..] = &HEADS_ASIDE.keys(&session)?[..] {
+            unless_busy(&[later, &[self.default_branch().into()]].concat(), &|| self.take_back_later());
+        }
+        for item in EDITS_ASIDE.all(&session) {
+            let (id, Edits { branch, .. }) = item?;
+            // Reading a copy must change nothing in it.
+            if !self.is_fresh_copy(&session)? {
+                unless_busy(std::slice::from_ref(&branch), &|| self.take_back_edits(id, &branch));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_edits_aside(&self) -> Result<bool> {
+        Ok(EDITS_ASIDE.all(&self.session()?).next().is_some())
+    }
+
     /// Brings back whatever was set aside and can be read now.
     pub(crate) fn take_back_set_aside(&self) -> Result<()> {
+        self.take_back_later()?;
         let session = self.session()?;
-        for name in HEADS_ASIDE.keys(&session)? {
-            unless_damaged(self.take_back_head(&name))?;
-        }
         for item in EDITS_ASIDE.all(&session) {
             let (id, edits) = item?;
             unless_damaged(self.take_back_edits(id, &edits.branch))?;
@@ -129,30 +171,39 @@ impl Replica {
         for id in UNREAD_COMMITS.keys(&session)? {
             unless_damaged(self.finish_replacing(id))?;
         }
-        for item in COMMITS_ASIDE.all(&session) {
-            let (id, held) = item?;
-            if is_readable(&session, &held)? {
-                let _commits = self.lock(Lock::Commits)?;
-                let (latest, mut batch) = (self.session()?, Batch::default());
-                if !tables::COMMITS.has(&latest, &id)? {
-                    let is_merged = current(&latest)?.mainline.ledger.has_merged(&latest, id)?;
-                    HeadEdit::store_commit(&mut batch, &held, !is_merged);
-                }
-                COMMITS_ASIDE.remove(&mut batch, &id);
-                latest.commit(batch)?;
-            }
+        unless_damaged(self.take_back_order())?;
+        self.review_unread_records(0)
+    }
+
+    /// Says whether it made one.
+    pub(super) fn make_branch_if_missing(&self, name: &String) -> Result<bool> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let is_missing = !tables::BRANCHES.has(&session, name)?;
+        if is_missing {
+            tables::BRANCHES.expect_unchanged(&mut batch, &session, name)?;
+            tables::BRANCHES.set(&mut batch, name, &BranchHead::at(current(&session)?.mainline));
         }
-        Ok(())
+        commit_if_any(&session, batch).map(|()| is_missing)
     }
 
     fn take_back_edits(&self, id: Hash, branch: &str) -> Result<()> {
-        if !tables::BRANCHES.has(&self.session()?, &branch.into())? {
-            return Ok(());
+        let session = self.session()?;
+        if !tables::BRANCHES.has(&session, &branch.into())? {
+            // Whoever deleted it could not see these edits, so it comes back with them.
+            let Some(Edits { change, .. }) = EDITS_ASIDE.get(&session, &id)? else { return Ok(()) };
+            if !unreadable(&session, change.before, change.after)?.is_empty() {
+                return Ok(());
+            }
+            self.make_branch_if_missing(&branch.into())?;
         }
         let mut edit = HeadEdit::begin(self, branch)?;
         let Some(edits) = EDITS_ASIDE.get(&edit.session, &id)? else { return Ok(()) };
-        let may_be_stale = edits.left_at != Some(edit.moment()?);
-        let (rest, _) = edit.take_back(edits.change, may_be_stale)?;
+        let may_be_stale = edits.origin.left_at != Some(edit.moment()?);
+        let Origin { commits, sealed, .. } = edits.origin.clone();
+        let (rest, _) = edit.take_back(edits.change, may_be_stale, !commits.is_empty())?;
+        if rest != edits.change && !commits.is_empty() {
+            edit.seal_stand_in(commits, Change { before: sealed, after: edits.change.after })?;
+        }
         if rest.before == rest.after {
             EDITS_ASIDE.remove(&mut edit.batch, &id);
             let Lost(mut untold) = LOST.get(&edit.session, &edit.name)?.unwrap_or_default();
@@ -164,35 +215,22 @@ impl Replica {
             tracing::warn!(branch, "saves that could not be read can be now, and are back on their branch");
         } else if rest != edits.change {
             let left_at = (!may_be_stale).then_some(edit.moment()?);
-            EDITS_ASIDE.set(&mut edit.batch, &id, &Edits { change: rest, left_at, ..edits });
+            EDITS_ASIDE.set(
+                &mut edit.batch,
+                &id,
+                &Edits { change: rest, origin: Origin { left_at, ..edits.origin }, ..edits },
+            );
         }
-        edit.finish().map(drop)
-    }
-
-    /// The replica is a copy by now, so what this saves is sealed as joins, as its other saves are.
-    fn take_back_head(&self, name: &String) -> Result<()> {
-        let (session, mut batch) = (self.session()?, Batch::default());
-        if !tables::BRANCHES.has(&session, name)? {
-            tables::BRANCHES.expect_unchanged(&mut batch, &session, name)?;
-            tables::BRANCHES.set(&mut batch, name, &BranchHead::at(current(&session)?.mainline));
-            session.commit(batch)?;
-        }
-        let mut edit = HeadEdit::begin_mending(self, name)?;
-        let Some(later) = HEADS_ASIDE.get(&edit.session, name)? else { return Ok(()) };
-        let is_untouched = self.is_fresh_copy(&edit.session)? && later.mainline == edit.head.mainline;
-        let before = if is_untouched { edit.head.working } else { later.mainline.version };
-        let (rest, gaps) = edit.take_back(Change { before, after: later.working }, false)?;
-        if rest.before != rest.after {
-            edit.set_aside(rest, gaps, None)?;
-        }
-        HEADS_ASIDE.remove(&mut edit.batch, name);
         edit.finish().map(drop)
     }
 
     /// Lets go of what has been unreadable for long, or at once if the disk `is_tight`.
     pub(in crate::replica) fn drop_old_set_aside(&self, is_tight: bool) -> Result<()> {
+        let oldest = self.now().saturating_sub(days(KEPT_DAYS));
+        self.review_unread_records(oldest)?;
+        unless_damaged(self.take_back_order())?;
         let (session, mut batch) = (self.session()?, Batch::default());
-        let is_old = |time: u64| time < self.now().saturating_sub(days(KEPT_DAYS));
+        let is_old = |time: u64| time < oldest;
         for item in EDITS_ASIDE.all(&session).filter_ok(|(_, edits)| is_tight || is_old(edits.time)) {
             EDITS_ASIDE.remove(&mut batch, &item?.0);
         }
@@ -203,7 +241,20 @@ impl Replica {
             RETAINED_ASIDE.remove(&mut batch, &item?.0);
         }
         for item in COMMITS_ASIDE.all(&session).filter_ok(|(_, held)| is_old(held.arrived)) {
-            COMMITS_ASIDE.remove(&mut batch, &item?.0);
+            let (id, _) = item?;
+            COMMITS_ASIDE.remove(&mut batch, &id);
+            INBOX_ASIDE.remove(&mut batch, &id);
+        }
+        for item in STAND_INS.all(&session).filter_ok(|(_, stand_in)| is_tight || is_old(stand_in.time)) {
+            STAND_INS.remove(&mut batch, &item?.0);
+        }
+        for number in ORDERS_ASIDE.keys(&session)? {
+            if is_tight || ARRIVALS.get(&session, &(number + 1))?.is_some_and(|next| is_old(next.time)) {
+                ORDERS_ASIDE.remove(&mut batch, &number);
+            }
+        }
+        for name in TAGS_ASIDE.keys(&session)?.iter().filter(|_| is_tight) {
+            TAGS_ASIDE.remove(&mut batch, name);
         }
         commit_if_any(&session, batch)
     }

@@ -5,6 +5,7 @@ use larch_store::{Batch, Session};
 use super::{Move, Place, merges, prefix};
 use crate::history::Change;
 use crate::replica::current;
+use crate::replica::rescue::unless_damaged;
 use crate::tables::{HELD_BY, MOVES};
 use crate::{Replica, Result};
 
@@ -37,7 +38,8 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
         } else if found.form.is_bulk() {
             trimmed.extend((found.time < oldest_version).then_some((key, found, None)));
         } else if found.form.is_whole() {
-            let cut = Change::between(&session, found.change.before, found.change.after)?;
+            let cut = Change::between(&session, found.change.before, found.change.after);
+            let Some(cut) = unless_damaged(cut)? else { continue };
             let kept = Move { form: found.form.clone().measured(cut.bulk), change: cut.change, ..found };
             let kept = (!cut.bulk || found.time >= oldest_version).then_some(kept);
             trimmed.push((key, found, kept));

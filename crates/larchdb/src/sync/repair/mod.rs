@@ -18,9 +18,15 @@ const SCRUB_EVERY: Duration = Duration::from_secs(60);
 /// A replica small enough to be scrubbed at one go need not be every minute.
 const REST_AFTER_PASS: Duration = Duration::from_secs(3600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+/// A server goes on without a node that it fails to read only once that has lasted so long.
+const FAILED_READS_PASS_WITHIN: Duration = Duration::from_secs(20);
+
+fn is_in_use(damage: &Damage) -> bool {
+    !damage.record.starts_with(larch_store::SET_ASIDE.as_bytes())
+}
 
 fn in_use(damaged: &[Damage]) -> usize {
-    damaged.iter().filter(|damage| !damage.record.starts_with(larch_store::SET_ASIDE.as_bytes())).count()
+    damaged.iter().filter(|damage| is_in_use(damage)).count()
 }
 
 /// Ends rounds of mending on a disk that takes a node and then cannot read it either.
@@ -41,7 +47,7 @@ impl Rounds {
 
 impl Node {
     pub(super) async fn scrub_and_repair(&self) -> Result<()> {
-        let mut rest = SCRUB_EVERY;
+        let (mut rest, mut damaged_since) = (SCRUB_EVERY, None);
         loop {
             let failures = self.failure.lock().0;
             let met_damage = self.until(None, |_| {
@@ -61,14 +67,16 @@ impl Node {
             rest = if has_finished && damaged.is_empty() { REST_AFTER_PASS } else { SCRUB_EVERY };
             let started = Instant::now();
             self.troubles.lock().damaged_nodes = in_use(&damaged);
-            if in_use(&damaged) > 0 {
+            damaged_since = (in_use(&damaged) > 0).then(|| damaged_since.unwrap_or(started));
+            if let Some(since) = damaged_since {
                 let found =
                     Error::Malformed(format!("data on this disk: {} nodes are damaged", in_use(&damaged)));
                 self.report_failure("scrubbing", &found);
                 for peer in self.peers() {
                     damaged = self.repair_from(&peer, damaged).await?;
                 }
-                if !damaged.is_empty() {
+                let has_lasted = started - since >= FAILED_READS_PASS_WITHIN;
+                if !damaged.is_empty() && (has_lasted || self.has_wrong_bytes(&damaged).await) {
                     damaged = self.rescue(damaged).await?;
                     self.replica.lost_edits()?.inspect(|lost| self.report_failure("scrubbing", lost));
                 }
@@ -76,9 +84,21 @@ impl Node {
                 rest = if in_use(&damaged) == 0 { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };
             }
             self.write(|node| node.replica.take_back_set_aside()).await?;
+            if self.work(|node| node.replica.has_edits_aside()).await? {
+                rest = rest.min(ASK_AGAIN_AFTER.max(began.elapsed()));
+            }
             // Work that keeps failing must not keep the disk busy with checks.
             tokio::time::sleep_until(started + Duration::from_secs(1)).await;
         }
+    }
+
+    /// Whether any of the nodes in use can be read, and fails its checksum.
+    async fn has_wrong_bytes(&self, damaged: &[Damage]) -> bool {
+        let in_use =
+            Vec::from_iter(damaged.iter().filter(|damage| is_in_use(damage)).map(|damage| damage.link));
+        let is_wrong =
+            |node: &Node, link| node.replica.store().check_node(&link).is_err_and(|it| it.is_damage());
+        self.work(move |node| in_use.into_iter().any(|link| is_wrong(node, link))).await
     }
 
     /// Deals with the damage that no peer has mended, the least costly way first, and returns the rest.
@@ -96,7 +116,7 @@ impl Node {
             if damaged.is_empty() {
                 return node.replica.take_back_set_aside().map(|()| damaged);
             }
-            unless_damaged(node.replica.rescue())?;
+            unless_damaged(node.replica.rescue_every_branch())?;
             unless_damaged(node.replica.drop_damaged_spares(&damaged)).map(|_| damaged)
         };
         let damaged = self.write(rescue).await?;

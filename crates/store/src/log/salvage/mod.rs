@@ -33,6 +33,8 @@ pub struct Salvaged {
     pub rebuilt_head: bool,
     /// Whether commits were lost. The store then holds the state from before the first of them.
     pub lost_commits: bool,
+    /// Whether nodes of the catalog were mended afterwards, by [`Store::mend_catalog`]. That loses nothing.
+    pub mended_catalog: bool,
     /// The damaged log as it was found, if it had to be replaced.
     pub damaged_log: Option<PathBuf>,
 }
@@ -125,7 +127,7 @@ fn mend_log(
         let bytes = remains.finish(batch.unwrap_or_default())?;
         replace(directory, &name, |draft| write_new(directory, draft, &bytes))?;
     }
-    Ok(Salvaged { rebuilt_head: false, lost_commits, damaged_log })
+    Ok(Salvaged { lost_commits, damaged_log, ..Salvaged::default() })
 }
 
 /// Puts the copy of the log's first frame in place of an unsound one, and says whether it did.

@@ -115,7 +115,8 @@ pub fn backup(context: &mut Context, Backup { dir, expose_key }: Backup) -> Resu
         error => crate::named::blame_folder(&dir, error),
     })?;
     let (branch, done) = (copy.default_branch(), format!("Backed up to {}", dir.display()));
-    print_save(context, &done, show::replica_row(&copy), branch, &copy.snapshot(branch)?)
+    print_save(context, &done, show::replica_row(&copy), branch, &copy.snapshot(branch)?)?;
+    Ok(replica.report_lost_edits()?)
 }
 
 #[derive(Args)]
@@ -153,7 +154,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             "stored deltas were damaged. They have been set aside and no data is lost, but check the disk"
         }
         _ if repair_from.is_some() => {
-            "stored data is damaged, and that peer does not have it. Try another, or restore this replica from a backup"
+            "stored data is damaged, and that peer does not have it, or this disk cannot read it back. Check the disk, try another peer, or restore this replica from a backup"
         }
         _ => "stored data is damaged. `larch verify --repair-from ADDRESS` mends it from a peer that has it",
     };
@@ -161,7 +162,8 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
 }
 
 pub fn salvage(context: &mut Context) -> Result<()> {
-    let Salvaged { rebuilt_head, lost_commits, damaged_log } = Replica::salvage(context.dir())?;
+    let Salvaged { rebuilt_head, lost_commits, mended_catalog, damaged_log } =
+        Replica::salvage(context.dir())?;
     let copy = damaged_log.map(|path| path.display().to_string());
     let row = || {
         Row::new()
@@ -171,10 +173,11 @@ pub fn salvage(context: &mut Context) -> Result<()> {
     };
     context.out.emit(row, || match (lost_commits, rebuilt_head) {
         (true, _) => {
-            "The replica opens again, without its latest saves. Run `larch verify`, and then sync: \
-            whatever a peer had taken comes back"
+            "The replica opens again, but may lack saves that were in the lost part of its log. Run \
+            `larch verify`, and then sync: whatever a peer had taken comes back"
         }
         (false, true) => "Made the file `head` again; no save is known to be lost",
+        (false, false) if mended_catalog || copy.is_some() => "Mended the replica's records; no save is lost",
         (false, false) => "Nothing needed salvaging",
     })?;
     copy.inspect(|copy| context.out.note(format_args!("the damaged log was kept as {copy}")));

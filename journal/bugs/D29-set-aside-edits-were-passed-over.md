@@ -1,0 +1,25 @@
+# D29. Nothing but `sync` knew that edits were set aside
+
+**Found by** two testers, in five ways. The fix of D1 brought most of them in.
+
+**How it showed.** Reads failed for a few seconds, and a rescue set a day's edits aside. The disk recovered. `get` gave older values,
+`wait` said that a depot had all the work, a backup lacked it, and a local branch merged as empty and was then deleted. When the edits
+did come back, `undo` took them in place of the crew's last save.
+
+**Cause.** A rescue changed every branch at the first failed read. Only `sync`, `bundle create` and a scrub took edits back or named them.
+
+**Fix.** Fewer heads change. A bundle, and a sync's first try, touch only the default branch, and a server goes on without a node only
+once reads of it have failed for 20 s. Opening the replica, `wait`, `merge` and `backup` take back what can be read. If a loss is still
+untold, opening warns, `status` says that work is only here, and those three commands name it. A deleted branch returns with its
+edits. What comes back is no move of the undo log.
+
+**Tests.** In `crates/larchdb/tests/no_damage_destroys_sound_work.rs`: `a_bundle_leaves_local_branches_alone`,
+`edits_that_can_be_read_again_are_in_all_that_speaks_for_the_branch`, `a_loss_that_nobody_was_told_of_ends_a_wait_unless_the_edits_are_back`
+and `edits_of_a_local_branch_come_back_for_its_merge_or_after_its_deletion`. The server's 20 s has no test of its own.
+
+**Cost.** A served van with a bad sector sends its day half a minute later. While edits are aside, each opening tries to read them.
+
+**What is left.** While they cannot be read, a read of such a key gives the value from before the lost edit.
+
+**What failed.** The simplest rule is that a failed read never changes a head. But a bad sector fails in the same way for ever, and
+would then keep a whole day on the van.
