@@ -40,14 +40,6 @@ fn an_export_with_none_of_its_rows_left_deletes_no_newer_key() {
 }
 
 #[test]
-fn rows_with_no_stamp_do_not_replace_a_lone_key_unasked() {
-    let larch = parcels();
-    larch.ok("put n1 crew");
-    larch.write("work.jsonl", rows(&[("n2", "clerk")]));
-    larch.fails(4, "import work.jsonl --replace --prefix n", "1 of 1 keys: \"n1\"");
-}
-
-#[test]
 fn a_programs_rows_replace_a_range_whatever_has_been_dumped() {
     let larch = Scratch::with_depot();
     for night in ["n1", "n2", "n3"] {

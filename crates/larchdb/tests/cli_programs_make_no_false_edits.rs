@@ -173,3 +173,13 @@ fn a_column_that_only_the_last_rows_fill_has_its_type_in_the_first() {
     larch.write("top.csv", String::from_iter(larch.text("work.csv").split_inclusive('\n').take(10)));
     assert!(larch.ok("import top.csv --key lot").contains(" 0 changed"));
 }
+
+#[test]
+fn keys_and_values_may_have_empty_columns_beside_them_and_come_in_either_order() {
+    for table in ["key,value,\na,pond,\n", "value,key\npond,a\n"] {
+        let larch = Scratch::with_depot();
+        larch.write("in.csv", table);
+        larch.ok("import in.csv");
+        assert_eq!(larch.ok("scan"), "a\tpond");
+    }
+}

@@ -168,17 +168,18 @@ impl<'a> Columns<'a> {
             (Marks::with(stamp), stamp.map_or(*guards, |it| Guards::of(it.export.format)));
         let Some(pattern) = self.pattern else {
             check_is_whole(stamp)?;
-            let exported = number::parse(cells[1]).map(|it| it.to_string()).filter(|it| it != cells[1]);
+            let [key, value] = [0, 1].map(|at| cells[self.key[at]]);
+            let exported = number::parse(value).map(|it| it.to_string()).filter(|it| it != value);
             if let Some(exported) =
                 exported.filter(|it| stamp.is_some_and(|stamp| stamp.is_of(it.as_bytes())))
             {
                 return Err(format!(
                     "{:?} was exported as {exported}, and the file has {}, as a program may write it. Put the exported \
                      text back, or an apostrophe before the new one",
-                    cells[0], cells[1]
+                    key, value
                 ));
             }
-            let [key, value] = [cells[0], cells[1]].map(|cell| guards.take_off(cell).as_bytes());
+            let [key, value] = [key, value].map(|cell| guards.take_off(cell).as_bytes());
             return parsed.add(line, key, Some(value), &marks);
         };
         check_is_record(stamp, names.iter().map(|name| &name[..]))?;

@@ -24,7 +24,7 @@ pub(super) struct Header {
     pub delimiter: u8,
     pub line: u64,
     pub names: Vec<String>,
-    /// The columns of the key's fields. A row that lacks one is no header.
+    /// The columns of the key's fields, or else of `key` and `value`. A row that lacks one is no header.
     pub key: Option<Vec<usize>>,
     /// A space follows every delimiter, and is no part of the next cell.
     pub is_spaced: bool,
@@ -48,9 +48,13 @@ impl Header {
                     stamp.map_or(Guards::Unknown, |_| Guards::of(exported_as.unwrap_or(Format::Csv)));
                 let names: Vec<_> = cells.iter().map(|cell| name(cell, guards)).collect();
                 let column = |field: &str| names.iter().position(|name| *name == column_name(field));
-                let is_plain = names.starts_with(&["key".into(), "value".into()])
-                    && names[2..].iter().all(|name| mark_named(name).is_some());
-                let key = pattern.map_or(is_plain.then(|| vec![0]), |key| key.fields().map(column).collect());
+                let stored = names.iter().filter(|name| !name.is_empty() && mark_named(name).is_none());
+                let key = match pattern {
+                    Some(key) => key.fields().map(column).collect(),
+                    None => (stored.count() == 2)
+                        .then(|| ["key", "value"].map(column).into_iter().collect())
+                        .flatten(),
+                };
                 let is_spaced = cells.len() > 1 && cells[1..].iter().all(|cell| cell.starts_with(b" "));
                 Header { delimiter, line, key, names, is_spaced, stamp, guards }
             }));

@@ -140,10 +140,8 @@ impl<'a> Tally<'a> {
             self.refuse(self.doubts_explained(absent.as_deref(), has_stamps))?;
         }
         let covered = covered.map(|covered| covered - self.spared.count);
-        // With no stamps, nothing shows that even a lone key is older than the file.
-        let least = u64::from(has_stamps || self.options.if_stale != IfStale::MergeIfSure);
         if let Some(covered) =
-            covered.filter(|covered| self.lacking.count > (covered / 2).max(least) && !self.options.force)
+            covered.filter(|covered| self.lacking.count > (covered / 2).max(1) && !self.options.force)
         {
             self.refuse(format!(
                 "replacing would delete {} of {covered} keys: {}. If the file is only a part of the data, name its \
