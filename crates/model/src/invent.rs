@@ -58,7 +58,7 @@ impl Theme {
 
 /// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
 /// `V` and `W` are vans, `D` and `E` depots, `K` is a key, each `X` is some value, and every `Y` is the same one.
-const MOTIFS: [(&[Theme], &str); 28] = [
+const MOTIFS: [(&[Theme], &str); 29] = [
     (&[], "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
     (
         &[Theme::Undo],
@@ -74,7 +74,14 @@ const MOTIFS: [(&[Theme], &str); 28] = [
     (&[Theme::Revert, Theme::Branches], "V/t set K Y; V/t commit; V set K Y; V stray 0"),
     (&[Theme::Fields], "V set K -; V sync D; V set K X; V commit; V set K X; V send D; V set K -; V get D"),
     (&[Theme::WriteOffs], "E set K X; V load E; V set K X; V send D; D write-off"),
-    (&[Theme::WriteOffs], "W set K X; W sync E; V load E; V set K X; V send D; D write-off; V load D"),
+    (
+        &[Theme::WriteOffs],
+        "W set K X; W sync E; V load E; V set K X; V send D; D write-off; V load D; V merge main",
+    ),
+    (
+        &[Theme::WriteOffs],
+        "V set K X; V sync E; V set K X; V send D; D write-off; V load D; V merge main; V set K X",
+    ),
     (&[Theme::Files], "V export; D set K X; V sync D; V reimport K X; V reimport K X"),
     (&[Theme::Files], "V tabulate; V reimport K X; V sync D; D set K X; V sync D; V reimport K X"),
     (&[Theme::Keys], "V set K X; V send W; W adopt V; V rekey D; W sync D"),

@@ -143,3 +143,8 @@ fn a_pending_revert_of_a_deletion_hides_no_edit_when_a_text_arrives() {
     let reverted = "fields; d1 set k -; d1 integrate; d1 set k Ayp; v1 sync d1; v1 revert 1";
     ends("k=Axp|T", &format!("{reverted}; v1 set k .x.; d1 set k T; d1 integrate; v1 load d1"));
 }
+
+#[test]
+fn merging_a_crew_never_leaves_out_a_commit_in_silence() {
+    ends("k=C", "v2 set k B; v2 send d1; v2 set k C; v2 get d1; v2 send v1; v1 adopt v2");
+}

@@ -18,7 +18,8 @@ pub enum Revision {
     Head(BranchHead),
     /// One commit.
     Commit(CommitId),
-    /// Another crew's branch: those of its commits that are here with their ancestors, and not in mainline.
+    /// Another crew's branch: those of its commits that are here and not in mainline. A read passes over those that rest
+    /// on work which is not here. A merge is refused.
     Crew(Vec<CommitId>),
 }
 
@@ -78,7 +79,7 @@ impl Revision {
             }
             Revision::Crew(commits) => {
                 let mainline = current(session)?.mainline;
-                (mainline, fitting(session, mainline, commits)?)
+                (mainline, fitting(session, mainline, with_ancestors(session, mainline, commits)?)?)
             }
         };
         BranchHead::at(mainline).joined(session, &[], mainline, &tips)
@@ -162,7 +163,7 @@ fn crew_commits(session: &Session, branch: &str) -> Result<Option<Vec<CommitId>>
     let merged = mainline.ledger.commits(session, &[]).rev();
     let known = !commits.is_empty()
         || merged.process_results(|mut all| all.any(|(_, summary)| is_of_crew(&summary, branch)))?;
-    known.then(|| with_ancestors(session, mainline, commits)).transpose()
+    Ok(known.then_some(commits))
 }
 
 /// The commit that `text`, such as `17-9f3a`, names.
