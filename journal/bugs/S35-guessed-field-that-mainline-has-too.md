@@ -17,3 +17,4 @@ an edit write any field that a withdrawn write wrote.
 
 **Wrong guesses.** Having the van restate the fields that the withdrawn write wrote mended two seeds. The third had a field that the van had never seen, and in the
 fourth an earlier revert took effect only once this one did.
+At first the depot checked the guess without the writes that a later deletion had buried, and so disputed every field.

@@ -6,7 +6,7 @@
 
 **Cause.** Each write that was latest in a disputed field made a side, and kept whatever it had found in the other disputed fields.
 
-**Fix.** Rule 2. In a dispute that it is no party to, a side takes the value of a party: one that agrees with it, or else one that had seen it, or else the newest.
+**Fix.** Rule 2. In a dispute that it is no party to, a side takes the value of a party: its own crew's, or else one that agrees with it, one that had seen it, or the newest.
 The rule applies once any party to a dispute names it, so a conflict among earlier commits keeps its sides.
 
 **Tests.** `no_side_has_a_value_that_was_replaced`, and `a_conflict_of_older_commits_keeps_its_sides`. The oracle now judges every field of every side, unless a deletion is among the sides.

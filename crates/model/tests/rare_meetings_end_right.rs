@@ -158,3 +158,17 @@ fn undo_takes_back_both_keys_of_a_save_that_restated_one() {
 fn a_raw_copy_joins_a_merge_that_was_undone() {
     ends("k=A|B", "v1/t set k B; v1 merge t; v1 image; v1 undo; v1 restore; v1 collect");
 }
+
+#[test]
+fn a_right_guess_disputes_nothing_though_a_deletion_has_buried_its_fields() {
+    let remade = "v2 set k -; v2 sync d1; v1 sync d2; v2 set k B..";
+    ends("k=Bx_|Bxp", &format!("fields; v1 set k .y.; {remade}; v1 revert 0; v1 set k .._"));
+}
+
+#[test]
+fn a_crew_has_one_side_though_it_edited_on_two_branches() {
+    ends(
+        "k=Axp|Ayq",
+        "fields; v1/t set k ..q; v1 set k .y.; v1 merge t; d1 set k -; d1 integrate; d1 set k A..",
+    );
+}

@@ -80,7 +80,7 @@ impl<'a> Window<'a> {
                 self.take_newest(wanted)?;
                 wanted *= 2;
             } else {
-                if self.may_carry_lost_work() {
+                if self.needs_every_write() {
                     self.search(Ledger::default())?;
                     self.inside.append(&mut self.outside);
                 }
@@ -127,12 +127,12 @@ impl<'a> Window<'a> {
                 }
             }
         }
-        Ok(self.may_carry_lost_work() || self.acts.values().any(|act| act.kind == Kind::PutBack))
+        Ok(self.needs_every_write() || self.acts.values().any(|act| act.kind == Kind::PutBack))
     }
 
-    /// If so, any older write may be the one that accounts for a field.
-    fn may_carry_lost_work(&self) -> bool {
-        self.acts.values().any(|act| act.may_carry_lost_work)
+    /// Whether any older write may be the one that accounts for a field, which lost work or a guess has put in doubt.
+    fn needs_every_write(&self) -> bool {
+        self.acts.values().any(|act| act.may_carry_lost_work || act.is_on_a_guess)
     }
 
     /// Where the sides of those `writers` parted: the old value of the first write that one of them had not seen.

@@ -149,11 +149,16 @@ impl Agreement<'_> {
         Ok(parts)
     }
 
-    /// The newest of `parties` that agrees with the claim at `field`, or else that had seen it, or else of them all.
+    /// The newest of `parties` by the claim's author, so that a crew has one side. Or else the newest that agrees with
+    /// the claim at `field`, or that had seen it, or of them all.
     fn nearest(&self, claim: usize, field: usize, parties: &BTreeSet<usize>) -> Result<Option<usize>> {
         let (claims, span) = (&self.case.claims, self.case.fields.within(field));
         let agrees = |party: &usize| claims[*party].parts[span.clone()] == claims[claim].parts[span.clone()];
-        if let Some(party) = parties.iter().copied().rfind(agrees) {
+        let author = |claim: usize| claims[claim].act.map(|act| &self.case.acts[act].author);
+        let is_own = |party: &usize| author(claim).is_some() && author(*party) == author(claim);
+        if let Some(party) =
+            parties.iter().copied().rfind(is_own).or_else(|| parties.iter().copied().rfind(agrees))
+        {
             return Ok(Some(party));
         }
         for &party in parties.iter().rev() {
