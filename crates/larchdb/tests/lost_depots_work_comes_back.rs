@@ -5,7 +5,7 @@ mod support;
 
 use std::sync::Arc;
 
-use larchdb::bundle::Scope;
+use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::Node;
 use larchdb::{Edit, Environment, Replica, Role};
 use support::*;
@@ -197,4 +197,47 @@ fn depots_agree_after_one_wrote_off_what_the_other_has() {
         });
         assert_eq!([1, 2].map(|n| text(&main_of(&second), &key(n)).unwrap()), ["lost", "built on it"]);
     }
+}
+
+#[test]
+fn a_van_is_not_stranded_by_a_lost_depot_that_wrote_off_its_commit() {
+    let bundle = |from: &Replica, scope| {
+        let mut bytes = Vec::new();
+        from.write_bundle(&scope, &mut bytes).unwrap();
+        bytes
+    };
+    let round = |van: &Replica, depot: &Replica| {
+        let out = bundle(van, Scope::Commits);
+        depot.apply_bundle(&out[..]).unwrap();
+        van.apply_bundle(&bundle(depot, Scope::Reply(Bundle::read(&out[..]).unwrap().into()))[..]).unwrap();
+    };
+    let fleet = Fleet::with_keys(3);
+    let depot = fleet.depot.clone();
+    let [van, other, relay] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
+    let hasty = fleet.join("depot-2", Role::Depot);
+    let day = commit_edit(&home(&van), Edit::put("day", "work"));
+    fleet.sync(&van);
+    fleet.sync(&other);
+    drop(fleet.served);
+    home(&other).put("later", "work").unwrap();
+    hasty.apply_bundle(&bundle(&other, Scope::Commits)[..]).unwrap();
+    hasty.write_off(&[day]).unwrap();
+    // A relay passes on mainline without the write-off's commit, which is then lost.
+    relay.apply_bundle(&bundle(&hasty, Scope::Whole)[..]).unwrap();
+    van.apply_bundle(&bundle(&relay, Scope::Whole)[..]).unwrap();
+    assert_eq!(text(&main_of(&van), "day"), None);
+
+    home(&van).put("next day", "work").unwrap();
+    for _ in 0..3 {
+        round(&van, &depot);
+        round(&other, &depot);
+        assert_eq!(text(&home(&van).snapshot().unwrap(), "day").unwrap(), "work");
+    }
+    let lost = Vec::from_iter(depot.status().unwrap().waiting.into_iter().flat_map(|it| it.needs));
+    assert!(!lost.is_empty(), "the depot has not heard what it lacks");
+    depot.write_off(&lost).unwrap();
+    round(&van, &depot);
+    assert_eq!(main_of(&van).origin(), main_of(&depot).origin());
+    let branch = home(&van).snapshot().unwrap();
+    assert_eq!((branch.len(), branch.conflict_count(), branch.root()), (6, 0, main_of(&depot).root()));
 }

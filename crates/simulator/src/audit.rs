@@ -11,10 +11,11 @@ use larch_trust::PublicKey;
 use larchdb::{CommitId, Hash, KeyRange, MainlineId, Mark, Origin, Replica, Role, Snapshot};
 
 use crate::custody::Copies;
-use crate::model::{BranchModel, Change, Commits, Contents, History, Made, Purpose, Seen};
+use crate::model::{BranchModel, Change, Commit, Commits, Contents, History, Made, Purpose, Seen};
 use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
 
+const REPORT: &str = "Report a mainline that no depot in reach has";
 const WRITE_OFF: &str = "Write off lost commits";
 const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
 const RESTATING: &str = "Provisional values that were saved as they stood";
@@ -51,6 +52,7 @@ impl Known {
             moved.extend(branch.map(|branch| (name, branch)));
         }
         let has_moved = self.audit_mainline(replica, machine, history)? || !moved.is_empty();
+        self.audit_reports(replica, history)?;
         for (name, branch) in moved {
             let seen = &branch.sealed;
             trace::note(
@@ -119,6 +121,30 @@ impl Known {
         let (sight, sealed) = (Sight { merged, pending }, sealed.ok_or_else(unexplained)?);
         let sealed = BranchModel::new(Seen { origin, sight, commits, contents: sealed });
         Ok(Some(BranchModel { working: contents, ..sealed }))
+    }
+
+    /// A van whose branch waits out a write-off reports its mainline by an empty commit that is on no branch.
+    fn audit_reports(&self, replica: &Replica, history: &mut History) -> Checked {
+        let own = self.branches.get(replica.default_branch()).map(|branch| branch.sealed.origin.mainline);
+        if replica.role() == Role::Depot || history.written_off.is_empty() || own == self.mainline {
+            return Ok(());
+        }
+        for id in replica.status()?.inbox.iter().map(|entry| entry.id) {
+            if history.commits.contains_key(&id) {
+                continue;
+            }
+            let commit = replica.show(&id.to_string())?;
+            let base = commit.base().filter(|(_, parents)| parents.is_empty());
+            let base = base.and_then(|(mainline, _)| history.mainlines.get(&mainline));
+            let Some(base) = base.filter(|_| commit.entry.summary.message == REPORT) else { continue };
+            let saw = base.commits.clone();
+            let is_empty = change_of(replica, id)?.is_empty();
+            Check::SavesSurvive.require(is_empty, || format!("the report {id:?} changes keys"))?;
+            let follows =
+                saw.iter().flat_map(|id| history.commits[id].follows.iter().chain([id])).copied().collect();
+            history.commits.insert(id, Commit { author: replica.name().into(), saw, follows });
+        }
+        Ok(())
     }
 
     fn audit_mainline(&mut self, replica: &Replica, machine: usize, history: &mut History) -> Checked<bool> {

@@ -1,9 +1,15 @@
 //! Merging what has arrived into the default branch: mainline, and a restored van's own later commits.
 
+use larch_store::{Batch, Session};
+use larch_tree::Tree;
+
 use super::Exchange;
-use crate::history::{CommitId, tables};
+use crate::history::{BranchHead, CommitId, Mainline, Summary, tables};
+use crate::replica::copies::life;
 use crate::replica::{HeadEdit, Locked, base_for, current, held};
 use crate::{Error, Result};
+
+const REPORT: &str = "Report a mainline that no depot in reach has";
 
 impl Exchange {
     /// Brings the branch up to date, under its lock. If it has saves, that takes `may_seal`.
@@ -33,18 +39,44 @@ impl Exchange {
     pub fn commit_on_mainline(&self, turn: &Locked) -> Result<bool> {
         let mut edit = HeadEdit::adopting_under(turn, &self.replica, self.replica.default_branch())?;
         let mainline = current(&edit.session)?.mainline;
+        let mut is_written_off = false;
         for id in tables::INBOX.keys(&edit.session)? {
             let commit = held(&edit.session, id)?.commit;
-            if commit.mainline == mainline.id() && commit.summary.author == self.replica.name() {
-                return Ok(true);
+            if commit.summary.author == self.replica.name() {
+                if commit.mainline == mainline.id() {
+                    return Ok(true);
+                }
+                is_written_off |= mainline.ledger.has_written_off(&edit.session, id)?;
             }
+        }
+        // Such a branch waits for a later mainline, and none can come until a depot has heard of this one.
+        if is_written_off && edit.head.mainline != mainline {
+            return self.report_beside_the_branch(&edit.session, mainline).map(|()| true);
         }
         if edit.head.mainline != mainline || edit.head.has_saves() {
             return Ok(false);
         }
         tracing::debug!(mainline = ?mainline.id(), "a van tells depots of a mainline that they lack");
-        edit.commit("Report a mainline that no depot in reach has", Vec::new())?;
+        edit.commit(REPORT, Vec::new())?;
         edit.finish().map(|_| true)
+    }
+
+    fn report_beside_the_branch(&self, session: &Session, mainline: Mainline) -> Result<()> {
+        tracing::debug!(mainline = ?mainline.id(), "a van reports a mainline that its branch cannot follow");
+        let (replica, mut head, mut batch) = (&self.replica, BranchHead::at(mainline), Batch::default());
+        let summary = Summary {
+            author: replica.name().into(),
+            branch: replica.default_branch().into(),
+            time: replica.now(),
+            message: REPORT.into(),
+            // A commit of this life that the branch lacks would prove the replica to be a copy.
+            life: !life(session)?,
+            ..Summary::default()
+        };
+        let nothing = (head.saves(session)?, Tree::EMPTY);
+        let held = head.seal(session, &replica.identity(session)?, summary, Vec::new(), false, nothing)?;
+        HeadEdit::store_commit(&mut batch, &held, true);
+        Ok(session.commit(batch)?)
     }
 
     /// This van's commits that its branch lacks and can take now.
@@ -58,9 +90,7 @@ impl Exchange {
             {
                 continue;
             }
-            match (crate::history::BranchHead { mainline, tips: vec![id], ..Default::default() })
-                .pending(session, &[])
-            {
+            match (BranchHead { mainline, tips: vec![id], ..Default::default() }).pending(session, &[]) {
                 Ok(_) => {
                     tracing::debug!(?id, "a later commit of this replica's own is taken back");
                     later.push(id);
