@@ -9,7 +9,7 @@ use std::sync::Arc;
 use larch_store::MemoryDisk;
 use larchdb::bundle::Scope;
 use larchdb::sync::{CloneOptions, clone_over};
-use larchdb::{Edit, Environment, Replica, Role, Settings};
+use larchdb::{Edit, Environment, Replica, Role, Settings, Whereabouts};
 use support::*;
 
 fn sides(replica: &Replica, revision: &str, key: &str) -> Vec<String> {
@@ -299,4 +299,32 @@ fn an_image_asks_before_it_sends_a_merge() {
         fleet.sync(&image);
         assert_eq!(sides(&fleet.depot, "main", &key(0)), expected);
     }
+}
+
+#[test]
+fn a_served_image_does_not_follow_mainline_past_its_merge() {
+    let fleet = Fleet::with_keys(1);
+    let ((original, take_image), neighbour) = (imaged(&fleet, Role::Van), fleet.van("van-2"));
+    merge_trial(&original);
+    let image = take_image();
+    home(&original).undo().unwrap();
+    // The image's first step has nothing of the original's.
+    save_and_sync(&fleet, &neighbour, "news", Some("N"));
+    for night in 0..8 {
+        home(&original).put(format!("night {night}"), noise(night, 20_000)).unwrap();
+        fleet.sync(&original);
+    }
+    let _served = serve(&image, &[&fleet.served.address]);
+    eventually("the merged value arrives", || sides(&fleet.depot, "main", &key(0)) != ["value 0"]);
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["trial", "value 0"]);
+}
+
+#[test]
+fn a_copy_says_that_a_doubted_merge_is_only_here() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    merge_trial(&van);
+    let restored = raw_copy(&van);
+    restored.branch("trial").unwrap().put("drafted", "x").unwrap();
+    assert_eq!(restored.status().unwrap().transfers.unwrap().work, Whereabouts::OnlyHere);
 }

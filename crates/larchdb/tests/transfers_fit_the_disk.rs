@@ -140,6 +140,21 @@ fn a_van_that_was_moved_to_a_small_disk_sends_its_saves() {
 }
 
 #[test]
+fn and_a_merge_that_it_had_not_sent() {
+    let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
+    let van = fleet.van_on("van-1", &disk);
+    van.create_branch("survey", "main").unwrap().save(photos(0..24)).unwrap();
+    home(&van).merge("survey").unwrap();
+    van.gc().unwrap();
+    let small = disk.raw_copy();
+    leave_free(&small, 0);
+    let environment = larchdb::Environment { disk: std::sync::Arc::new(small), ..Default::default() };
+    deliver(&fleet, &Replica::open_in(environment, van.dir()).unwrap());
+    let mainline = states(&main_of(&fleet.depot));
+    assert_eq!(mainline["photo/023".as_bytes()], [None, Some(noise(23, MIB as usize).into())]);
+}
+
+#[test]
 fn a_full_van_sends_a_put_back() {
     let (fleet, disk) = (Fleet::with_keys(2000), MemoryDisk::new());
     let van = fleet.van_on("van-1", &disk);

@@ -1,11 +1,11 @@
 //! Sealing saves on a full disk, so that they can be sent.
 
 use itertools::Itertools;
-use larch_store::BorrowedRoom;
+use larch_store::{BorrowedRoom, Session};
 
 use super::parcels::give_way_if_full;
 use crate::history::{Change, tables};
-use crate::replica::{HeadEdit, Locked};
+use crate::replica::{HeadEdit, Locked, held};
 use crate::{Replica, Result};
 
 /// Writers top the reserve up by less than this.
@@ -29,7 +29,7 @@ impl Replica {
     /// The same for any branch.
     pub(crate) fn seal_branch_on_full_disk(&self, turn: &Locked, branch: &str) -> Result<()> {
         self.notice_copy()?;
-        if !tables::BRANCHES.get(&self.session()?, &branch.into())?.is_some_and(|head| head.has_saves()) {
+        if self.changes_to_seal(&self.session()?, branch)?.is_empty() {
             return Ok(());
         }
         let room = self.room_to_seal(branch)?;
@@ -71,9 +71,22 @@ impl Replica {
 
     fn room_for_a_copy(&self, branch: &str) -> Result<u64> {
         let session = self.session()?;
-        let head = tables::BRANCHES.get(&session, &branch.into())?.unwrap_or_default();
-        let saves = Change { before: head.sealed, after: head.working };
-        let weight = saves.updates(&session).fold_ok(0, |sum, update| sum + update.weight() as u64)?;
+        let changes = self.changes_to_seal(&session, branch)?;
+        let updates = changes.into_iter().flat_map(|change| change.updates(&session));
+        let weight = updates.map_ok(|update| update.weight() as u64).sum::<Result<u64>>()?;
         Ok(weight + weight / 4)
+    }
+
+    /// The branch's saves, and on a copy the merged commits whose values it must commit afresh.
+    fn changes_to_seal(&self, session: &Session, branch: &str) -> Result<Vec<Change>> {
+        let head = tables::BRANCHES.get(session, &branch.into())?.filter(|head| head.has_saves());
+        let mut changes =
+            Vec::from_iter(head.map(|head| Change { before: head.sealed, after: head.working }));
+        if branch == self.default_branch() {
+            for id in tables::DOUBTED_MERGES.keys(session)? {
+                changes.push(held(session, id)?.change);
+            }
+        }
+        Ok(changes)
     }
 }

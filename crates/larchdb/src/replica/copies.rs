@@ -172,9 +172,7 @@ impl Replica {
             let is_passed =
                 |(id, made): &(CommitId, Summary)| id.height < height && made.branch == self.default_branch();
             let spares_home = life.place == place && strangers.iter().all(is_passed);
-            let may_have_undone =
-                |it: &(CommitId, Summary)| it.1.branch == self.default_branch() && !is_passed(it);
-            if life.place != place || strangers.iter().any(may_have_undone) {
+            if !spares_home {
                 self.doubt_merges(&session, &mut batch, &home)?;
             }
             for item in tables::BRANCHES.all(&session) {

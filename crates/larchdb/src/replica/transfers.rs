@@ -136,8 +136,14 @@ impl OwnWork {
                 };
                 (held.id, (place, held.commit.summary.edits))
             });
+        let mut commits: BTreeMap<_, _> = commits.collect();
+        // A copy has taken these out of the inbox, and has yet to commit their values.
+        for id in crate::tables::DOUBTED_MERGES.keys(session)? {
+            let edits = tables::COMMITS.get(session, &id)?.map_or(0, |held| held.commit.summary.edits);
+            commits.entry(id).or_insert((Whereabouts::OnlyHere, edits));
+        }
         let has_untold_loss = crate::tables::LOST.has(session, &replica.default_branch().into())?;
-        Ok(OwnWork { saves, commits: commits.collect(), has_untold_loss })
+        Ok(OwnWork { saves, commits, has_untold_loss })
     }
 
     pub fn whereabouts(&self) -> Whereabouts {

@@ -111,6 +111,10 @@ impl Node {
 
     /// A server seals saves on a full disk too, so that they can be sent. A one-off sync has its own way to do that.
     pub(super) fn update_branch_under(&self, turn: &Locked, may_seal: bool) -> Result<()> {
+        // Following mainline makes a merge final, so like saves it waits for word of whether this is a disk image.
+        if !may_seal && !self.view().undoable.is_empty() && !self.may_seal() {
+            return self.replica.notice_copy();
+        }
         match self.update_default_branch(turn, may_seal) {
             Err(error) if error.is_full_disk() && may_seal && !self.is_brief && self.view().has_saves() => {
                 self.replica.seal_on_full_disk(turn)
