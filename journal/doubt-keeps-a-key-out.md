@@ -20,7 +20,7 @@ no recovery key can give each a new key, but not if all its depots were struck.
 | A chain through a key that is out? | It is good if any grant from there on is kept | Looking for another certificate in the roster: vans hold none of other vans |
 | A grant with one broken chain and one sound? | It has fallen, in any order | Letting the first to arrive decide: a ruling then let a renewed puppet in |
 
-**Heirs** are the one thing that the set of facts cannot decide. A key that took a name before its depot heard of the name's revocation must go, and one
+**Heirs** were the one thing that the set of facts could not decide, until [vouchers](bugs/T22-the-heir-of-a-lost-depot-stays-in.md). What follows still holds for the revocations of earlier builds. A key that took a name before its depot heard of the name's revocation must go, and one
 that took it afterwards is the replacement. A certificate has no room to say which, and dates prove nothing, since the thief may use a stolen
 invitation a day later. But the admitting depot knows what it had heard. So a depot that learns a revocation *after* a namesake which that revocation does not list
 signs a revocation of the namesake. Earlier builds understand that too. A depot records a caller's certificate only after the caller's facts, or a

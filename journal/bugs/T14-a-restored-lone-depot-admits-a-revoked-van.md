@@ -1,21 +1,15 @@
 # T14: a restored lone depot admits a revoked van
 
-**Open.** Found by the review before this round.
+**Fixed, but for [three cases](../what-survives-a-restore.md#what-is-left) that nothing on the machine can tell.** Found by the review before this round.
 
-**How it shows.** The only depot is backed up, revokes a stolen van, and is restored. If the thief calls before any van that has heard of the revocation, he reads
-later data and writes mainline. `status` warns of the restore, but `/health` is healthy.
+**How it showed.** The only depot was backed up, revoked a stolen van, and was restored. If the thief called before any van that had heard of the revocation, he read
+later data and wrote mainline. `status` warned of the restore, but `/health` was healthy.
 
-**Cause.** The revocation exists only on the lost disk and on the vans that heard it. The thief's certificate is as good as theirs.
+**Cause.** The revocation existed only in the replaced directory and on the vans that had heard it. The thief's certificate was as good as theirs.
 
-**What was considered.** None of these has been built.
+**Fix.** The depot keeps its revocations beside its directory, and adds them to its backups. If it is restored without that record, it serves no van until all have called,
+another depot has, or an operator confirms its members. [What survives a restore](../what-survives-a-restore.md) has the design, the cost and what was rejected.
 
-| Remedy | Why not yet |
-|---|---|
-| Admit no van until another depot or the operator confirms the members | It closes the hole. But it also stops the vans from bringing back lost work and the revocation itself, stops the night of a depot that was only moved to another disk, and breaks every program that follows today's steps for a restore |
-| Admit only a van that shows something from the lost time | The thief can too, if he synced between the backup and his revocation. And with nothing lost, no van gets in |
-| Admit vans once two have called | A guess: neither need have heard |
-| Keep revocations beside the replica, or add them to its backups | The first dies with the disk. The second misses copies that are off the machine |
+**Our wrong guess** was that a record beside the replica is useless because it dies with the disk. Its absence is the sign that tells when vans must wait.
 
-The first is the one left to try.
-
-**Test.** `checks/open_bugs/restored-depot-lets-a-revoked-van-in.sh`, which is expected to fail.
+**Test.** `a_restored_depot_forgets_no_revocation.rs`, and the model of thefts, where the thieves are the first to call after a restore.

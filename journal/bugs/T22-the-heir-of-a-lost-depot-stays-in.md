@@ -1,12 +1,27 @@
 # T22: a stolen van stays in if the depot that gave it its new key is lost
 
-**Open.** Found by a tester.
+**Fixed.** Found by a tester.
 
-**How it shows.** A van takes a new key at a depot that is then lost, or restored, before any other has heard. The van is stolen, and its name is revoked. When the thief
-calls, he is taken for the van's replacement.
+**How it showed.** A van took a new key at a depot that was then lost, or restored, before any other had heard. The van was stolen, and its name was revoked. When the thief
+called, he was taken for the van's replacement.
 
-**Cause.** Only a depot that had the key before the revocation can tell [an heir](../doubt-keeps-a-key-out.md), and none is left.
+**Cause.** Only a depot that had the key before the revocation could tell [an heir](../doubt-keeps-a-key-out.md), and none was left.
 
-**Left to try.** A depot that admits a replacement could sign that it knew of the revocation, and any other key under a revoked name would be refused. Earlier builds sign no such thing.
+**Fix.** The burden of proof is turned round. A depot that admits a key under a revoked name signs a voucher, which says that it knew of the revocation. Without one the
+key is an heir, and so is refused on links, in bundles and as an author, by vans too. So is any member that it admitted. The first depot to see it signs its revocation.
 
-**Test.** `checks/open_bugs/heir-of-a-lost-depot-stays-in.sh`, which is expected to fail.
+| Question | Choice | What was rejected |
+|---|---|---|
+| What carries a voucher? | An adoption that lists no commit, which e7d3cb9 passes on and ignores | A new kind of fact, which it could not decode. A second revocation of the old key, which would have had effects of its own on rulings and on the members that stay |
+| Which revocations ask for one? | Those of this build, by a mark among the kept | All: the upgrade would shut out every replacement ever made |
+| When is a caller judged? | After its facts have crossed, and before it is renewed or told anything else | At its first news, as before: a caller need never send any |
+| Who may vouch? | A depot that is no heir itself and descends from none, or a replacement for its own next key | Any: a stolen heir would vouch for its next key |
+
+Two mistakes showed in tests. A depot that the heir had admitted could revoke the heir first, and so choose who stayed. And the revocation of an heir that no roster listed kept nobody, which brought T12 back.
+
+Dates were rejected, since a depot that has not heard may admit the heir after the revocation. So was the old key's retirement, which a thief can leave out.
+
+**What it costs.** One more fact for each key under a revoked name. A depot of an earlier build signs no voucher, so in a mixed fleet a replacement must be
+invited at an upgraded depot. A revocation that an earlier build made keeps the old rule, and the hole with it, until the name is revoked again.
+
+**Test.** `an_heir_stays_out_without_its_depot.rs`, and the model of thefts, whose depots are now also destroyed.

@@ -149,6 +149,10 @@ class Replica:
         """On a depot, shuts out every replica with this name or key. The word spreads with sync."""
         self._writer().revoke(name)
 
+    def confirm_members(self) -> None:
+        """On a restored depot, says that every stolen replica is revoked, so that vans need not wait."""
+        self._writer().confirm_members()
+
     def rekey(self, address: str | None = None, invitation: str | None = None) -> None:
         """Replaces this replica's key, keeping its data and unsent work. It must not be served meanwhile.
 

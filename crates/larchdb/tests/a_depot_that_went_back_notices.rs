@@ -3,20 +3,13 @@
 
 mod support;
 
-use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 
 use larchdb::http::Token;
 use larchdb::sync::CloneOptions;
 use larchdb::{Environment, Error, Refusal, Replica, Role};
+use support::members::*;
 use support::*;
-
-/// Replaces the files and keeps the directories, so that the replica seems to be where it always was.
-fn roll_back(dir: &Path, snapshot: &Path) {
-    assert!(Command::new("find").arg(dir).args(["-type", "f", "-delete"]).status().unwrap().success());
-    copy_dir(&snapshot.join("."), dir);
-}
 
 /// `lose` does something after the snapshot, and gives the van that knows of it.
 fn notices_after(lose: impl FnOnce(&Fleet, Replica) -> Replica) {
@@ -27,6 +20,7 @@ fn notices_after(lose: impl FnOnce(&Fleet, Replica) -> Replica) {
     let (Fleet { depot, served, dir }, path) = (fleet, van.dir().with_file_name("depot-1"));
     drop(served);
     copy_dir(&path, &dir.path().join("snapshot"));
+    let record = std::fs::read(record_beside(&path)).unwrap();
 
     let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
     fleet.depot.revoke("leaked").unwrap();
@@ -34,6 +28,8 @@ fn notices_after(lose: impl FnOnce(&Fleet, Replica) -> Replica) {
     let Fleet { depot, served, dir } = fleet;
     drop((served, depot));
     roll_back(&path, &dir.path().join("snapshot"));
+    // The snapshot is of the whole disk, so that only a peer can tell.
+    std::fs::write(record_beside(&path), record).unwrap();
 
     let depot = Replica::open(&path).unwrap();
     let fleet = Fleet { served: serve(&depot, &[]), depot, dir };

@@ -1,6 +1,7 @@
 //! Seeded histories of thefts and of all that changes who is in, with each replica hearing of them at its own time.
 //!
 //! Once the manual's steps are done and the replicas have met, no stolen key is in, and every honest member is.
+//! On the way, a depot that has heard of a theft refuses the thief, also straight after a restore or a ruling.
 //! `SEEDS=1000..2000` plays others.
 #![allow(clippy::unwrap_used)]
 
@@ -17,16 +18,20 @@ use larchdb::sync::CloneOptions;
 use larchdb::{Environment, ErrorKind, Invitation, RecoveryKey, Replica, Role};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
+use support::members::roll_back;
 use support::*;
 
-const STEPS: usize = 30;
+const STEPS: usize = 36;
 /// The depot that is never stolen, retired or restored, at which the operator ends.
 const SAFE: usize = 1;
+const YEAR: u64 = 370 * 24 * 60 * 60;
 
 struct Machine {
     replica: Replica,
     /// Stolen or retired. Either way a thief may come to use it.
     is_lost: bool,
+    /// Lost with its disk, so that it tells nobody what it knew. The operator retires it only in the end.
+    is_destroyed: bool,
     was_restored: bool,
     /// The lost machines whose revocation has reached it.
     has_heard: BTreeSet<usize>,
@@ -40,7 +45,8 @@ struct World {
     /// Keys that the operator knows that he has to look for, since only a thief or a lost depot vouches for them.
     strangers: BTreeSet<String>,
     recovery: RecoveryKey,
-    years: Arc<AtomicU64>,
+    /// Seconds that the clocks are ahead.
+    skipped: Arc<AtomicU64>,
     random: ChaCha8Rng,
     told: Vec<String>,
     dir: tempfile::TempDir,
@@ -67,7 +73,7 @@ impl World {
             machines: Vec::new(),
             strangers: BTreeSet::new(),
             recovery: std::fs::read_to_string(key_file).unwrap().parse().unwrap(),
-            years: Arc::default(),
+            skipped: Arc::default(),
             random: ChaCha8Rng::seed_from_u64(seed),
             told: Vec::new(),
             dir,
@@ -81,9 +87,9 @@ impl World {
     }
 
     fn open(&self, dir: &std::path::Path) -> Replica {
-        let (years, usual) = (self.years.clone(), Environment::default());
+        let (skipped, usual) = (self.skipped.clone(), Environment::default());
         let now = usual.clock.clone();
-        let clock = Arc::new(move || now() + years.load(Relaxed) * 370 * 24 * 60 * 60);
+        let clock = Arc::new(move || now() + skipped.load(Relaxed));
         Replica::open_in(Environment { clock, ..usual }, dir).unwrap()
     }
 
@@ -93,6 +99,7 @@ impl World {
         self.machines.push(Machine {
             replica: self.open(&dir),
             is_lost,
+            is_destroyed: false,
             was_restored: false,
             has_heard,
             invited: None,
@@ -101,7 +108,9 @@ impl World {
     }
 
     fn any(&mut self, fits: impl Fn(usize, &Machine) -> bool) -> Option<usize> {
-        (0..self.machines.len()).filter(|&index| fits(index, &self.machines[index])).choose(&mut self.random)
+        let left =
+            self.machines.iter().enumerate().filter(|(index, it)| !it.is_destroyed && fits(*index, it));
+        left.map(|(index, _)| index).choose(&mut self.random)
     }
 
     fn honest(&self) -> Vec<usize> {
@@ -115,9 +124,26 @@ impl World {
     fn meet(&mut self, caller: usize, called: usize) -> Option<()> {
         let served = serve(&self.machines[called].replica, &[]);
         allowed(self.machines[caller].replica.sync(&served.address))?;
+        for (host, guest) in [(caller, called), (called, caller)] {
+            assert!(!self.must_refuse(host, guest), "{host} had heard, and let {guest} in: {:#?}", self.told);
+        }
         let heard = &self.machines[caller].has_heard | &self.machines[called].has_heard;
         [caller, called].into_iter().for_each(|index| self.machines[index].has_heard = heard.clone());
         Some(())
+    }
+
+    fn must_refuse(&self, host: usize, guest: usize) -> bool {
+        let Machine { replica, is_lost, has_heard, .. } = &self.machines[host];
+        let is_stranger = self.strangers.contains(&key_of(&self.machines[guest].replica));
+        !is_lost && replica.role() == Role::Depot && has_heard.contains(&guest) && !is_stranger
+    }
+
+    /// The thieves whose keys the depot lists as revoked.
+    fn thieves_out_at(&self, depot: usize) -> Vec<usize> {
+        let members = self.machines[depot].replica.members().unwrap();
+        let is_out =
+            |it: &Machine| members.iter().any(|member| member.revoked && member.key == key_of(&it.replica));
+        self.machines.iter().positions(|it| it.is_lost && !it.is_destroyed && is_out(it)).collect()
     }
 
     fn join(&mut self, depot: usize, role: Role, name: Option<String>, seed: Option<PathBuf>) -> Option<()> {
@@ -127,7 +153,7 @@ impl World {
         let dir = self.dir.path().join(format!("{place}-{}", self.told.len()));
         let options = CloneOptions { seed, observer: None };
         let new = allowed(Replica::clone_from(&serve(inviter, &[]).address, dir, &invitation, options))?;
-        assert_eq!(text(&main_of(&new), "forged"), None, "{:#?}", self.told);
+        assert_eq!(text(&main_of(&new), "forged"), None, "a seed was believed: {:#?}", self.told);
         self.strangers.extend(is_lost.then(|| key_of(&new)));
         self.add(new, *is_lost, has_heard.clone());
         Some(())
@@ -145,6 +171,10 @@ impl World {
         let (replica, invited) =
             (self.machines[member].replica.clone(), self.machines[member].invited.take());
         let issuer = invited.as_ref().map_or(member, |(depot, _)| *depot);
+        let is_void = self.must_refuse(issuer, member);
+        if self.machines[issuer].is_destroyed {
+            return None;
+        }
         let outcome = match invited {
             Some((depot, it)) => replica.rekey_from(&serve(&self.machines[depot].replica, &[]).address, &it),
             None => replica.rekey(),
@@ -154,6 +184,7 @@ impl World {
         self.machines[member].replica = self.open(&dir);
         let new = key_of(&self.machines[member].replica);
         if new != old {
+            assert!(!is_void, "an invitation outlived the revocation of {member}: {:#?}", self.told);
             self.machines[member].backup = None;
             self.strangers
                 .extend((self.machines[member].is_lost && self.machines[issuer].is_lost).then_some(new));
@@ -177,14 +208,20 @@ impl World {
         let keys = self.honest().into_iter().map(|index| key_of(&self.machines[index].replica)).collect_vec();
         let members = self.machines[depot].replica.members().unwrap();
         let wronged = members.iter().filter(|it| it.revoked && keys.contains(&it.key)).map(|it| &it.key[..]);
-        allowed(self.machines[depot].replica.recover(&self.recovery, &wronged.collect_vec())).map(drop)
+        let heard =
+            self.thieves_out_at(depot).into_iter().filter(|&it| self.must_refuse(depot, it)).collect_vec();
+        allowed(self.machines[depot].replica.recover(&self.recovery, &wronged.collect_vec()))?;
+        let still_out = self.thieves_out_at(depot);
+        let let_in = heard.iter().find(|thief| !still_out.contains(thief));
+        assert_eq!(let_in, None, "a ruling at {depot} let a thief in: {:#?}", self.told);
+        Some(())
     }
 
     fn step(&mut self) -> Option<String> {
         let (anyone, honest) = (self.any(|_, _| true)?, self.any(|_, it| !it.is_lost)?);
         let (depot, thief) = (self.honest_depot()?, self.any(|_, it| it.is_lost));
         let role = *[Role::Van, Role::Van, Role::Depot].choose(&mut self.random)?;
-        let (what, outcome) = match self.random.random_range(0..20) {
+        let (what, outcome) = match self.random.random_range(0..26) {
             0..7 => {
                 let other = self.any(|index, _| index != anyone)?;
                 (format!("{anyone} syncs with {other}"), self.meet(anyone, other))
@@ -202,11 +239,9 @@ impl World {
             }
             15 => (format!("{} admits a {role}", thief?), self.join(thief?, role, None, None)),
             16 => (format!("{depot} rules"), self.rule(depot)),
-            17 if depot != SAFE => {
-                (format!("{depot} is backed up or restored"), self.back_up_or_restore(depot))
-            }
-            18 if self.years.load(Relaxed) < 2 => {
-                ("a year passes".into(), Some(_ = self.years.fetch_add(1, Relaxed)))
+            17 | 20 if depot != SAFE => return self.back_up_or_restore(depot),
+            18 if self.skipped.load(Relaxed) < 2 * YEAR => {
+                ("a year passes".into(), Some(_ = self.skipped.fetch_add(YEAR, Relaxed)))
             }
             19 => {
                 let lost = thief.filter(|lost| self.machines[depot].has_heard.contains(lost))?;
@@ -218,24 +253,81 @@ impl World {
                     (!is_taken).then(|| self.join(depot, role, Some(name), None))?,
                 )
             }
+            21 | 22 => (format!("{} calls {depot}", thief?), self.meet(thief?, depot)),
+            23 | 24 if honest != depot => {
+                let outcome = self.invite(honest, depot).and_then(|()| self.rekey(honest));
+                let is_destroyed = depot != SAFE && self.random.random_ratio(1, 3);
+                (self.machines[depot].is_lost, self.machines[depot].is_destroyed) =
+                    (is_destroyed, is_destroyed);
+                let fate = if is_destroyed { ", which is then destroyed" } else { "" };
+                (format!("{honest} takes a new key at {depot}{fate}"), outcome)
+            }
+            25 if depot != SAFE => {
+                (format!("{depot} admits a van and is rolled back"), self.roll_back(depot))
+            }
             _ => return None,
         };
         Some(if outcome.is_some() { what } else { format!("{what}: refused") })
     }
 
-    fn back_up_or_restore(&mut self, depot: usize) -> Option<()> {
-        match self.machines[depot].backup.take() {
-            Some((dir, has_heard)) => {
-                self.machines[depot].replica = self.open(&dir);
-                (self.machines[depot].has_heard, self.machines[depot].was_restored) = (has_heard, true);
-            }
-            None => {
-                let (machine, dir) =
-                    (&mut self.machines[depot], self.dir.path().join(format!("b{}", self.told.len())));
-                machine.replica.back_up(&dir).unwrap();
-                machine.backup = Some((dir, machine.has_heard.clone()));
-            }
+    fn back_up_or_restore(&mut self, depot: usize) -> Option<String> {
+        if let Some((dir, has_heard)) = self.machines[depot].backup.take() {
+            return Some(self.restore(depot, &dir, has_heard));
         }
+        let (machine, made) =
+            (&mut self.machines[depot], self.dir.path().join(format!("b{}", self.told.len())));
+        machine.replica.back_up(&made).unwrap();
+        let dir = if self.random.random() { made.with_extension("carried-off") } else { made.clone() };
+        std::fs::rename(made, &dir).unwrap();
+        let told = format!("{depot} is backed up in {:?}", dir.file_name()?);
+        machine.backup = Some((dir, machine.has_heard.clone()));
+        Some(told)
+    }
+
+    /// The thieves that it had shut out are the first to call.
+    fn restore(&mut self, depot: usize, dir: &std::path::Path, had_heard: BTreeSet<usize>) -> String {
+        let (old, is_new_disk) = (self.machines[depot].replica.clone(), self.random.random::<bool>());
+        let thieves =
+            self.thieves_out_at(depot).into_iter().filter(|&it| self.must_refuse(depot, it)).collect_vec();
+        if is_new_disk {
+            std::fs::remove_file(format!("{}-{:.8}.revocations", old.dir().display(), old.fleet())).ok();
+            self.machines[depot].has_heard = had_heard;
+        }
+        (self.machines[depot].replica, self.machines[depot].was_restored) = (self.open(dir), true);
+        drop(serve(&self.machines[depot].replica, &[]));
+        let told = format!("{depot} is restored on {} disk", if is_new_disk { "a new" } else { "its" });
+        for thief in thieves {
+            // With its disk gone, it believes any other depot, and all its vans together.
+            if is_new_disk && self.machines[thief].replica.role() == Role::Depot {
+                continue;
+            }
+            let is_in = self.meet(thief, depot).is_some();
+            let honest = self.honest().into_iter().map(|it| key_of(&self.machines[it].replica)).collect_vec();
+            let members = self.machines[depot].replica.members().unwrap();
+            let awaits_a_van =
+                members.iter().any(|it| it.role == Role::Van && !it.revoked && honest.contains(&it.key));
+            assert!(!is_in || is_new_disk && !awaits_a_van, "{told}, and lets {thief} in: {:#?}", self.told);
+        }
+        told
+    }
+
+    /// Its files go back to before an invitation was cancelled and a van admitted, and that van calls.
+    fn roll_back(&mut self, depot: usize) -> Option<()> {
+        let (replica, name) = (self.machines[depot].replica.clone(), format!("leaked-{}", self.told.len()));
+        let (leaked, dir) = (replica.invite(&name, Role::Van).unwrap(), replica.dir().to_owned());
+        let snapshot = self.dir.path().join(format!("snapshot-{}", self.told.len()));
+        copy_dir(&dir, &snapshot);
+        self.skipped.fetch_add(60, Relaxed);
+        replica.revoke(&name).unwrap();
+        self.join(depot, Role::Van, None, None)?;
+        self.machines[depot].replica = self.machines[SAFE].replica.clone();
+        drop(replica);
+        roll_back(&dir, &snapshot);
+        (self.machines[depot].replica, self.machines[depot].was_restored) = (self.open(&dir), true);
+        self.meet(self.machines.len() - 1, depot)?;
+        let (served, place) = (serve(&self.machines[depot].replica, &[]), self.dir.path().join(name));
+        let joined = allowed(Replica::clone_from(&served.address, place, &leaked, CloneOptions::default()));
+        assert!(joined.is_none(), "{depot} was rolled back, and honours a dead invitation: {:#?}", self.told);
         Some(())
     }
 
@@ -270,9 +362,8 @@ impl World {
     }
 
     fn end(&mut self) {
-        // A restored depot may have forgotten a stolen member, which only a new key for that depot shuts out.
-        let known = self.machines[SAFE].replica.members().unwrap().into_iter().map(|it| it.key).collect_vec();
-        if self.machines.iter().any(|it| it.is_lost && !known.contains(&key_of(&it.replica))) {
+        // A restored depot may have forgotten a stolen member's very name, and only a new key for it shuts that out.
+        if self.machines.iter().positions(|it| it.is_lost).any(|lost| !self.knows(SAFE, lost)) {
             for depot in self.honest().into_iter().filter(|&it| self.machines[it].was_restored).collect_vec()
             {
                 self.machines[depot].invited = None;
@@ -287,7 +378,11 @@ impl World {
             .into_iter()
             .filter(|&it| self.machines[it].replica.role() == Role::Depot)
             .collect_vec();
-        for thief in self.machines.iter().positions(|it| it.is_lost).collect_vec() {
+        for &depot in &depots {
+            let Some(member) = self.any(|index, it| !it.is_lost && index != depot) else { continue };
+            assert!(self.meet(member, depot).is_some(), "{member} is out at {depot}: {:#?}", self.told);
+        }
+        for thief in self.machines.iter().positions(|it| it.is_lost && !it.is_destroyed).collect_vec() {
             for &depot in &depots {
                 assert!(self.meet(thief, depot).is_none(), "{thief} is in at {depot}: {:#?}", self.told);
             }

@@ -5,25 +5,12 @@ mod support;
 
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::CloneOptions;
-use larchdb::{Environment, Error, RecoveryKey, Refusal, Replica, Role};
+use larchdb::{Environment, Error, Refusal, Replica, Role};
+use support::members::*;
 use support::*;
 
 fn is_revoked(result: larchdb::Result<impl Sized>) -> bool {
     matches!(result, Err(Error::Refused(Refusal::Revoked { .. })))
-}
-
-fn out(replica: &Replica) -> Vec<String> {
-    replica.members().unwrap().into_iter().filter(|it| it.revoked).map(|it| it.name).collect()
-}
-
-fn recovery_key(depot: &Replica) -> RecoveryKey {
-    let file = depot.membership().unwrap().recovery_key_file.unwrap();
-    std::fs::read_to_string(file).unwrap().parse().unwrap()
-}
-
-fn bundle(from: &Replica, scope: Scope) -> Vec<u8> {
-    let mut file = Vec::new();
-    from.write_bundle(&scope, &mut file).map(|_| file).unwrap()
 }
 
 fn answer(from: &Replica, to: &Replica) -> Vec<u8> {
@@ -444,4 +431,110 @@ fn a_barred_commit_comes_over_a_standing_link_once_its_author_is_reinstated() {
     eventually("a commit is barred", || !fleet.depot.membership().unwrap().barred.is_empty());
     fleet.depot.recover(&recovery_key(&fleet.depot), &["stolen"]).unwrap();
     eventually("both commits merge", || on_main(&fleet.depot) == ["thief", "honest"]);
+}
+
+#[test]
+fn a_revoked_carriers_last_bundle_still_delivers_other_members_commits() {
+    let fleet = Fleet::with_keys(10);
+    let (carrier, crew) = (fleet.van("carrier"), fleet.van("crew"));
+    home(&carrier).put(key(1), "thief").unwrap();
+    home(&crew).put(key(2), "honest").unwrap();
+    tell(&crew, &carrier);
+    fleet.depot.revoke("carrier").unwrap();
+    assert!(is_revoked(fleet.depot.apply_bundle(&bundle(&carrier, Scope::Commits)[..])));
+    assert_eq!(on_main(&fleet.depot), ["value 1", "honest"]);
+    assert_eq!(fleet.depot.membership().unwrap().barred.len(), 1);
+}
+
+#[test]
+fn a_commit_that_was_accepted_before_it_could_merge_stays_accepted_when_the_depot_takes_a_new_key() {
+    let fleet = Fleet::with_keys(10);
+    let (stolen, first, d2) = (fleet.van("stolen"), fleet.van("first"), fleet.join("d2", Role::Depot));
+    home(&first).put(key(2), "honest").unwrap();
+    first.sync(&serve(&d2, &[]).address).unwrap();
+    stolen.apply_bundle(&answer(&d2, &stolen)[..]).unwrap();
+    home(&stolen).put(key(1), "accepted").unwrap();
+    tell(&stolen, &fleet.depot);
+    fleet.depot.revoke("stolen").unwrap();
+    fleet.depot.accept(&[fleet.depot.membership().unwrap().barred[0].id]).unwrap();
+
+    drop(fleet.served);
+    let depot = fleet.depot.rekey().unwrap();
+    depot.sync(&serve(&d2, &[]).address).unwrap();
+    depot.integrate().unwrap();
+    assert_eq!(on_main(&depot), ["accepted", "honest"]);
+}
+
+#[test]
+fn a_bundle_that_a_replaced_key_signed_is_refused_for_that_and_not_as_a_revoked_members() {
+    fn is_replaced<T>(outcome: larchdb::Result<T>) -> bool {
+        matches!(outcome, Err(Error::Refused(Refusal::KeyReplaced { .. })))
+    }
+    let fleet = Fleet::with_keys(10);
+    let (van, other) = (fleet.van("v1"), fleet.van("v2"));
+    let [of_van, relayed] = [Scope::Commits, Scope::Whole].map(|scope| bundle(&van, scope));
+    let (of_depot, of_other) = (bundle(&fleet.depot, Scope::Whole), bundle(&other, Scope::Whole));
+    let van = rekey(&van, &fleet.depot, &fleet.served);
+    fleet.sync(&other);
+    assert!(
+        is_replaced(fleet.depot.apply_bundle(&of_van[..])) && is_replaced(other.apply_bundle(&relayed[..]))
+    );
+    let reply = Scope::Reply(Box::new(Bundle::read(&of_van[..]).unwrap()));
+    assert!(is_replaced(fleet.depot.write_bundle(&reply, Vec::new())));
+
+    drop(fleet.served);
+    let depot = fleet.depot.rekey().unwrap();
+    tell(&depot, &van);
+    assert!(is_replaced(van.apply_bundle(&of_depot[..])) && is_replaced(van.apply_bundle(&of_other[..])));
+    depot.revoke("v1").unwrap();
+    assert!(is_revoked(depot.apply_bundle(&of_van[..])));
+}
+
+#[test]
+fn the_members_that_are_in_on_a_revoked_depots_word_are_named_in_the_order_that_they_were_heard_of() {
+    let (fleet, [_, _, thief]) = with_a_thief();
+    let admit = |depot: &Replica, name: &str, role| {
+        let (invitation, dir) =
+            (depot.invite_keeping_old_key(name, role).unwrap(), tempfile::tempdir().unwrap());
+        let new =
+            Replica::clone_from(&serve(depot, &[]).address, dir.path(), &invitation, CloneOptions::default());
+        (new.unwrap(), dir)
+    };
+    let puppet = admit(&thief, "puppet", Role::Depot);
+    let namesake = admit(&puppet.0, "v1", Role::Van);
+    fleet.sync(&puppet.0);
+    let _unheard = admit(&thief, "unheard", Role::Van);
+    fleet.depot.revoke("thief").unwrap();
+    let named = Vec::from_iter(fleet.depot.admitted_through("thief").unwrap().into_iter().map(|it| it.key));
+    assert_eq!(named, [puppet.0.key().to_string(), namesake.0.key().to_string()]);
+}
+
+#[test]
+fn a_replacements_new_key_adopts_no_commit_of_the_stolen_van_that_it_replaced() {
+    let fleet = Fleet::with_keys(10);
+    let van = built_on_stolen_work(&fleet);
+    fleet.depot.revoke("stolen").unwrap();
+    let (invitation, dir) = (fleet.depot.invite("stolen", Role::Van).unwrap(), fleet.dir.path().join("new"));
+    let new = Replica::clone_from(&fleet.served.address, dir, &invitation, CloneOptions::default()).unwrap();
+    tell(&van, &new);
+    home(&new).merge("crew/van").unwrap();
+    rekey(&new, &fleet.depot, &fleet.served);
+    assert_eq!(on_main(&fleet.depot), ["value 1", "value 2"]);
+}
+
+#[test]
+fn a_new_key_waits_for_a_save_that_is_under_way() {
+    let Fleet { depot, dir: _dir, .. } = { Fleet::with_keys(1) };
+    let (started, has_started) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            home(&depot).transaction(|_| {
+                started.send(()).ok();
+                std::thread::sleep(std::time::Duration::from_millis(200));
+                Ok::<_, Error>(())
+            })
+        });
+        has_started.recv().unwrap();
+        depot.rekey().unwrap();
+    });
 }

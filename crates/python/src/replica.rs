@@ -175,6 +175,10 @@ impl Replica {
         self.run(py, move |replica| replica.revoke(&name))
     }
 
+    fn confirm_members(&self, py: Python) -> Result<()> {
+        self.run(py, move |replica| replica.confirm_members())
+    }
+
     fn rekey(&self, py: Python, through: Option<(String, String)>) -> Result<Replica> {
         let replica = self.0.get()?.clone();
         let Some((address, invitation)) = through else { return Replica::make(py, move || replica.rekey()) };

@@ -222,6 +222,21 @@ impl Certificate {
         self.chain().collect()
     }
 
+    /// The certificates of its issuers and then its own, for the names that are `chosen`.
+    pub(crate) fn lineage(&self, chosen: impl Fn(&str) -> bool) -> impl Iterator<Item = Certificate> {
+        let grants = self.chain().enumerate().filter(move |(_, (_, grant))| chosen(&grant.name));
+        grants.map(|(place, (_, grant))| Certificate {
+            founder: self.founder,
+            issuers: self.issuers[..place].to_vec(),
+            grant: grant.clone(),
+        })
+    }
+
+    /// Lower is more senior: nearer the founder, then admitted earlier.
+    pub(crate) fn seniority(&self) -> (usize, u64, PublicKey) {
+        (self.depth(), self.shortest_chain().last().map_or(0, |grant| grant.expires), self.key())
+    }
+
     /// Whether a depot that `is_out` signed a grant in the chain, and none from that one on `is_kept`.
     pub(crate) fn rests_on(
         &self,

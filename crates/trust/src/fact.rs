@@ -39,6 +39,12 @@ impl Fact {
         !matches!(self, Fact::Admitted(certificate) if certificate.role() == Role::Van)
     }
 
+    /// Whether it is a depot's [word](crate::Identity::vouch) for a key that replaces a revoked one. Nothing bounds
+    /// how many a van signs, so those travel as any adoption does.
+    pub fn is_voucher(&self) -> bool {
+        matches!(self, Fact::Adopted(adoption) if adoption.is_voucher() && adoption.by.role() == Role::Depot)
+    }
+
     /// The member's key that signed it. A ruling has none.
     pub fn signer(&self) -> Option<PublicKey> {
         match self {

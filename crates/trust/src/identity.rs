@@ -6,7 +6,7 @@ use crate::adoption::COMMITS_PER_ADOPTION;
 use crate::certificate::Mark;
 use crate::keys::{digest, shorten};
 use crate::restriction::Terms;
-use crate::revocation::{SPARES_NAMESAKES, following};
+use crate::revocation::{ASKS_FOR_VOUCHERS, SPARES_NAMESAKES, following};
 use crate::{
     Adoption, Certificate, Endorsement, Fact, Invitation, PublicKey, Refusal, Restriction, Revocation, Role,
     Roster, Ruling, SecretKey, Signature, check_name,
@@ -64,7 +64,14 @@ impl Identity {
     /// the admissions and revocations of its that `roster` knows stay good, and no others.
     pub fn revoke(&self, who: &Certificate, roster: &Roster) -> Result<Fact, Refusal> {
         let namesakes = roster.members().filter(|it| it.certificate.name() == who.name());
-        self.revoke_keeping(who, roster, namesakes.map(|it| it.certificate.mark()))
+        self.revoke_keeping(who, roster, namesakes.map(|it| it.certificate.mark()).chain([ASKS_FOR_VOUCHERS]))
+    }
+
+    /// Says that `member`, which this depot admits or this key hands over to, is no heir to the revocations in `roster`. That
+    /// tells a replacement from an [heir](Roster::heirs), so it must be stored, and passed on, ahead of the admission.
+    pub fn vouch(&self, member: &Certificate, roster: &Roster) -> Option<Fact> {
+        let known = Vec::from_iter(roster.missing(member).map(|it| it.0));
+        (!known.is_empty()).then(|| Fact::Adopted(Adoption::voucher(self, &known, member.mark())))
     }
 
     /// Revokes an heir. The `cause` that missed it covers the others, so this one spares its namesakes.
@@ -85,7 +92,7 @@ impl Identity {
     ) -> Result<Fact, Refusal> {
         self.certificate.require_depot()?;
         who.check(self.certificate.fleet())?;
-        let mut kept = roster.kept_from(who.key());
+        let mut kept = roster.kept_from(who);
         // Without this, revoking a member again could repeat a fact that is known already, or that was quashed.
         let ruling = roster.ruling().map(Ruling::id).unwrap_or_default();
         let occasion = digest("larch 2 occasion", &[&ruling, &roster.fact_count().to_le_bytes()]);
@@ -95,7 +102,7 @@ impl Identity {
 
     /// Revokes this very key, which any member may do.
     pub fn retire(&self, roster: &Roster) -> Fact {
-        let kept = self.certificate.require_depot().map(|()| roster.kept_from(self.certificate.key()));
+        let kept = self.certificate.require_depot().map(|()| roster.kept_from(&self.certificate));
         Fact::Revoked(Revocation::sign(self, &self.certificate, kept.unwrap_or_default()))
     }
 

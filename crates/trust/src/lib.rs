@@ -17,6 +17,7 @@ mod restriction;
 mod revocation;
 mod roster;
 mod ruling;
+mod seniority;
 mod text;
 mod verdicts;
 
@@ -31,6 +32,7 @@ pub use recovery::{Endorsement, RecoveryKey};
 pub use refusal::Refusal;
 pub use restriction::{KeySpan, Restriction};
 pub use revocation::Revocation;
-pub use roster::{Member, Roster};
+pub use roster::{Heir, Member, Roster};
 pub use ruling::{Rank, Ruling};
+pub use seniority::void_answers;
 pub use text::without_secrets;

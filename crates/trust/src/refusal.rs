@@ -69,4 +69,10 @@ pub enum Refusal {
     NotAPublicKey,
     #[error("this replica does not trust that recovery key; `larch recovery` shows the one that it does")]
     OtherRecoveryKey,
+    /// Only for bundles, so it never travels.
+    #[error(
+        "the bundle was signed with a key that {name} has since replaced; make it again, on a replica that has \
+         heard of the new key"
+    )]
+    KeyReplaced { name: String },
 }

@@ -11,6 +11,9 @@ use crate::{Certificate, FleetId, Identity, Refusal, Signature};
 /// Among the kept, this says that a revocation does not cover other keys with the member's name.
 pub(crate) const SPARES_NAMESAKES: Mark = *b"spares namesakes";
 
+/// Among the kept, this says that a later key with the member's name needs a voucher. Earlier builds do not ask.
+pub(crate) const ASKS_FOR_VOUCHERS: Mark = *b"asks for voucher";
+
 /// Among the kept, this says which revocation an heir's follows from.
 pub(crate) fn following(cause: &Mark) -> Mark {
     shorten(digest("larch 2 cause", &[cause]))
@@ -78,9 +81,16 @@ impl Revocation {
         !self.is_retirement() && !self.keeps(&SPARES_NAMESAKES)
     }
 
+    pub(crate) fn asks_for_vouchers(&self) -> bool {
+        self.keeps(&ASKS_FOR_VOUCHERS)
+    }
+
     /// Whether `member` is another key with the revoked name, which the revoker had not heard of.
     pub(crate) fn misses(&self, member: &Certificate) -> bool {
-        self.covers_name() && member.name() == self.who.name() && !self.keeps(&member.mark())
+        self.covers_name()
+            && member.name() == self.who.name()
+            && member.key() != self.who.key()
+            && !self.keeps(&member.mark())
     }
 
     pub(crate) fn keeps(&self, mark: &Mark) -> bool {

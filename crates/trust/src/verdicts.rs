@@ -72,14 +72,17 @@ impl Verdicts {
             && !self.decision().is_some_and(|it| it.shuts_out(who))
     }
 
-    /// Whether its signer is in good standing, or those who shut the signer out have vouched for it.
     fn is_firm(&self, revocation: &Marked) -> bool {
-        let by = revocation.1.by();
         revocation.1.is_retirement()
             || self.is_upheld(revocation)
-            || (self.outlives(by.key(), || [revocation.0])
-                && self.check_chain(by).is_ok()
+            || (self.has_standing_signer(revocation)
                 && self.cause_of(&revocation.1).is_none_or(|cause| self.is_firm(cause)))
+    }
+
+    /// Whether its signer is in good standing, or those who shut the signer out have vouched for it.
+    pub fn has_standing_signer(&self, revocation: &Marked) -> bool {
+        let by = revocation.1.by();
+        self.outlives(by.key(), || [revocation.0]) && self.check_chain(by).is_ok()
     }
 
     /// Remembers a certificate's grant if its chain is broken. Returns whether that was news.
@@ -109,6 +112,12 @@ impl Verdicts {
         let listed = self.of(key).next().map(|it| it.1.who().name().to_owned());
         let issuer = listed.unwrap_or_else(|| certificate.issuer_name(key));
         Err(Refusal::IssuerRevoked { name: certificate.name().into(), issuer })
+    }
+
+    /// Whether `member`'s chain would be whole if `depot` had signed its grant.
+    pub fn would_stand(&self, depot: &Certificate, member: &Certificate) -> bool {
+        let own = member.chain().last().map(|(_, grant)| (depot.key(), grant));
+        self.breaks_in(&Vec::from_iter(depot.chain().chain(own))).next().is_none()
     }
 
     /// The revoked depots that break a chain. A grant that is kept is good through whatever keys it was renewed.
@@ -147,7 +156,12 @@ impl Verdicts {
         self.ruling.as_ref().map(|ruling| &ruling.decision)
     }
 
-    fn of(&self, key: PublicKey) -> impl Iterator<Item = &Marked> {
+    /// The revocations that cover the name, whether they count or not.
+    pub fn of_name(&self, name: &str) -> &[Marked] {
+        self.of_names.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn of(&self, key: PublicKey) -> impl Iterator<Item = &Marked> {
         self.in_force.get(&key).into_iter().flatten()
     }
 

@@ -185,25 +185,28 @@ fn a_new_recovery_key_carries_on_nothing_that_a_thief_ruled_with_the_old_one() {
 }
 
 #[test]
-fn a_revocation_covers_the_namesakes_that_came_before_it_unknown_to_its_signer() {
+fn a_revocation_covers_the_namesakes_that_its_signer_did_not_know_and_nobody_vouches_for() {
     let fleet = Fleet::new();
     let newer = fleet.get("d1").issue("v1", Role::Van, key("v1 again").public(), NOW).unwrap();
     let (admission, unaware) = (Fact::Admitted(newer.clone()), fleet.revocation("d2", "v1"));
     let informed = fleet.get("d2").revoke(&fleet.get("v1").certificate, &fleet.hear([&admission])).unwrap();
-    let heirs = |first: &Fact, then: &Fact| {
-        fleet
-            .hear([first, then])
-            .heirs(&fleet.hear([first]))
-            .into_iter()
-            .map(|(heir, _)| heir.clone())
-            .collect_vec()
+    let voucher = fleet.get("d1").vouch(&newer, &fleet.hear([&unaware])).unwrap();
+    let heirs = |facts: &[&Fact]| {
+        let earlier = fleet.hear(facts[..facts.len() - 1].iter().copied());
+        fleet.hear(facts.iter().copied()).heirs(&earlier).into_iter().map(|it| it.certificate).collect_vec()
     };
-    assert_eq!(heirs(&admission, &unaware), [newer]);
-    for (first, then) in
-        [(&unaware, &admission), (&admission, &informed), (&admission, &fleet.get("v1").retire(&fleet.known))]
-    {
-        assert_eq!(heirs(first, then), []);
-    }
+    assert_eq!(
+        [heirs(&[&admission, &unaware]), heirs(&[&unaware, &admission])],
+        [[newer.clone()], [newer.clone()]]
+    );
+    assert_eq!(heirs(&[&unaware, &voucher, &admission]), []);
+    assert_eq!(heirs(&[&admission, &informed]), []);
+    assert_eq!(heirs(&[&admission, &fleet.get("v1").retire(&fleet.known)]), []);
+
+    // A depot that is out cannot speak for a key that another admitted.
+    let (out, word) =
+        (fleet.revocation("d2", "d3"), fleet.get("d3").vouch(&newer, &fleet.hear([&unaware])).unwrap());
+    assert_eq!(heirs(&[&unaware, &out, &word, &admission]), [newer]);
 }
 
 #[test]
@@ -395,4 +398,22 @@ fn a_depot_can_rule_after_an_earlier_ruling_that_had_not_heard_of_it() {
     roster.learn(roster.rule(&fleet.recovery, &unheard, &BTreeSet::new(), NOW).unwrap()).unwrap();
     assert_eq!(roster.standing(&unheard), Ok(()));
     assert_eq!(fleet.out(&roster), ["d2"].into());
+}
+
+#[test]
+fn a_member_stays_in_though_an_heir_has_renewed_it() {
+    let fleet = Fleet::new();
+    let certificate = fleet.get("d1").issue("d3", Role::Depot, key("d3 again").public(), NOW).unwrap();
+    let heir = Identity { key: key("d3 again"), certificate };
+    let renewed = heir.renew(&fleet.get("v1").certificate, NOW + 1).unwrap();
+    let puppet = join(&heir, "puppet", Role::Van).certificate;
+    let before = fleet.hear([&fleet.revocation("d2", "d3")]);
+    let mut after = before.clone();
+    assert!(after.vet(&renewed).is_ok() && after.vet(&puppet).is_err());
+
+    after.learn(Fact::Admitted(puppet.clone())).unwrap();
+    let [found] = &after.heirs(&before)[..] else { panic!("there is one heir") };
+    assert!(found.is_late);
+    after.learn(fleet.get("d2").revoke_heir(&found.certificate, found.cause, &before).unwrap()).unwrap();
+    assert!(after.vet(&renewed).is_ok() && after.standing(&puppet).is_err());
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::Read;
 
 use larch_store::{Batch, Session};
-use larch_trust::{Certificate, Fact, Role, Roster};
+use larch_trust::{Certificate, Fact, Refusal, Role, Roster};
 
 use super::commits::Carried;
 use super::header::{Bundle, Header, Leg};
@@ -13,6 +13,7 @@ use super::safekeeping::Safekept;
 use super::stream::Reader;
 use crate::exchange::{Exchange, sections};
 use crate::history::{CommitId, HeldCommit, Mainline, MainlineId, tables};
+use crate::replica::members::hold::held_off_by;
 use crate::replica::{Holder, Lock, Underway, current, held, inbox, retained};
 use crate::tables::UNKEPT;
 use crate::{Error, Replica, Result};
@@ -44,24 +45,27 @@ impl Replica {
     /// van merges mainline into its default branch. Applying a bundle again does nothing.
     ///
     /// One from another fleet or a revoked replica, or made for a base that is not here, is refused and changes
-    /// nothing, except that a depot keeps a revoked maker's commits as [barred](crate::Barred). So is a damaged one,
-    /// except that whole steps of mainline before the damage are kept.
+    /// nothing, except that a depot takes the commits in a revoked maker's, and [bars](crate::Barred) those of revoked
+    /// authors. So is a damaged one, except that whole steps of mainline before the damage are kept.
     pub fn apply_bundle(&self, input: impl Read) -> Result<Applied> {
         let (header, mut reader) = Header::open(input)?;
-        let (session, maker) = (self.session()?, reader.maker.clone());
-        let known = self.roster(&session)?;
-        let now = self.time_for_expiry(&self.identity(&session)?.certificate, None);
-        let roster = match header.check(&maker, Roster::clone(&known), now) {
-            Err(refusal) if self.is_depot() && known.standing(&maker).is_err() => {
-                known.authenticate(&maker, maker.key())?;
+        let maker = reader.maker.clone();
+        self.recall_revocations()?;
+        let roster = match self.admit_maker(&header, &maker) {
+            Err(Error::Refused(
+                refusal @ (Refusal::Revoked { .. }
+                | Refusal::IssuerRevoked { .. }
+                | Refusal::KeyReplaced { .. }),
+            )) if self.is_depot() => {
                 // The refusal is what the caller must hear, whatever else is wrong with the file.
-                if let Err(error) = self.set_aside(&header, &mut reader, &session) {
-                    tracing::warn!(%error, "the commits of a revoked member's bundle cannot be read");
+                if let Err(error) = self.take_from_the_refused(&header, &mut reader) {
+                    tracing::warn!(%error, "the commits of a revoked member's bundle cannot be taken");
                 }
-                return Err(refusal);
+                return Err(refusal.into());
             }
             checked => checked?,
         };
+        let session = self.session()?;
         let before = current(&session)?.mainline;
         // A depot has no use for the mainline. For a van, the commits may be worth having without it.
         let is_mainline_refused = match header.check_legs(&roster) {
@@ -161,13 +165,36 @@ impl Replica {
         heard.store(&session).map(|()| stuck)
     }
 
-    /// A revoked member's last bundle may hold the only copy of an honest day. Nothing that it says is believed, but
-    /// its barred commits are kept for an operator to judge.
-    fn set_aside(&self, header: &Header, reader: &mut Reader<impl Read>, session: &Session) -> Result<()> {
-        let mut commits = self.read_commits(header, reader, session)?.commits;
-        let roster = self.roster(session)?;
-        commits.retain(|held| roster.check_author(&held.commit.certificate, &held.id.hash.0, None).is_err());
-        self.keep_commits(commits).map(drop)
+    /// Judges the maker as a greeting would. Returns the roster with the bundle's facts in it.
+    fn admit_maker(&self, header: &Header, maker: &Certificate) -> Result<Roster> {
+        let session = self.session()?;
+        let now = self.time_for_expiry(&self.identity(&session)?.certificate, None);
+        let roster = header.check(maker, Roster::clone(&*self.roster(&session)?), now)?;
+        if !self.is_depot() {
+            roster.vet(maker)?;
+        } else if roster.vet(maker).is_err() || self.holds_off(&session, maker)? {
+            self.learn(header.facts.clone())?;
+            self.vet(maker)?;
+            self.note_heard(maker, false)?;
+            if self.holds_off(&self.session()?, maker)? {
+                return Err(held_off_by(self.name()));
+            }
+        }
+        Ok(roster)
+    }
+
+    /// A revoked member's last bundle may hold the only copy of an honest day, its own or another's. Nothing that it
+    /// says is believed, but each commit is signed, and is judged by its own author.
+    fn take_from_the_refused(&self, header: &Header, reader: &mut Reader<impl Read>) -> Result<()> {
+        let session = self.session()?;
+        let mut commits = self.read_commits(header, reader, &session)?.commits;
+        // Under a hold, one that is not barred may yet be a thief's.
+        if !self.awaited_vans(&session)?.is_empty() {
+            let roster = self.roster(&session)?;
+            commits.retain(|it| roster.check_author(&it.commit.certificate, &it.id.hash.0, None).is_err());
+        }
+        let (taken, _) = self.keep_commits(commits)?;
+        if taken > 0 { self.integrate().map(drop) } else { Ok(()) }
     }
 
     /// Takes what a greeting would have brought: facts, the fleet's policy, and renewals both ways.

@@ -19,7 +19,7 @@ pub fn facts_to_carry(
 ) -> Vec<Fact> {
     let (carried, mut bytes) = (BTreeSet::from_iter(carried.map(|id| id.hash.0)), 0);
     let newest_first = roster.facts().rev().filter(|fact| match fact {
-        Fact::Adopted(adoption) if !adoption.lists_any(&carried) => {
+        Fact::Adopted(adoption) if !fact.is_voucher() && !adoption.lists_any(&carried) => {
             bytes += if bytes <= SPARE_BYTES { encode(fact).len() } else { 0 };
             bytes <= SPARE_BYTES
         }

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use larch_tree::Hash;
-use larch_trust::{Certificate, Fact, FleetId, Role, Roster};
+use larch_trust::{Certificate, Fact, FleetId, PublicKey, Refusal, Role, Roster, void_answers};
 use serde::{Deserialize, Serialize};
 
 use super::outlook::Outlook;
@@ -52,7 +52,12 @@ impl Header {
     pub fn open<R: Read>(input: R) -> Result<(Header, Reader<R>)> {
         let mut reader = Reader::begin(input)?;
         let item = reader.item()?;
-        let (header, rest): (Header, _) = decode_start(&item)?;
+        let (mut header, rest): (Header, _) = decode_start(&item)?;
+        // Its maker was ignoring these, and would not pass them on once it was upgraded.
+        if reader.format == 1 {
+            let void = void_answers(&header.facts);
+            header.facts.retain(|fact| !void.contains(&fact.id()));
+        }
         let (trail, rest) = if rest.is_empty() { (Trail::default(), rest) } else { decode_start(rest)? };
         let outlook = if rest.is_empty() { Outlook::default() } else { decode(rest)? };
         Ok((Header { trail, outlook, ..header }, reader))
@@ -64,17 +69,31 @@ impl Header {
         for ruling in self.facts.iter().filter(|fact| matches!(fact, Fact::Ruled(_))) {
             roster.learn(ruling.clone())?;
         }
-        roster.admit(maker, maker.key(), now)?;
+        roster.admit(maker, maker.key(), now).map_err(|refusal| explain(refusal, maker.key(), &roster))?;
         for fact in &self.facts {
             roster.learn(fact.clone())?;
         }
-        roster.standing(maker)?;
+        roster.standing(maker).map_err(|refusal| explain(refusal, maker.key(), &roster))?;
         Ok(roster)
     }
 
     /// As in sync, the word of a depot that has since been retired is not enough for a mainline.
     pub fn check_legs(&self, roster: &Roster) -> Result<()> {
-        Ok(self.legs.iter().try_for_each(|leg| leg.step.check(roster))?)
+        let check = |step: Step| step.check(roster).map_err(|it| explain(it, step.signer(), roster));
+        Ok(self.legs.iter().try_for_each(|leg| check(leg.step))?)
+    }
+}
+
+/// A member that has only replaced the key `signer` is in good standing, and must not be told to join again.
+pub fn explain(refusal: Refusal, signer: PublicKey, roster: &Roster) -> Refusal {
+    let is_in = |name| roster.members().any(|it| it.certificate.name() == name && !it.revoked);
+    let is_revoked = |name| roster.in_force().any(|it| it.who().name() == name && !it.is_retirement());
+    match &refusal {
+        // A van does not list other vans' present keys.
+        Refusal::Revoked { name } if roster.is_retired(signer) && (is_in(name) || !is_revoked(name)) => {
+            Refusal::KeyReplaced { name: name.clone() }
+        }
+        _ => refusal,
     }
 }
 

@@ -9,7 +9,7 @@ use larch_trust::{Certificate, Role};
 
 use super::contents::{Contents, choose};
 use super::facts::facts_to_carry;
-use super::header::{Bundle, Header};
+use super::header::{Bundle, Header, explain};
 use super::outlook::Outlook;
 use super::stream::Writer;
 use super::trail::{Trail, add_step_across_a_fork};
@@ -22,6 +22,7 @@ use crate::exchange::{
     route::{likeliest_starts, newest_first},
 };
 use crate::history::{HeldCommit, Ledger, MainlineId, Version};
+use crate::replica::members::hold::held_off_by;
 use crate::replica::{Lock, Policy, current};
 use crate::{Replica, Result};
 
@@ -122,8 +123,13 @@ impl Replica {
     fn admit_recipient<'a>(&self, bundle: &'a Bundle) -> Result<&'a Certificate> {
         let session = self.session()?;
         let now = self.time_for_expiry(&self.identity(&session)?.certificate, None);
-        self.roster(&session)?.admit(&bundle.certificate, bundle.certificate.key(), now)?;
-        Ok(&bundle.certificate)
+        let (roster, recipient) = (self.roster(&session)?, &bundle.certificate);
+        let admitted = roster.admit(recipient, recipient.key(), now).and_then(|()| roster.vet(recipient));
+        admitted.map_err(|refusal| explain(refusal, recipient.key(), &roster))?;
+        if self.holds_off(&session, recipient)? {
+            return Err(held_off_by(self.name()));
+        }
+        Ok(recipient)
     }
 }
 

@@ -50,6 +50,7 @@ impl Exchange {
     pub(crate) fn open(replica: &Replica) -> Result<Exchange> {
         // Whatever writes looks again, and damage must not keep out the link that could mend it.
         crate::replica::rescue::unless_damaged(replica.notice_copy_once())?;
+        replica.recall_revocations()?;
         let shelf = parcels::open_shelf(replica)?;
         Ok(Exchange {
             replica: replica.clone(),

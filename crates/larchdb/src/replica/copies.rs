@@ -15,7 +15,7 @@ use super::undo::merges::Unsent;
 use super::{HeadEdit, Replica, current, held, undo};
 use crate::encoding::digest;
 use crate::history::{BranchHead, CommitId, Summary, plain_record, tables};
-use crate::tables::{DOUBTED, LIFE, REPLACED};
+use crate::tables::{DOUBTED, LIFE, NEXT_KEY, REPLACED};
 use crate::{Error, Result};
 
 plain_record!(Life);
@@ -216,11 +216,26 @@ impl Replica {
                 Some(summary) => summary,
                 None => held(session, id)?.commit.summary,
             };
-            if summary.author == self.name() && summary.life == life {
+            if summary.author == self.name()
+                && summary.life == life
+                && !(life == 0 && self.is_by_namesake(session, id)?)
+            {
                 found.push((id, summary));
             }
         }
         Ok(found)
+    }
+
+    /// Every replica of Larch 0.1 has life 0, so only the key tells its commits from those of one that it replaced.
+    /// A key that it or a copy may have held does not tell, and nor does a commit that is not here.
+    fn is_by_namesake(&self, session: &Session, id: CommitId) -> Result<bool> {
+        let Some(held) = tables::COMMITS.get(session, &id)? else { return Ok(false) };
+        let (signer, roster) = (held.commit.certificate.key(), self.roster(session)?);
+        let may_be_own = signer == self.key()
+            || roster.is_retired(signer)
+            || roster.is_revoked(&self.key())
+            || NEXT_KEY.has(session, &())?;
+        Ok(!may_be_own)
     }
 
     /// Makes this fresh copy a backup, which is a copy wherever it is put.

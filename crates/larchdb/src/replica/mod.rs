@@ -248,6 +248,7 @@ impl Replica {
         if let Err(error) = self.review_unread_records(0) {
             tracing::warn!(%error, "records that could not be read are left out of the backup");
         }
+        let expected = self.expect_backup(dir.as_ref());
         let store = self.0.store.back_up_as_of(self.moment_for_backup()?, dir.as_ref())?;
         let verified = store.verify();
         if !verified.as_ref().is_ok_and(|verified| verified.damaged.is_empty()) {
@@ -262,6 +263,9 @@ impl Replica {
         if let Err(error) = copy.finish_backup() {
             copy.store().clone().discard()?;
             return Err(error);
+        }
+        if let Err(error) = expected.and_then(|()| self.start_record_in(dir.as_ref())) {
+            tracing::warn!(%error, "later revocations will not be added to the backup");
         }
         Ok(copy)
     }

@@ -14,6 +14,7 @@ use super::orders::peer_is_paused;
 use super::peer::{Peer, UNREACHED};
 use super::{Event, Node};
 use crate::encoding::decode;
+use crate::replica::members::hold::held_off_by;
 use crate::{Error, Result};
 
 const MOST_OFFERS: usize = 1 << 20;
@@ -96,6 +97,7 @@ impl Node {
             }
             Notice::Refused(refusal) => Err(self.hear_refusal(&peer.certificate, refusal).await),
             Notice::Paused => Err(peer_is_paused()),
+            Notice::HeldOff => Err(held_off_by(peer.name())),
             Notice::Unknown => Ok(()),
             Notice::Hello(..) | Notice::Ruling(_) | Notice::Outline(_) | Notice::Facts { .. } => {
                 Err(Error::Malformed("message: a second greeting".into()))

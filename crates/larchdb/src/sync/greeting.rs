@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_net::{Caller, Incoming, Link};
-use larch_trust::{Certificate, Comparison, Fact, PublicKey, Refusal, Role};
+use larch_trust::{Comparison, Fact, PublicKey, Refusal, Role};
 use tokio::time::timeout;
 
 use super::conversation::next_known;
@@ -13,6 +13,7 @@ use super::peer::{Peer, Told};
 use super::roster_news::Ruled;
 use super::{Event, Node};
 use crate::encoding::{decode, encode};
+use crate::replica::members::hold::held_off_by;
 use crate::{Error, Result};
 
 const GREETING_DEADLINE: Duration = Duration::from_secs(60);
@@ -21,9 +22,8 @@ const GREETING_BYTES: u64 = 64 << 10;
 
 struct Greeted {
     peer: Arc<Peer>,
-    /// Whether the rosters differ, and both ends can swap facts in pages. Otherwise the first news carries them.
-    has_pages: bool,
-    renewed: Option<Certificate>,
+    rosters_differ: bool,
+    is_holding: bool,
 }
 
 impl Node {
@@ -33,16 +33,40 @@ impl Node {
         let greeted = greeted.unwrap_or_else(|_| Err(Error::Peer("the peer did not say who it is".into())));
         // This may take long, but only with a member, and every page is progress.
         let swapped = async {
-            let Greeted { peer, has_pages, renewed } = greeted?;
-            if has_pages {
+            let Greeted { peer, rosters_differ, is_holding } = greeted?;
+            // An earlier build's facts come only with its first news.
+            let has_told_all = !rosters_differ || peer.can(FACT_PAGES);
+            if rosters_differ && has_told_all {
                 self.swap_facts(link, &peer).await?;
             }
-            if let Some(renewed) = renewed {
-                tell(&link.caller, &Notice::Renewed(renewed));
-            }
-            Ok(peer)
+            self.let_in(&peer, has_told_all, is_holding).await.map(|()| peer)
         };
         swapped.await.inspect_err(|error| self.explain_refusal(&link.caller, error))
+    }
+
+    /// The last word on a peer, which has to wait for its facts.
+    async fn let_in(&self, peer: &Peer, has_told_all: bool, is_holding: bool) -> Result<()> {
+        let (theirs, speaks_for_all) = (peer.certificate.clone(), peer.is_depot() && !is_holding);
+        let judge = move |node: &Node| {
+            let replica = &node.replica;
+            if has_told_all {
+                replica.vet(&theirs)?;
+                replica.note_heard(&theirs, speaks_for_all)?;
+            } else {
+                replica.roster(&replica.session()?)?.vet(&theirs)?;
+            }
+            let is_held_off = replica.holds_off(&replica.session()?, &theirs)?;
+            Ok((is_held_off, if is_held_off { None } else { replica.renew(&theirs)? }))
+        };
+        let (is_held_off, renewed) = self.write(judge).await?;
+        if is_held_off {
+            tell(&peer.caller, &Notice::HeldOff);
+            let error = held_off_by(self.replica.name());
+            self.report(Event::Refused { reason: format!("{}: {error}", peer.name()) });
+            return Err(error);
+        }
+        renewed.into_iter().for_each(|renewed| tell(&peer.caller, &Notice::Renewed(renewed)));
+        Ok(())
     }
 
     pub(super) fn explain_refusal(&self, caller: &Caller, error: &Error) {
@@ -59,7 +83,12 @@ impl Node {
             tell(&link.caller, &Notice::Paused);
             return Err(Error::Paused);
         }
-        let identity = self.work(|node| node.replica.identity(&node.replica.session()?)).await?;
+        let (identity, awaited) = self
+            .work(|node| {
+                let session = node.replica.session()?;
+                Ok::<_, Error>((node.replica.identity(&session)?, node.replica.awaited_vans(&session)?))
+            })
+            .await?;
         let comparisons = [false, true].map(|all| Comparison::new(&view.roster, all));
         let facts = comparisons.each_ref().map(Comparison::outline);
         let (ruled, clock) = (Ruled::of(&view.roster), self.replica.now());
@@ -72,6 +101,7 @@ impl Node {
             clock,
             copy_check,
             is_brief: self.is_brief,
+            is_holding: !awaited.is_empty(),
             abilities: ABILITIES.iter().map(|&name| name.into()).collect(),
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
@@ -84,6 +114,7 @@ impl Node {
             clock,
             copy_check,
             is_brief,
+            is_holding,
             abilities,
         } = self.hear_hello(link).await?;
         if ruling != ruled.rank {
@@ -101,19 +132,18 @@ impl Node {
         let [for_vans, of_all] = comparisons;
         let ours = (&*view.roster, if both_depots { of_all } else { for_vans });
         let outline = std::mem::take(&mut their_facts[usize::from(both_depots)]);
-        let has_pages = abilities.contains(FACT_PAGES) && outline != ours.1.outline();
+        let rosters_differ = outline != ours.1.outline();
         let facts = self.compare_rosters(link, &certificate, ours, outline).await?;
         let theirs = certificate.clone();
-        let (renewed, twin) = self
+        let twin = self
             .write(move |node| {
                 let session = node.replica.session()?;
-                let twin = copy_check.map(|check| check.answer(&session, theirs.name())).transpose()?;
-                Ok((node.replica.renew(&theirs)?, twin.flatten()))
+                Ok(copy_check.map(|check| check.answer(&session, theirs.name())).transpose()?.flatten())
             })
             .await?;
         let told = Told { facts, twin, ..Told::default() };
         let peer = Peer::new(certificate, link.caller.clone(), is_brief, abilities, told);
-        Ok(Greeted { peer: Arc::new(peer), has_pages, renewed })
+        Ok(Greeted { peer: Arc::new(peer), rosters_differ, is_holding })
     }
 
     async fn hear_hello(&self, link: &mut Link) -> Result<Hello> {
@@ -150,11 +180,11 @@ impl Node {
     async fn welcome(&self, secret: [u8; 32], key: PublicKey) -> Result<Result<Welcome, Refusal>> {
         match self.write(move |node| node.replica.redeem(&secret, key)).await {
             Ok(certificate) => {
-                // These say which depots to believe. The rest have no bound, and follow in pages.
+                // These say which depots to believe, and that the joiner is no heir. The rest have no bound, and follow in pages.
                 let roster = self.view().roster.clone();
-                let of_depots =
-                    roster.facts().filter(|fact| fact.subject().is_some_and(|it| it.role() == Role::Depot));
-                let facts = of_depots.cloned().chain(roster.ruling().cloned().map(Fact::Ruled)).collect();
+                let is_of_depot = |fact: &Fact| fact.subject().is_some_and(|it| it.role() == Role::Depot);
+                let first = roster.facts().filter(|fact| is_of_depot(fact) || fact.is_voucher());
+                let facts = first.cloned().chain(roster.ruling().cloned().map(Fact::Ruled)).collect();
                 let recovery = self.work(|node| node.replica.recovery()).await?;
                 Ok(Ok(Welcome { certificate, facts, recovery }))
             }

@@ -49,6 +49,8 @@ pub struct Health {
     pub is_shut_out: bool,
     /// Whether this is a depot that knows of a member on which replicas may disagree, as its revoker is revoked too.
     pub has_dispute: bool,
+    /// Whether this is a restored depot that may have missed revocations, and so serves no van yet.
+    pub is_unconfirmed: bool,
     /// Whether this is a depot whose clock seems to be years out.
     pub doubts_clock: bool,
     /// Whether a transaction or an import has long kept the node from the default branch, which therefore neither
@@ -64,8 +66,8 @@ impl TaskFailures {
 }
 
 impl Health {
-    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `clock` and `blocked` that apply.
-    /// None means healthy.
+    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock` and `blocked`
+    /// that apply. None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
         let all = [
@@ -75,6 +77,7 @@ impl Health {
             ("waiting", self.has_stuck_work),
             ("shut_out", self.is_shut_out),
             ("disputed", self.has_dispute),
+            ("unconfirmed", self.is_unconfirmed),
             ("clock", self.doubts_clock),
             ("blocked", self.is_blocked),
         ];
@@ -112,6 +115,7 @@ impl Node {
         let has_stuck_work = self.has_stuck_work()?;
         let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
         let has_dispute = self.replica.is_depot() && self.view().roster.disputed().next().is_some();
+        let is_unconfirmed = !self.replica.awaited_vans(&self.replica.session()?)?.is_empty();
         let troubles = self.troubles.lock();
         Ok(Health {
             failures: troubles.by_task.values().cloned().collect(),
@@ -120,6 +124,7 @@ impl Node {
             has_stuck_work,
             is_shut_out: shut_out.is_some(),
             has_dispute,
+            is_unconfirmed,
             doubts_clock,
             is_blocked: self.branch_turns.is_blocked(),
         })

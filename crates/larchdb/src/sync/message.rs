@@ -55,6 +55,8 @@ pub enum Notice {
         page: Vec<Fact>,
         has_more: bool,
     },
+    /// After the facts, as a last word to a van: the sender is a restored depot that serves none yet.
+    HeldOff,
     /// One of a later release, which is skipped. New notices go just above this.
     #[serde(other)]
     Unknown,
@@ -91,6 +93,8 @@ tagged! {
         20 => abilities: BTreeSet<String>,
         /// Sent with `ruling`, if there is one.
         60 => ruling_keys: Option<RulingKeys>,
+        /// Whether the sender is a restored depot that may have missed revocations, and holds its vans off.
+        61 => is_holding: bool,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larch_net::Link;
-use larch_trust::{Identity, Invitation, SecretKey};
+use larch_trust::{Fact, Identity, Invitation, SecretKey};
 
 use super::Node;
 use super::clone::join;
@@ -31,7 +31,9 @@ pub async fn rekey_over(
     let mut replica = replica.clone();
     if replica.identity(&replica.session()?)?.key.public() != key.public() {
         let welcome = join(&link, invitation).await?;
-        replica.learn(welcome.facts)?;
+        // The new key is listed only after the old one has vouched for it, or a depot could revoke it as an heir.
+        let is_of_others = |fact: &Fact| fact.subject().is_none_or(|it| it.key() != key.public());
+        replica.learn(welcome.facts.into_iter().filter(is_of_others).collect())?;
         replica = replica.take_identity(Identity { key, certificate: welcome.certificate })?;
     }
     Node::brief(&replica, Arc::new(drop))?.exchange(link).await?;

@@ -6,12 +6,14 @@
 
 mod table;
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use bytes::Bytes;
 use larch_store::Scrub;
 use larch_tree::Hash;
-use larch_trust::{Fact, Identity, PublicKey};
+use larch_trust::{Fact, FactId, Identity, PublicKey};
 
 pub(crate) use self::table::plain_record;
 pub use self::table::{Key, Stored, Table};
@@ -21,7 +23,7 @@ use crate::history::{
     BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, SlimJoins,
     Withdrawals,
 };
-use crate::replica::members::{authors, invitations, membership, recovery};
+use crate::replica::members::{authors, hold, invitations, membership, recovery, revocation_record};
 use crate::replica::{
     KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, custody, overnight,
     rescue, save_times, undo,
@@ -201,6 +203,14 @@ schema! {
     RESTORED = "roster-restored", () => u64;
     /// When any replica last found that. Meeting another depot does not remove it.
     WENT_BACK = "went-back", () => u64;
+    /// Where a depot keeps its revocations outside its directory. Earlier builds keep none.
+    REVOCATION_RECORD = "revocation-record", () => revocation_record::KeptRecord;
+    /// Where its backups keep theirs, by a digest of the path.
+    BACKUP_RECORDS = "backup-record/", Hash => OsString;
+    /// On a depot that was restored without that record: who has called since.
+    HOLD = "hold", () => hold::Hold;
+    /// The facts by which revoked depots struck back, and which this replica was ignoring under Larch 0.1.
+    VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>;
     /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.
     RECOVERY = "recovery", () => recovery::Recovery;
     /// Where this replica wrote that key's secret, so that it can say while the file is still there.

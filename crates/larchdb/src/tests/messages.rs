@@ -47,6 +47,7 @@ pub fn hello(replica: &Replica) -> Hello {
         clock: 4,
         copy_check: Some(crate::replica::CopyCheck { life: 3, height: 4 }),
         is_brief: true,
+        is_holding: false,
         abilities: [SAFEKEEPING.into()].into(),
     }
 }
@@ -108,6 +109,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
             }))),
         ),
         ("notice paused", encode(&Notice::Paused)),
+        ("notice held off", encode(&Notice::HeldOff)),
         (
             "request route with what has arrived",
             encode(&Request::Route {

@@ -3,6 +3,7 @@
 
 pub mod damage;
 pub mod frozen;
+pub mod members;
 pub mod read_only;
 
 use std::collections::BTreeMap;

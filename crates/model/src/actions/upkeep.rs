@@ -86,6 +86,10 @@ fn start(scene: &mut Scene, name: String, (image, notebooks): (Image, Notebooks)
     machine.has_collected = scene.machine().has_collected;
     scene.fleet.witness.read_branches(&mut machine)?;
     scene.fleet.witness.judge(&machine)?;
+    // It is on a new disk, so the operator says that vans need not wait.
+    if machine.is_depot() {
+        machine.replica.confirm_members()?;
+    }
     scene.fleet.machines.insert(name, machine);
     Ok(())
 }

@@ -1,10 +1,12 @@
 //! What one replica knows of its fleet's members.
 
+mod heirs;
 mod settling;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use self::heirs::Heir;
 use crate::certificate::Mark;
 use crate::keys::shorten;
 use crate::verdicts::{Marked, Verdicts};
@@ -30,7 +32,10 @@ pub struct Roster {
     about: BTreeMap<PublicKey, Vec<usize>>,
     /// The adoptions by each name.
     adopted: BTreeMap<String, Vec<usize>>,
+    vouchers: Vec<usize>,
     revocations: Vec<Marked>,
+    /// Facts that count for nothing here and are not passed on, and the places of those that are in the log.
+    void: (BTreeSet<FactId>, BTreeSet<usize>),
     recovery_key: Option<PublicKey>,
     verdicts: Verdicts,
 }
@@ -44,10 +49,28 @@ impl Roster {
             places: BTreeMap::new(),
             about: BTreeMap::new(),
             adopted: BTreeMap::new(),
+            vouchers: Vec::new(),
             revocations: Vec::new(),
+            void: Default::default(),
             recovery_key: None,
             verdicts: Verdicts::default(),
         }
+    }
+
+    /// One that knows nobody, and will take no notice of the `void` facts.
+    pub fn ignoring(fleet: FleetId, void: BTreeSet<FactId>) -> Roster {
+        Roster { void: (void, BTreeSet::new()), ..Roster::new(fleet) }
+    }
+
+    /// Whether it has the fact, or ignores it.
+    pub fn has(&self, fact: &Fact) -> bool {
+        let id = fact.id();
+        self.places.contains_key(&id) || self.void.0.contains(&id)
+    }
+
+    /// Whether a member of this fleet, or some recovery key, signed the fact.
+    pub fn is_authentic(&self, fact: &Fact) -> bool {
+        self.has(fact) || fact.check(self.fleet).is_ok()
     }
 
     /// The fleet that it describes.
@@ -59,7 +82,7 @@ impl Roster {
     /// is a ruling by a key that is not trusted.
     pub fn learn(&mut self, fact: Fact) -> Result<bool, Refusal> {
         let is_strangers = matches!(&fact, Fact::Ruled(ruling) if Some(ruling.key) != self.recovery_key);
-        if is_strangers || fact.is_too_long() || self.places.contains_key(&fact.id()) {
+        if is_strangers || fact.is_too_long() || self.has(&fact) {
             return Ok(false);
         }
         fact.check(self.fleet)?;
@@ -70,8 +93,12 @@ impl Roster {
     /// Takes back the facts that [`Roster::learn`] found new, in the same order, without checking them again.
     pub fn recall(&mut self, fact: Fact) {
         let (id, place, fact) = (fact.id(), self.log.len(), Arc::new(fact));
-        self.places.extend((!fact.is_too_long()).then_some((id, place)));
         self.log.push(fact.clone());
+        if self.void.0.contains(&id) {
+            self.void.1.insert(place);
+            return;
+        }
+        self.places.extend((!fact.is_too_long()).then_some((id, place)));
         if let Some(subject) = fact.subject() {
             self.about.entry(subject.key()).or_default().push(place);
         }
@@ -86,6 +113,7 @@ impl Roster {
             }
             // Whichever key was trusted when it was learned.
             Fact::Ruled(ruling) => self.heed(ruling.clone()),
+            Fact::Adopted(adoption) if adoption.is_voucher() => self.vouchers.push(place),
             Fact::Adopted(adoption) => self.adopted.entry(adoption.by.name().into()).or_default().push(place),
             Fact::Admitted(_) | Fact::Endorsed(_) => {}
         }
@@ -103,7 +131,8 @@ impl Roster {
 
     /// Those that were learned after it [held](Roster::fact_count) this many.
     pub fn facts_after(&self, count: u64) -> impl DoubleEndedIterator<Item = &Fact> {
-        self.log.iter().skip(count as usize).map(|fact| &**fact).filter(|fact| !fact.is_too_long())
+        let places = (count as usize..self.log.len()).filter(|place| !self.void.1.contains(place));
+        places.map(|place| &*self.log[place]).filter(|fact| !fact.is_too_long())
     }
 
     /// How many facts it holds.
@@ -137,6 +166,14 @@ impl Roster {
         self.members().filter(|m| !m.revoked && m.certificate.role() == Role::Depot).map(|m| m.certificate)
     }
 
+    /// The members in good standing whose first known grant rests on one of the `depots`, in the order of learning.
+    pub fn admitted_through(&self, depots: &BTreeSet<PublicKey>) -> impl Iterator<Item = Member<'_>> {
+        let mut seen = BTreeSet::new();
+        let first = self.known().filter(move |it| seen.insert(it.mark()));
+        let through = first.filter(|it| it.chain().any(|(signer, _)| depots.contains(&signer)));
+        through.filter_map(|it| self.member(&it.key())).filter(|it| !it.revoked)
+    }
+
     /// Whether the key is known and shut out.
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
         self.member(key).is_some_and(|member| member.revoked)
@@ -160,9 +197,7 @@ impl Roster {
         author.require_enforced()?;
         let is_heir = |place: &usize| match &*self.log[*place] {
             Fact::Adopted(it) => {
-                it.commits.contains(commit)
-                    && it.by.terms() == author.terms()
-                    && self.standing(&it.by).is_ok()
+                it.commits.contains(commit) && it.by.terms() == author.terms() && self.vet(&it.by).is_ok()
             }
             _ => false,
         };
@@ -170,29 +205,19 @@ impl Roster {
         // The commit may be older than its author's latest renewal.
         let renewed = self.member(&author.key()).filter(|it| !it.revoked).map(|it| it.certificate);
         let latest = renewed.filter(|it| it.expires() > author.expires()).unwrap_or(author);
-        let may_write = self.standing(author).and_then(|()| latest.require_unexpired(now));
+        let may_write = self.vet(author).and_then(|()| latest.require_unexpired(now));
         may_write.or_else(|refusal| if is_adopted() { Ok(()) } else { Err(refusal) })
+    }
+
+    /// Whether the key `by` has adopted the commit with this hash.
+    pub fn has_adopted(&self, by: &Certificate, commit: &[u8; 32]) -> bool {
+        let mut facts = self.adopted.get(by.name()).into_iter().flatten().map(|place| &*self.log[*place]);
+        facts.any(|fact| matches!(fact, Fact::Adopted(it) if it.by.key() == by.key() && it.commits.contains(commit)))
     }
 
     /// The revocations that count here.
     pub fn in_force(&self) -> impl Iterator<Item = &Revocation> {
         self.revocations.iter().filter(|it| self.verdicts.is_in_force(it)).map(|it| &it.1)
-    }
-
-    /// The keys that the revocations since `earlier` cover though they do not name them, each with its cause: those
-    /// that had a revoked member's name already, unknown to its revoker.
-    pub fn heirs(&self, earlier: &Roster) -> Vec<(&Certificate, &Revocation)> {
-        let news = Vec::from_iter(self.in_force_since(earlier));
-        if news.is_empty() {
-            return Vec::new();
-        }
-        let is_shielded = |heir, by| self.verdicts.decision().is_some_and(|it| it.shields(heir, by));
-        let cause = |heir| news.iter().find(|it| it.misses(heir) && !is_shielded(heir, it.by())).copied();
-        // One that is out only by its chain would come back with its depot.
-        let is_named = |member| matches!(self.standing(member), Err(Refusal::Revoked { .. }));
-        let members =
-            self.members().map(|it| it.certificate).filter(|it| earlier.about.contains_key(&it.key()));
-        members.filter_map(|heir| Some((heir, cause(heir)?))).filter(|(heir, _)| !is_named(heir)).collect()
     }
 
     /// The depot whose word a revocation is. For an heir's, that is the one that revoked its name.
@@ -248,8 +273,9 @@ impl Roster {
 
     /// What outlives the revocation of a depot: the grants and revocations that it is known to have signed,
     /// and every member's place, since it may have renewed any of them unseen.
-    pub(crate) fn kept_from(&self, key: PublicKey) -> BTreeSet<Mark> {
-        if !self.certificates(&key).any(|it| it.role() == Role::Depot) {
+    pub(crate) fn kept_from(&self, who: &Certificate) -> BTreeSet<Mark> {
+        let key = who.key();
+        if !self.certificates(&key).chain([who]).any(|it| it.role() == Role::Depot) {
             return BTreeSet::new();
         }
         let grants = self.known().flat_map(Certificate::chain);

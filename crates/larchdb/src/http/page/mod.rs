@@ -85,6 +85,7 @@ fn troubles(health: &Health) -> Markup {
             @if health.has_stuck_work { p { b { "Commits are waiting for others that no depot in reach can merge." } " " code { "larch status" } " on a depot says which, and what to do." } }
             @if health.is_shut_out { p { b { "The fleet refuses this replica." } " " code { "larch status" } " says why, and what to do." } }
             @if health.has_dispute { p { b { "Replicas may disagree on who is revoked." } " " code { "larch status" } " says what to do." } }
+            @if health.is_unconfirmed { p { b { "This depot was restored, and serves no van yet." } " " code { "larch status" } " says what to do." } }
             @if health.doubts_clock { p { b { "This depot's clock seems to be years out." } " " code { "larch status" } " says what to do." } }
             @if health.is_blocked { p { b { "A transaction or an import is holding the default branch." } " Its saves and mainline wait until that ends." } }
             @if health.is_disk_full { p { b { "The disk is nearly full." } " Free some room, and run " code { "larch gc" } "." } }

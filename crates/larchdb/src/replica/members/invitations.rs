@@ -5,7 +5,7 @@ use larch_tree::Hash;
 use larch_trust::{Certificate, Fact, Invitation, PublicKey, Refusal, Role, Roster};
 use serde::{Deserialize, Serialize};
 
-use super::keys_called;
+use super::{hold, keys_called};
 use crate::encoding::digest;
 use crate::history::plain_record;
 use crate::replica::{Lock, days};
@@ -53,6 +53,7 @@ impl Replica {
     /// This leaves its old key good, so that those of its commits which other vans still carry can reach mainline.
     pub fn invite_keeping_old_key(&self, name: &str, role: Role) -> Result<Invitation> {
         self.notice_copy_once()?;
+        self.recall_revocations()?;
         // A revocation of the name comes wholly before this invitation, or voids it.
         let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
@@ -75,6 +76,7 @@ impl Replica {
         let (id, mut issued) = (invitation_name(secret), None);
         self.add_facts(|session, roster, batch| {
             let mut invited = INVITATIONS.get(session, &id)?.ok_or(Refusal::InvitationUnknown)?;
+            let mut voucher = None;
             let certificate = match invited.redeemed {
                 Some(certificate) if certificate.key() == key => certificate,
                 Some(_) => return Err(Refusal::InvitationUsed.into()),
@@ -84,18 +86,17 @@ impl Replica {
                 None => {
                     // By a clock that has fallen back to 1970, the certificate would have expired already.
                     let depot = self.identity(session)?;
-                    depot.issue(
-                        &invited.name,
-                        invited.role,
-                        key,
-                        self.now().max(depot.certificate.issued()),
-                    )?
+                    let now = self.now().max(depot.certificate.issued());
+                    let certificate = depot.issue(&invited.name, invited.role, key, now)?;
+                    voucher = depot.vouch(&certificate, roster);
+                    hold::spare_invited(session, batch, key)?;
+                    certificate
                 }
             };
             invited.redeemed = Some(certificate.clone());
             INVITATIONS.set(batch, &id, &invited);
             issued = Some(certificate.clone());
-            Ok(vec![Fact::Admitted(certificate)])
+            Ok(voucher.into_iter().chain([Fact::Admitted(certificate)]).collect())
         })?;
         Ok(issued.ok_or(Refusal::InvitationUnknown)?)
     }

@@ -69,6 +69,15 @@ impl Replica {
                     .into(),
             );
         }
+        if let [first, others @ ..] = &self.awaited_vans(&session)?[..] {
+            let others =
+                if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+            warnings.push(format!(
+                "This depot was restored without its record of revocations, so it serves no van until another depot \
+                 or every van has called. It has yet to hear from {first}{others}. To go on without them, repeat any \
+                 `larch revoke` that `larch members` lacks, and run `larch members --confirm`"
+            ));
+        }
         if self.doubts_roster(&session)? {
             warnings.push(
                 "This depot was restored from a copy. Its unused invitations and its old token are void, and it may \
@@ -115,7 +124,7 @@ impl Replica {
         let own = self.identity(session)?.certificate;
         let way_back = if self.is_depot() { ". If a thief did it, `larch recover` undoes it" } else { "" };
         let roster = self.roster(session)?;
-        let shut_out = match (roster.standing(&own), TurnedAway::standing(session, &roster)?) {
+        let shut_out = match (roster.vet(&own), TurnedAway::standing(session, &roster)?) {
             (Err(refusal), _) => Some(format!("{refusal}{way_back}")),
             (_, Some(TurnedAway { by, refusal, .. })) => {
                 Some(format!("Refused by {}: {refusal}{way_back}", by.name()))

@@ -2,19 +2,21 @@
 
 pub(crate) mod authors;
 mod expiry;
+pub(crate) mod hold;
 pub(crate) mod invitations;
 pub(crate) mod membership;
 mod private_files;
 pub(crate) mod recovery;
 mod rekey;
 pub(crate) mod restoring;
+pub(crate) mod revocation_record;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use authors::Barred;
 use larch_store::{Batch, Session};
-use larch_trust::{Certificate, Fact, FleetId, PublicKey, Role, Roster};
+use larch_trust::{Certificate, Fact, FactId, FleetId, Heir, PublicKey, Role, Roster, void_answers};
 pub use membership::Membership;
 use parking_lot::Mutex;
 pub use recovery::{Recovered, Recovery, inherit_recovery};
@@ -22,10 +24,10 @@ pub use recovery::{Recovered, Recovery, inherit_recovery};
 use super::Replica;
 use crate::history::plain_record;
 use crate::replica::Lock;
-use crate::tables::{FACTS, RECOVERY};
+use crate::tables::{FACTS, RECOVERY, VOID_ANSWERS};
 use crate::{Error, Result};
 
-plain_record!(Fact);
+plain_record!(Fact, BTreeSet<FactId>);
 
 fn keys_called(roster: &Roster, name_or_key: &str) -> impl Iterator<Item = PublicKey> {
     let key = name_or_key.parse().ok();
@@ -48,6 +50,18 @@ pub struct Member {
     pub revoked: bool,
 }
 
+impl Member {
+    fn of(larch_trust::Member { certificate, revoked }: larch_trust::Member) -> Member {
+        Member {
+            name: certificate.name().into(),
+            role: certificate.role(),
+            key: certificate.key().to_string(),
+            expires: certificate.expires(),
+            revoked,
+        }
+    }
+}
+
 /// The roster as far as it has been read. It only ever moves forward, so a session may see it a little early.
 pub struct RosterCache(Mutex<(Arc<Roster>, u64)>);
 
@@ -59,6 +73,9 @@ impl RosterCache {
     fn read(&self, session: &Session) -> Result<Arc<Roster>> {
         let (roster, sequence) = &mut *self.0.lock();
         if session.sequence() >= *sequence {
+            if roster.fact_count() == 0 {
+                *roster = Arc::new(Roster::ignoring(roster.fleet(), void_since_upgrade(session)?));
+            }
             while let Some(fact) = FACTS.get(session, &roster.fact_count())? {
                 Arc::make_mut(roster).recall(fact);
             }
@@ -73,6 +90,15 @@ impl RosterCache {
     }
 }
 
+/// The answers of revoked depots that this replica was ignoring under Larch 0.1. Until it first learns a fact after
+/// its upgrade, all that it has are from then.
+fn void_since_upgrade(session: &Session) -> Result<BTreeSet<FactId>> {
+    if RECOVERY.has(session, &())? {
+        return Ok(VOID_ANSWERS.get(session, &())?.unwrap_or_default());
+    }
+    Ok(void_answers(&FACTS.all(session).map(|item| Ok(item?.1)).collect::<Result<Vec<_>>>()?))
+}
+
 pub fn store_first_fact(batch: &mut Batch, founder: &Certificate) {
     FACTS.set(batch, &0, &Fact::Admitted(founder.clone()));
 }
@@ -81,16 +107,16 @@ impl Replica {
     /// The fleet's replicas, by name. A depot knows them all; a van knows the depots and the revoked.
     pub fn members(&self) -> Result<Vec<Member>> {
         let roster = self.roster(&self.session()?)?;
-        let describe = |larch_trust::Member { certificate, revoked }| Member {
-            name: certificate.name().into(),
-            role: certificate.role(),
-            key: certificate.key().to_string(),
-            expires: certificate.expires(),
-            revoked,
-        };
-        let mut members: Vec<_> = roster.members().map(describe).collect();
+        let mut members: Vec<_> = roster.members().map(Member::of).collect();
         members.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(members)
+    }
+
+    /// The members that are in on the word of this depot, or of one that it admitted, in the order that they were heard
+    /// of here. If it was stolen, nothing but that order tells its thief's from the rest.
+    pub fn admitted_through(&self, name_or_key: &str) -> Result<Vec<Member>> {
+        let roster = self.roster(&self.session()?)?;
+        Ok(roster.admitted_through(&keys_called(&roster, name_or_key).collect()).map(Member::of).collect())
     }
 
     /// Shuts out the replica with this key, or every one with this name, and voids unused invitations for the name.
@@ -98,6 +124,7 @@ impl Replica {
     /// that has taken the name elsewhere meanwhile.
     pub fn revoke(&self, name_or_key: &str) -> Result<()> {
         self.require_depot()?;
+        self.recall_revocations()?;
         self.add_facts(|session, roster, batch| {
             let identity = self.identity(session)?;
             invitations::lapse_unused(session, batch, |name| name == name_or_key)?;
@@ -124,8 +151,19 @@ impl Replica {
                 chosen.extend(out.into_iter().max_by_key(|it| it.certificate.expires()));
             }
             chosen.iter().map(|member| Ok(identity.revoke(member.certificate, roster)?)).collect()
-        })
-        .map(drop)
+        })?;
+        let _turn = self.lock(Lock::Members)?;
+        self.tell_backups(&self.session()?)
+    }
+
+    /// Refuses a member that has given this replica its facts, if it is revoked, or is the heir to a revoked name.
+    /// A depot lists it, and so revokes an heir.
+    pub(crate) fn vet(&self, member: &Certificate) -> Result<()> {
+        let roster = self.roster(&self.session()?)?;
+        if self.is_depot() && (roster.member(&member.key()).is_none() || roster.vet(member).is_err()) {
+            self.learn(vec![Fact::Admitted(member.clone())])?;
+        }
+        Ok(self.roster(&self.session()?)?.vet(member)?)
     }
 
     pub(crate) fn roster(&self, session: &Session) -> Result<Arc<Roster>> {
@@ -157,6 +195,10 @@ impl Replica {
         if !RECOVERY.has(&session, &())? {
             let mut first = Batch::default();
             RECOVERY.set(&mut first, &(), &recovery);
+            let void = void_since_upgrade(&session)?;
+            if !void.is_empty() {
+                VOID_ANSWERS.set(&mut first, &(), &void);
+            }
             session.commit(first)?;
         }
         let (mut roster, made) = (before.clone(), make(&session, &before, &mut batch)?);
@@ -173,6 +215,9 @@ impl Replica {
             RECOVERY.set(&mut batch, &(), &Recovery::Trusted(key));
         }
         super::commit_if_any(&session, batch)?;
+        if news().any(revocation_record::is_recorded) {
+            self.record_revocations(&roster)?;
+        }
         drop(turn);
         if news().any(|fact| !matches!(fact, Fact::Admitted(it) if !roster.is_revoked(&it.key()))) {
             self.sift_inbox()?;
@@ -181,7 +226,7 @@ impl Replica {
     }
 
     /// A revocation covers all that its member's name had by then: unused invitations, and keys that the revoker had
-    /// not heard of. Only a depot that had those first can tell, so it signs their revocations itself.
+    /// not heard of. A depot that finds such a key signs its revocation, which earlier builds understand too.
     fn follow_revocations(
         &self,
         session: &Session,
@@ -191,16 +236,17 @@ impl Replica {
     ) -> Result<Vec<Fact>> {
         let revoked = after.in_force_since(before).filter(|it| it.covers_name());
         let names = BTreeSet::from_iter(revoked.map(|it| it.who().name()));
-        if names.is_empty() {
-            return Ok(Vec::new());
+        if !names.is_empty() {
+            invitations::lapse_unused(session, batch, |name| names.contains(name))?;
         }
-        invitations::lapse_unused(session, batch, |name| names.contains(name))?;
         let identity = self.identity(session)?;
-        let heirs =
-            after.heirs(before).into_iter().filter(|(heir, _)| heir.key() != identity.certificate.key());
-        let revoke = |(heir, cause): (&Certificate, _)| {
+        let own = identity.certificate.key();
+        let has_revoked = |key| after.in_force().any(|it| (it.who().key(), it.by().key()) == (key, own));
+        let is_to_revoke = |it: &Heir| it.certificate.key() != own && !has_revoked(it.certificate.key());
+        let heirs = after.heirs(before).into_iter().filter(is_to_revoke);
+        let revoke = |Heir { certificate: heir, cause, is_late }| {
             tracing::warn!(name = heir.name(), key = %heir.key(), "revoking a key, since its name was revoked elsewhere");
-            Ok(identity.revoke_heir(heir, cause, after)?)
+            Ok(identity.revoke_heir(&heir, cause, if is_late { before } else { after })?)
         };
         heirs.map(revoke).collect()
     }

@@ -124,6 +124,7 @@ impl Replica {
     /// The word spreads with sync, even to replicas that have shut this depot out.
     pub fn recover(&self, key: &RecoveryKey, reinstate: &[&str]) -> Result<Recovered> {
         self.require_depot()?;
+        self.recall_revocations()?;
         let (before, after) = self.add_facts(|session, roster, _| {
             let own = self.identity(session)?.certificate;
             let reinstated = reinstate.iter().map(|name| self.key_called(roster, name)).collect::<Result<_>>()?;

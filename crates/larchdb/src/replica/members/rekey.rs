@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use larch_store::Session;
-use larch_trust::{Fact, Identity, SecretKey};
+use larch_trust::{Certificate, Fact, Identity, Roster, SecretKey};
 
 use crate::history::{held, tables};
 use crate::replica::{Lock, Locked, current};
-use crate::tables::{IDENTITY, TURNED_AWAY};
+use crate::tables::{ACCEPTED, IDENTITY, TURNED_AWAY};
 use crate::{Error, Replica, Result};
 
 impl Replica {
@@ -16,6 +16,7 @@ impl Replica {
     /// [`rekey_from`](Replica::rekey_from).
     pub fn rekey(&self) -> Result<Replica> {
         let _alone = self.lock_for_rekey()?;
+        self.recall_revocations()?;
         let session = self.session()?;
         let old = self.identity(&session)?;
         if !self.is_depot() {
@@ -25,7 +26,7 @@ impl Replica {
                 self.name()
             )));
         }
-        self.roster(&session)?.standing(&old.certificate)?;
+        self.roster(&session)?.vet(&old.certificate)?;
         let key = SecretKey::from_seed((self.environment().random)());
         let certificate = old.issue(self.name(), self.role(), key.public(), self.now())?;
         self.take_identity(Identity { key, certificate })
@@ -39,39 +40,60 @@ impl Replica {
 
     /// In one batch: takes the new key, has it adopt the unsent commits, and has the old key retire itself.
     pub(crate) fn take_identity(&self, new: Identity) -> Result<Replica> {
-        // No commit may be signed with the old key once they are listed. Waiting for several branches could deadlock.
+        // No commit may be signed with the old key once they are listed. Waiting for several branches could deadlock,
+        // so each is tried only for as long as a save may take.
         let lock = |branch: String| {
             let busy = || Error::Invalid(format!("{branch} is being written; run this again"));
-            Lock::Branch(&branch).try_take(self.store())?.ok_or_else(busy)
+            Lock::Branch(&branch).take_from_the_dying(self.store())?.ok_or_else(busy)
         };
         let _branches = self.branches()?.into_iter().map(lock).collect::<Result<Vec<_>>>()?;
         self.add_facts(|session, roster, batch| {
             let (old, admission) = (self.identity(session)?, Fact::Admitted(new.certificate.clone()));
+            let voucher = old.vouch(&new.certificate, roster);
             let mut roster = roster.clone();
             roster.admit(&new.certificate, new.key.public(), None)?;
             roster.learn(admission.clone())?;
-            let adoption = new.adopt(&self.own_unsent_commits(session)?);
+            let adoption = new.adopt(&self.own_unsent_commits(session, &roster, &old.certificate)?);
             let retirement = roster.standing(&old.certificate).is_ok().then(|| old.retire(&roster));
+            // What the operator has accepted here stays accepted.
+            for item in ACCEPTED.all(session) {
+                let (id, by) = item?;
+                if by == old.certificate.key() {
+                    ACCEPTED.set(batch, &id, &new.certificate.key());
+                }
+            }
             IDENTITY.set(batch, &(), &new);
             TURNED_AWAY.remove(batch, &());
-            Ok([admission].into_iter().chain(adoption).chain(retirement).collect())
+            Ok(voucher.into_iter().chain([admission]).chain(adoption).chain(retirement).collect())
         })?;
         Ok(Replica::assemble(self.environment().clone(), self.dir(), self.store().clone(), new))
     }
 
-    fn own_unsent_commits(&self, session: &Session) -> Result<Vec<[u8; 32]>> {
+    fn own_unsent_commits(
+        &self,
+        session: &Session,
+        roster: &Roster,
+        old: &Certificate,
+    ) -> Result<Vec<[u8; 32]>> {
         let mut unsent = BTreeSet::from_iter(tables::INBOX.keys(session)?);
         for item in tables::BRANCHES.all(session).chain(tables::TAGS.all(session)) {
             unsent.extend(item?.1.pending(session, &[])?);
         }
         // Every depot that merged a van's commit may yet be restored from before that.
+        let ledger = current(session)?.mainline.ledger;
         if !self.is_depot() {
-            let ledger = current(session)?.mainline.ledger;
             for id in tables::COMMITS.keys(session)? {
                 unsent.extend(ledger.has_merged(session, id)?.then_some(id));
             }
         }
-        let own = |id| Ok((held(session, id)?.author() == self.name()).then_some(id.hash.0));
+        // The name is not enough: a stolen replica that this one replaced had it too.
+        let own = |id| {
+            let author = held(session, id)?.commit.certificate;
+            let is_own = author.key() == old.key()
+                || roster.has_adopted(old, &id.hash.0)
+                || author.name() == old.name() && ledger.has_merged(session, id)?;
+            Ok(is_own.then_some(id.hash.0))
+        };
         unsent.into_iter().map(own).filter_map(Result::transpose).collect()
     }
 }

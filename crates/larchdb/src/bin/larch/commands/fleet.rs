@@ -99,8 +99,19 @@ pub fn invite(context: &mut Context, Invite { name, role, keep_old_key, rekey }:
     Ok(())
 }
 
-pub fn members(context: &mut Context) -> Result<()> {
-    let members = context.replica()?.members()?;
+#[derive(Args)]
+pub struct Members {
+    /// On a restored depot: say that every stolen replica is listed as revoked, so that vans need not wait
+    #[arg(long)]
+    confirm: bool,
+}
+
+pub fn members(context: &mut Context, Members { confirm }: Members) -> Result<()> {
+    let replica = context.replica()?;
+    if confirm {
+        replica.confirm_members()?;
+    }
+    let members = replica.members()?;
     let width = members.iter().map(|member| member.name.len()).max().unwrap_or(0);
     for Member { name, role, key, expires, revoked } in members {
         let row = || {
@@ -127,6 +138,7 @@ pub fn revoke(context: &mut Context, Revoke { member }: Revoke) -> Result<()> {
     replica.revoke(&member)?;
     let out = Vec::from_iter(replica.members()?.into_iter().filter(|it| it.revoked && !before.contains(it)));
     let keys = Vec::from_iter(out.iter().map(|it| &it.key));
+    let kept = replica.admitted_through(&member)?;
     let is_known = before.iter().any(|it| it.name == member || it.key.eq_ignore_ascii_case(member.trim()));
     let text = || {
         if !is_known {
@@ -134,11 +146,21 @@ pub fn revoke(context: &mut Context, Revoke { member }: Revoke) -> Result<()> {
                 "Cancelled the invitations for {member}. This depot knows no member of that name"
             );
         }
-        let lines =
-            out.iter().map(|it| format!("\nNow out: the {} {} with the key {}", it.role, it.name, it.key));
-        format!("Revoked {member}. The other replicas learn of it as they sync{}", String::from_iter(lines))
+        let line =
+            |start, it: &Member| format!("\n{start}: the {} {} with the key {}", it.role, it.name, it.key);
+        let lines = out
+            .iter()
+            .map(|it| line("Now out", it))
+            .chain(kept.iter().map(|it| line("Still in on its word", it)));
+        let advice =
+            "\nIf it was stolen, revoke by key any of those that you did not invite. The newest are last";
+        let lines = String::from_iter(lines) + if kept.is_empty() { "" } else { advice };
+        format!("Revoked {member}. The other replicas learn of it as they sync{lines}")
     };
-    context.out.emit(|| Row::new().with("revoked", &member).with("keys", &keys), text)
+    let kept_keys = Vec::from_iter(kept.iter().map(|it| &it.key));
+    context
+        .out
+        .emit(|| Row::new().with("revoked", &member).with("keys", &keys).with("kept_keys", &kept_keys), text)
 }
 
 #[derive(Args)]

@@ -96,7 +96,7 @@ pub enum Command {
     /// On a depot: print a single-use invitation for a new replica
     Invite(fleet::Invite),
     /// List the fleet's replicas
-    Members,
+    Members(fleet::Members),
     /// On a depot: shut a replica out of the fleet
     Revoke(fleet::Revoke),
     /// On a depot: let a revoked member's commit merge after all
@@ -165,7 +165,7 @@ impl Command {
             Command::Token(it) => token::token(context, it),
             Command::Integrate(it) => upkeep::integrate(context, it),
             Command::Invite(it) => fleet::invite(context, it),
-            Command::Members => fleet::members(context),
+            Command::Members(it) => fleet::members(context, it),
             Command::Revoke(it) => fleet::revoke(context, it),
             Command::Accept(it) => fleet::accept(context, it),
             Command::Rekey(it) => fleet::rekey(context, it),

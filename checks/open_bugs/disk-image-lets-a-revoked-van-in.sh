@@ -1,7 +1,6 @@
 #!/bin/bash
-# T14. The only depot is backed up, revokes a stolen van, and is restored by the manual's steps. The thief calls first.
-# Right: the thief neither reads later work nor writes mainline, as when a restored depot admits nobody until the operator
-# has confirmed its members, or until it has heard from one that knows. CONTROL=1 lets an honest van call first.
+# What is left of T14. The only depot revokes a stolen van, and its whole disk then goes back to an image. The thief calls first.
+# Right: the thief neither reads later work nor writes mainline. CONTROL=1 lets an honest van call first.
 # Exits 0 if right, 1 if wrong, and 99 if it could not be set up.
 set -u
 : "${LARCH:?set LARCH to the larch program}"
@@ -26,8 +25,10 @@ join() { # The depot $1 admits a replica in the directory $2.
 }
 
 must "$LARCH" init d --name d; must l d put k A; serve d; join d stolen; join d honest
-must l d backup copy; must l d revoke stolen; must l honest sync "${at[d]}"
-stop d; mv d d.old; cp -a copy d; l d verify; serve d --http 127.0.0.1:0
+stop d; mkdir image; cp -a d d-*.revocations image; serve d
+must l d revoke stolen; must l honest sync "${at[d]}"
+# The directories and the record keep their inodes, as in an image.
+stop d; find d -type f -delete; cp -a image/. .; l d verify; serve d --http 127.0.0.1:0
 must l d put secret new
 for _ in $(seq 100); do url=$(grep -o 'http://127.0.0.1:[0-9]*' d.events) && break; sleep 0.05; done
 echo "health: $(curl -s --noproxy '*' -m 5 "$url/health")"

@@ -1,0 +1,88 @@
+//! A fleet of Larch 0.1 has had a depot replaced and another stolen, as `history.sh` beside the stored replicas tells.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use larchdb::http::Token;
+use larchdb::sync::CloneOptions;
+use larchdb::{Environment, Replica, Role};
+use support::members::*;
+use support::*;
+
+/// Soon after the replicas were made, so that their certificates never expire.
+const NOW: u64 = 1_800_000_000;
+
+fn stored(name: &str) -> PathBuf {
+    frozen::fixture("..").join("thefts-under-0.1").join(name)
+}
+
+fn open(dir: &std::path::Path) -> Replica {
+    Replica::open_in(Environment { clock: Arc::new(|| NOW), ..Environment::default() }, dir).unwrap()
+}
+
+fn upgraded<const N: usize>(names: [&str; N]) -> (tempfile::TempDir, [Replica; N]) {
+    let dir = tempfile::tempdir().unwrap();
+    let replicas = names.map(|name| {
+        copy_dir(&stored(name), &dir.path().join(name));
+        open(&dir.path().join(name))
+    });
+    (dir, replicas)
+}
+
+#[test]
+fn a_thiefs_answer_that_was_void_stays_void_for_old_members_and_new() {
+    let (dir, [d1, d2, van]) = upgraded(["d1", "d2", "van"]);
+    assert_eq!([out(&d1), out(&van)], [["d2", "thief"]; 2]);
+    let served = serve(&d1, &[]);
+    let invitation = d1.invite("new", Role::Van).unwrap();
+    let new =
+        Replica::clone_from(&served.address, dir.path().join("new"), &invitation, CloneOptions::default());
+    for member in [&van, &d2, &new.unwrap()] {
+        member.sync(&served.address).unwrap();
+        assert_eq!(out(&open(member.dir())), ["d2", "thief"]);
+    }
+    assert_eq!(out(&open(d1.dir())), ["d2", "thief"]);
+    assert_eq!(text(&main_of(&d1), "day").unwrap(), "van");
+}
+
+#[test]
+fn nor_does_a_bundle_of_0_1_bring_it_to_life() {
+    let (_dir, [d2]) = upgraded(["d2"]);
+    d2.apply_bundle(std::fs::File::open(stored("van.bundle")).unwrap()).unwrap();
+    assert_eq!(out(&d2), ["d2", "thief"]);
+}
+
+#[test]
+fn seniority_shields_nobody_from_a_later_revocation() {
+    let (_dir, [d1, d3, van]) = upgraded(["d1", "d3", "van"]);
+    d1.revoke("d3").unwrap();
+    d3.revoke("d1").unwrap();
+    van.sync(&serve(&d3, &[]).address).unwrap();
+    assert!(out(&van).contains(&"d1".into()));
+}
+
+#[test]
+fn a_late_commit_of_the_depot_that_it_replaced_shows_no_restore() {
+    let (dir, [d2, d3]) = upgraded(["d2", "d3"]);
+    let (token, invitation) = (Token::load(&d2).unwrap().full(), d2.invite("new", Role::Van).unwrap());
+    d2.sync(&serve(&d3, &[]).address).unwrap();
+    d2.integrate().unwrap();
+    home(&d2).put("next", "work").unwrap();
+    assert_eq!(text(&main_of(&d2), "late").unwrap(), "work");
+    assert_eq!(Token::load(&d2).unwrap().full(), token);
+    let (served, place) = (serve(&d2, &[]), dir.path().join("new"));
+    Replica::clone_from(&served.address, place, &invitation, CloneOptions::default()).unwrap();
+}
+
+#[test]
+fn a_commit_with_its_own_key_still_shows_one() {
+    let ((_one, [original, d3]), (_other, [copy])) = (upgraded(["d2", "d3"]), upgraded(["d2"]));
+    let (token, served) = (Token::load(&copy).unwrap().full(), serve(&d3, &[]));
+    home(&original).put("next", "work").unwrap();
+    original.sync(&served.address).unwrap();
+    copy.sync(&served.address).unwrap();
+    assert_ne!(Token::load(&copy).unwrap().full(), token);
+}
