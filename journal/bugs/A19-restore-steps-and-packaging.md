@@ -8,7 +8,7 @@
 
 **Fix.** The step is there. `larch-workload` and `larch-model`, on which other crates depend, can be published.
 
-**Tests.** The review's script follows the steps. `cargo package --workspace --no-verify --offline` was run once, and has no test.
+**Tests.** `checks/tests/test_release_steps.py` runs the manual's steps, and checks what the crates that can be published depend on.
 
 **Cost.** A release of the whole workspace would include those two crates.
 

@@ -12,6 +12,9 @@ So does a commit of its in the inbox. The heading is not green while any such wo
 
 **Tests.** `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
 
+It was also looked at in headless Chromium, at 1,280 and 500 pixels, with a cut upload, a commit that waits for a barred one, two long
+sides that differ in their last word, and a van with local work. Each was shown, and no heading was green.
+
 **Cost.** One more small record for each member. A link that ends or offers costs a write, at most one a second. An offer that is withdrawn marks
 the van until it next offers something.
 

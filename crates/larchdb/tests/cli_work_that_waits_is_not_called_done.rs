@@ -44,6 +44,9 @@ fn until_the_lost_commit_is_written_off() {
     let (said, complaint) = larch.exits(11, &format!("-C van sync {address}"));
     assert!(said.starts_with("Only partly synced") && complaint.contains("1 commit cannot merge yet"));
     assert!(health().contains("waiting"));
+    let page = ureq::get(&url).header("Authorization", format!("Bearer {}", larch.ok("-C restored token")));
+    let page = page.call().unwrap().body_mut().read_to_string().unwrap();
+    assert!(page.contains("Needs attention") && page.contains("Commits are waiting for others"), "{page}");
 
     let restored = larchdb::Replica::open(larch.path("restored")).unwrap();
     let lost = restored.status().unwrap().waiting[0].needs[0];
