@@ -9,7 +9,7 @@
 other callers of `undo::forget` do the same.
 
 **Fix.** `withdraw` copies the log for cursors before it clears it. The other callers are as they were: they follow a restore or a
-rescue, where the log's versions may be damaged or another copy's. That has a line under the known issues.
+rescue, where the log's versions may be damaged or another copy's. [A34](A34-stamps-expire-with-no-collection.md) has since covered them.
 
 **Tests.** In `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`:
 `a_cursor_in_the_middle_of_a_commit_outlasts_a_revert`.

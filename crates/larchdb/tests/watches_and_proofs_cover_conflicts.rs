@@ -11,6 +11,7 @@ use std::process::Stdio;
 
 use cli_support::{Running, Scratch};
 use http_support::Served;
+use itertools::Itertools;
 use larchdb::{Choice, Error, ErrorKind, KeyRange, Proof, Replica, Settings, Snapshot, Update};
 use rand::{Rng, SeedableRng};
 use support::{Fleet, home, key, serve};
@@ -304,7 +305,7 @@ fn another_crews_branch_is_read_and_watched_through_a_gap_in_its_commits() {
 }
 
 #[test]
-fn another_crews_stamps_resume_and_work_on_a_newer_mainline_waits_for_it() {
+fn another_crews_stamps_resume() {
     let fleet = Fleet::with_keys(3);
     let (van, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
     let served = serve(&carrier, &[]);
@@ -326,14 +327,128 @@ fn another_crews_stamps_resume_and_work_on_a_newer_mainline_waits_for_it() {
     };
     resume_all();
     home(&fleet.depot).put("news", "1").unwrap();
-    fleet.sync(&van);
-    home(&van).put("d", "1").unwrap();
-    let mut bundle = Vec::new();
-    van.write_bundle(&larchdb::bundle::Scope::Commits, &mut bundle).unwrap();
-    carrier.apply_bundle(&bundle[..]).unwrap();
-    assert_eq!(support::text(&carrier.snapshot("crew/van-1").unwrap(), "d"), None);
-    resume_all();
     fleet.sync(&carrier);
-    assert_eq!(support::text(&carrier.snapshot("crew/van-1").unwrap(), "d").unwrap(), "1");
     resume_all();
+}
+
+#[test]
+fn another_crews_work_on_a_mainline_that_is_not_here_fails_no_read() {
+    let fleet = Fleet::with_keys(3);
+    let behind = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+    home(&fleet.depot).put("news", "1").unwrap();
+    // A clone brings the value, but not the commit.
+    let van = fleet.van("van-1");
+    let id = support::commit_edit(&home(&van), larchdb::Edit::put("d", "1"));
+    van.sync(&serve(&behind, &[]).address).ok();
+    assert!(behind.status().unwrap().waiting.iter().any(|it| it.id == id));
+    assert_eq!(behind.snapshot("crew/van-1").unwrap().root(), support::main_of(&behind).root());
+    assert!(matches!(home(&behind).merge("crew/van-1"), Err(Error::MainlineBehind(_))));
+}
+
+/// Both the cursor and the bare stamp of each version resume exactly.
+fn assert_all_resume(replica: &Replica, seen: &[Snapshot], story: impl std::fmt::Debug) {
+    let now = home(replica).snapshot().unwrap();
+    for (step, old) in seen.iter().enumerate() {
+        for since in [old.watch_cursor(), old.stamp().to_string()] {
+            let found = resumed(replica, &since).map_err(|error| error.to_string());
+            assert_eq!(found, Ok(updates(old, &now)), "step {step} of {story:?}");
+        }
+    }
+}
+
+#[test]
+fn whatever_moves_a_branch_every_version_resumes_until_a_collection() {
+    for seed in 0..6 {
+        let (fleet, mut random) = (Fleet::with_keys(3), rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        let (van, mut seen, mut story) = (fleet.van("van-1"), Vec::new(), Vec::new());
+        let (crew, mut commits) = (home(&van).resolving(), Vec::new());
+        for step in 0..50 {
+            let [key, value] = [(); 2].map(|()| random.random_range(0..4).to_string());
+            let (action, side) = (random.random_range(0..12), van.branch("side"));
+            let commit =
+                commits.get(random.random_range(0..=commits.len())).map_or(String::new(), String::clone);
+            story.push(action);
+            // Some are refused, as an undo with nothing to take back is.
+            let _refusal = match action {
+                0 => crew.commit("").map(|id| commits.extend(id.map(|id| id.to_string()))),
+                1 => van.sync(&fleet.served.address).map(drop),
+                2 => home(&fleet.depot)
+                    .resolving()
+                    .put(key, format!("depot {step}"))
+                    .and_then(|_| fleet.depot.integrate())
+                    .map(drop),
+                3 => crew.undo().map(drop),
+                4 => crew.revert(&commit).map(drop),
+                5 => crew.cherry_pick(&commit).map(drop),
+                6 => crew.merge("side").map(drop),
+                7 => side
+                    .or_else(|_| van.create_branch("side", "main"))
+                    .and_then(|it| it.resolving().put(key, value))
+                    .map(|it| seen.push(it)),
+                8 => van.delete_branch("side").map(drop),
+                _ => crew.put(key, value).map(drop),
+            };
+            seen.push(crew.snapshot().unwrap());
+        }
+        fleet.sync(&van);
+        assert_all_resume(&van, &seen, (seed, story));
+    }
+}
+
+#[test]
+fn a_stamp_outlasts_the_tag_that_was_read() {
+    let replica = support::in_memory(&larch_store::MemoryDisk::new());
+    replica.create_branch("side", "main").unwrap().put("a", "1").unwrap();
+    let seen = replica.tag("nightly", "side").unwrap();
+    replica.delete_branch("side").unwrap();
+    replica.gc().unwrap();
+    replica.delete_tag("nightly").unwrap();
+    assert_all_resume(&replica, &[seen], "a tag");
+}
+
+#[test]
+fn a_cursor_in_the_middle_of_a_commit_outlasts_a_restore() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van-1");
+    let seen = ["a", "b", "c"].map(|key| home(&van).put(key, "1").unwrap());
+    let [raw, backup] = ["raw", "backup"].map(|name| fleet.dir.path().join(name));
+    support::copy_dir(van.dir(), &raw);
+    van.back_up_anywhere(&backup).unwrap();
+    home(&van).put("d", "1").unwrap();
+    fleet.sync(&van);
+    for dir in [raw, backup] {
+        let restored = Replica::open(&dir).unwrap();
+        home(&restored).put("e", "1").unwrap();
+        fleet.sync(&restored);
+        assert_all_resume(&restored, &seen, dir);
+    }
+}
+
+#[test]
+fn a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair() {
+    for is_undone in [false, true] {
+        let (fleet, disk) = (Fleet::with_keys(2000), larch_store::MemoryDisk::new());
+        let van = fleet.van_on("van-1", &disk);
+        let seen = [1, 2].map(|number| home(&van).put(key(number), "sound").unwrap().stamp().to_string());
+        let doomed = support::noise(1, 100_000);
+        home(&van).put("scan", doomed.clone()).unwrap();
+        if is_undone {
+            home(&van).undo().unwrap();
+        }
+        // This closes the log, and is no collection of the replica's history.
+        let store = larch_store::Store::open(std::sync::Arc::new(disk.clone()), van.dir()).unwrap();
+        store.collect().unwrap();
+        drop((van, store));
+        for path in disk.files() {
+            let bytes = larch_store::Disk::read(&disk, &path, u64::MAX).unwrap();
+            let at = bytes.windows(32).positions(|it| it == &doomed[50_000..50_032]);
+            at.flat_map(|at| [at, at + 1]).for_each(|at| disk.flip(&path, at as u64).unwrap());
+        }
+        let environment = larchdb::Environment { disk: std::sync::Arc::new(disk), ..Default::default() };
+        let van = Replica::open_in(environment, "/van".as_ref()).unwrap();
+        assert_ne!(van.verify().unwrap().damaged, []);
+        assert_eq!(van.repair(&fleet.served.address).unwrap().damaged, []);
+        home(&van).put("later", "1").unwrap();
+        assert_eq!(seen.map(|stamp| resumed(&van, &stamp).unwrap().len()), [2, 1]);
+    }
 }

@@ -264,7 +264,7 @@ impl HeadEdit<'_> {
             self.seal("")?;
             self.rejoin(id)?;
         }
-        undo::forget(&mut self.batch, &self.session, &self.name)
+        undo::forget(self)
     }
 }
 

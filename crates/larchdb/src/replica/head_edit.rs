@@ -9,6 +9,7 @@ use larch_tree::Tree;
 
 use super::mainline::tag_before_write_off;
 use super::save_times::SaveTimes;
+use super::watch::passed::Leaving;
 use super::{Lock, Locked, Policy, Replica, Snapshot, current, undo};
 use crate::history::{
     BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, KeptLedger, MAX_MESSAGE, MOST_PARENTS,
@@ -35,6 +36,7 @@ pub struct HeadEdit<'a> {
     /// Commits sealed by this edit, which the session does not hold.
     fresh: Vec<HeldCommit>,
     original: BranchHead,
+    pub(super) leaving: Leaving,
     /// Makes writers take turns, where compare-and-swap alone would make the slow ones starve.
     _turn: (Locked, Option<Locked>),
 }
@@ -114,6 +116,7 @@ impl<'a> HeadEdit<'a> {
             near: None,
             fresh,
             original,
+            leaving: Leaving::default(),
             _turn: turn,
         })
     }
@@ -179,9 +182,7 @@ impl<'a> HeadEdit<'a> {
 
     pub fn note_move(&mut self, before: Version, after: Version) {
         if before != after {
-            let change = Change { before, after };
-            undo::push(&mut self.batch, &self.name, self.head.moves, change, self.replica.now());
-            self.head.moves += 1;
+            undo::push(self, Change { before, after });
         }
     }
 
@@ -447,7 +448,7 @@ impl<'a> HeadEdit<'a> {
         if (self.head.mainline, &self.head.tips) != (self.original.mainline, &self.original.tips) {
             self.store_withdrawals()?;
         }
-        self.copy_log_if_due(self.original.moves)?;
+        self.keep_passed(&self.original.clone(), Some(self.head.working))?;
         if self.head != self.original || !self.batch.is_empty() {
             let times = self.save_times()?;
             SaveTimes::store(&self.session, &mut self.batch, &self.name, times)?;

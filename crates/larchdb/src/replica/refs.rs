@@ -3,6 +3,7 @@
 use larch_store::{Batch, Session};
 
 use super::revision::{find_commit, find_mainline};
+use super::watch::passed;
 use super::{Branch, HeadEdit, Lock, Replica, Snapshot, undo};
 use crate::history::{BranchHead, tables};
 use crate::tables::{FORMER_STATES, SAVE_TIMES, Table, WITHDRAWALS};
@@ -50,12 +51,14 @@ impl Replica {
 
     fn seal_and_delete(&self, name: &str) -> Result<Snapshot> {
         let mut edit = HeadEdit::begin(self, name)?;
+        let start = edit.head.clone();
         edit.seal("")?;
         tables::BRANCHES.remove(&mut edit.batch, &name.into());
         FORMER_STATES.remove(&mut edit.batch, &name.into());
         WITHDRAWALS.remove(&mut edit.batch, &name.into());
         SAVE_TIMES.remove(&mut edit.batch, &name.into());
         undo::forget_after_seal(&mut edit)?;
+        edit.keep_passed(&start, None)?;
         edit.session.commit(std::mem::take(&mut edit.batch))?;
         Ok(Snapshot::new(edit.session, edit.head))
     }
@@ -63,9 +66,10 @@ impl Replica {
     /// Deletes a tag.
     pub fn delete_tag(&self, name: &str) -> Result<()> {
         let (session, mut batch, name) = (self.session()?, Batch::default(), name.to_owned());
-        if !tables::TAGS.has(&session, &name)? {
+        let Some(tagged) = tables::TAGS.get(&session, &name)? else {
             return Err(Error::NotFound { kind: "tag", name });
-        }
+        };
+        passed::keep(&mut batch, &session, &name, vec![tagged.working]);
         tables::TAGS.remove(&mut batch, &name);
         Ok(session.commit(batch)?)
     }

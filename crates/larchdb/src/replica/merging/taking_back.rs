@@ -68,7 +68,6 @@ impl HeadEdit<'_> {
         let message =
             revert_message(target.id) + if is_partial { ", except for what it put back" } else { "" };
         self.commit_withdrawal(&message, marks)?;
-        self.copy_log()?;
         undo::forget_after_seal(self)
     }
 

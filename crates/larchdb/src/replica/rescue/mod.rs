@@ -17,7 +17,8 @@ use commits::{keys_of, pending_on_others, sort_commits};
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
-use ranges::{Gap, around, unreadable};
+pub(super) use ranges::unreadable;
+use ranges::{Gap, around};
 use set_aside::Origin;
 
 pub(crate) use self::commits::{Replaced, Unread};

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::commits::pending_on_others;
 use crate::history::{Retained, Stored, tables};
 use crate::replica::arrivals::Order;
+use crate::replica::watch::passed;
 use crate::replica::{Lock, commit_if_any, held};
 use crate::tables::{IfDamaged, ORDER, REPLACED, REPLACED_ASIDE, RETAINED_ASIDE, UNREAD_RECORDS, if_damaged};
 use crate::{Replica, Result};
@@ -45,6 +46,7 @@ impl Replica {
         let _turns = (self.lock(Lock::Mainline)?, self.lock(Lock::Commits)?);
         let (latest, mut batch) = (self.session()?, Batch::default());
         let pending = pending_on_others(&latest, "")?;
+        let mut dropped = Vec::new();
         for (name, nodes) in names {
             let Some(record) = session.get(&name)? else { continue };
             if latest.get(&name)?.as_ref() != Some(&record) {
@@ -64,9 +66,11 @@ impl Replica {
                 _ => {
                     batch.remove(&name);
                     self.set_spare_aside(&latest, &mut batch, &name)?;
+                    dropped.push(name);
                 }
             }
         }
+        passed::keep_sound(&mut batch, &latest, &dropped)?;
         commit_if_any(&latest, batch)
     }
 

@@ -10,7 +10,7 @@ use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
-use super::{Form, Move, Place, append, clear, prefix, refusal};
+use super::{Form, Place, append, clear, prefix, refusal};
 use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Stored, Version, tables};
 use crate::replica::{HeadEdit, commit_if_any, current};
 use crate::tables::{MERGES, UNDID_A_MERGE};
@@ -110,8 +110,7 @@ impl HeadEdit<'_> {
             shared,
         };
         MERGES.set(&mut self.batch, &place, &merge);
-        append(&mut self.batch, &place, &Move { time, form: Form::Merge(newest), change: Change::default() });
-        self.head.moves += 1;
+        append(self, Form::Merge(newest), Change::default());
         Ok(())
     }
 }

@@ -81,6 +81,12 @@ impl Form {
     }
 }
 
+impl Move {
+    pub fn whole_versions(&self) -> Vec<Version> {
+        if self.form.is_whole() { vec![self.change.before, self.change.after] } else { Vec::new() }
+    }
+}
+
 impl Stored for Move {
     fn trees(&mut self) -> Vec<&mut Tree> {
         self.change.trees_mut().collect()
@@ -97,9 +103,9 @@ impl Branch {
     /// took back its own later commits.
     pub fn undo(&self) -> Result<Snapshot> {
         self.update(|edit| {
-            edit.keep_for_cursors(vec![edit.head.working]);
             let place = (self.name.clone(), edit.head.moves.wrapping_sub(1));
             let last = MOVES.get(&edit.session, &place)?;
+            edit.leaving.unlogged.extend(last.iter().flat_map(Move::whole_versions));
             if let Some(Move { form: Form::Merge(newest), .. }) = last {
                 merges::undo(edit, &place, newest)?;
             } else {
@@ -135,7 +141,8 @@ impl HeadEdit<'_> {
     /// Gives the branch a head that its moves do not lead to, as a rescue and a backup do. The log of moves goes,
     /// and storing the edit brings the branch's other records into line, as after an undo.
     pub(crate) fn go_back(&mut self, head: BranchHead) -> Result<()> {
-        forget(&mut self.batch, &self.session, &self.name)?;
+        forget(self)?;
+        self.leaving.may_be_damaged = true;
         self.head = head;
         // Trees compare by hash, so a head that has only left damaged nodes behind looks unchanged.
         BRANCHES.set(&mut self.batch, &self.name, &self.head);
@@ -231,18 +238,23 @@ fn hold_if_free(edit: &mut HeadEdit, place: &Place, commit: CommitId) -> Result<
     Ok(())
 }
 
-pub fn push(batch: &mut Batch, branch: &str, number: u64, change: Change, time: u64) {
-    append(batch, &(branch.into(), number), &Move { time, form: Form::Whole, change });
+pub fn push(edit: &mut HeadEdit, change: Change) {
+    append(edit, Form::Whole, change);
 }
 
-fn append(batch: &mut Batch, place: &Place, new: &Move) {
-    MOVES.set(batch, place, new);
-    if let Some(oldest) = place.1.checked_sub(MOST_MOVES) {
-        MOVES.remove(batch, &(place.0.clone(), oldest));
+fn append(edit: &mut HeadEdit, form: Form, change: Change) {
+    let (number, new) = (edit.head.moves, Move { time: edit.replica.now(), form, change });
+    edit.leaving.logged.extend(new.whole_versions());
+    MOVES.set(&mut edit.batch, &(edit.name.clone(), number), &new);
+    if let Some(oldest) = number.checked_sub(MOST_MOVES) {
+        MOVES.remove(&mut edit.batch, &(edit.name.clone(), oldest));
     }
+    edit.head.moves += 1;
 }
 
-pub fn forget(batch: &mut Batch, session: &Session, branch: &str) -> Result<()> {
+pub fn forget(edit: &mut HeadEdit) -> Result<()> {
+    edit.copy_log()?;
+    let HeadEdit { batch, session, name: branch, .. } = edit;
     clear(MOVES, batch, session, branch)?;
     clear(HELD_BY, batch, session, branch)?;
     clear(RESTATED_BY, batch, session, branch)?;
@@ -252,7 +264,7 @@ pub fn forget(batch: &mut Batch, session: &Session, branch: &str) -> Result<()> 
 /// [`forget`] for an edit that may have sealed, since its session does not list what that noted.
 pub fn forget_after_seal(edit: &mut HeadEdit) -> Result<()> {
     HELD_BY.remove(&mut edit.batch, &(edit.name.clone(), edit.head.moves.wrapping_sub(1)));
-    forget(&mut edit.batch, &edit.session, &edit.name)
+    forget(edit)
 }
 
 fn clear(table: Table<Place, impl Stored>, batch: &mut Batch, session: &Session, branch: &str) -> Result<()> {
@@ -264,8 +276,8 @@ fn clear(table: Table<Place, impl Stored>, batch: &mut Batch, session: &Session,
 
 /// The versions that the branch has had and that its log still holds whole.
 pub fn whole_versions(session: &Session, branch: &str) -> Result<Vec<Version>> {
-    let whole = MOVES.starting_with(session, &prefix(branch)).filter_ok(|(_, it)| it.form.is_whole());
-    let saves = whole.map_ok(|(_, it)| [it.change.before, it.change.after]).flatten_ok();
+    let saves =
+        MOVES.starting_with(session, &prefix(branch)).map_ok(|(_, it)| it.whole_versions()).flatten_ok();
     saves.chain(merges::earlier_versions(session, branch)).collect()
 }
 

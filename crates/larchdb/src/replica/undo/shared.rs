@@ -16,9 +16,7 @@ pub type Saves = Vec<Vec<Bytes>>;
 pub fn save_shared(edit: &mut HeadEdit, after: Version, saves: Saves) {
     let change = Change { before: edit.head.working, after };
     if change.before != after {
-        let shared = Move { time: edit.replica.now(), form: Form::Shared { is_whole: true, saves }, change };
-        append(&mut edit.batch, &(edit.name.clone(), edit.head.moves), &shared);
-        edit.head.moves += 1;
+        append(edit, Form::Shared { is_whole: true, saves }, change);
         edit.head.working = after;
     }
 }

@@ -1,13 +1,18 @@
-//! Versions that a branch's log of moves has let go of. A cursor may name one, so they stay until a collection.
+//! Versions that a branch has left. A cursor or a stamp may name any of them, so each stays until a collection.
+//!
+//! Those on either side of a save are in the log of moves, and come here when the log lets go of them. Any other
+//! comes here as the head leaves it.
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Stored, Version};
-use crate::replica::{HeadEdit, commit_if_any, undo};
-use crate::tables::PASSED;
+use crate::history::{BranchHead, Stored, Version, tables};
+use crate::replica::rescue::unreadable;
+use crate::replica::{HeadEdit, commit_if_any, current, undo};
+use crate::tables::{MOVES, PASSED};
 use crate::{Replica, Result};
 
 /// The log is copied whenever it has gained this many moves, which is half of what it holds. So few records are
@@ -28,25 +33,76 @@ impl Stored for Passed {
     }
 }
 
+/// What one edit of a head leaves behind.
+#[derive(Default)]
+pub struct Leaving {
+    /// Versions that the log lets go of.
+    pub unlogged: Vec<Version>,
+    /// Versions that the edit puts in the log.
+    pub logged: Vec<Version>,
+    /// Whether the head is being mended, so that some of them may not be readable.
+    pub may_be_damaged: bool,
+}
+
 impl HeadEdit<'_> {
-    pub(in crate::replica) fn keep_for_cursors(&mut self, versions: Vec<Version>) {
-        let place = (self.name.clone(), self.session.sequence());
-        PASSED.set(&mut self.batch, &place, &Passed { count: versions.len(), versions });
+    pub(in crate::replica) fn copy_log(&mut self) -> Result<()> {
+        self.leaving.unlogged.extend(undo::whole_versions(&self.session, &self.name)?);
+        Ok(())
     }
 
-    /// For an edit that began when the log had so many moves.
-    pub(in crate::replica) fn copy_log_if_due(&mut self, moves_before: u64) -> Result<()> {
-        if self.head.moves / COPY_EVERY > moves_before / COPY_EVERY {
+    /// For an edit that began at `start`. `end` is the version that the branch has now, if it still exists.
+    pub(in crate::replica) fn keep_passed(&mut self, start: &BranchHead, end: Option<Version>) -> Result<()> {
+        if self.head.moves / COPY_EVERY > start.moves / COPY_EVERY {
             self.copy_log()?;
         }
+        let Leaving { mut unlogged, logged, may_be_damaged } = std::mem::take(&mut self.leaving);
+        if end != Some(start.working)
+            && !logged.contains(&start.working)
+            && !is_retained(&self.session, start)?
+        {
+            unlogged.push(start.working);
+        }
+        let versions = if may_be_damaged { readable(&self.session, unlogged)? } else { unlogged };
+        keep(&mut self.batch, &self.session, &self.name, versions);
         Ok(())
     }
+}
 
-    pub(in crate::replica) fn copy_log(&mut self) -> Result<()> {
-        let versions = undo::whole_versions(&self.session, &self.name)?;
-        self.keep_for_cursors(versions.into_iter().dedup().collect());
-        Ok(())
+fn is_retained(session: &Session, head: &BranchHead) -> Result<bool> {
+    Ok(head.working == head.mainline.version && tables::RETAINED.has(session, &head.mainline.id())?)
+}
+
+/// `name` is the branch or tag that had the versions.
+pub fn keep(batch: &mut Batch, session: &Session, name: &str, mut versions: Vec<Version>) {
+    versions.dedup();
+    if !versions.is_empty() {
+        PASSED.set(batch, &(name.into(), session.sequence()), &Passed { count: versions.len(), versions });
     }
+}
+
+/// For `records` that are dropped as damaged. Most of the versions that they hold may be sound.
+pub fn keep_sound(batch: &mut Batch, session: &Session, records: &[Bytes]) -> Result<()> {
+    let mut versions = Vec::new();
+    for name in records {
+        if let Some(key) = PASSED.key_in(name) {
+            versions.extend(PASSED.get(session, &key)?.into_iter().flat_map(|it| it.versions));
+        } else if let Some(place) = MOVES.key_in(name) {
+            versions.extend(MOVES.get(session, &place)?.iter().flat_map(undo::Move::whole_versions));
+        }
+    }
+    keep(batch, session, "", readable(session, versions)?);
+    Ok(())
+}
+
+fn readable(session: &Session, mut versions: Vec<Version>) -> Result<Vec<Version>> {
+    let mut sound = current(session)?.mainline.version;
+    versions.dedup();
+    versions.retain(|&version| {
+        let is_sound = unreadable(session, sound, version).is_ok_and(|gaps| gaps.is_empty());
+        sound = if is_sound { version } else { sound };
+        is_sound
+    });
+    Ok(versions)
 }
 
 pub fn find(session: &Session, is_it: impl Fn(&Version) -> bool) -> Result<Option<Version>> {
