@@ -12,6 +12,6 @@
 **Test.** `a_delivery_in_the_morning_does_not_stand_for_the_evenings`, in `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
 
 **Cost.** None. If fresh work is the first to reach a depot in 18 hours, that begins a night at any hour. The depot knows no time zone,
-and nothing else tells it from an evening.
+and nothing else tells it from an evening. That case is open, and has a script in `checks/open_bugs`.
 
 **What failed.** Applying the second rule to later calls too made a van overdue that had called an hour or two before. An older test caught it.
