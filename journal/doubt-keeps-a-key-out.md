@@ -30,3 +30,19 @@ replacement that brought the news itself would be taken for an heir. The revocat
 *every* revocation's list. So a depot that took a new key, ruled, and was then stolen stayed in when another revoked its old key. A ruling now overrides only the
 revocations that it knew, and those by keys that it has out, and the next ruling carries on only the grants that it knows to be sound: a later seed showed that a ruling can arrive without the admissions that it keeps. The other failures were the model's
 operator: he took a cancelled invitation for a revocation, which `revoke` now tells apart, and ruled without first revoking the stolen depot.
+
+**The same histories on e7d3cb9** find each of the first bugs. They now check after every link, ruling and restore, and not only at the end. Keys are random, so a seed may not replay exactly.
+The rollback fails so often there that it hides the rest, so seeds from 1,000 on were played without that step.
+
+| Bug | Seed | What fails |
+|---|---|---|
+| T1 | 1088 | A ruling that names a van lets a stolen depot in |
+| T2 | 1198 | A new van believes a thief's seed |
+| T3 | 1323 | An invitation outlives the revocation of its name |
+| T4 | 92 | A van is in with a key that its revoker had not heard of |
+| T5 | 55 | A van is in, after the depot that revoked it was revoked |
+| T6 | 68 | A depot that was rolled back honours a cancelled invitation |
+| T14 | 1192 | A restored depot lets in the van that it had revoked |
+| T22 | 1537 | A van is in with the key that a destroyed depot gave it |
+
+The operator of these histories still gives his own depot a new key when another depot refuses it. Without that step, 5 of 300 never settled. The refusal and the manual both advise it.
