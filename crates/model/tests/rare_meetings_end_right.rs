@@ -172,3 +172,9 @@ fn a_crew_has_one_side_though_it_edited_on_two_branches() {
         "fields; v1/t set k ..q; v1 set k .y.; v1 merge t; d1 set k -; d1 integrate; d1 set k A..",
     );
 }
+
+#[test]
+fn sealing_an_edit_of_a_guess_leaves_the_branch_as_it_was() {
+    let remade = "v1 set k .~~; v3 set k .~~; v3 set k .y.; v3 send d1; v1 sync d1; v3 set k .x.; v3 sync d1";
+    ends("k=Axq|Ay_", &format!("fields; {remade}; v3 revert 0; v3 set k ..q; v3 commit"));
+}

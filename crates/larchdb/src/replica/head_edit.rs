@@ -216,6 +216,10 @@ impl<'a> HeadEdit<'a> {
             true => self.guesses()?.mark_restated(self.head.mainline.version, saves.change, put_backs)?,
             false => put_backs,
         };
+        // A write that restates is an ordinary one, so the branch goes on showing what was saved.
+        if put_backs.is_empty() {
+            return self.commit_as_saved(message, writes_off, saves, marks);
+        }
         self.commit_measured(message, writes_off, saves, marks)
     }
 
