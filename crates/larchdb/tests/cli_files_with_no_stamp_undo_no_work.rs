@@ -48,6 +48,11 @@ fn a_programs_rows_replace_a_range_whatever_has_been_dumped() {
         larch.ok("export -o dump.jsonl");
     }
     assert_eq!(larch.ok("scan"), "a\tn3\nb\tsame\nn3\tnew");
+    // A feed that begins after the dumps has none of their keys.
+    for fix in ["first", "second"] {
+        larch.write("feed.jsonl", rows(&[("gps/a", fix), ("gps/b", fix)]));
+        larch.ok("import feed.jsonl --replace --prefix gps/");
+    }
 }
 
 #[test]

@@ -30,6 +30,13 @@ fn import(desk: usize, replaces: bool, answer: Answer) -> Errand {
     Errand::Import { at: Some(0), desk, replaces, answer, manner: Manner::Plain }
 }
 
+/// The first desk's file goes to a van, after that van's own `work`.
+fn on_a_van(lots: &'static [Lot], work: Vec<Errand>, answer: Answer) -> Vec<Errand> {
+    let edit = Errand::Set { at: 1, lots, field: 0, value: Some('B'), is_listed: false };
+    let import = Errand::Import { at: Some(1), desk: 0, replaces: true, answer, manner: Manner::Committed };
+    [vec![edit], work, vec![import]].concat()
+}
+
 /// Starts with an export of everything to the first desk, and answers a refusal in each way.
 #[track_caller]
 fn passes(history: impl Fn(Answer) -> Vec<Errand>) {
@@ -66,11 +73,11 @@ fn one_districts_import_does_not_spoil_anothers_file() {
 
 #[test]
 fn advice_undoes_no_more_than_it_names() {
-    passes(|it| {
+    passes(|_| {
         let renamed = Errand::Copy { from: 1, to: 1, name: "saved.csv" };
         let newer =
             vec![set(ONE, Some('B'), false), export(0, 1, "", "newer.csv"), set(&["b0"], Some('B'), false)];
-        [newer, vec![typed(1, ONE, 0, 'A'), renamed, import(1, false, it)]].concat()
+        [newer, vec![typed(1, ONE, 0, 'A'), renamed, import(1, false, Answer::Overwrite)]].concat()
     });
 }
 
@@ -102,12 +109,15 @@ fn a_dump_does_not_spoil_a_list_of_edits() {
 }
 
 #[test]
-fn a_renamed_file_takes_an_edit_back() {
-    passes(|it| {
-        let renamed = Errand::Copy { from: 0, to: 0, name: "saved.csv" };
-        let taken_back = Errand::Edit { desk: 0, edit: Edit::TakeBack { lots: ONE } };
-        vec![typed(0, TWELVE, 0, 'B'), import(0, false, it), taken_back, renamed, import(0, false, it)]
-    });
+fn a_remade_branch_takes_the_edits() {
+    let import = |answer| Errand::Import {
+        at: None,
+        desk: 0,
+        replaces: false,
+        answer,
+        manner: Manner::OnRemadeBranch,
+    };
+    passes(|it| vec![typed(0, ONE, 0, 'B'), import(it)]);
 }
 
 #[test]
@@ -125,7 +135,7 @@ fn a_later_dump_hides_no_clash() {
 
 #[test]
 fn replacing_deletes_nothing_that_was_not_shown() {
-    passes(|it| vec![export(1, 1, "", "other.csv"), set(&["c9"], Some('B'), false), import(1, true, it)]);
+    passes(|it| on_a_van(&["c9"], Vec::new(), it));
 }
 
 #[test]
@@ -136,17 +146,15 @@ fn an_export_with_most_rows_edited_keeps_its_other_columns() {
 
 #[test]
 fn importing_again_undoes_no_correction() {
+    let import =
+        |answer| Errand::Import { at: None, desk: 0, replaces: true, answer, manner: Manner::Committed };
+    let deleted = || Errand::Set { at: 1, lots: &["b9"], field: 0, value: None, is_listed: false };
     passes(|it| {
-        let added = || vec![typed(0, &["a9"], 0, 'B'), import(0, false, it)];
-        let corrected = vec![export(0, 1, "", "fix.csv"), typed(1, &["a9"], 0, 'C'), import(1, false, it)];
-        [added(), corrected, vec![import(0, false, it), set(&["a9"], None, false)], added()].concat()
+        vec![export(1, 0, "a", "work.csv"), typed(0, &["b9"], 0, 'B'), import(it), deleted(), import(it)]
     });
 }
 
 #[test]
 fn two_replicas_may_use_one_name() {
-    passes(|it| {
-        let later = vec![set(TWELVE, Some('B'), false), export(0, 0, "", "work.csv")];
-        [vec![export(1, 1, "", "work.csv")], later, vec![import(1, false, it)]].concat()
-    });
+    passes(|it| on_a_van(TWELVE, vec![export(1, 1, "", "work.csv")], it));
 }
