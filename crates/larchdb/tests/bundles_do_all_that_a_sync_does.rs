@@ -448,3 +448,18 @@ fn a_bulk_commit_reaches_a_van_that_is_behind() {
     round(&behind, &fleet.depot);
     assert_eq!(text(&main_of(&fleet.depot), &key(9)).unwrap(), "imported");
 }
+
+#[test]
+fn a_van_that_has_lost_its_new_key_is_told_the_remedy_by_bundle() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    let restored = van.back_up(fleet.dir.path().join("backup")).unwrap();
+    let invitation = || fleet.depot.invite_keeping_old_key("van", Role::Van).unwrap();
+    van.rekey_from(&fleet.served.address, &invitation()).unwrap();
+    home(&restored).put("day", "work").unwrap();
+
+    let refusal = fleet.depot.apply_bundle(&bundle(&restored, Scope::Commits)[..]).unwrap_err().to_string();
+    assert!(refusal.contains("has since replaced") && refusal.contains("larch rekey"), "{refusal}");
+    restored.rekey_from(&fleet.served.address, &invitation()).unwrap();
+    assert_eq!(text(&main_of(&fleet.depot), "day").unwrap(), "work");
+}

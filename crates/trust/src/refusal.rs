@@ -72,7 +72,8 @@ pub enum Refusal {
     /// Only for bundles, so it never travels.
     #[error(
         "the bundle was signed with a key that {name} has since replaced; make it again, on a replica that has \
-         heard of the new key"
+         heard of the new key. Only if {name} has lost that key, as in a restore, get it a new invitation \
+         (`larch invite {name}`) and run `larch rekey ADDRESS --invite FILE` on it"
     )]
     KeyReplaced { name: String },
 }
