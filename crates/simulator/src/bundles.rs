@@ -4,12 +4,11 @@ use std::io::Write;
 use std::rc::Rc;
 
 use larchdb::bundle::{Bundle, Scope};
-use larchdb::{CommitId, Error, MainlineId, Replica, Role};
+use larchdb::{CommitId, Error, MainlineId, Refusal, Replica, Role};
 use tempfile::NamedTempFile;
 
 use crate::audit::holds;
 use crate::machine::Machine;
-use crate::model::Commits;
 use crate::violation::Problem;
 use crate::world::World;
 use crate::{Check, trace};
@@ -55,7 +54,7 @@ impl World {
         let back = self.make_bundle(far, &reply_to(&out))?;
         let stuck = stuck + self.apply(near, &back, true)?;
         trace::note("bundle: goes there and back", "");
-        self.check_second_copies(near, far, &had)?;
+        self.check_second_copies(near, far, &(&*self.machines[far].known.commits - &had))?;
         let (near_machine, far_machine) = (&self.machines[near], &self.machines[far]);
         let (ours, theirs) = (&near_machine.known.commits, &far_machine.known.commits);
         let is_plain = !near_machine.is_ailing && !far_machine.is_ailing && !self.has_lost_a_depot;
@@ -72,21 +71,6 @@ impl World {
         self.judge(far, Check::BundlesDeliver.require(!(is_due && is_ahead && stuck == 0), detail))
     }
 
-    /// A depot's reply brings a van a copy of whatever it has gained that was made there, and is on no other depot.
-    fn check_second_copies(&self, near: usize, far: usize, had: &Commits) -> Option<()> {
-        let (van, depot) = (&self.machines[near], &self.machines[far]);
-        let is_due = (van.role, depot.role) == (Role::Van, Role::Depot) && !van.known.copies.has_lacked_room;
-        let Some(replica) = van.replica.as_ref().filter(|_| is_due && !van.is_ailing) else {
-            return Some(());
-        };
-        let is_only_there =
-            |id: &&CommitId| self.history.commits[id].author == depot.name && self.depots_with(**id) < 2;
-        let lacking =
-            van.known.commits.difference(had).filter(is_only_there).find(|id| !holds(replica, **id));
-        let detail = || format!("a reply brought it no copy of {lacking:?}");
-        self.judge(near, Check::ChangesAreKept.require(lacking.is_none(), detail))
-    }
-
     fn make_bundle(&mut self, maker: usize, scope: &Scope) -> Option<Rc<Carried>> {
         let mut bytes = Vec::new();
         let made =
@@ -94,6 +78,7 @@ impl World {
         let bundle = match made {
             Err(Error::NotRetained(_)) if matches!(scope, Scope::Since(_)) => return None,
             Err(Error::Refused(_)) if self.may_refuse_members() => return None,
+            Err(error) if self.is_holding_off_vans(maker, &error) => return None,
             made => self.judge(maker, made.map_err(Problem::from))?,
         };
         trace::note(
@@ -120,6 +105,7 @@ impl World {
         let kind = match &applied {
             Err(Error::Invalid(_)) if !must_fit => "bundle: does not fit",
             Err(Error::Refused(_)) if self.may_refuse_members() => "bundle: is refused",
+            Err(error) if self.is_holding_off_vans(index, error) => "bundle: is held off",
             _ => {
                 trace::note(
                     "bundle: is applied",
@@ -131,8 +117,17 @@ impl World {
         };
         let error = applied.err()?;
         self.machines[carried.maker].is_told_to_rekey |= error.to_string().contains("larch rekey");
+        // A depot takes the commits that a revoked key has carried. `RevokedStayOut` judges what it then merges.
+        let is_by_revoked = matches!(
+            error,
+            Error::Refused(
+                Refusal::Revoked { .. } | Refusal::IssuerRevoked { .. } | Refusal::KeyReplaced { .. }
+            )
+        );
+        let may_take =
+            is_by_revoked && self.machines[index].role == Role::Depot && carried.bundle.commits > 0;
         trace::note(kind, error);
-        self.check_unmoved(index, before, |before, after| before == after);
+        self.check_unmoved(index, before, |before, after| before == after || may_take);
         None
     }
 
@@ -188,6 +183,14 @@ impl World {
         let machine = &self.machines[index];
         let status = machine.replica.as_ref().filter(|_| !machine.is_ailing)?.status().ok()?;
         Some((status.mainline.origin().mainline, status.inbox.iter().map(|entry| entry.id).collect()))
+    }
+
+    /// Only a depot that has been restored may wait to hear of revocations.
+    fn is_holding_off_vans(&self, index: usize, error: &Error) -> bool {
+        let machine = &self.machines[index];
+        machine.role == Role::Depot
+            && machine.lost_disks > 0
+            && error.to_string().contains("members --confirm")
     }
 
     /// Whether somebody may have been shut out, or a certificate may seem to have lapsed.

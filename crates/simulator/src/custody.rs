@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use larch_workload::Random;
-use larchdb::{Barred, CommitId, Limits, Replica};
+use larchdb::{Barred, CommitId, Limits, Replica, Role};
 
 use crate::audit::holds;
 use crate::crew::Task;
@@ -92,6 +92,29 @@ impl World {
         let all = known.commits.iter().copied().chain(carried).chain(barred);
         self.machines[index].known.copies.held = all.filter(|id| holds(replica, *id)).collect();
         Ok(())
+    }
+
+    /// A depot's reply, or a sync with it, brings a van a copy of each `new` commit that its mainline gains, if that was
+    /// made there and is on no other depot.
+    pub fn check_second_copies(&self, near: usize, far: usize, new: &BTreeSet<CommitId>) -> Option<()> {
+        let (van, depot) = (&self.machines[near], &self.machines[far]);
+        let is_due = (van.role, depot.role) == (Role::Van, Role::Depot) && !van.known.copies.has_lacked_room;
+        let Some(replica) = van.replica.as_ref().filter(|_| is_due && !van.is_ailing) else {
+            return Some(());
+        };
+        let is_only_there =
+            |id: &&CommitId| self.history.commits[id].author == depot.name && self.depots_with(**id) < 2;
+        let lacking =
+            van.known.commits.intersection(new).filter(is_only_there).find(|id| !holds(replica, **id));
+        let detail = || format!("it has been given no copy of {lacking:?}");
+        self.judge(near, Check::ChangesAreKept.require(lacking.is_none(), detail))
+    }
+
+    /// What a van has dropped matters most just before a depot is lost.
+    pub fn collect_on_every_van(&mut self) {
+        for van in self.all(|it| it.role == Role::Van && it.is_running()) {
+            self.work(van, Task::Collect);
+        }
     }
 
     /// How many depots must have had a commit before this replica drops it. Whoever made it, only a second depot lets a

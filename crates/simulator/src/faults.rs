@@ -100,6 +100,9 @@ impl World {
             }
             Fault::RestoreVan => self.restore(index),
             Fault::RestoreDepot => {
+                if self.plan.follows_copies {
+                    self.collect_on_every_van();
+                }
                 self.restore(index);
                 // What the vans last heard is now wrong, so this is when a wait is most likely to be.
                 for van in self.all(|it| it.role == Role::Van && it.serves && it.is_running()) {

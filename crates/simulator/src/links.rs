@@ -130,6 +130,8 @@ impl World {
         machine.syncing_since = Some(Instant::now());
         let sealed = machine.known.branches.get(node.replica().default_branch());
         let sealed = sealed.map(|branch| branch.sealed.commits.clone()).unwrap_or_default();
+        // What merges during a sync may come too late for its copies, or a sync beside a busy depot would never end.
+        let new = &*self.machines[to].known.commits - &self.machines[index].known.commits;
         let wire = self.connections.last().map(|connection| connection.wire.clone());
         self.spawn_on(index, async move {
             let synced = node.exchange(link).await;
@@ -144,7 +146,13 @@ impl World {
             );
             match synced {
                 Ok(_) if wire.is_some_and(|wire| wire.is_altered() || wire.is_broken()) => {}
-                Ok(synced) => world.check_delivery(index, to, &sealed, &synced),
+                Ok(synced) => {
+                    world.check_delivery(index, to, &sealed, &synced);
+                    // A van that serves may have gained more meanwhile, from others.
+                    if world.plan.follows_copies && !world.machines[index].serves && world.audit(index) {
+                        world.check_second_copies(index, to, &new);
+                    }
+                }
                 Err(error) => trace::note("sync: fails", error),
             }
         });

@@ -121,6 +121,10 @@ impl World {
                 self.judge(index, replica.membership().map_err(Problem::from))?;
             let reasons = [
                 (shut_out.is_some(), "is shut out"),
+                (
+                    machine.node.iter().any(|it| it.health().is_ok_and(|it| it.is_unconfirmed)),
+                    "holds off its vans",
+                ),
                 (barred.iter().any(|it| owed.contains(&it.id)), "has barred a commit that it had taken"),
                 (
                     barred.iter().any(|it| it.is_here && !self.is_named_at_a_depot(it.id)),
