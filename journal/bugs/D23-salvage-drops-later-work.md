@@ -25,3 +25,7 @@ invitations and records of imports are not kept.
 **What failed.** Moving a depot straight to the later mainline was ruled out, since merging reads every commit that a newcomer has not
 seen. Making the lost commit again needs its saves, which are usually in the same sector. The first version looked for put-backs
 only against the later mainline, and the new test found the other half.
+
+A tester then lost the sector with the later mainline's own nodes. The corrections made on it were no difference from anything readable, and
+local branches had no search for put-backs at all. Now those keys are named as lost, and a van keeps the head aside, to go over it again if
+a sync brings that mainline: `corrections_outlive_the_loss_of_the_mainline_that_they_were_made_on`. Until then such a branch rests on the older mainline.

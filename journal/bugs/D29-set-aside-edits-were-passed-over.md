@@ -20,6 +20,9 @@ and `edits_of_a_local_branch_come_back_for_its_merge_or_after_its_deletion`. The
 **Cost.** A served van with a bad sector sends its day half a minute later. While edits are aside, each opening tries to read them.
 
 **What is left.** While they cannot be read, a read of such a key gives the value from before the lost edit.
+`checks/open_bugs/lost-edit-reads-as-the-earlier-value.py` is expected to fail.
 
 **What failed.** The simplest rule is that a failed read never changes a head. But a bad sector fails in the same way for ever, and
 would then keep a whole day on the van.
+
+The warnings first went only to the log, which no command but `serve` has. The other commands now print them as notes.

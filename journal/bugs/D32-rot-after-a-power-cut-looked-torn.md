@@ -10,7 +10,7 @@
 too, since a commit that was not confirmed may take effect whole. If it drops a commit whose header it can see, it warns.
 
 **Tests.** `one_wrong_bit_in_the_last_commit_costs_nothing_although_no_sign_of_its_sync_is_left` in
-`crates/store/tests/store/a_lost_head_or_end_of_the_log_is_noticed.rs`.
+`crates/store/tests/store/a_lost_head_or_end_of_the_log_is_noticed.rs`. `checks/open_bugs/rot-after-a-power-cut-looks-torn.py` is expected to fail.
 
 **Cost.** The first opening after a torn write searches one frame of at most 64 KiB.
 

@@ -66,3 +66,16 @@ fn a_bus_error_is_called_a_full_disk() {
     assert_eq!(output.status.code(), Some(9));
     assert!(std::fs::read_to_string(scratch.path("said")).unwrap().contains("the disk is full"));
 }
+
+#[test]
+fn a_commit_that_is_dropped_as_torn_is_not_dropped_in_silence() {
+    let scratch = Scratch::with_depot();
+    scratch.ok("put k v");
+    let log = scratch.path("depot/segments/0000000002");
+    let mut bytes = std::fs::read(&log).unwrap();
+    let used = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    bytes[used - 100..].fill(0);
+    std::fs::write(log, bytes).unwrap();
+    std::fs::remove_file(scratch.path("depot/acknowledged")).unwrap();
+    scratch.fails(3, "get k", "note: the last write before a crash is not whole");
+}

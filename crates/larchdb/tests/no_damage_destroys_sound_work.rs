@@ -678,3 +678,84 @@ fn a_save_into_a_ruined_leaf_of_mainline_is_refused_until_a_peer_has_mended_it()
     }
     assert!(refusals > 0);
 }
+
+#[test]
+fn a_bundle_gives_up_nothing_for_a_lost_footer_or_a_wrong_byte() {
+    let sound = Disks::after_a_day();
+    let van = open(&sound.van);
+    // With no undo log, the branch has the only copy of its saves.
+    van.set_settings(&larchdb::Settings { change_days: 0, ..van.settings().unwrap() }).unwrap();
+    let (log, ..) = frames(&sound.van).pop().unwrap();
+    let nodes = Vec::from_iter(frames(&sound.van).into_iter().filter(|(.., is_node)| *is_node));
+    let unsealed = sound.copy();
+    van.gc().unwrap();
+    let lost_footer = sound.copy();
+    let end = lost_footer.van.file_len(&log).unwrap() - 32;
+    lost_footer.van.open(&log, Access::Write).unwrap().write_at(&[0; 32], end).unwrap();
+    let wrong_bytes = nodes.iter().rev().take(8).map(|(path, offset, _)| {
+        let disks = unsealed.copy();
+        disks.van.flip(path, *offset).unwrap();
+        disks
+    });
+    for disks in wrong_bytes.chain([lost_footer]) {
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        bundle(&van, &depot).unwrap();
+        van.report_lost_edits().unwrap();
+        assert_eq!(differences(&sound.saved(), &states(&main_of(&depot))), [""; 0]);
+    }
+}
+
+#[test]
+fn a_late_original_does_not_undo_the_revert_of_its_stand_in() {
+    let sound = Disks::new();
+    let (van, start, mut slow) = (open(&sound.van), frames(&sound.van).len(), Vec::new());
+    home(&van).put("shed", "wrong").unwrap();
+    van.write_bundle(&Scope::Commits, &mut slow).unwrap();
+    let disks = sound.copy();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    van.tag("any", "main").unwrap();
+    let nodes = frames(&sound.van).into_iter().skip(start).filter(|(.., is_node)| *is_node);
+    nodes.for_each(|(path, offset, _)| disks.van.spoil(&path, offset).unwrap());
+    bundle(&van, &depot).unwrap();
+    disks.van.heal();
+    bundle(&van, &depot).unwrap();
+    let stand_in = main_of(&depot).history("shed").unwrap().writes.remove(0).entry.id;
+    home(&depot).revert(&stand_in.to_string()).unwrap();
+    depot.apply_bundle(&slow[..]).unwrap();
+    night(&van, &serve(&depot, &[]).address);
+    assert_eq!(text(&main_of(&depot), "shed"), None);
+}
+
+#[test]
+fn corrections_outlive_the_loss_of_the_mainline_that_they_were_made_on() {
+    for is_local in [false, true] {
+        let disks = Disks::new();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        home(&depot).save([key(0), "shed".into()].map(|key| Edit::put(key, "wrong"))).unwrap();
+        let (start, mut mainline) = (frames(&disks.van).len(), Vec::new());
+        depot.write_bundle(&Scope::Since(main_of(&van).origin().mainline), &mut mainline).unwrap();
+        van.tag("any", "main").unwrap();
+        van.apply_bundle(&mainline[..]).unwrap();
+        let end = frames(&disks.van).len();
+        let branch = if is_local { van.create_branch("draft", "main").unwrap() } else { home(&van) };
+        branch.save([Edit::put(key(0), "surveyed"), Edit::delete("shed")]).unwrap();
+        // A commit of the store is lost, and with it any one node.
+        let all = frames(&disks.van);
+        for (log, offset, _) in all[start..end].iter().filter(|(.., is_node)| *is_node) {
+            println!("byte {offset}, {is_local}");
+            let disks = disks.copy();
+            scribble(&disks.van, log, all[start..].iter().find(|it| !it.2).unwrap().1);
+            scribble(&disks.van, log, *offset);
+            let (depot, (van, _)) = (open(&disks.depot), open_or_salvage(&disks.van));
+            let served = serve(&depot, &[]);
+            let named = night(&van, &served.address);
+            is_local.then(|| home(&van).merge("draft").unwrap());
+            night(&van, &served.address);
+            let arrived = states(&main_of(&depot));
+            for (key, value) in [(key(0), Some("surveyed".into())), ("shed".into(), None)] {
+                let is_kept = arrived.get(key.as_bytes()).cloned().unwrap_or(vec![None]).contains(&value);
+                assert!(is_kept || !named.is_empty() && is_named(&named, &key), "{key}");
+            }
+        }
+    }
+}

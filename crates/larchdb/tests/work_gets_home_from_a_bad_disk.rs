@@ -163,7 +163,7 @@ fn rot_in_the_only_copy_costs_a_range_which_is_named() {
 #[test]
 fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
     let rounds = std::env::var("ROT_ROUNDS").map_or(120, |rounds| rounds.parse().unwrap());
-    for commits_half in [false, true] {
+    for (commits_half, wrong_bytes) in itertools::iproduct!([false, true], [1, 2]) {
         let depot_disk = MemoryDisk::new();
         let depot = in_memory(&depot_disk);
         home(&depot).save((0..4000).map(|n| Edit::put(key(n), format!("value {n}")))).unwrap();
@@ -184,6 +184,7 @@ fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
             for _ in 0..=round % 3 {
                 let (path, at) = random.pick(&bytes);
                 if random.below(3) == 0 { disk.spoil(path, at) } else { disk.flip(path, at) }.unwrap();
+                (1..wrong_bytes).for_each(|more| disk.flip(path, at + more).unwrap());
             }
             // Nothing can stand in for both copies of the catalog.
             let store = Store::open(Arc::new(disk.clone()), Path::new("/van")).unwrap();
@@ -208,7 +209,8 @@ fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
             }
         }
         println!("{losses} rounds lost keys, {split_losses} of them in several ranges");
-        assert!(losses > rounds / 10 && split_losses > 0);
+        // One wrong byte is corrected.
+        assert!(losses > rounds / 10 && (split_losses > 0 || wrong_bytes == 1));
     }
 }
 

@@ -174,7 +174,7 @@ impl Replica {
         // A replica must open for repair whatever is damaged.
         rescue::unless_damaged(replica.take_back_edits_if_able())?;
         if let Some(lost) = rescue::unless_damaged(replica.lost_edits())?.flatten() {
-            tracing::warn!("{lost}");
+            tracing::warn!(target: "larchdb::replica::rescue", "{lost}");
         }
         Ok(replica)
     }

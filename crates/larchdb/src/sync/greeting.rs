@@ -14,6 +14,7 @@ use super::roster_news::Ruled;
 use super::{Event, Node};
 use crate::encoding::{decode, encode};
 use crate::replica::members::hold::held_off_by;
+use crate::replica::rescue::unless_damaged;
 use crate::{Error, Result};
 
 const GREETING_DEADLINE: Duration = Duration::from_secs(60);
@@ -138,7 +139,9 @@ impl Node {
         let twin = self
             .write(move |node| {
                 let session = node.replica.session()?;
-                Ok(copy_check.map(|check| check.answer(&session, theirs.name())).transpose()?.flatten())
+                // A damaged ledger knows of no twin, and must not keep out the link that could mend it.
+                let twin = copy_check.map(|check| unless_damaged(check.answer(&session, theirs.name())));
+                Ok(twin.transpose()?.flatten().flatten())
             })
             .await?;
         let told = Told { facts, twin, ..Told::default() };

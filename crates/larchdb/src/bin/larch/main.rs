@@ -67,6 +67,9 @@ fn main() -> ExitCode {
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
     full_disk::exit_on_signal();
     let json = global.json;
+    if !matches!(command, Command::Serve(_)) {
+        output::damage_notes::show(json);
+    }
     let mut context = Context::new(global);
     let outcome = command.run(&mut context);
     let flushed = context.out.flush();

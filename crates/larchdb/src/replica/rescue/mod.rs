@@ -10,6 +10,7 @@ pub(crate) mod salvage;
 pub(crate) mod set_aside;
 mod spare;
 mod stand_ins;
+mod within;
 
 use std::ops::Bound;
 
@@ -62,6 +63,7 @@ impl Replica {
     }
 
     pub(crate) fn rescue_with(&self, losses: Losses) -> Result<()> {
+        self.mend_unsent_from_within()?;
         self.take_back_set_aside()?;
         self.rebuild_commits(losses)?;
         self.rescue_branch(self.default_branch(), losses)

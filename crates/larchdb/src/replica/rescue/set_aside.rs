@@ -12,7 +12,7 @@ use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, V
 use crate::replica::{HeadEdit, Lock, commit_if_any, copies, current, days};
 use crate::tables::{
     ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LOST, MOVES, ORDERS_ASIDE,
-    REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, STAND_INS, TAGS_ASIDE, UNREAD_COMMITS,
+    REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, STAND_INS, TAGS_ASIDE, UNREAD_COMMITS, WENT_BACK,
 };
 use crate::{Replica, Result};
 
@@ -252,6 +252,11 @@ impl Replica {
             if is_tight || ARRIVALS.get(&session, &(number + 1))?.is_some_and(|next| is_old(next.time)) {
                 ORDERS_ASIDE.remove(&mut batch, &number);
             }
+        }
+        let is_long_ago =
+            WENT_BACK.get(&session, &())?.is_some_and(is_old) && !self.is_fresh_copy(&session)?;
+        for name in HEADS_ASIDE.keys(&session)?.iter().filter(|_| is_long_ago) {
+            HEADS_ASIDE.remove(&mut batch, name);
         }
         for name in TAGS_ASIDE.keys(&session)?.iter().filter(|_| is_tight) {
             TAGS_ASIDE.remove(&mut batch, name);

@@ -1,7 +1,8 @@
 //! Commits that hold the edits of others, which could not be read and may have been sent all the same.
 //!
-//! If those turn up, the edits are in mainline twice, and one of the two is withdrawn on each key. Where the crew has
-//! corrected the key, that is the original. Elsewhere it is the stand-in, so that a revert of the original holds.
+//! If those turn up, the edits are in mainline twice, and one of the two is withdrawn on each key. As a rule that is the
+//! original, since others may have reverted or replaced the stand-in. If it is the original that was reverted, the
+//! stand-in is withdrawn on the keys that the crew has not corrected.
 
 use itertools::Itertools;
 use larch_tree::{Edit, Tree};
@@ -38,7 +39,7 @@ impl HeadEdit<'_> {
         Ok(())
     }
 
-    /// The stand-ins whose originals have all arrived, each with those and the keys on which it only repeats them.
+    /// The stand-ins whose originals have all arrived and been reverted, each with those and the keys on which it only repeats them.
     pub(super) fn needless_stand_ins(&mut self) -> Result<Vec<(CommitId, Vec<CommitId>, Tree)>> {
         let (session, mut found) = (self.session.clone(), Vec::new());
         for item in STAND_INS.all(&session) {
@@ -48,12 +49,27 @@ impl HeadEdit<'_> {
             if arrived.contains(&true) {
                 STAND_INS.remove(&mut self.batch, &id);
             }
-            if !arrived.contains(&false) && self.has(id)? {
+            if !arrived.contains(&false) && self.has(id)? && self.are_reverted(&originals)? {
                 found
                     .extend(unless_damaged(self.repeated_keys(id, saves))?.map(|keys| (id, originals, keys)));
             }
         }
         Ok(found)
+    }
+
+    /// A van has only the ledger to go by. A false message does no harm, since the originals then hold the edits.
+    fn are_reverted(&self, originals: &[CommitId]) -> Result<bool> {
+        let lowest = originals.iter().map(|id| id.height).min().unwrap_or(0);
+        let mut standing = originals.to_vec();
+        for item in self.head.mainline.ledger.commits(&self.session, &[]).rev() {
+            let (id, summary) = item?;
+            if id.height <= lowest {
+                break;
+            }
+            standing
+                .retain(|original| !summary.message.starts_with(&crate::history::revert_message(*original)));
+        }
+        Ok(standing.is_empty())
     }
 
     fn repeated_keys(&self, id: CommitId, saves: Change) -> Result<Tree> {
@@ -62,9 +78,8 @@ impl HeadEdit<'_> {
         let mut later = vec![saves, Change { before: self.head.sealed, after: self.head.working }];
         for item in tables::COMMITS.all(session) {
             let (other, held) = item?;
-            later.extend(
-                (other.height > id.height && held.author() == self.replica.name()).then_some(held.change),
-            );
+            let is_later = other.height > id.height && held.author() == self.replica.name();
+            later.extend((is_later && self.has(other)?).then_some(held.change));
         }
         let mut repeated = Tree::EMPTY;
         for batch in batches(stand_in.change.updates(session), Update::weight) {

@@ -1,5 +1,6 @@
 //! Everything that the program prints. Results go to standard output, and all else to standard error.
 
+pub mod damage_notes;
 mod escape;
 pub mod events;
 pub mod progress;
@@ -40,10 +41,7 @@ impl Output {
     pub fn note(&mut self, text: impl Display) {
         // What came before it should show before it. A failure here recurs at the last flush.
         _ = self.stdout.flush();
-        match self.json {
-            true => to_stderr(&Row::new().text("note", text).finish()),
-            false => to_stderr(format!("note: {text}").as_bytes()),
-        }
+        note(text, self.json);
     }
 
     /// Tells a program which version was read, without putting a row of another shape among the results.
@@ -78,4 +76,11 @@ impl Output {
 pub fn to_stderr(line: &[u8]) {
     let line = larchdb::without_secrets(&String::from_utf8_lossy(line));
     _ = Guarded::always(io::stderr()).write_all(&[line.as_bytes(), b"\n"].concat());
+}
+
+fn note(text: impl Display, json: bool) {
+    match json {
+        true => to_stderr(&Row::new().text("note", text).finish()),
+        false => to_stderr(format!("note: {text}").as_bytes()),
+    }
 }

@@ -7,7 +7,7 @@ use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
 use super::super::commits::keys_of;
-use super::super::ranges::{readable_mainline, readable_version};
+use super::super::ranges::{readable_mainline, readable_version, unreadable};
 use super::super::unless_damaged;
 use crate::history::{BranchHead, Change, CommitId, Mark, Measured, State, Update, Version};
 use crate::replica::{HeadEdit, Lock, current, held};
@@ -43,6 +43,16 @@ impl Ancestry {
     }
 }
 
+/// What is left to do for a later head that could not be taken whole.
+struct PutBacks {
+    later: BranchHead,
+    shown: Version,
+    changes: Vec<Change>,
+    touched: Tree,
+    awaits_mainline: bool,
+    _holding: Session,
+}
+
 /// `head` in nodes that can all be read, if there are such.
 fn readable_head(session: &Session, head: &BranchHead) -> Result<Option<BranchHead>> {
     let Some(mainline) = readable_mainline(session, head.mainline)? else { return Ok(None) };
@@ -71,28 +81,50 @@ impl Replica {
     }
 
     pub(super) fn take_back_heads(&self) -> Result<()> {
-        let mut names = HEADS_ASIDE.keys(&self.session()?)?;
-        // Only the default branch may have to commit, after which the replica is no longer untouched.
-        names.sort_by_key(|name| name == self.default_branch());
-        names.iter().try_for_each(|name| unless_damaged(self.take_back_head(name)).map(drop))
+        let mut unfinished = Vec::new();
+        for name in HEADS_ASIDE.keys(&self.session()?)? {
+            unfinished.extend(unless_damaged(self.take_back_head(&name))?.flatten().map(|rest| (name, rest)));
+        }
+        // These come last, since after a commit the replica is no longer untouched.
+        for (name, put_backs) in unfinished {
+            let finish = || {
+                let mut edit = HeadEdit::begin(self, &name)?;
+                unless_damaged(edit.join_put_backs(&put_backs))?;
+                if !put_backs.awaits_mainline {
+                    HEADS_ASIDE.remove(&mut edit.batch, &name);
+                }
+                edit.finish()
+            };
+            unless_damaged(finish())?;
+        }
+        Ok(())
     }
 
     /// The replica is a copy by now, so the saves that come back are sealed as joins, as its other saves are.
-    fn take_back_head(&self, name: &String) -> Result<()> {
+    fn take_back_head(&self, name: &String) -> Result<Option<PutBacks>> {
         let is_new = self.make_branch_if_missing(name)?;
         let mut edit = HeadEdit::begin_mending(self, name)?;
         let session = edit.session.clone();
-        let Some(later) = HEADS_ASIDE.get(&session, name)? else { return Ok(()) };
+        let Some(later) = HEADS_ASIDE.get(&session, name)? else { return Ok(None) };
         let (is_untouched, ancestry) = (self.is_fresh_copy(&session)?, Ancestry::of(&session, &later)?);
-        if let Some(head) = readable_head(&session, &later)?.filter(|_| ancestry.is_whole)
+        let readable = readable_head(&session, &later)?;
+        if let Some(head) = readable.clone().filter(|_| ancestry.is_whole)
             && (is_untouched || is_new)
             && (!edit.is_home()
                 || current(&session)?.mainline.ledger.covers(&session, head.mainline.ledger)?)
         {
             edit.adopt(head, ancestry.held)?;
             HEADS_ASIDE.remove(&mut edit.batch, name);
-            return edit.finish().map(drop);
+            return edit.finish().map(|_| None);
         }
+        // Only against its mainline do all of a head's edits show. A van goes over it again if a sync brings that.
+        let lacks_mainline = readable_mainline(&session, later.mainline)?.is_none();
+        let has_work = later.has_saves() || !later.tips.is_empty();
+        let awaits_mainline = lacks_mainline && has_work && !self.is_depot();
+        if awaits_mainline && !is_untouched && !is_new {
+            return Ok(None);
+        }
+        let later = readable.unwrap_or(later);
 
         if let Some(mainline) = readable_mainline(&session, later.mainline)?.filter(|_| is_new) {
             edit.go_back(BranchHead::at(mainline))?;
@@ -107,16 +139,16 @@ impl Replica {
         let saves = Change { before: later.sealed, after: later.working };
         let changes = [ancestry.changes, earlier.changes, vec![saves]].concat();
         let touched = keys_of(&session, changes.iter().copied(), &gaps)?;
-        if rest.before != rest.after {
-            edit.set_aside(rest, gaps, Default::default())?;
+        let hidden = if has_work && base.is_none() {
+            unreadable(&session, current(&session)?.mainline.version, later.sealed)?
+        } else {
+            Vec::new()
+        };
+        if rest.before != rest.after || !hidden.is_empty() {
+            edit.set_aside(rest, [gaps, hidden].concat(), Default::default())?;
         }
-        if edit.is_home() {
-            edit.finish()?;
-            edit = HeadEdit::begin(self, name)?;
-            unless_damaged(edit.join_put_backs(&later, shown, &changes, touched))?;
-        }
-        HEADS_ASIDE.remove(&mut edit.batch, name);
-        edit.finish().map(drop)
+        edit.finish()?;
+        Ok(Some(PutBacks { later, shown, changes, touched, awaits_mainline, _holding: session }))
     }
 }
 
@@ -144,13 +176,7 @@ impl HeadEdit<'_> {
 
     /// A key that was put back, to what mainline has or the branch had `shown`, is in no net change. So where one
     /// of `changes` had another value for a `touched` key, the value that `later` ended with is committed as a join.
-    fn join_put_backs(
-        &mut self,
-        later: &BranchHead,
-        shown: Version,
-        changes: &[Change],
-        touched: Tree,
-    ) -> Result<()> {
+    fn join_put_backs(&mut self, PutBacks { later, shown, changes, touched, .. }: &PutBacks) -> Result<()> {
         let session = self.session.clone();
         let (mut joins, mut marks) = (Change::default(), Tree::EMPTY);
         let keys = touched.range(&session, KeyRange::ALL).map_ok(|(key, _)| key);
