@@ -14,3 +14,6 @@ the mainline from before, if it still has that, or else with its own too. So onl
 
 **Cost.** A van that has dropped the earlier mainline downloads the values that the load replaced, since the commit's id covers them. For a load that
 rewrites every key, that is the data once more, and `sync` lasts until it has come. It happens only while no second depot has the load.
+
+**What the fix broke.** A van compared the load's result with its newest mainline, and so fetched every later day's edits in reverse. In
+`a_wipe_and_its_revert_cost_only_the_work_around_them` that took 166 KB where one delta is 62. It now compares with its first mainline that has the load, and takes 67.

@@ -12,7 +12,7 @@ use crate::exchange::packing::replaced::guess_replaced;
 use crate::exchange::packing::{HeadStart, Rebuilt, unpack_from, unpack_rest};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::Reader;
-use crate::history::{Change, CommitId, HeldCommit, Mainline, Version};
+use crate::history::{Change, CommitId, HeldCommit, Mainline, MainlineId, Version};
 use crate::replica::{current, retained};
 use crate::{Error, Result};
 
@@ -172,11 +172,14 @@ impl Node {
             let marks = held.commit.marks.unwrap_or(Tree::EMPTY.hash());
             let marks = self.fetch_tree(peer, marks, Tree::EMPTY, &mut sessions).await?;
             let mine = if held.commit.bulk { current(&sessions[0])?.mainline } else { Mainline::default() };
-            let earlier = around.filter(|_| held.commit.bulk).map(|it| retained(&sessions[0], it.0));
-            let earlier = earlier.transpose()?.flatten().unwrap_or(mine);
+            let kept = |end: fn(Around) -> MainlineId| {
+                let kept = around.filter(|_| held.commit.bulk).map(|it| retained(&sessions[0], end(it)));
+                kept.transpose().map(|kept| kept.flatten().unwrap_or(mine))
+            };
+            let (earlier, later) = (kept(|it| it.0)?, kept(|it| it.1)?);
             let is_merged = mine.ledger.has_merged(&sessions[0], held.id)?;
             let before = self.fetch_version(peer, roots[0], earlier.version, &mut sessions).await?;
-            let nearest = if before.is_empty() || is_merged { mine.version } else { before };
+            let nearest = if before.is_empty() || is_merged { later.version } else { before };
             let after = self.fetch_version(peer, roots[1], nearest, &mut sessions).await?;
             Ok((Change { before, after }, marks))
         };
