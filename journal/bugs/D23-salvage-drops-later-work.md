@@ -29,3 +29,6 @@ only against the later mainline, and the new test found the other half.
 A tester then lost the sector with the later mainline's own nodes. The corrections made on it were no difference from anything readable, and
 local branches had no search for put-backs at all. Now those keys are named as lost, and a van keeps the head aside, to go over it again if
 a sync brings that mainline: `corrections_outlive_the_loss_of_the_mainline_that_they_were_made_on`. Until then such a branch rests on the older mainline.
+
+The same tester lost the ledger that a later commit names, which left that commit aside for good. The ledger is now made again from the later
+one, and proved by its hash: `a_depots_later_commit_merges_once_a_van_has_brought_back_the_lost_one`. If 1,024 tries do not find it, salvage names the commit.

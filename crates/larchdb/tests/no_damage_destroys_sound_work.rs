@@ -759,3 +759,23 @@ fn corrections_outlive_the_loss_of_the_mainline_that_they_were_made_on() {
         }
     }
 }
+
+#[test]
+fn a_depots_later_commit_merges_once_a_van_has_brought_back_the_lost_one() {
+    let disks = Disks::new();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    home(&van).put("shed", "new").unwrap();
+    depot.tag("any", "main").unwrap();
+    let start = frames(&disks.depot).len();
+    bundle(&van, &depot).unwrap();
+    let lost = frames(&disks.depot).split_off(start);
+    home(&depot).put("office", "merged").unwrap();
+    depot.integrate().unwrap();
+    // The next commit is merged together with the lost one, so no step makes the lost ledger again.
+    home(&van).put("barn", "new").unwrap();
+    let disk = disks.depot.copy();
+    lost.iter().for_each(|(log, offset, _)| scribble(&disk, log, *offset));
+    let (depot, _) = open_or_salvage(&disk);
+    bundle(&van, &depot).unwrap();
+    assert_eq!(text(&main_of(&depot), "office").unwrap(), "merged");
+}

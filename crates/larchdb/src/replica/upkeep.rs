@@ -6,7 +6,7 @@ use larch_store::{Damage, OnProgress, Salvaged, Store};
 use larch_tree::Hash;
 
 use super::{Replica, copies, rescue};
-use crate::tables::{HEADS_ASIDE, IDENTITY, TAGS_ASIDE};
+use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE};
 use crate::{Environment, Result};
 
 /// What [`Replica::verify`] found.
@@ -58,6 +58,9 @@ impl Replica {
             let replica = Replica::open_in(environment, dir)?;
             replica.take_back_set_aside()?;
             let session = replica.session()?;
+            for id in INBOX_ASIDE.keys(&session)? {
+                tracing::warn!(commit = %id.short(), "a later commit cannot be read, and waits for a peer that has it");
+            }
             for name in [HEADS_ASIDE.keys(&session)?, TAGS_ASIDE.keys(&session)?].concat() {
                 tracing::warn!(name, "a later branch or tag cannot be read, and waits for a peer to mend it");
             }

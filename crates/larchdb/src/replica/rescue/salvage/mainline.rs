@@ -2,18 +2,19 @@
 
 use itertools::Itertools;
 use larch_store::Batch;
-use larch_tree::Tree;
+use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::super::ranges::{readable_ledger, readable_mainline, unreadable};
 use crate::exchange::apply::forget_partial_step;
-use crate::history::{BranchHead, Change, CommitId, Inbox, Ledger, Mainline};
+use crate::history::{BranchHead, Change, CommitId, Inbox, KeptLedger, Ledger, Mainline};
 use crate::replica::{HeadEdit, LARGEST_STEP, Lock, commit_if_any, current, first_step};
 use crate::tables::{
-    ACCEPTED, COMMITS, COMMITS_ASIDE, HEAD, HEAD_STEP_ASIDE, INBOX_ASIDE, MAINLINE_ASIDE, TAGS_ASIDE,
+    ACCEPTED, COMMITS, COMMITS_ASIDE, HEAD, HEAD_STEP_ASIDE, INBOX_ASIDE, LEDGERS, MAINLINE_ASIDE, TAGS_ASIDE,
 };
 use crate::{Replica, Result};
 
 const TAG: &str = "before-salvage-";
+const MOST_LEDGERS_TRIED: usize = 1024;
 
 impl Replica {
     pub(super) fn take_back_mainline(&self) -> Result<()> {
@@ -44,6 +45,7 @@ impl Replica {
         let is_untouched = self.is_fresh_copy(&self.session()?)?;
         let Some(ledger) = self.find_ledger(later.ledger)? else { return self.join_values_of(later) };
         let (session, later) = (self.session()?, Mainline { ledger, ..later });
+        self.make_ledgers_again(ledger)?;
         let merged = current(&session)?.mainline.ledger.difference(&session, later.ledger)?.gained;
         // Their authors may have been revoked since.
         self.accept_on_word_of(self.identity(&session)?.certificate.key(), &merged)?;
@@ -95,6 +97,36 @@ impl Replica {
         commit_if_any(&session, batch)?;
         self.merge_commits_of(None)?;
         readable_ledger(&self.session()?, ledger)
+    }
+
+    /// A later commit may name a ledger that was in the lost part. That one listed the commits of `later` which are
+    /// below this one, but for any that merged late. Its hash shows which.
+    fn make_ledgers_again(&self, later: Ledger) -> Result<()> {
+        for id in COMMITS_ASIDE.keys(&self.session()?)? {
+            let (session, mut batch) = (self.store().session_for_reading()?, Batch::default());
+            let Some(held) = COMMITS_ASIDE.get(&session, &id)? else { continue };
+            if readable_ledger(&session, held.ledger)?.is_some() {
+                continue;
+            }
+            let (base, mut below) = (current(&session)?.mainline.ledger.0, Vec::new());
+            for difference in base.diff(&session, later.0, KeyRange::ALL) {
+                let Difference { key, new, .. } = difference?;
+                below.extend(
+                    (CommitId::from_bytes(&key)?.height < id.height).then_some(Edit { key, value: new }),
+                );
+            }
+            let all = base.apply(&session, below.iter().cloned().map(Ok))?;
+            let guesses = below.iter().rev().map(|edit| Edit::delete(edit.key.clone())).powerset();
+            for late in guesses.take(MOST_LEDGERS_TRIED) {
+                let ledger = Ledger(all.apply(&session, late.into_iter().rev().map(Ok))?);
+                if ledger == held.ledger {
+                    LEDGERS.set(&mut batch, &ledger.hash(), &KeptLedger { ledger });
+                    break;
+                }
+            }
+            commit_if_any(&session, batch)?;
+        }
+        Ok(())
     }
 
     /// Without its ledger nothing says which commits `later` had, so its values replace nothing.
