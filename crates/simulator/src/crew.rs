@@ -56,10 +56,15 @@ impl World {
         let branch = if self.has_faults && self.one_in(2) { any } else { replica.default_branch().into() };
 
         self.maybe_plan_disk_fault(index);
+        let doubts = self.machines[index].known.branches.get(&branch).map_or(0, |it| it.doubts.len());
         match self.attempt(index, &replica, &branch, task) {
             Ok(Some(detail)) => trace::note(&format!("crew: {task:?}"), format_args!("{branch} {detail}")),
             Ok(None) => {}
             Err(error) if is_fair_refusal(task, &error) => trace::note("crew: is told no", error),
+            Err(error) if self.cannot_restate(index, &branch, &error) => {
+                trace::note("crew: is told to sync before a save", error);
+                self.with_branch(index, &branch, |model| model.doubts.truncate(doubts));
+            }
             Err(error) => _ = self.judge::<()>(index, Err(error.into())),
         }
         self.machines[index].known.last_read.remove(&branch);

@@ -166,7 +166,11 @@ impl World {
         let Some(replica) = peer.replica.as_ref().filter(|_| !machine.has_left && takes_commits) else {
             return;
         };
-        let mut own = sealed.iter().filter(|id| self.history.commits[id].author == machine.name);
+        // A copy may have joined a merge's values in place of its commits, which the audit has judged.
+        let home = machine.known.branches.get(&format!("crew/{}", machine.name));
+        let is_joined = |id| machine.known.is_copy && home.is_some_and(|it| !it.sealed.commits.contains(id));
+        let mut own =
+            sealed.iter().filter(|id| self.history.commits[id].author == machine.name && !is_joined(*id));
         let lacking = own.find(|id| !self.history.merged_at.contains_key(id) && !holds(replica, **id));
         self.judge(to, Check::SyncDelivers.require(lacking.is_none(), || format!("it lacks {lacking:?}")));
     }

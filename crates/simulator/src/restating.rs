@@ -41,6 +41,21 @@ impl World {
         Ok(restated)
     }
 
+    /// A van may refuse to restate a key, if it has dropped a change to that key and so may know no other value.
+    pub fn cannot_restate(&self, index: usize, name: &str, error: &larchdb::Error) -> bool {
+        let machine = &self.machines[index];
+        let (Some(replica), Some(model)) = (&machine.replica, machine.known.branches.get(name)) else {
+            return false;
+        };
+        model.restated.iter().any(|(key, _)| {
+            let is_dropped = |&id: &CommitId| {
+                self.history.oracle.writes_of(id).any(|it| it.key == key) && !crate::audit::holds(replica, id)
+            };
+            error.to_string().contains(&format!("\"{}\" is provisional", key.escape_ascii()))
+                && model.sealed.commits.iter().any(is_dropped)
+        })
+    }
+
     /// After the command has succeeded, each value is among the saves, or is written by a pending commit.
     pub fn check_restated(&mut self, index: usize, name: &str, restated: &Writes) {
         if restated.is_empty() || !self.audit(index) {
