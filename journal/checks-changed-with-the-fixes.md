@@ -29,6 +29,8 @@ the image's joins taken out, those scripts fail.
 | `no_stale_reads` allows a replaced value as a side after any write-off | A needless side between checkpoints | It is documented, but the rule does not ask which keys the lost commit wrote |
 | An unreadable parcel after a failed read, on any replica | A parcel damaged by something else | It is fetched again, and `verify` stays strict |
 | One seed in 32 has an episode on 20 kB/s links, with 400 s more for each limit | A stall of under 530 s in those seeds | 4 MB take 200 s on such a link. These episodes are additional, and the others keep their limits |
+| A van may refuse to restate a provisional key, if it has dropped a change to that key | A wrong refusal of such a save, which must then change nothing | The manual allows it. Seed 11011674 at 6bfb7f1 met it, and passes with this. It has had no second reader |
+| `SyncDelivers` does not ask for a commit that a copy has taken off its branch | A lost merge, where the audit of the joins cannot compare the values | A copy sends a merge's values as joins. Seed 11012167 at 6bfb7f1 met it, and passes with this. It has had no second reader |
 
 ## As strict, or stricter
 
