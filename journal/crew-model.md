@@ -175,3 +175,7 @@ Each of these was reported as a fault, and was then judged to be right by the de
 | A put-back that was written off is no side, though a later write replaced its target | That write knew the target only through one that had seen the put-back, so nobody built on the edit unawares. |
 | A whole write keeps a field of a written-off commit, which is then reverted | It writes every field that it was shown. The result is the same with no write-off. |
 | A put-back also withdraws the crew's join from another branch | Both were the crew's last pending writes, and without them the branch shows the saved value. The oracle had ordered them by when they were sealed. |
+| A side keeps a replaced field, on a key that was written while merging by field was off (34200379) | Only commits that merge by field name rule 2. Judging every field of every side had been made too strict. |
+| A row that is added to a table again has its object as text (34000824) | No stored record showed the column's type. The model had counted a record that lacks that object. |
+| A save seems to be in no commit, after a van has reported a mainline beside its branch (33300127) | The model took the empty report for the commit of the saves. |
+| A new key is shut out by a second revocation that its depot had not heard of (34000199) | The model took the two revocations for one. |

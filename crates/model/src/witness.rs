@@ -74,6 +74,13 @@ impl Witness {
         let mut made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
         self.commits.extend(&made);
         notebook.made.extend(&made);
+        // A van may report its mainline beside the branch, which then meets that commit only in mainline.
+        let is_report = |id: &CommitId| {
+            replica.show(&id.to_string()).is_ok_and(|it| {
+                it.entry.summary.edits == 0 && it.entry.summary.message.starts_with("Report a mainline")
+            })
+        };
+        made.retain(|id| !(sight.merged.contains(id) && is_report(id)));
         let mut under = notebook.sight.pending.clone();
         for &id in &made {
             self.origins.insert(id, (replica.key(), under.clone()));

@@ -60,7 +60,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let adds_a_row = KEYS.iter().any(|key| {
         file.rows[key].is_record() && !(file.saved[key].is_record() && file.stamps.contains_key(key))
     });
-    let has_types = before.values().any(|shown| shown.0.iter().all(Value::is_record));
+    let has_types = before.values().any(|shown| shown.0.iter().all(|side| side.has_room_for(IN_SITE.start)));
     if file.is_table && (!file.rows.values().all(fits_a_table) || (adds_a_row && !has_types)) {
         return Ok(false);
     }

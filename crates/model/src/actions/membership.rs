@@ -77,9 +77,12 @@ pub fn revoke(scene: &mut Scene) -> Checked<bool> {
     keys.revoked.extend(heirs.map(|it| it.key()).chain([key]));
     keys.revoked_as.entry(name.into()).or_default().push((key, machines[scene.name].key()));
     scene.fleet.witness.keys.spend_heirs(key, &known);
+    // Whoever has heard of an earlier revocation of the key has yet to hear of this one.
+    let revocation = (key, scene.machine().key());
+    scene.fleet.machines.values_mut().for_each(|it| _ = it.has_heard.remove(&revocation));
     let machine = scene.machine();
     machine.has_revoked.insert(key);
-    machine.has_heard.insert((key, machine.replica.key()));
+    machine.has_heard.insert(revocation);
     Ok(true)
 }
 

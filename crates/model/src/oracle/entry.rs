@@ -115,6 +115,10 @@ impl Entry {
         self.grain != Grain::Whole
     }
 
+    pub fn may_be_a_whole_record(&self) -> bool {
+        self.grain != Grain::Fields && self.deed.written.0.iter().any(Value::is_record)
+    }
+
     /// Whether it surely changed only some fields, of a record that was there.
     pub fn edits_fields(&self) -> bool {
         self.grain == Grain::Fields

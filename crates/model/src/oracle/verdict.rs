@@ -31,8 +31,8 @@ pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Check
     case.require_end_of_line(found)?;
     match found.is_conflict() {
         true if case.has_holes => case.allow_written(found),
-        true => allow_only(found, &claims),
-        false => allow_only(found, &claims).and_then(|()| case.refuse_written_off(found)),
+        true => allow_only(found, &claims, case.is_mixed()),
+        false => allow_only(found, &claims, case.is_mixed()).and_then(|()| case.refuse_written_off(found)),
     }
 }
 
@@ -52,18 +52,19 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
     let is_plain = case.gone.may.is_empty()
         && (case.fields().start == WHOLE || (is_settled && pending.all(Entry::edits_fields)));
-    if is_plain && !case.has_holes { allow_only(found, &claims) } else { Ok(()) }
+    if is_plain && !case.has_holes { allow_only(found, &claims, case.is_mixed()) } else { Ok(()) }
 }
 
-fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)]) -> Checked {
+fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)], is_mixed: bool) -> Checked {
     let fault = if found.is_conflict() { Fault::FalseConflict } else { Fault::CameBack };
     let mut is_disputed = false;
     for (field, claims) in claims {
         let allowed = Sides(claims.may.iter().map(|(_, value)| value.clone()).collect());
         is_disputed |= allowed.is_conflict();
         // Where a deletion meets an edit, the edit's side needs the rest of its object.
-        let is_exact =
-            *field == WHOLE || !found.is_conflict() || found.0.iter().all(|side| side.has_room_for(*field));
+        let is_exact = *field == WHOLE
+            || !found.is_conflict()
+            || (found.0.iter().all(|side| side.has_room_for(*field)) && !(is_mixed && allowed.is_conflict()));
         fault.unless(!is_exact || found.field(*field).0.is_subset(&allowed.0), || {
             format!("{found}, where only {allowed} can stand")
         })?;
@@ -92,6 +93,11 @@ impl<'a> Case<'a> {
         } else {
             WHOLE..WHOLE + 1
         }
+    }
+
+    /// Whether a record may have been written while merging by field was off. Its side can stay as it was written.
+    fn is_mixed(&self) -> bool {
+        self.present.iter().any(|&at| self.entries[at].may_be_a_whole_record())
     }
 
     /// Whether the entry was made with all the earlier ones in hand.
