@@ -463,3 +463,26 @@ fn a_van_that_has_lost_its_new_key_is_told_the_remedy_by_bundle() {
     restored.rekey_from(&fleet.served.address, &invitation()).unwrap();
     assert_eq!(text(&main_of(&fleet.depot), "day").unwrap(), "work");
 }
+
+#[test]
+fn a_lost_day_comes_back_from_a_van_that_only_swaps_bundles_with_another_van() {
+    for far_begins in [true, false] {
+        let fleet = Fleet::with_keys(3);
+        let ([relay, far], restored) = (["relay", "far"].map(|name| fleet.van(name)), backup_of(&fleet));
+        home(&far).put("monday", "work").unwrap();
+        round(&far, &fleet.depot);
+        for n in 0..2 {
+            home(&restored).put("office", n.to_string()).unwrap();
+            round(&relay, &restored);
+        }
+        let meet = || stuck(if far_begins { round(&far, &relay) } else { round(&relay, &far) });
+
+        assert_ne!(meet(), [0, 0]);
+        for _ in 0..2 {
+            round(&relay, &restored);
+            meet();
+        }
+        assert_eq!(text(&main_of(&restored), "monday").unwrap(), "work");
+        assert_eq!((meet(), mainline(&far)), ([0, 0], mainline(&restored)));
+    }
+}

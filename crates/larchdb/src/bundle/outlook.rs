@@ -99,6 +99,12 @@ fn landmarks(session: &Session) -> Result<Vec<Hash>> {
     Ok(Vec::from_iter(chosen))
 }
 
+/// Whether `theirs` is kept here, and it and `own` each have commits that the other lacks.
+fn is_fork(session: &Session, own: Ledger, theirs: MainlineId) -> Result<bool> {
+    let Some(theirs) = retained(session, theirs)? else { return Ok(false) };
+    Ok(!own.covers(session, theirs.ledger)? && !theirs.ledger.covers(session, own)?)
+}
+
 impl Replica {
     /// How many commits of the mainline that a reply answers are lacking at its maker, and were not in the answered
     /// bundle. A depot's starts from what the two last had in common, which is too late if the other has since been
@@ -139,7 +145,8 @@ impl Replica {
     }
 
     /// Stores what the maker of a bundle has and lacks, once the bundle is applied. Returns whether it is a depot's
-    /// answer to this van's mainline, and leaves the van where it was, because the depot lacks some of that.
+    /// answer to this van's mainline, and leaves the van where it was, because the depot lacks some of that. Or
+    /// else whether it is a van's, whose mainline has forked from this one's.
     pub(super) fn take_outlook(&self, header: &Header, maker: &Certificate) -> Result<bool> {
         let (session, outlook) = (self.session()?, &header.outlook);
         let common = InCommon::among(&session, &header.mainlines, &outlook.ledgers)?;
@@ -152,9 +159,13 @@ impl Replica {
             self.note_neighbour(header, maker.name())?;
         }
         let own = current(&session)?.mainline;
-        let is_stranded = is_from_depot
-            && outlook.answers == Some((self.name().into(), own.id()))
-            && header.mainlines.first() != Some(&own.id());
+        let is_stranded = if is_from_depot {
+            outlook.answers == Some((self.name().into(), own.id()))
+                && header.mainlines.first() != Some(&own.id())
+        } else {
+            // Neither van can tell which of them the depots have left behind, so each speaks up.
+            header.mainlines.first().map_or(Ok(false), |theirs| is_fork(&session, own.ledger, *theirs))?
+        };
         let hops = |hops: &u8| hops.saturating_add(u8::from(!is_from_depot));
         let mut sought: Hops = outlook.sought.iter().map(|(id, it)| (*id, hops(it))).collect();
         // The depot can name only what it knows to wait for, and to tell it would cost one more trip.
