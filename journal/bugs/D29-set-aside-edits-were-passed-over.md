@@ -26,3 +26,7 @@ and `edits_of_a_local_branch_come_back_for_its_merge_or_after_its_deletion`. The
 would then keep a whole day on the van.
 
 The warnings first went only to the log, which no command but `serve` has. The other commands now print them as notes.
+
+A third tester filled the disk after the error had passed. The edits could not come back, a collection dropped them unread, and `sync` said that all
+was delivered. Edits that can be read are now never dropped, and `sync`, `wait` and `status` count them as only here:
+`a_full_disk_keeps_edits_that_can_be_read_again`. They need room to come back.

@@ -779,3 +779,24 @@ fn a_depots_later_commit_merges_once_a_van_has_brought_back_the_lost_one() {
     bundle(&van, &depot).unwrap();
     assert_eq!(text(&main_of(&depot), "office").unwrap(), "merged");
 }
+
+#[test]
+fn a_full_disk_keeps_edits_that_can_be_read_again() {
+    let disks = Disks::new();
+    let (depot, van, start) = (open(&disks.depot), open(&disks.van), frames(&disks.van).len());
+    home(&van).save((0..3000).map(|n| Edit::put(format!("day/{n}"), noise(n, 128)))).unwrap();
+    let nodes = Vec::from_iter(frames(&disks.van).into_iter().skip(start).filter(|(.., is_node)| *is_node));
+    let disk = disks.van.copy();
+    let van = open(&disk);
+    van.tag("any", "main").unwrap();
+    nodes.iter().for_each(|(path, offset, _)| disk.spoil(path, *offset).unwrap());
+    bundle(&van, &depot).unwrap();
+    van.report_lost_edits().unwrap_err();
+    disk.heal();
+    disk.set_capacity(Some(disk.used_bytes()));
+    van.gc().unwrap();
+    assert_eq!(van.transfers().unwrap().unwrap().work, Whereabouts::OnlyHere);
+    disk.set_capacity(None);
+    night(&van, &serve(&depot, &[]).address);
+    assert_eq!(text(&main_of(&depot), "day/2999"), Some(noise(2999, 128)));
+}

@@ -110,8 +110,8 @@ pub struct OwnWork {
     pub saves: Option<Change>,
     /// Each commit, with its number of edits.
     pub commits: BTreeMap<CommitId, (Whereabouts, u64)>,
-    /// Whether a rescue has left saves out, and nobody has been told.
-    pub has_untold_loss: bool,
+    /// Whether a rescue has left saves out, and nobody has been told or they could come back.
+    pub has_work_aside: bool,
 }
 
 impl OwnWork {
@@ -142,13 +142,14 @@ impl OwnWork {
             let edits = tables::COMMITS.get(session, &id)?.map_or(0, |held| held.commit.summary.edits);
             commits.entry(id).or_insert((Whereabouts::OnlyHere, edits));
         }
-        let has_untold_loss = crate::tables::LOST.has(session, &replica.default_branch().into())?;
-        Ok(OwnWork { saves, commits, has_untold_loss })
+        let has_work_aside = crate::tables::LOST.has(session, &replica.default_branch().into())?
+            || replica.has_readable_edits_aside(session)?;
+        Ok(OwnWork { saves, commits, has_work_aside })
     }
 
     pub fn whereabouts(&self) -> Whereabouts {
         let places = self.commits.values().map(|(place, _)| *place);
-        let only_here = (self.saves.is_some() || self.has_untold_loss).then_some(Whereabouts::OnlyHere);
+        let only_here = (self.saves.is_some() || self.has_work_aside).then_some(Whereabouts::OnlyHere);
         places.chain(only_here).min().unwrap_or(Whereabouts::InMainline)
     }
 }

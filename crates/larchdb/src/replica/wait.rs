@@ -143,7 +143,7 @@ impl Replica {
                     && matches!(retained(&session, depots)?.map(first_lacked).transpose()?, Some(None))
             }
         };
-        if !is_reached || saves.is_some() {
+        if !is_reached || self.has_readable_edits_aside(&session)? || saves.is_some() {
             return Ok(false);
         }
         self.update_record(&TICKETS, |tickets| {

@@ -1,7 +1,7 @@
 //! Work that could not be read, kept in case it can be later: a read error may pass, and a peer may mend a node.
 
 use itertools::Itertools;
-use larch_store::Batch;
+use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,13 @@ pub(super) struct Moment {
     life: u32,
     mainline: MainlineId,
     moves: u64,
+}
+
+impl Edits {
+    fn is_readable(&self, session: &Session) -> Result<bool> {
+        let gaps = unless_damaged(unreadable(session, self.change.before, self.change.after))?;
+        Ok(gaps.is_some_and(|gaps| gaps.is_empty()))
+    }
 }
 
 impl Stored for Edits {
@@ -153,6 +160,12 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether sound work of the default branch has yet to come back, as on a full disk.
+    pub(crate) fn has_readable_edits_aside(&self, session: &Session) -> Result<bool> {
+        let own = EDITS_ASIDE.all(session).filter_ok(|(_, edits)| edits.branch == self.default_branch());
+        own.map(|item| item?.1.is_readable(session)).process_results(|mut all| all.any(|it| it))
+    }
+
     pub(crate) fn has_edits_aside(&self) -> Result<bool> {
         Ok(EDITS_ASIDE.all(&self.session()?).next().is_some())
     }
@@ -231,8 +244,13 @@ impl Replica {
         unless_damaged(self.take_back_order())?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let is_old = |time: u64| time < oldest;
+        // Edits that can be read only wait for room, and so does all that they need to come back rightly.
+        let is_tight = is_tight && !self.has_readable_edits_aside(&session)?;
         for item in EDITS_ASIDE.all(&session).filter_ok(|(_, edits)| is_tight || is_old(edits.time)) {
-            EDITS_ASIDE.remove(&mut batch, &item?.0);
+            let (id, edits) = item?;
+            if !edits.is_readable(&session)? {
+                EDITS_ASIDE.remove(&mut batch, &id);
+            }
         }
         for item in UNREAD_COMMITS.all(&session).filter_ok(|(_, unread)| is_tight || is_old(unread.time)) {
             UNREAD_COMMITS.remove(&mut batch, &item?.0);

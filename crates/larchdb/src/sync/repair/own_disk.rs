@@ -38,6 +38,22 @@ impl Error {
 
 impl Replica {
     pub(in crate::sync) fn sync_despite_disk(&self, address: &str, observer: &Observer) -> Result<Synced> {
+        let outcome = self.sync_what_is_on_the_branch(address, observer);
+        let is_delivered = outcome.as_ref().err().is_none_or(Error::is_full_disk);
+        if !is_delivered || !self.has_readable_edits_aside(&self.session()?)? {
+            return outcome;
+        }
+        match self.take_back_set_aside() {
+            Err(error) if error.is_full_disk() => {
+                let advice = "the disk is full, so saves that were set aside are still only here: free some space, \
+                    then sync again";
+                Err(Error::Io(io::Error::new(ErrorKind::StorageFull, advice)))
+            }
+            taken => taken.and_then(|()| self.sync_what_is_on_the_branch(address, observer)),
+        }
+    }
+
+    fn sync_what_is_on_the_branch(&self, address: &str, observer: &Observer) -> Result<Synced> {
         let exchange = || {
             self.call_on(address, observer.clone(), async |node, link| {
                 node.blame_own_disk(node.exchange(link).await)
