@@ -25,11 +25,13 @@ pub fn stored(lot: &str, [owner, usage]: Record) -> String {
 }
 
 pub fn lots_of(snapshot: &Snapshot) -> Checked<Lots> {
-    // A record that has lost a field shows a question mark there.
+    // A record that lacks a field, or has it empty, shows a question mark there. That is never stored or typed.
     let record = |value: &Option<Bytes>| {
         let text = String::from_utf8_lossy(value.as_ref()?);
         Some(FIELDS.map(|name| {
-            text.split_once(&format!("\"{name}\":\"")).and_then(|it| it.1.chars().next()).unwrap_or('?')
+            text.split_once(&format!("\"{name}\":\""))
+                .and_then(|it| it.1.chars().next().filter(char::is_ascii_alphabetic))
+                .unwrap_or('?')
         }))
     };
     let sides = |lot| {
@@ -143,7 +145,11 @@ impl Desk {
                 self.marks.get(lot).cloned().unwrap_or_else(|| vec![String::new(); self.mark_names.len()]);
             format!(
                 "{lot},{}\n",
-                self.columns.iter().map(|&field| record[field].to_string()).chain(marks).format(",")
+                self.columns
+                    .iter()
+                    .map(|&field| record[field].to_string().replace('?', ""))
+                    .chain(marks)
+                    .format(",")
             )
         };
         format!("lot,{}\n{}", names.format(","), self.rows.iter().map(row).format(""))

@@ -148,7 +148,8 @@ impl Office {
         let branch = home(&self.machines[at].replica)?.resolving();
         let before = lots_of(&branch.snapshot()?)?;
         let wanted = lots.iter().map(|&lot| {
-            let mut record: Record = before[lot].last().copied().flatten().unwrap_or(['A'; 2]);
+            let record: Record = before[lot].last().copied().flatten().unwrap_or(['A'; 2]);
+            let mut record = record.map(|letter| if letter == '?' { 'A' } else { letter });
             (lot, value.map(|value| record[field] = value).map(|()| record))
         });
         let wanted = wanted.collect_vec();
