@@ -71,6 +71,9 @@ Seeds 9,300,000 to 9,301,499 passed, just before the rule on an image's other co
 - **The earlier `SavesSurvive` failures after a write-off: the checker.** It took the write-off for the commit of the saves when that
   came first in the log. Those seeds no longer lead to a write-off. `a_write_off_keeps_a_depots_unsealed_saves` does, and gives the
   same message with the old ordering.
+- **11020209 and 11020607 at 6bfb7f1, `SavesSurvive`: not settled.** In the first, a depot saves, undoes that, and reverts. The revert makes an empty commit and then
+  its own, which the checker does not explain. In the second, a restored van learns that it is a copy, and its next save first seals the older saves as joins. The checker
+  expects the new save in that commit too. Both look like the checker's, by their traces alone. Nobody has checked that the new save stayed on the branch.
 - **Seed 1001 did not replay exactly.** Its events were the same, and the bytes on its wires differed unless rayon had one thread. A seed
   now runs in a pool of one. Which bytes differed was not traced.
 
