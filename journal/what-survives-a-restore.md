@@ -29,7 +29,7 @@ Measured with the `larch` program, one depot and 20 honest vans on one busy mach
 The record takes 20 bytes, and 393 more for the revocation of a van by the founder. Each revocation costs one more sync, and one for each backup in reach.
 
 **One van that never calls keeps all the others waiting.** In a fleet of hundreds that is likely, so a lone depot on a new disk in practice needs `larch members --confirm`. The same goes for one that was only
-moved to another disk, and for every restore of one that cannot write beside its directory. No work is lost meanwhile. A van of an earlier build sees only a closed link, and counts as
+moved to another disk, and for every restore of one that cannot write beside its directory. New members wait too. No work is lost meanwhile. A van of an earlier build sees only a closed link, and counts as
 heard only if it has the same facts as the depot. A backup that an earlier build made knows of no record, so it reads one if it is there, and makes nobody wait.
 
 ## What was rejected

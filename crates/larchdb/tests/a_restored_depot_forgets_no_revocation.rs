@@ -157,11 +157,19 @@ fn a_record_that_is_an_old_copy_or_damaged_is_not_taken_for_complete() {
 }
 
 #[test]
-fn an_operator_ends_the_hold_and_a_van_that_he_invites_never_waits() {
+fn an_operator_ends_the_hold_and_no_new_member_does() {
     let theft = theft(true, |_| ());
     let (depot, served) = theft.restore_on_a_new_disk();
     let fleet = Fleet { depot: depot.clone(), served, dir: tempfile::tempdir().unwrap() };
-    fleet.sync(&fleet.van("new"));
+    for (name, role) in [("van", Role::Van), ("depot", Role::Depot)] {
+        let (invitation, dir) = (depot.invite(name, role).unwrap(), fleet.dir.path().join(name));
+        assert!(is_held_off(Replica::clone_from(
+            &fleet.served.address,
+            dir,
+            &invitation,
+            Default::default()
+        )));
+    }
     assert!(is_unconfirmed(&depot));
     depot.revoke("stolen").unwrap();
     depot.confirm_members().unwrap();
@@ -213,4 +221,42 @@ fn a_backup_that_was_once_used_in_place_still_misses_its_originals_record() {
     Replica::open(&theft.place).unwrap().revoke("unaware").unwrap();
     let (_depot, served) = theft.restore_on_a_new_disk();
     assert!(is_held_off(theft.unaware.sync(&served.address)));
+}
+
+#[test]
+fn a_trial_in_its_place_that_took_a_new_key_and_ruled_does_not_shut_it_out() {
+    let theft = theft(true, |_| ());
+    let key = recovery_key(&Replica::open(&theft.place).unwrap());
+    for _ in 0..2 {
+        let (depot, _) = theft.restore_to(&theft.place);
+        depot.rekey().unwrap().recover(&key, &[]).unwrap();
+    }
+    let (_depot, served) = theft.restore_to(&theft.place);
+    theft.unaware.sync(&served.address).unwrap();
+}
+
+#[test]
+fn a_backup_lists_the_revocations_that_it_was_told_of_and_passes_them_to_its_own() {
+    let theft = theft(false, |_| ());
+    fs::remove_file(record_beside(&theft.place)).unwrap();
+    let second = Replica::open(&theft.backup).unwrap().back_up(theft.dir.path().join("second")).unwrap();
+    assert_eq!(out(&second), ["stolen"]);
+}
+
+#[test]
+fn repeating_a_forgotten_revocation_spares_the_replacement_and_repeating_a_known_one_does_not() {
+    for is_known in [false, true] {
+        let theft = theft(true, |_| ());
+        let depot = Replica::open(&theft.place).unwrap();
+        let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+        let new = fleet.van("stolen");
+        drop((fleet.served, fleet.depot));
+        let (depot, served) =
+            if is_known { theft.restore_to(&theft.place) } else { theft.restore_on_a_new_disk() };
+        // Or the repeat would be the very same fact.
+        depot.revoke("unaware").unwrap();
+        depot.revoke("stolen").unwrap();
+        depot.confirm_members().unwrap();
+        assert_eq!(new.sync(&served.address).is_err(), is_known);
+    }
 }

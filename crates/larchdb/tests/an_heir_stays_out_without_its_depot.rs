@@ -126,3 +126,14 @@ fn a_replacement_may_take_its_next_key_at_a_depot_that_has_not_heard() {
         new.sync(&served.address).unwrap();
     }
 }
+
+#[test]
+fn a_replacements_bundle_is_answered_by_a_van_that_has_heard_only_of_the_revocation() {
+    let fleet = Fleet::with_keys(1);
+    let (_old, van) = (fleet.van("m"), fleet.van("van"));
+    fleet.depot.revoke("m").unwrap();
+    fleet.sync(&van);
+    let new = admit(&fleet, &fleet.depot, "m", Role::Van);
+    let request = Bundle::read(&bundle(&new, Scope::Commits)[..]).unwrap();
+    van.write_bundle(&Scope::Reply(Box::new(request)), Vec::new()).unwrap();
+}

@@ -87,6 +87,11 @@ impl Ruling {
         self.key
     }
 
+    /// Whether it has the member out.
+    pub fn shuts_out(&self, member: &Certificate) -> bool {
+        self.decision.shuts_out(member)
+    }
+
     /// Of two rulings, the one with the higher rank counts.
     pub fn rank(&self) -> Rank {
         (self.decision.number, self.signature)

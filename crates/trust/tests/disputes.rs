@@ -417,3 +417,15 @@ fn a_member_stays_in_though_an_heir_has_renewed_it() {
     after.learn(fleet.get("d2").revoke_heir(&found.certificate, found.cause, &before).unwrap()).unwrap();
     assert!(after.vet(&renewed).is_ok() && after.standing(&puppet).is_err());
 }
+
+#[test]
+fn a_replacement_needs_no_voucher_for_a_key_that_it_gives_itself() {
+    let fleet = Fleet::new();
+    let mut roster = fleet.hear([&fleet.revocation("d2", "d3")]);
+    let certificate = fleet.get("d2").issue("d3", Role::Depot, key("second").public(), NOW).unwrap();
+    let second = Identity { key: key("second"), certificate };
+    let third = second.issue("d3", Role::Depot, key("third").public(), NOW).unwrap();
+    assert!(roster.vet(&third).is_err());
+    roster.learn(fleet.get("d2").vouch(&second.certificate, &roster).unwrap()).unwrap();
+    assert_eq!(roster.vet(&third), Ok(()));
+}

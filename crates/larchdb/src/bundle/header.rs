@@ -113,6 +113,8 @@ pub struct Bundle {
     /// The mainline that a van needs for that. `None` if it needs none, and the bundle can seed a new replica.
     pub base: Option<MainlineId>,
     pub(super) certificate: Certificate,
+    /// One may show that its maker is no heir to a revoked name.
+    pub(super) vouchers: Vec<Fact>,
     pub(super) makers_mainlines: Vec<MainlineId>,
     pub(super) makers_commits: u64,
     pub(super) trail: Trail,
@@ -136,6 +138,7 @@ impl Bundle {
             mainline: header.legs.last().map(|leg| leg.step.claim.to),
             base: header.legs.first().map(|leg| leg.from).filter(|from| *from != Mainline::default().id()),
             certificate: maker.clone(),
+            vouchers: header.facts.iter().filter(|fact| fact.is_voucher()).cloned().collect(),
             makers_mainlines: header.mainlines.clone(),
             makers_commits: header.mainline_commits,
             trail: header.trail.clone(),

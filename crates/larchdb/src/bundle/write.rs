@@ -123,7 +123,10 @@ impl Replica {
     fn admit_recipient<'a>(&self, bundle: &'a Bundle) -> Result<&'a Certificate> {
         let session = self.session()?;
         let now = self.time_for_expiry(&self.identity(&session)?.certificate, None);
-        let (roster, recipient) = (self.roster(&session)?, &bundle.certificate);
+        let (mut roster, recipient) = (self.roster(&session)?, &bundle.certificate);
+        for voucher in &bundle.vouchers {
+            std::sync::Arc::make_mut(&mut roster).learn(voucher.clone())?;
+        }
         let admitted = roster.admit(recipient, recipient.key(), now).and_then(|()| roster.vet(recipient));
         admitted.map_err(|refusal| explain(refusal, recipient.key(), &roster))?;
         if self.holds_off(&session, recipient)? {

@@ -105,7 +105,7 @@ impl Node {
         }
     }
 
-    async fn hear_news(&self, peer: &Peer, news: News) -> Result<()> {
+    pub(super) async fn hear_news(&self, peer: &Peer, news: News) -> Result<()> {
         let News {
             mut facts,
             head,

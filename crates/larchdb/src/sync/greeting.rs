@@ -8,7 +8,7 @@ use larch_trust::{Comparison, Fact, PublicKey, Refusal, Role};
 use tokio::time::timeout;
 
 use super::conversation::next_known;
-use super::message::{ABILITIES, FACT_PAGES, Hello, Notice, PROTOCOL, Request, Welcome, tell};
+use super::message::{ABILITIES, FACT_PAGES, Hello, News, Notice, PROTOCOL, Request, Welcome, tell};
 use super::peer::{Peer, Told};
 use super::roster_news::Ruled;
 use super::{Event, Node};
@@ -40,9 +40,24 @@ impl Node {
             if rosters_differ && has_told_all {
                 self.swap_facts(link, &peer).await?;
             }
-            self.let_in(&peer, has_told_all, is_holding).await.map(|()| peer)
+            let is_doubted = !has_told_all && self.view().roster.vet(&peer.certificate).is_err();
+            let news = if is_doubted { self.take_first_facts(link).await? } else { None };
+            self.let_in(&peer, has_told_all || news.is_some(), is_holding).await?;
+            if let Some(news) = news {
+                self.hear_news(&peer, news).await?;
+            }
+            Ok(peer)
         };
         swapped.await.inspect_err(|error| self.explain_refusal(&link.caller, error))
+    }
+
+    /// Waits for an earlier build's first news, whose facts may have its voucher.
+    async fn take_first_facts(&self, link: &mut Link) -> Result<Option<News>> {
+        let Ok(incoming) = timeout(GREETING_DEADLINE, next_known(link)).await else { return Ok(None) };
+        let Ok(Notice::News(news)) = decode(&incoming?.body) else { return Ok(None) };
+        let facts = news.facts.clone();
+        self.write(|node| node.replica.learn(facts)).await?;
+        Ok(Some(*news))
     }
 
     /// The last word on a peer, which has to wait for its facts.

@@ -20,7 +20,7 @@ plain_record!(Hold);
 pub struct Hold {
     /// The vans that have told the depot all that they know of the members.
     heard: BTreeSet<PublicKey>,
-    /// Those that an operator has invited since the restore, which need not wait.
+    /// Those that it has admitted meanwhile. They know no more than it does, and would let a thief through.
     invited: BTreeSet<PublicKey>,
 }
 
@@ -66,7 +66,9 @@ impl Replica {
         let (session, mut batch) = (self.session()?, Batch::default());
         let Some(mut hold) = HOLD.get(&session, &())? else { return Ok(()) };
         let is_news = hold.heard.insert(member.key());
-        if speaks_for_all || self.unheard(&session, &hold)?.is_empty() {
+        if speaks_for_all && !hold.invited.contains(&member.key())
+            || self.unheard(&session, &hold)?.is_empty()
+        {
             HOLD.remove(&mut batch, &());
         } else if is_news {
             HOLD.set(&mut batch, &(), &hold);
@@ -76,13 +78,12 @@ impl Replica {
 
     pub(crate) fn holds_off(&self, session: &Session, member: &Certificate) -> Result<bool> {
         let Some(hold) = HOLD.get(session, &())? else { return Ok(false) };
-        Ok(member.role() == Role::Van
-            && !hold.invited.contains(&member.key())
-            && !self.unheard(session, &hold)?.is_empty())
+        let must_wait = member.role() == Role::Van || hold.invited.contains(&member.key());
+        Ok(must_wait && !self.unheard(session, &hold)?.is_empty())
     }
 }
 
-pub(super) fn spare_invited(session: &Session, batch: &mut Batch, key: PublicKey) -> Result<()> {
+pub(super) fn note_invited(session: &Session, batch: &mut Batch, key: PublicKey) -> Result<()> {
     if let Some(mut hold) = HOLD.get(session, &())? {
         hold.invited.insert(key);
         HOLD.set(batch, &(), &hold);

@@ -89,7 +89,7 @@ impl Replica {
                     let now = self.now().max(depot.certificate.issued());
                     let certificate = depot.issue(&invited.name, invited.role, key, now)?;
                     voucher = depot.vouch(&certificate, roster);
-                    hold::spare_invited(session, batch, key)?;
+                    hold::note_invited(session, batch, key)?;
                     certificate
                 }
             };

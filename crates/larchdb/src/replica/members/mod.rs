@@ -106,7 +106,7 @@ pub fn store_first_fact(batch: &mut Batch, founder: &Certificate) {
 impl Replica {
     /// The fleet's replicas, by name. A depot knows them all; a van knows the depots and the revoked.
     pub fn members(&self) -> Result<Vec<Member>> {
-        let roster = self.roster(&self.session()?)?;
+        let roster = self.roster_once_recalled()?;
         let mut members: Vec<_> = roster.members().map(Member::of).collect();
         members.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(members)

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_store::{Access, Batch, Session};
@@ -73,22 +74,7 @@ impl Replica {
             return Ok(());
         }
         unless_damaged(self.notice_copy_once())?;
-        let (session, own) = (self.session()?, self.record_path());
-        let (kept, roster) = (REVOCATION_RECORD.get(&session, &())?, self.roster(&session)?);
-        let known = kept.map(|it| it.files).unwrap_or_default();
-        let (mut facts, mut is_complete) = (Vec::new(), true);
-        let paths = known.iter().map(|(path, _)| PathBuf::from(path));
-        for path in paths.chain([own.clone(), self.record_within(self.dir())]).unique() {
-            let contents = self.read_record(&path, &roster);
-            if let Some((_, file)) = known.iter().find(|(it, _)| it == path.as_os_str()) {
-                is_complete &= contents.end.is_some() && *file == self.file_at(&path);
-            }
-            facts.extend(contents.facts.into_iter().filter(|fact| !roster.has(fact)));
-        }
-        // Its thief may have retired this key, and the backup must still be able to take a new one.
-        facts.retain(
-            |fact| !matches!(fact, Fact::Revoked(it) if it.is_retirement() && it.who().key() == self.key()),
-        );
+        let (facts, is_complete) = self.read_records()?;
         self.despite_full_disk(|| self.learn(facts.clone()))?;
 
         let _turn = self.lock(Lock::Members)?;
@@ -112,6 +98,44 @@ impl Replica {
         })
     }
 
+    /// The recorded facts that the roster lacks, and whether every file that this depot knew is whole.
+    fn read_records(&self) -> Result<(Vec<Fact>, bool)> {
+        let (session, own) = (self.session()?, self.record_path());
+        let (kept, roster) = (REVOCATION_RECORD.get(&session, &())?, self.roster(&session)?);
+        let known = kept.map(|it| it.files).unwrap_or_default();
+        let (mut facts, mut is_complete) = (Vec::new(), true);
+        let paths = known.iter().map(|(path, _)| PathBuf::from(path));
+        for path in paths.chain([own.clone(), self.record_within(self.dir())]).unique() {
+            let contents = self.read_record(&path, &roster);
+            if let Some((_, file)) = known.iter().find(|(it, _)| it == path.as_os_str()) {
+                is_complete &= contents.end.is_some() && *file == self.file_at(&path);
+            }
+            facts.extend(contents.facts.into_iter().filter(|fact| !roster.has(fact)));
+        }
+        // A thief or a trial may have replaced this key, and the backup must still be able to take a new one.
+        let certificate = self.identity(&session)?.certificate;
+        facts.retain(|fact| match fact {
+            Fact::Revoked(it) => !it.is_retirement() || it.who().key() != certificate.key(),
+            Fact::Ruled(it) => !it.shuts_out(&certificate),
+            _ => true,
+        });
+        Ok((facts, is_complete))
+    }
+
+    /// The roster, with what a restored depot has yet to take back from its records. It changes nothing.
+    pub(super) fn roster_once_recalled(&self) -> Result<Arc<Roster>> {
+        let session = self.session()?;
+        let mut roster = self.roster(&session)?;
+        if let Some(kept) = REVOCATION_RECORD.get(&session, &())?
+            && (kept.life != life(&session)? || self.is_fresh_copy(&session)?)
+        {
+            for fact in self.read_records()?.0 {
+                Arc::make_mut(&mut roster).learn(fact)?;
+            }
+        }
+        Ok(roster)
+    }
+
     /// Adds the revocations that `roster` has gained to the record, if this replica keeps one.
     pub(super) fn record_revocations(&self, roster: &Roster) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
@@ -129,6 +153,9 @@ impl Replica {
     /// written is removed. An original's is only marked, since this copy may be a trial.
     fn write_files(&self, kept: &mut KeptRecord, roster: &Roster) {
         let (disk, own) = (&self.environment().disk, self.record_path());
+        // It is still this directory's file if the folder around both was renamed.
+        let own_file = self.file_at(&own);
+        kept.files.retain(|(_, file)| file.is_none() || *file != own_file);
         kept.files.retain(|(path, _)| {
             let is_current = |path: &Path| {
                 let contents = self.read_record(path, roster);
@@ -162,7 +189,7 @@ impl Replica {
     /// Starts the record in a new backup. It also has what was revoked while the copy was being made.
     pub(in crate::replica) fn start_record_in(&self, backup: &Path) -> Result<()> {
         if self.is_depot() {
-            self.write_record(&self.record_within(backup), &*self.roster(&self.session()?)?)?;
+            self.write_record(&self.record_within(backup), &*self.roster_once_recalled()?)?;
         }
         Ok(())
     }
