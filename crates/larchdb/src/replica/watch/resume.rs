@@ -3,6 +3,8 @@
 //! A cursor is a version's stamp, then its mainline and newest commits. Those only say where to look:
 //! whatever is found must have the stamp. So a watch resumes exactly or not at all.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
@@ -124,6 +126,9 @@ impl Replica {
     }
 }
 
+/// For each mainline. Rebuilding a version walks all of its pending commits, so every one would take their square.
+const MOST_REBUILT: usize = 32;
+
 /// Another crew's branch is never stored, and a bare stamp does not say where to look. So this goes over its past
 /// again: each retained mainline, with the crew's commits in the order that they came.
 fn earlier_of_crew(
@@ -142,13 +147,17 @@ fn earlier_of_crew(
     mainlines.sort_by_key(|it| it.number);
     let ends = mainlines.iter().skip(1).map(|next| next.arrived).chain([u64::MAX]);
     for (&Retained { mainline, .. }, end) in mainlines.iter().zip(ends) {
-        let (mut head, mut come) = (BranchHead::at(mainline), Vec::new());
+        let mut come = Vec::new();
         for &(_, id) in commits.iter().take_while(|(arrived, _)| *arrived <= end) {
-            if mainline.ledger.has_merged(session, id)? {
-                continue;
-            }
+            come.extend((!mainline.ledger.has_merged(session, id)?).then_some(id));
+        }
+        let tried = come.split_off(come.len().saturating_sub(MOST_REBUILT));
+        let mut head = BranchHead::at(mainline);
+        for id in tried {
             come.push(id);
-            let tips = fitting(session, mainline, with_ancestors(session, mainline, come.clone())?)?;
+            let whole = BTreeSet::from_iter(with_ancestors(session, mainline, come.clone())?);
+            come.retain(|id| !whole.contains(id));
+            let tips = fitting(session, mainline, Vec::from_iter(whole))?;
             head = head.joined(session, &[], mainline, &tips)?;
             if is_it(&head.working) {
                 return Ok(Some(head));
