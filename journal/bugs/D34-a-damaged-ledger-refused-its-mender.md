@@ -11,3 +11,6 @@
 **Tests.** `one_flipped_bit_costs_nothing` in `crates/larchdb/tests/every_fault_in_turn`, with `FAULTS=all`.
 
 **Cost.** A disk image that meets only such a peer learns later that it is a copy.
+
+The next whole sweep found one more way: a greeting that brought a revocation sifted the inbox, which reads the ledger. Damage now only
+puts that off until the next merge.

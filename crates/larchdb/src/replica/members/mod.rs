@@ -220,7 +220,8 @@ impl Replica {
         }
         drop(turn);
         if news().any(|fact| !matches!(fact, Fact::Admitted(it) if !roster.is_revoked(&it.key()))) {
-            self.sift_inbox()?;
+            // Every merge sifts again, and a damaged ledger must not end the link that could mend it.
+            super::rescue::unless_damaged(self.sift_inbox())?;
         }
         Ok((before, roster))
     }
