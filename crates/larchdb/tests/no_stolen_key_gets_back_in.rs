@@ -350,6 +350,10 @@ impl World {
         }
         self.rule(SAFE);
         for &member in &refused {
+            let depot = &self.machines[member].replica;
+            if depot.membership().unwrap().warnings.iter().any(|it| it.contains("members --confirm")) {
+                depot.confirm_members().unwrap();
+            }
             if self.meet(member, SAFE).is_none() {
                 // If it is another depot that refuses this one, the refusal says to get a new key from it.
                 let is_refuser = round % 4 == 3 && self.machines[member].replica.role() == Role::Depot;
