@@ -1,0 +1,21 @@
+# What the fixes cost in time
+
+Release builds of e7d3cb9 and f844c2a took turns on an otherwise idle machine with 32 AMD EPYC cores, three times each. The table gives every run.
+The data is a CSV of a million rows with four short fields, on a depot. The edited export has one row in a hundred changed.
+
+| | e7d3cb9 | f844c2a |
+|---|---|---|
+| First `import`, ms | 589, 555, 584 | 566, 571, 608 |
+| `export`, ms | 307, 300, 235 | 457, 449, 440 |
+| The exported file, MB | 30.9 | 64.9 |
+| `import` of the edited export, ms | 2,520, 2,430, 2,159 | 2,759, 2,677, 2,604 |
+| 200 runs of `larch put`, ms | 1,638, 1,842, 1,390 | **3,400, 3,290, 3,060** |
+| `gc`, ms | 166, 168, 159 | 157, 140, 139 |
+| `verify`, ms | 51, 56, 59 | 56, 56, 52 |
+| `backup`, ms | 242, 203, 223 | 226, 249, 209 |
+| `larch-fleet`'s default night: the median van's KB, up and down | 9 and 67 | 9 and 67 |
+| The same: the median van's processor time, s | 0.34, 0.34, 0.33 | 0.35, 0.32, 0.32 |
+| The same: the depot's, s | 0.90, 0.93, 0.88 | 0.95, 0.89, 0.82 |
+
+Stamps account for the larger export. Each run of the program takes about 8 ms longer. The likely cause is that opening a replica now starts its
+threads at once, as the fix of A36 needs; that was not measured apart.
