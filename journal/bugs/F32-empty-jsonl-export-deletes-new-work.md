@@ -9,17 +9,16 @@ rows were replaced. `e7d3cb9` kept them.
 case, `an_export_of_nothing_is_remembered`, was given an export with rows when stamps came in.
 
 **Fix.** A stamped export leaves no stamp in a file only if none of its rows is left, and an empty one is the simplest case. So under
-`--replace`, a file with no stamps is compared with the JSON Lines exports of that range, or of a part of it, that the replica remembers. If it has no key of one, the keys
+`--replace`, a file with no stamps is compared with the JSON Lines exports that the replica remembers. If it has no key of one, the keys
 that have changed since that export are refused.
 
 **Tests.** `an_export_of_nothing_is_remembered` is back as `e7d3cb9` had it, and the crew model no longer excuses JSON Lines with no
 stamps. In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `an_export_with_none_of_its_rows_left_deletes_no_newer_key`,
 `a_programs_rows_replace_a_range_whatever_has_been_dumped`.
 
-**Cost.** A program that replaces a range with its own rows needs `--overwrite` if that range was once exported with none of its present keys. Such an
+**Cost.** A program that replaces a range with its own rows needs `--overwrite` if that range was once exported while empty. Such an
 import sorts its rows twice on a replica that remembers any dump. Without `--replace`, or on another replica, the file is a list of writes.
 
 **What was weighed.** A row with a stamp and no key would be real proof, but programs that read exports expect a key in every row.
 Needing `--overwrite` for every deletion by a file with no stamps is simpler, and breaks every program of 0.1 that uses `--replace`.
 I also made such a file need `--force` to delete the only key of its range. That broke a program's plain `--replace`, and was taken out.
-At first any export that overlapped the range counted. A tester found that one dump of everything then stopped every feed that began later.

@@ -9,7 +9,7 @@ every record, and refuses stamped JSON Lines.
 **Cause.** The file has no stamps, so it was a program's list of writes, and a collection threw away what `e7d3cb9` remembered of it.
 
 **Fix.** Those records are kept, and moved on at each collection as before. A file with no stamps is like one of them if it has half of
-its keys, mostly repeats its rows, or replaces all of its range. The keys that have changed since are then refused by name. Nothing is
+its keys, mostly repeats its rows, or is imported with `--replace`. The keys that have changed since are then refused by name. Nothing is
 merged or dropped on that likeness, and the file's name does not count.
 
 **Tests.** In `crates/larchdb/tests/format_2_still_opens/main.rs`, on the stored fleet: `an_old_export_of_json_lines_undoes_no_later_work`,

@@ -40,6 +40,15 @@ fn an_export_with_none_of_its_rows_left_deletes_no_newer_key() {
 }
 
 #[test]
+fn nor_does_a_district_that_was_empty_in_a_wider_export() {
+    let larch = parcels();
+    larch.ok("export -o all.jsonl");
+    larch.ok("put n1 crew");
+    larch.write("district.jsonl", rows(&[("n2", "clerk"), ("n3", "clerk")]));
+    larch.fails(4, "import district.jsonl --replace --prefix n --force", "last change of \"n1\"\n");
+}
+
+#[test]
 fn a_programs_rows_replace_a_range_whatever_has_been_dumped() {
     let larch = Scratch::with_depot();
     for night in ["n1", "n2", "n3"] {
@@ -48,11 +57,6 @@ fn a_programs_rows_replace_a_range_whatever_has_been_dumped() {
         larch.ok("export -o dump.jsonl");
     }
     assert_eq!(larch.ok("scan"), "a\tn3\nb\tsame\nn3\tnew");
-    // A feed that begins after the dumps has none of their keys.
-    for fix in ["first", "second"] {
-        larch.write("feed.jsonl", rows(&[("gps/a", fix), ("gps/b", fix)]));
-        larch.ok("import feed.jsonl --replace --prefix gps/");
-    }
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl Branch {
                 Ok(())
             })?;
         } else if !has_stamps && needs_proof {
-            let mut search = Search::new(session, self.name(), is_list, replaced, file.rows)?;
+            let mut search = Search::new(session, self.name(), is_list, replaced.is_some(), file.rows)?;
             if search.needs_rows() {
                 edits = self.go_over(edits, |row| search.add(session, contents, row))?;
             }

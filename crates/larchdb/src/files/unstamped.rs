@@ -3,12 +3,10 @@
 //! Such a file may be an export that has lost its stamps, or never had any. That cannot be proved, so these exports
 //! are never merged against. They only give cause to refuse.
 
-use std::ops::Bound;
-
 use itertools::Itertools;
 use larch_formats::{ExportId, Format, Row};
 use larch_store::Session;
-use larch_tree::{KeyRange, Tree};
+use larch_tree::Tree;
 
 use super::receipts::Receipts;
 use super::shown::Shown;
@@ -28,8 +26,6 @@ struct Candidate {
     shown: Shown,
     /// How many keys it had, if its rows had no stamps.
     unstamped_keys: Option<u64>,
-    /// All of its range is being replaced, so the file stands for the whole of it.
-    is_replaced: bool,
     /// The file's rows whose keys it had.
     shared: u64,
     /// Those of them that it had just so, and that change nothing.
@@ -41,23 +37,16 @@ pub struct Search {
     candidates: Vec<Candidate>,
     /// The file is of JSON Lines rows, which are plain writes unless they are like an export.
     is_list: bool,
+    replaces: bool,
     rows: u64,
 }
 
 impl Search {
-    pub fn new(
-        session: &Session,
-        branch: &str,
-        is_list: bool,
-        replaced: Option<&KeyRange>,
-        rows: u64,
-    ) -> Result<Search> {
-        let candidate = |id, shown: Shown, unstamped_keys| {
-            let is_replaced = replaced.is_some_and(|replaced| lies_within(&shown.range(), replaced));
-            Candidate { id, shown, unstamped_keys, is_replaced, shared: 0, idle: 0 }
-        };
+    pub fn new(session: &Session, branch: &str, is_list: bool, replaces: bool, rows: u64) -> Result<Search> {
+        let candidate =
+            |id, shown, unstamped_keys| Candidate { id, shown, unstamped_keys, shared: 0, idle: 0 };
         let mut candidates = Vec::new();
-        if replaced.is_some() || !is_list {
+        if replaces || !is_list {
             candidates.extend(Shown::all(session)?.into_iter().map(|(id, shown)| candidate(id, shown, None)));
         }
         for record in BASELINES.all(session) {
@@ -68,8 +57,7 @@ impl Search {
             candidates.extend(baseline.shown().map(|shown| candidate(id, shown, Some(baseline.keys))));
         }
         candidates.retain(|it| it.shown.is_for(branch) && (it.id.format == Format::JsonLines) == is_list);
-        candidates.retain(|it| !is_list || it.is_replaced || it.unstamped_keys.is_some());
-        Ok(Search { candidates, is_list, rows })
+        Ok(Search { candidates, is_list, replaces, rows })
     }
 
     pub fn needs_rows(&self) -> bool {
@@ -78,11 +66,11 @@ impl Search {
 
     pub fn add(&mut self, session: &Session, contents: Tree, Row { edit, .. }: &Row) -> Result<()> {
         let is_idle = edit.value.is_some() && contents.get(session, &edit.key)? == edit.value;
-        let rows = self.rows;
+        let (rows, replaces) = (self.rows, self.replaces);
         for it in self.candidates.iter_mut().filter(|it| it.shown.covers_key(&edit.key)) {
             let is_open = match it.unstamped_keys {
                 None => it.shared == 0,
-                Some(keys) => !it.is_like(rows) && (is_idle || 2 * rows >= keys),
+                Some(keys) => !it.is_like(rows, replaces) && (is_idle || 2 * rows >= keys),
             };
             if is_open && let Some(value) = it.shown.get(session, &edit.key)? {
                 it.shared += 1;
@@ -93,33 +81,25 @@ impl Search {
     }
 
     pub fn finish(self, session: &Session, branch: &str) -> Result<Vec<Lookalike>> {
-        let Search { candidates, is_list, rows } = self;
+        let Search { candidates, is_list, replaces, rows } = self;
         let lookalike = |Candidate { id, shown, .. }| {
             Ok(Lookalike { id, shown, receipts: Receipts::find(session, id, branch)? })
         };
-        candidates.into_iter().filter(|it| !is_list || it.is_like(rows)).map(lookalike).try_collect()
+        candidates
+            .into_iter()
+            .filter(|it| !is_list || it.is_like(rows, replaces))
+            .map(lookalike)
+            .try_collect()
     }
 }
 
 impl Candidate {
     /// A stamped export leaves no stamp only if none of its rows is left. One from before stamps is known by a file that
     /// speaks for half of its keys, or that mostly repeats it.
-    fn is_like(&self, rows: u64) -> bool {
+    fn is_like(&self, rows: u64, replaces: bool) -> bool {
         match self.unstamped_keys {
             None => self.shared == 0,
-            Some(keys) => self.is_replaced || 2 * self.shared >= keys.max(1) || 2 * self.idle > rows,
+            Some(keys) => replaces || 2 * self.shared >= keys.max(1) || 2 * self.idle > rows,
         }
     }
-}
-
-fn lies_within(inner: &KeyRange, outer: &KeyRange) -> bool {
-    let starts_before = match &inner.start {
-        Bound::Included(key) | Bound::Excluded(key) => outer.starts_after(key),
-        Bound::Unbounded => outer.starts_after(&[]),
-    };
-    let ends_after = match &inner.end {
-        Bound::Included(key) | Bound::Excluded(key) => outer.ends_before(key),
-        Bound::Unbounded => true,
-    };
-    (inner.start == outer.start || !starts_before) && (inner.end == outer.end || !ends_after)
 }

@@ -1,0 +1,31 @@
+#!/bin/bash
+# A restore is rehearsed at the depot's path, with rekey and recover, and never served. The real depot is put back, and works. Later it takes a new key.
+# Exits 0 if right, 1 if wrong, 99 if it could not be set up. CONTROL=1: the rehearsal only restores. BEFORE=1: the real rekey comes between the backup and the rehearsal.
+set -u
+: "${LARCH:?set LARCH to the larch program}"; export RAYON_NUM_THREADS=4
+LARCH=$(realpath "$LARCH"); work=$(mktemp -d); cd "$work" || exit 99
+declare -A pid at prog
+cleanup() { for p in "${pid[@]}"; do kill -9 "$p"; wait "$p"; done 2>/dev/null; cd /; rm -rf "$work"; }
+trap cleanup EXIT
+trap 'exit 99' TERM
+l() { local replica=$1; shift; timeout 100 "${prog[$replica]:-$LARCH}" -C "$replica" "$@"; }
+must() { "$@" >must.out 2>&1 || { cat must.out; echo "could not set up: $*"; exit 99; }; }
+serve() {
+    local replica=$1; shift; : >"$replica.events"
+    "${prog[$replica]:-$LARCH}" -C "$replica" --json serve --listen 127.0.0.1:0 "$@" >"$replica.events" 2>>"$replica.log" & pid[$replica]=$!
+    for _ in $(seq 400); do grep -q '"listening"' "$replica.events" && break; sleep 0.05; done
+    at[$replica]=$(sed -n '/"listening"/s/.*"address":"\([^"]*\)".*/\1/p' "$replica.events")
+    [ -n "${at[$replica]}" ] || { cat "$replica.log"; echo "could not serve $replica"; exit 99; }
+}
+stop() { kill "${pid[$1]}"; wait "${pid[$1]}"; unset "pid[$1]"; } 2>/dev/null
+join() { local depot=$1 dir=$2; shift 2; l "$depot" invite "$dir" "$@" >invitation 2>/dev/null; must "${prog[$dir]:-$LARCH}" clone "${at[$depot]}" "$dir" --invite invitation; }
+newest() { realpath "$(ls -d "$1"/segments/*[02468] | tail -1)"; }
+# Runs a command while reads of one file fail with EIO. No stored byte is harmed.
+eio() { local file=$1; shift; strace -f -qq -o trace -P "$file" -e trace=pread64,preadv2 -e inject=pread64,preadv2:error=EIO "$LARCH" "$@"; }
+must "$LARCH" init d --name d; must l d put k A; serve d; join d v; must l d backup copy; join d w; stop d
+[ -z "${BEFORE:-}" ] || { must l d rekey; serve d; must l v sync "${at[d]}"; must l w sync "${at[d]}"; stop d; }
+mv d d.old; cp -a copy d; [ -n "${CONTROL:-}" ] || { must l d rekey; [ -n "${NO_RECOVER:-}" ] || must l d recover d-*.recovery-key; }; rm -rf d; mv d.old d
+[ -n "${BEFORE:-}" ] || { serve d; must l v sync "${at[d]}"; must l w sync "${at[d]}"; stop d; must l d rekey; }
+serve d; l d members
+for van in v w; do must l $van put $van work; l $van sync "${at[d]}" || bad=1; done; l d status
+[ -z "${bad:-}" ] || { echo "FAIL: honest members are shut out"; exit 1; }; echo ok
