@@ -17,3 +17,7 @@ before it is fetched. Trees are counted as they come. The van keeps the commit, 
 operator applies them.
 
 **Why not each commit alone.** A van that sends ever smaller commits passes any such limit until the disk is full.
+
+**Open again, narrowly.** The last fix of N26 lets an author who is over its share take a sixteenth of the free room more. In this bug's script the junk then leaves 77 MiB
+of 200, and an honest day of 20 MiB needs just over 80. A 64th left 80 MiB, which was still too little, and a 256th failed N26's test. So no share suits both, and the rule must change.
+The van keeps its work. `checks/open_bugs/junk-leaves-no-room-for-a-day.sh` is expected to fail.
