@@ -12,3 +12,4 @@ pending, so without that limit the cost would be a square.
 **Cost.** A bare stamp from earlier in a long delivery expires. A cursor names its commits, and does not.
 
 **Test.** `crates/larchdb/src/tests/a_lost_stamp_costs_no_square.rs`. It was not run without the fix. The tester's script failed before it, and passes.
+Its first form delivered over a link, and failed now and then, since the number of steps varied. It now uses a bundle, with the same bound.
