@@ -3,6 +3,8 @@
 
 mod cli_support;
 
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
 use std::ops::Range;
 
 use cli_support::Scratch;
@@ -79,4 +81,25 @@ fn sending_many_commits() {
     let root = scratch.ok("-C van root");
     assert_fits(&scratch, &format!("-C van sync {address}"));
     assert_eq!(scratch.ok("root main"), root);
+}
+
+#[test]
+fn importing_and_exporting_a_file_that_is_larger() {
+    const ROWS: u64 = 300_000;
+    let scratch = Scratch::with_depot();
+    let mut file = BufWriter::new(File::create(scratch.path("in.jsonl")).unwrap());
+    for key in (0..ROWS).map(|row| format!("{:08}", row * 7919 % ROWS)) {
+        writeln!(file, r#"{{"key":"{key}","value":"{}"}}"#, key.repeat(512)).unwrap();
+    }
+    let bytes = file.into_inner().unwrap().metadata().unwrap().len();
+    assert!(bytes > LIMIT_MIB << 20);
+    let files = || ["", "depot"].map(|folder| fs::read_dir(scratch.path(folder)).unwrap().count());
+    scratch.write("out.jsonl", "");
+    let before = files();
+
+    assert_fits(&scratch, "import in.jsonl");
+    assert_fits(&scratch, "export -o out.jsonl");
+    assert_eq!(scratch.ok("count").trim(), ROWS.to_string());
+    assert!(fs::metadata(scratch.path("out.jsonl")).unwrap().len() > bytes);
+    assert_eq!(files(), before);
 }
