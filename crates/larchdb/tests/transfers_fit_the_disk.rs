@@ -4,6 +4,7 @@
 mod support;
 
 use std::ops::Range;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use larch_store::MemoryDisk;
@@ -121,8 +122,7 @@ fn a_van_that_was_moved_to_a_small_disk_sends_its_saves() {
         van.gc().unwrap();
         let small = disk.raw_copy();
         leave_free(&small, free);
-        let environment =
-            larchdb::Environment { disk: std::sync::Arc::new(small.clone()), ..Default::default() };
+        let environment = larchdb::Environment { disk: Arc::new(small.clone()), ..Default::default() };
         let moved = Replica::open_in(environment, van.dir()).unwrap();
         if free > 0 {
             home(&moved).put(key(1), "newer").unwrap();
@@ -148,7 +148,7 @@ fn and_a_merge_that_it_had_not_sent() {
     van.gc().unwrap();
     let small = disk.raw_copy();
     leave_free(&small, 0);
-    let environment = larchdb::Environment { disk: std::sync::Arc::new(small), ..Default::default() };
+    let environment = larchdb::Environment { disk: Arc::new(small), ..Default::default() };
     deliver(&fleet, &Replica::open_in(environment, van.dir()).unwrap());
     let mainline = states(&main_of(&fleet.depot));
     assert_eq!(mainline["photo/023".as_bytes()], [None, Some(noise(23, MIB as usize).into())]);
@@ -288,6 +288,32 @@ fn an_edition_that_fits_in_no_form_is_tried_once_and_comes_when_there_is_room() 
 }
 
 #[test]
+fn its_room_comes_back_although_a_reader_outlives_the_try() {
+    let (fleet, disk, van, witness) = fleet_with_records(20);
+    publish(&fleet, &witness, records((0..RECORDS).step_by(4), 1));
+    let (before, (send, readers), reading) = (disk.used_bytes(), mpsc::sync_channel(1), van.clone());
+    let once = std::sync::Once::new();
+    let observer = Arc::new(move |event| {
+        if matches!(event, Event::Copying { .. }) {
+            once.call_once(|| send.send(reading.status().unwrap()).unwrap());
+        }
+    });
+    let address = &fleet.served.address;
+    std::thread::scope(|scope| {
+        let sync = scope.spawn(|| van.sync_observed(address, observer).unwrap_err());
+        // It has snapshots, which keep whatever is stored after them.
+        let reader = readers.recv().unwrap();
+        let collected_to = || van.status().unwrap().usage.live_bytes_at_collection;
+        eventually("the try was collected for", || {
+            collected_to() != reader.usage.live_bytes_at_collection || sync.is_finished()
+        });
+        drop(reader);
+        assert!(sync.join().unwrap().to_string().contains("MiB free"));
+    });
+    assert!(disk.used_bytes() < before + 4 * MIB);
+}
+
+#[test]
 fn a_van_that_was_away_is_given_steps_that_fit() {
     let (fleet, _disk, van, witness) = fleet_with_records(34);
     for night in 1..=16 {
@@ -352,6 +378,9 @@ fn a_commit_that_left_little_room_does_not_shut_its_author_out() {
     home(&van).save(photos(0..20)).unwrap();
     leave_free(&disk, 100 * MIB);
     fleet.sync(&van);
+    // The server's own collection, which may come at any time, then finds nothing more to free.
+    leave_free(&disk, 30 * MIB);
+    fleet.depot.gc().unwrap();
     leave_free(&disk, 30 * MIB);
     home(&van).save((0..1000).map(|n| Edit::put(key(n), noise(n, 100)))).unwrap();
     fleet.sync(&van);

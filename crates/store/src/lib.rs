@@ -49,7 +49,7 @@ mod store;
 mod usage;
 mod walk;
 
-pub use collect::Collected;
+pub use collect::{Collected, OpenSessions};
 pub use disk::{
     Access, ByteLocks, DirectRead, Disk, DiskFile, FileId, Lock, MemoryDisk, OsDisk, ParentOnly, SharedWords,
     sync_in_place,

@@ -39,8 +39,9 @@ pub struct Session(Arc<State>, Patience);
 struct State {
     core: Arc<Core>,
     catalog: Arc<Catalog>,
-    snapshot: Pin,
     written: Mutex<BTreeMap<SegmentId, Arc<Pin>>>,
+    /// Dropped after those, so that a session which is seen to have ended keeps nothing.
+    snapshot: Pin,
     /// Stored bytes since the last commit.
     uncommitted: AtomicU64,
     /// Records may be secret, and only bulk segments are ever shared with another store.

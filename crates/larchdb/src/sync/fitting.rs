@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larch_store::Batch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Node;
 use crate::exchange::parcels::{give_up_downloads, give_way_if_full, is_too_full_for_downloads};
@@ -21,6 +21,9 @@ use crate::{Error, ErrorKind, Result};
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A disk that is full at fewer looks in a row than this was only briefly full, which costs no download.
 const FULL_FOR_LOOKS: u32 = 10;
+/// The jobs of a try that has failed end long before this. A user's snapshot may stay for ever.
+const SESSIONS_END_WITHIN: Duration = Duration::from_secs(10);
+const LOOK_AT_SESSIONS_EVERY: Duration = Duration::from_millis(20);
 /// How often a van carries on after that, at one mainline. Under a quota, writes fail although there seems to be room.
 const MOST_RESUMPTIONS: u32 = 8;
 
@@ -111,7 +114,7 @@ impl Node {
                 tracing::debug!("the disk has room again, so the download goes on");
                 return Ok(());
             }
-            let has_learned = self.write(move |node| node.take_room_back(tried, before)).await;
+            let has_learned = self.take_room_back(tried, before).await;
             return if has_learned.unwrap_or(false) { Ok(()) } else { Err(error) };
         }
         // A collection has taken the delta to make room, so it is fetched again.
@@ -168,18 +171,37 @@ impl Node {
     }
 
     /// Frees what a download has taken of a full disk. False if something else had filled it, and has gone.
-    fn take_room_back(&self, tried: Tried, before: Room) -> Result<bool> {
-        let used = || {
-            let parcels: u64 = self.shelf.list()?.iter().map(|(_, bytes)| bytes).sum();
-            Ok::<_, Error>(Room::of(&self.replica)?.stored + parcels)
-        };
-        let used_when_full = used()?;
-        // Old versions give way only while the disk is full, so they go first.
-        self.replica.despite_full_disk(|| self.replica.drop_old_history(false))?;
-        self.replica.despite_full_disk(|| give_up_downloads(&self.replica))?;
-        self.replica.gc()?;
+    async fn take_room_back(&self, tried: Tried, before: Room) -> Result<bool> {
+        let giving_up = self.write(|node| {
+            let (replica, used_when_full) = (&node.replica, node.used_bytes()?);
+            // Old versions give way only while the disk is full, so they go first.
+            replica.despite_full_disk(|| replica.drop_old_history(false))?;
+            replica.despite_full_disk(|| give_up_downloads(replica))?;
+            let in_the_way = replica.store().open_sessions();
+            replica.gc().map(|_| (used_when_full, in_the_way))
+        });
+        let (used_when_full, in_the_way) = giving_up.await?;
+        // A job runs on after its try has failed, and its session keeps all that the try had brought.
+        if let Some(sessions) = in_the_way {
+            let ending = async {
+                while !sessions.have_ended() {
+                    sleep(LOOK_AT_SESSIONS_EVERY).await;
+                }
+            };
+            timeout(SESSIONS_END_WITHIN, ending).await.ok();
+            self.write(|node| node.replica.gc()).await?;
+        }
+        self.write(move |node| node.note_shortage(tried, before, used_when_full)).await
+    }
+
+    fn used_bytes(&self) -> Result<u64> {
+        let parcels: u64 = self.shelf.list()?.iter().map(|(_, bytes)| bytes).sum();
+        Ok(Room::of(&self.replica)?.stored + parcels)
+    }
+
+    fn note_shortage(&self, tried: Tried, before: Room, used_when_full: u64) -> Result<bool> {
         let room = Room::of(&self.replica)?;
-        if used_when_full.saturating_sub(used()?) < room.free / 2 {
+        if used_when_full.saturating_sub(self.used_bytes()?) < room.free / 2 {
             return Ok(false);
         }
         // If the collection freed more than the try took, that shortage is already over, but only the first time.

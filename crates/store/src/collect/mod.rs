@@ -5,9 +5,12 @@ mod mark;
 mod sweep;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 pub(crate) use copy::{Haste, copy_live};
 
+use crate::log::Position;
+use crate::processes::Pins;
 use crate::reserve::{Released, Reserve};
 use crate::segment::REWRITE;
 use crate::{Error, OnProgress, Result, Stage, Store};
@@ -27,7 +30,26 @@ pub struct Collected {
     pub damaged_segments: u64,
 }
 
+/// The sessions that this process had at one moment. Until they end, no collection frees what they have seen or written.
+pub struct OpenSessions {
+    pins: Arc<Pins>,
+    newest: Position,
+}
+
+impl OpenSessions {
+    /// A later session counts as one of them if nothing was committed in between.
+    pub fn have_ended(&self) -> bool {
+        self.pins.positions().is_none_or(|[oldest, _]| oldest > self.newest)
+    }
+}
+
 impl Store {
+    /// `None` if this process has no session.
+    pub fn open_sessions(&self) -> Option<OpenSessions> {
+        let pins = self.core.log.pins.clone();
+        pins.positions().map(|[_, newest]| OpenSessions { pins, newest })
+    }
+
     /// Frees the room of nodes that no record and no session of any process can reach.
     ///
     /// Readers and writers carry on meanwhile. It works on a full disk. If any node that it must read is
