@@ -4,7 +4,7 @@ Found by a tester. The fix of N18 caused it.
 
 **Cause.** An author's day was compared with the room that is free now, from which its merged commits had gone already. So they counted twice.
 
-**Fix.** The count bars nobody while over half of the most room that the depot had that day is left.
+**Fix.** The count bars nobody while over half of the most room that the depot had that day is left. [N18's second fix](N18-one-van-fills-a-depot.md) replaced that: the day's largest commit is now left out of the count.
 
 **What failed.** Crediting the room that had gone. The junk of N18 then filled the disk again, since four times a commit's bytes is near what it really takes. Barring nobody until a quarter is left did not leave room for another crew's day.
 

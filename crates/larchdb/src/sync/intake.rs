@@ -9,13 +9,16 @@ use tokio::time::{Instant, sleep};
 
 use super::Node;
 use super::peer::Peer;
-use crate::history::Commit;
+use crate::history::{Commit, CommitId};
 use crate::{Error, Result};
 
 /// A commit's bytes are stored as its delta, its change, part of mainline and part of a step.
 const COPIES: u64 = 4;
 /// An author's commits count together for this long, or many small ones would do what one large one may not.
 const COUNTED_FOR: Duration = Duration::from_secs(24 * 3600);
+/// An author must leave so many times as much room free as its day has taken, apart from its largest commit. Two
+/// would keep half of the room for others only until the day is reverted, which stores it once more.
+const LEFT_PER_TAKEN: u64 = 3;
 /// An author that has had its share may still take one part in so many of the free room, for its ordinary work.
 const SPARE_SHARE: u64 = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -27,22 +30,31 @@ pub struct Intake(Mutex<BTreeMap<String, Counted>>);
 struct Counted {
     since: Instant,
     bytes: u64,
-    /// The most that has been free since then.
-    most_free: u64,
     /// How many of the bytes were within the author's share.
     within_share: u64,
+    /// Those of the largest commit that was let in.
+    largest: u64,
+    /// What has come of each commit that travels as trees, over all tries.
+    trees: BTreeMap<CommitId, u64>,
 }
 
 impl Counted {
-    /// Counts `bytes` more, and says whether they may be taken.
-    fn add(&mut self, bytes: u64, free: u64) -> bool {
+    fn new(since: Instant) -> Counted {
+        Counted { since, bytes: 0, within_share: 0, largest: 0, trees: BTreeMap::new() }
+    }
+
+    /// Counts `bytes` more of a commit that has `whole` with them, and says whether they may be taken.
+    fn add(&mut self, bytes: u64, whole: u64, free: u64) -> bool {
         self.bytes = self.bytes.saturating_add(bytes);
-        self.most_free = self.most_free.max(free);
-        // The count is generous, and what has come is gone from the free room too. So it bars nobody while half is left.
-        if self.bytes <= free || free.saturating_sub(bytes) > self.most_free / 2 {
-            self.within_share = self.bytes;
+        if self.room_needed(whole) <= free {
+            (self.within_share, self.largest) = (self.bytes, self.largest.max(whole));
         }
         self.bytes - self.within_share <= free / SPARE_SHARE
+    }
+
+    fn room_needed(&self, commit: u64) -> u64 {
+        let others = self.bytes.saturating_sub(self.largest.max(commit));
+        others.saturating_mul(LEFT_PER_TAKEN).saturating_add(commit)
     }
 
     fn give_back(&mut self, bytes: u64) {
@@ -54,10 +66,9 @@ impl Counted {
 impl Intake {
     fn update<T>(&self, author: &str, change: impl FnOnce(&mut Counted) -> T) -> T {
         let (mut all, now) = (self.0.lock(), Instant::now());
-        let fresh = || Counted { since: now, bytes: 0, most_free: 0, within_share: 0 };
-        let counted = all.entry(author.into()).or_insert_with(fresh);
+        let counted = all.entry(author.into()).or_insert_with(|| Counted::new(now));
         if now - counted.since > COUNTED_FOR {
-            *counted = fresh();
+            *counted = Counted::new(now);
         }
         change(counted)
     }
@@ -90,7 +101,7 @@ impl Node {
         if bytes > 0 {
             let free = self.work(|node| node.replica.free_bytes()).await?;
             share.bytes = bytes;
-            self.count_intake(peer, commit, bytes, free)?;
+            self.count_intake(peer, commit, [bytes, bytes], free)?;
         }
         Ok(share)
     }
@@ -111,9 +122,14 @@ impl Node {
             let received = peer.caller.traffic().received;
             received.saturating_sub(std::mem::replace(&mut peer.state().counted_as_trees, received))
         };
+        let (id, author) = (commit.id(), &commit.summary.author);
         let count = || async {
             let free = self.work(|node| node.replica.free_bytes()).await?;
-            self.count_intake(peer, commit, newly_received().saturating_mul(copies), free)
+            let bytes = newly_received().saturating_mul(copies);
+            let whole = self.intake.update(author, |counted| {
+                *counted.trees.entry(id).and_modify(|sum| *sum = sum.saturating_add(bytes)).or_insert(bytes)
+            });
+            self.count_intake(peer, commit, [bytes, whole], free)
         };
         newly_received();
         count().await?;
@@ -128,9 +144,10 @@ impl Node {
         count().await.map(|()| fetched)
     }
 
-    fn count_intake(&self, peer: &Peer, commit: &Commit, bytes: u64, free: u64) -> Result<()> {
+    fn count_intake(&self, peer: &Peer, commit: &Commit, [bytes, whole]: [u64; 2], free: u64) -> Result<()> {
         let author = &commit.summary.author;
-        let (fits, taken) = self.intake.update(author, |it| (it.add(bytes, free), it.bytes));
+        let (fits, needed) =
+            self.intake.update(author, |it| (it.add(bytes, whole, free), it.room_needed(whole)));
         if fits {
             return Ok(());
         }
@@ -138,7 +155,7 @@ impl Node {
             peer.state().too_large.insert(commit.id());
         }
         let (name, id, needed, free) =
-            (self.replica.name(), commit.id().short(), taken.div_ceil(1 << 20), free >> 20);
+            (self.replica.name(), commit.id().short(), needed.div_ceil(1 << 20), free >> 20);
         let reason = format!(
             "{name} has no room for commit {id}: with it, {author}'s work of the last day needs {needed} MiB there, \
              and {free} MiB are free; the commit stays with its sender until there is room"
