@@ -8,18 +8,19 @@ its edits again. They reached mainline with no conflict.
 **Cause.** The edits had a new commit, which the revert did not name. On seeing the original in mainline, the van withdrew the
 original. It also took that commit for the work of a copy of itself, since its branch no longer had it.
 
-**Fix.** In part. Edits that are saved again are committed at once and alone, as a *stand-in*. If the originals turn up and the ledger
-shows a revert of each, the stand-in is withdrawn on each key that the crew has not written since. Otherwise the originals are.
+**Fix.** Edits that are saved again are committed at once and alone, as a *stand-in* whose message names its originals. A depot that has merged both
+a stand-in and a revert of its original withdraws the repeated writes, whatever has become of the van. See [the rule](../saving-edits-again.md).
 
-**Tests.** `a_revert_holds_although_the_van_has_saved_that_commit_again` and `a_late_original_does_not_undo_the_revert_of_its_stand_in` in
-`crates/larchdb/tests/no_damage_destroys_sound_work.rs`. `checks/open_bugs/rescue-undoes-a-revert.sh` is expected to fail.
+**Tests.** `a_revert_holds_whatever_the_van_does_after_its_rescue` and `a_revert_of_the_second_of_two_lost_commits_leaves_the_first` in
+`crates/larchdb/tests/no_damage/saved_again.rs`, and `a_revert_holds_although_the_van_has_saved_that_commit_again` and
+`a_late_original_does_not_undo_the_revert_of_its_stand_in` in `no_damage_destroys_sound_work.rs`. The tester's script failed in its four forms before the fix, and passes with it.
 
-**Cost.** The reverted values show until the van has seen the original in mainline and has sent again.
+**Cost.** The reverted values show for one step of mainline. On a depot of an earlier release, or where two lost commits wrote one key, they show until the van
+has seen the originals in mainline and has sent again.
 
-**What is left.** The revert is still undone if the rescue also took later commits that never left, if the van is restored from a backup
-first, if the stand-in is itself replaced, or on a key that was saved and undone since. Reverting the stand-in then takes the values back.
-The van cannot tell which of a stand-in's keys were the reverted commit's. A full fix has the stand-in name its originals, so that a
-depot's merge applies a revert to both. That is a new rule of merging.
+**What is left.** By field, a record that the crew edited again before the rescue is one write in the stand-in, which keeps the reverted field.
+`checks/open_bugs/rescue-undoes-a-revert-of-one-field.sh` is expected to fail.
 
 **What failed.** Saving the edits again as joins needs no record, but makes a conflict of every key of a commit that was never sent.
 The first fix always withdrew the stand-in. A tester showed that a late original then undid a revert or a correction of the stand-in.
+The second kept a record on the van, which a backup or a second rescue lost, and it caused D36.

@@ -1,15 +1,18 @@
-# D36. A rescue brings back values that the depot has corrected
+# D36. A rescue brought back values that the depot had corrected
 
-**Open.** Found by a tester of the fixes.
+**Found by** a tester of the fixes. The second fix of D30 brought it back, and e7d3cb9 has it too.
 
-**Breaks** P47. **A regression of 6070860:** f7a1187 is right. e7d3cb9 has it too.
+**How it showed.** A van's bundle arrived, and the depot corrected two of its keys and deleted a third. A read failed on the van during its next
+`bundle create`. After four good syncs all three keys were conflicts.
 
-A van's bundle arrives, and the depot corrects two of its keys and deletes a third. A read fails on the van during its next `bundle create`, and no byte is harmed.
-After four good syncs all three keys are conflicts on mainline, and `get` gives the replaced value as the provisional one. Nobody reverted anything, so the README's known issue does not cover it.
+**Cause.** The van withdrew the original, which the correction had replaced, and left the stand-in, which the correction never saw.
 
-**Cause.** `needless_stand_ins` now withdraws the stand-in only if the original was reverted. Otherwise it withdraws the original, which the correction had replaced, and
-leaves the stand-in, which the correction never saw. The choice has to be made for each key: where mainline has replaced the original, the stand-in must go.
+**Fix.** The van chooses for each key, by [one rule](../saving-edits-again.md). It keeps the original's change, or fetches it, to tell which keys the stand-in only repeats.
 
-The script fails every time, and passes with `CONTROL=1`.
+**Test.** `corrections_hold_although_the_van_has_saved_that_commit_again` in `crates/larchdb/tests/no_damage/saved_again.rs`, with errors that pass and
+with ruined nodes. It then reverts the correction, and expects the crew's values. The tester's script failed before the fix and passes with it.
 
-**Test.** `checks/open_bugs/rescue-revives-a-corrected-value.sh` is expected to fail. The fix that caused it was kept, since what it ended was worse: a reverted value came back with no conflict.
+**Cost.** The conflict shows until the van has seen the original in mainline and has sent again. If the van can still not read the original by then, as
+with a bad sector and only bundles, it cannot tell a repeat from a correction of its own. The conflict then stays.
+
+**What failed.** The first plan had the depot withdraw the stand-in where mainline had lost the value. The van would have withdrawn the original too.

@@ -1,20 +1,23 @@
-# D37. After a salvage, a sync plays the old saves again over the crew's later corrections
+# D37. After a salvage, a sync played the old saves again over the crew's corrections
 
-**Open.** Found by a tester of the fixes.
+**Found by** a tester of the fixes. The last fix of D23 brought the first cause in.
 
-**Breaks** P47 and P51. **A regression of 6070860:** f7a1187 and e7d3cb9 are right.
+**How it showed.** A sector of a van's log was lost, with a mainline in it. `salvage` brought back two later saves, and the crew corrected or reverted them.
+By the second sync both keys were conflicts with the old values.
 
-One sector of a van's log is lost, with a mainline in it. `salvage` brings back the later saves `note=wrong` and `gone=wrong`. The crew sees them, sets `note=right` and deletes `gone`, both with `--resolve`.
-The first sync delivers that. By the second, both keys are conflicts on mainline, and read as `wrong`. Every command succeeds.
+**Cause.** The later head waited for its mainline, and was then taken back a second time, whole. And if the saves were in a commit, salvage both joined
+their values and sent that commit, which the correction had not seen.
 
-**Cause.** A head that `awaits_mainline` stays in `HEADS_ASIDE` after its saves have been taken back. When a sync brings the mainline, `take_back_head` joins all of them again,
-and not just those that the first pass could not see.
+**Fix.** A head is taken back once. What only its mainline can show is set aside like any other unreadable edits, with the keys that are done.
+A commit whose values were joined is withdrawn, when it turns up, wherever the crew has done away with the value. See [the rule](../saving-edits-again.md).
 
-**A second cause,** with `BRANCH=1`, which f7a1187 has too. Making a branch commits the saves. Salvage joins their values, and also sends that commit, at once or when its parent comes.
-The crew's `--resolve` has not seen it, so the conflict reopens. That shows in all four sectors.
+Two more came out with it. The hidden edits waited for that very mainline, which a van is not sent once the depot has a newer one, so `sync` succeeded without
+them. Its nodes are now fetched. And salvage joined other crews' values from the lost mainline even where it knew the crew's own keys, so a later change to one became a conflict.
 
-The script fails every time in its first two sectors, and passes with `CONTROL=1`.
+**Tests.** `what_the_crew_corrects_after_a_salvage_stays_corrected` and `the_first_sync_after_a_salvage_delivers_all_that_the_lost_mainline_had_hidden` in
+`crates/larchdb/tests/no_damage/saved_again.rs`. The tester's script failed before the fix and passes with it.
 
-**It also undoes a revert** (P63): a variant of the script reverts the salvaged commit before the sync, and its values still reach mainline as conflicts. f7a1187 is right there too.
+**Cost.** If the lost sector also hides which keys the crew saved, every value that differs from the older mainline is still joined.
 
-**Test.** `checks/open_bugs/salvage-replays-old-saves.sh` is expected to fail. The fix that caused it was kept, since what it ended was worse: corrections were lost in silence.
+**What failed.** The hidden edits were first saved again as a cherry-pick. The branch still rested on the older mainline, which showed those very values,
+so nothing was saved. An existing test caught that, and they are now committed as joins.

@@ -2,6 +2,8 @@
 //! the night ends, and every confirmed edit has arrived or has been named as lost.
 #![allow(clippy::unwrap_used)]
 
+#[path = "no_damage/saved_again.rs"]
+mod saved_again;
 mod support;
 
 use std::collections::BTreeMap;
@@ -754,7 +756,7 @@ fn corrections_outlive_the_loss_of_the_mainline_that_they_were_made_on() {
             let arrived = states(&main_of(&depot));
             for (key, value) in [(key(0), Some("surveyed".into())), ("shed".into(), None)] {
                 let is_kept = arrived.get(key.as_bytes()).cloned().unwrap_or(vec![None]).contains(&value);
-                assert!(is_kept || !named.is_empty() && is_named(&named, &key), "{key}");
+                assert!(is_kept || !named.is_empty() && is_named(&named, &key), "{key}: {named}");
             }
         }
     }

@@ -5,12 +5,13 @@ use larch_tree::Tree;
 use larch_trust::Refusal;
 
 use super::arrivals::Order;
+use super::rescue::stand_ins::carry_reverts_over;
 use super::{HeadEdit, Lock, Replica, Snapshot};
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, Indexed, KeptLedger, MOST_PARENTS, Mainline, Retained,
     integrate, tables,
 };
-use crate::tables::{ACCEPTED, LAST_NUMBER, NEXT};
+use crate::tables::{ACCEPTED, LAST_NUMBER, NEXT, REPLACED};
 use crate::{Error, Result};
 
 /// The most edits in a step of mainline, unless it is one commit. Anything larger is a bulk load.
@@ -82,10 +83,16 @@ impl Replica {
             }
             Ok(step)
         };
-        while let merged @ 1.. = self.advance_mainline(&mut choose)? {
-            commits += merged;
+        loop {
+            while let merged @ 1.. = self.advance_mainline(&mut choose)? {
+                commits += merged;
+            }
+            let (replaced, main) = (REPLACED.keys(&self.session()?)?, self.follow_mainline()?);
+            // Each that has gone has left a withdrawal to merge.
+            if REPLACED.keys(&self.session()?)? == replaced {
+                return Ok(Integrated { commits, main });
+            }
         }
-        Ok(Integrated { commits, main: self.follow_mainline()? })
     }
 
     /// Stops mainline from waiting for commits that are lost for good, so that the commits made
@@ -170,6 +177,7 @@ impl Replica {
         let (new, Indexed { run, joins }) = merge(&session, old.mainline, &commits)?;
         let retained = self.retain(&session, &mut batch, old.mainline, new)?;
         self.install(&session, &mut batch, &retained)?;
+        carry_reverts_over(&session, &mut batch, new.ledger, &commits)?;
         NEXT.set(&mut batch, &old.mainline.id(), &new.id());
         tables::RUNS.set(&mut batch, &!retained.number, &run);
         if let Some(joins) = joins {
@@ -237,6 +245,7 @@ impl Replica {
     pub(crate) fn follow_mainline(&self) -> Result<Snapshot> {
         let mut edit = HeadEdit::begin(self, self.default_branch())?;
         edit.follow(current(&edit.session)?.mainline, &[])?;
+        edit.withdraw_replaced()?;
         edit.finish()
     }
 }

@@ -16,21 +16,30 @@ const FLUSH: Duration = Duration::from_millis(20);
 impl Node {
     /// Mends this replica's damaged nodes from the peer on `link`, gets round those in unsent work, and reports
     /// what is still damaged.
-    pub async fn repair(&self, mut link: Link) -> Result<Verified> {
+    pub async fn repair(&self, link: Link) -> Result<Verified> {
+        let mending = async |peer: &Peer| self.repair_from(peer, self.find_damage().await?).await;
+        self.rescue(self.visit_to_mend(link, mending).await?).await?;
+        self.work(|node| node.replica.verify()).await
+    }
+
+    /// The usual talk reads ledgers and commits, and any of those may be what is damaged. So this has none.
+    pub(super) async fn visit_to_mend<T>(
+        &self,
+        mut link: Link,
+        mending: impl AsyncFnOnce(&Peer) -> Result<T>,
+    ) -> Result<T> {
         let caller = link.caller.clone();
-        // The usual talk reads ledgers and commits, and any of those may be what is damaged.
-        let mending = async move {
+        let visit = async move {
             let peer = self.greet(&mut link).await?;
             let ignoring = async { while link.incoming.recv().await.is_some() {} };
             tokio::select! { biased;
-                left = async { self.repair_from(&peer, self.find_damage().await?).await } => left,
+                done = mending(&peer) => done,
                 () = ignoring => Err(closed(&peer.caller)),
             }
         };
-        let left = mending.await;
+        let done = visit.await;
         timeout(FLUSH, caller.finished()).await.ok();
-        self.rescue(left?).await?;
-        self.work(|node| node.replica.verify()).await
+        done
     }
 
     /// Runs `errand` while talking with the peer, then hangs up.

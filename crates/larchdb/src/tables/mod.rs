@@ -139,9 +139,9 @@ schema! {
     ORDERS_ASIDE = "aside/order/", u64 => arrivals::Order;
     /// By the name of a record that waits for its reads to succeed. The store knows this prefix.
     UNREAD_RECORDS = "aside/record/", Bytes => rescue::UnreadRecord;
-    /// Commits that hold the edits of [`REPLACED`] ones.
-    STAND_INS = "aside/stand-in/", CommitId => rescue::StandIn;
-    /// This replica's commits that a rescue has turned back into saves.
+    /// There from when work is set aside until a depot has been asked for its nodes.
+    UNASKED = "aside/unasked", () => ();
+    /// Commits whose edits are in others too, and that are withdrawn once the default branch has them.
     REPLACED = "replaced/", CommitId => rescue::Replaced, SetAside;
     /// Those of them whose keys could not all be read.
     UNREAD_COMMITS = "aside/unread/", CommitId => rescue::Unread;

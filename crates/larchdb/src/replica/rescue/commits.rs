@@ -5,13 +5,16 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::ranges::{Gap, around, readable_ledger, unreadable};
+use super::stand_ins::{Arrived, union};
 use super::{Losses, unless_damaged, updates_in, with_updates};
+use crate::encoding::digest;
 use crate::history::{
     BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, State, Stored, Update, Version, tables,
 };
@@ -20,11 +23,16 @@ use crate::streams::batches;
 use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, INBOX_ASIDE, REPLACED, REPLACED_ASIDE, UNREAD_COMMITS};
 use crate::{Error, Replica, Result};
 
-/// The keys on which saves have taken a commit's place. It need not have written them all.
+/// The keys on which saves have taken a commit's place. It need not have written them all. A key that was saved again as
+/// a join has the [`token`] of that value, and the commit is needed there for as long as the branch shows it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Replaced {
     #[serde(skip)]
     pub(super) keys: Tree,
+}
+
+pub(super) fn token(value: &Option<Bytes>) -> Bytes {
+    Bytes::copy_from_slice(&digest("larch saved again", value).0)
 }
 
 impl Stored for Replaced {
@@ -56,9 +64,7 @@ impl Replica {
         let session = edit.session.clone();
         let Some(Replaced { keys: aside }) = REPLACED_ASIDE.get(&session, &id)? else { return Ok(()) };
         let keys = REPLACED.get(&session, &id)?.map_or(Tree::EMPTY, |replaced| replaced.keys);
-        let keys =
-            keys.apply(&session, aside.range(&session, KeyRange::ALL).map_ok(|(key, _)| Edit::put(key, "")))?;
-        REPLACED.set(&mut edit.batch, &id, &Replaced { keys });
+        REPLACED.set(&mut edit.batch, &id, &Replaced { keys: union(&session, keys, aside)? });
         REPLACED_ASIDE.remove(&mut edit.batch, &id);
         edit.finish().map(drop)
     }
@@ -69,7 +75,10 @@ impl Replica {
         let session = edit.session.clone();
         let Some(Unread { change, working, .. }) = UNREAD_COMMITS.get(&session, &id)? else { return Ok(()) };
         // A commit that has arrived is itself what holds its uncorrected edits, since those were not saved again.
-        let (replaced, has_arrived) = (REPLACED.get(&session, &id)?, edit.has(id)?);
+        let later =
+            UNREAD_COMMITS.all(&session).filter_ok(|(other, it)| *other >= id && it.working == working);
+        let arrived = Arrived::among(&edit, &later.map_ok(|(id, _)| id).try_collect::<_, Vec<_>, _>()?)?;
+        let replaced = REPLACED.get(&session, &id)?;
         let is_waiting =
             EDITS_ASIDE.all(&session).process_results(|mut all| all.any(|(_, it)| it.branch == edit.name))?;
         if is_waiting {
@@ -80,7 +89,7 @@ impl Replica {
             let (batch, mut more) = (batch?, Vec::new());
             let states = working.states(&session, &batch.iter().map(|it| it.key.clone()).collect_vec())?;
             for (update, state) in batch.into_iter().zip(states) {
-                if !has_arrived || !state?.reads_like(&update.new) {
+                if arrived.suppliers(&session, &update.key, &state?)?.is_empty() {
                     more.push(Ok(Edit::put(update.key, "")));
                 }
             }
@@ -173,23 +182,28 @@ impl HeadEdit<'_> {
         Ok(self.head.mainline.ledger.has_merged(&self.session, id)? || self.pending()?.contains(&id))
     }
 
-    /// Withdraws each commit that a rescue has replaced with saves, and that has reached the branch all the same.
+    /// Withdraws each commit that has been saved again, and that has reached the branch all the same.
     pub(crate) fn withdraw_replaced(&mut self) -> Result<()> {
-        let (session, stand_ins) = (self.session.clone(), self.needless_stand_ins()?);
-        let mut withdrawn = Vec::from_iter(stand_ins.iter().map(|(id, _, keys)| (*id, *keys)));
+        let (session, mut due) = (self.session.clone(), Vec::new());
         for item in REPLACED.all(&session) {
-            let (id, Replaced { mut keys }) = item?;
+            let (id, Replaced { keys }) = item?;
             if self.has(id)? {
-                for (.., repeated) in stand_ins.iter().filter(|(_, originals, _)| originals.contains(&id)) {
-                    keys = keys.apply(
-                        &session,
-                        repeated.range(&session, KeyRange::ALL).map_ok(|(key, _)| Edit::delete(key)),
-                    )?;
+                // As it stood before this edit, and so without that commit.
+                let shown = tables::BRANCHES.get(&session, &self.name)?.unwrap_or_default().working;
+                let joins = keys.range(&session, KeyRange::ALL).filter_ok(|(_, value)| !value.is_empty());
+                let mut needed = Vec::new();
+                for join in joins {
+                    let (key, value) = join?;
+                    let is_shown = shown.state(&session, &key)?.values().map(token).contains(&value);
+                    needed.extend(is_shown.then_some(Ok(Edit::delete(key))));
                 }
-                withdrawn.push((id, keys));
+                due.push((id, keys.apply(&session, needed)?));
                 REPLACED.remove(&mut self.batch, &id);
             }
         }
+        let mut rest = due.clone();
+        let withdrawn =
+            unless_damaged(self.giving_way(&mut rest))?.map_or(due, |found| [found, rest].concat());
         for (id, keys) in withdrawn {
             let marked =
                 keys.range(&session, KeyRange::ALL).map_ok(|(key, _)| (key, Mark::Withdraw(vec![id])));

@@ -4,12 +4,13 @@
 //! one is made good from another. Failing that, the edits around it are kept, and the keys in between are named.
 //! What could not be read is [set aside](set_aside), and never destroyed.
 
+mod asking;
 mod commits;
 mod ranges;
 pub(crate) mod salvage;
 pub(crate) mod set_aside;
 mod spare;
-mod stand_ins;
+pub(super) mod stand_ins;
 mod within;
 
 use std::ops::Bound;
@@ -24,10 +25,9 @@ use set_aside::Origin;
 
 pub(crate) use self::commits::{Replaced, Unread};
 pub(crate) use self::spare::UnreadRecord;
-pub(crate) use self::stand_ins::StandIn;
 use super::{HeadEdit, Replica, undo};
-use crate::history::{BranchHead, Change, Update, Version, plain_record, tables};
-use crate::tables::{LOST, REPLACED, UNREAD_COMMITS};
+use crate::history::{BranchHead, Change, HeldCommit, Update, Version, plain_record, tables};
+use crate::tables::{COMMITS_ASIDE, LOST, REPLACED, UNASKED, UNREAD_COMMITS};
 use crate::{Error, Result};
 
 /// Whether a rescue may go on without what it cannot read. A peer that is in reach is asked first.
@@ -122,11 +122,20 @@ impl Replica {
             return Ok(());
         }
         let (mut named, saves) = (gaps.clone(), Change { before: old.sealed, after: old.working });
-        let originals = spoilt.iter().filter(|_| edit.is_home()).map(|held| held.id).collect_vec();
+        let originals = if edit.is_home() { stand_ins::originals_of(&session, &spoilt)? } else { Vec::new() };
         if !originals.is_empty() {
             let changes = spoilt.iter().map(|held| held.change).chain([work, saves]);
             let replaced = Replaced { keys: keys_of(&session, changes, &gaps)? };
             spoilt.iter().for_each(|held| REPLACED.set(&mut edit.batch, &held.id, &replaced));
+            // Their changes tell what the stand-in only repeats, if they can be read or fetched by then.
+            for held in &spoilt {
+                COMMITS_ASIDE.set(
+                    &mut edit.batch,
+                    &held.id,
+                    &HeldCommit { arrived: self.now(), ..held.clone() },
+                );
+            }
+            UNASKED.set(&mut edit.batch, &(), &());
             named.extend(commits::unknown_keys(&session, &spoilt, saves)?);
             for held in spoilt.iter().filter(|_| !named.is_empty()) {
                 let unread = Unread { time: self.now(), change: held.change, working: old.working };
@@ -135,7 +144,7 @@ impl Replica {
         }
         if !named.is_empty() {
             let origin =
-                Origin { left_at: Some(edit.moment()?), commits: originals.clone(), sealed: old.sealed };
+                Origin { left_at: Some(edit.moment()?), commits: originals.clone(), ..Origin::default() };
             edit.set_aside(Change { before: working, after: old.working }, named, origin)?;
         }
         let needed = pending_on_others(&session, name)?;
@@ -148,7 +157,7 @@ impl Replica {
             let mut edit = HeadEdit::begin(self, name)?;
             // A save that has come between would be taken for an edit of the originals.
             if edit.head.working == working {
-                edit.seal_stand_in(originals, saves)?;
+                edit.seal_stand_in(&originals)?;
             }
             edit.finish()?;
         }

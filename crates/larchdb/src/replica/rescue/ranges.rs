@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use larch_store::Session;
+use larch_store::{Damage, Session};
 use larch_tree::{KeyRange, Kind, Link, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +47,7 @@ impl fmt::Display for Gap {
 pub fn unreadable(nodes: &dyn Nodes, base: Version, version: Version) -> Result<Vec<Gap>> {
     let mut gaps = Vec::new();
     for (base, tree) in [(base.contents, version.contents), (base.conflicts, version.conflicts)] {
-        let mut search = Search { nodes, base, gaps: &mut gaps };
-        tree.root().map_or(Ok(()), |root| search.descend(root, Gap::default()))?;
+        gaps.extend(Search::through(nodes, base, tree)?.gaps);
     }
     // Long sides are not stored in the order of their keys.
     if gaps.is_empty() && base.long_sides != version.long_sides {
@@ -63,6 +62,12 @@ pub fn unreadable(nodes: &dyn Nodes, base: Version, version: Version) -> Result<
     }
     gaps.sort();
     Ok(gaps)
+}
+
+/// The nodes that `base` lacks and that cannot be read, as a peer is asked for them. It looks first in that `record`.
+pub fn damage_in(nodes: &dyn Nodes, base: Tree, root: Tree, record: &Bytes) -> Result<Vec<Damage>> {
+    let damage = |(link, path)| Damage { link, root, path, record: record.clone() };
+    Ok(Search::through(nodes, base, root)?.damaged.into_iter().map(damage).collect())
 }
 
 /// `version` in nodes that can all be read, if it differs from the sound `base` in none that cannot.
@@ -117,10 +122,17 @@ pub fn around(gaps: &[Gap]) -> Vec<KeyRange> {
 struct Search<'a> {
     nodes: &'a dyn Nodes,
     base: Tree,
-    gaps: &'a mut Vec<Gap>,
+    path: Vec<u32>,
+    gaps: Vec<Gap>,
+    damaged: Vec<(Link, Vec<u32>)>,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    fn through(nodes: &'a dyn Nodes, base: Tree, tree: Tree) -> Result<Search<'a>> {
+        let mut search = Search { nodes, base, path: Vec::new(), gaps: Vec::new(), damaged: Vec::new() };
+        tree.root().map_or(Ok(()), |root| search.descend(root, Gap::default())).map(|()| search)
+    }
+
     fn descend(&mut self, link: Link, keys: Gap) -> Result<()> {
         if self.is_in_base(&link, &keys)? {
             return Ok(());
@@ -129,18 +141,25 @@ impl Search<'_> {
             if self.gaps.last() != Some(&keys) {
                 self.gaps.push(keys);
             }
+            self.damaged.push((link, self.path.clone()));
             return Ok(());
         };
+        let mut children = Vec::new();
         if link.kind == Kind::Value {
-            return node.children().try_for_each(|part| self.descend(part, keys.clone()));
-        }
-        let mut after = keys.after;
-        for index in 0..node.entry_count() {
-            let through = Some(Bytes::copy_from_slice(node.key(index)));
-            if let Some(child) = node.child(index) {
-                self.descend(child, Gap { after, through: through.clone() })?;
+            children.extend(node.children().map(|part| (part, keys.clone())));
+        } else {
+            let mut after = keys.after;
+            for index in 0..node.entry_count() {
+                let through = Some(Bytes::copy_from_slice(node.key(index)));
+                children
+                    .extend(node.child(index).map(|child| (child, Gap { after, through: through.clone() })));
+                after = through;
             }
-            after = through;
+        }
+        for (step, (child, keys)) in (0..).zip(children) {
+            self.path.push(step);
+            self.descend(child, keys)?;
+            self.path.pop();
         }
         Ok(())
     }

@@ -5,14 +5,15 @@ use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::ranges::{Gap, around, unreadable};
+use super::ranges::{Gap, around, readable_version, unreadable};
+use super::stand_ins::Arrived;
 use super::{Lost, unless_damaged, with_updates};
 use crate::encoding::digest;
-use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, Version, tables};
+use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, copies, current, days};
 use crate::tables::{
     ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LOST, MOVES, ORDERS_ASIDE,
-    REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, STAND_INS, TAGS_ASIDE, UNREAD_COMMITS, WENT_BACK,
+    REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, TAGS_ASIDE, UNASKED, UNREAD_COMMITS, WENT_BACK,
 };
 use crate::{Replica, Result};
 
@@ -28,7 +29,7 @@ pub struct Edits {
     gaps: Vec<Gap>,
     origin: Origin,
     #[serde(skip)]
-    change: Change,
+    pub(super) change: Change,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,9 +38,11 @@ pub(super) struct Origin {
     pub left_at: Option<Moment>,
     /// Those that held some of the edits, and may have been sent.
     pub commits: Vec<CommitId>,
-    /// The version after them.
+    /// Whether a salvage found the edits. Their change may then begin at a mainline that cannot be read either.
+    pub is_salvaged: bool,
+    /// The keys that the salvage has brought back already. The crew has seen those, so they never come again.
     #[serde(skip)]
-    pub sealed: Version,
+    pub done: Tree,
 }
 
 /// Where a branch stands. Its values would not do, since a key that was written and put back looks untouched.
@@ -51,15 +54,43 @@ pub(super) struct Moment {
 }
 
 impl Edits {
+    /// The change, unless its start cannot be read. The current mainline may have that in other nodes.
+    fn with_a_readable_start(&self, session: &Session) -> Result<Option<Change>> {
+        if !self.origin.is_salvaged {
+            return Ok(Some(self.change));
+        }
+        let Change { before, after } = self.change;
+        let Some(before) = readable_version(session, current(session)?.mainline.version, before)? else {
+            return Ok(None);
+        };
+        Ok(Some(Change { before, after: readable_version(session, before, after)?.unwrap_or(after) }))
+    }
+
+    /// They are back, so they are no longer lost.
+    fn forget(&self, session: &Session, batch: &mut Batch, id: Hash) -> Result<()> {
+        EDITS_ASIDE.remove(batch, &id);
+        let Lost(mut untold) = LOST.get(session, &self.branch)?.unwrap_or_default();
+        untold.retain(|gap| !self.gaps.contains(gap));
+        match untold.is_empty() {
+            true => LOST.remove(batch, &self.branch),
+            false => LOST.set(batch, &self.branch, &Lost(untold)),
+        }
+        Ok(())
+    }
+
     fn is_readable(&self, session: &Session) -> Result<bool> {
-        let gaps = unless_damaged(unreadable(session, self.change.before, self.change.after))?;
-        Ok(gaps.is_some_and(|gaps| gaps.is_empty()))
+        let gaps = || {
+            self.with_a_readable_start(session)?
+                .map(|it| unreadable(session, it.before, it.after))
+                .transpose()
+        };
+        Ok(unless_damaged(gaps())?.flatten().is_some_and(|gaps| gaps.is_empty()))
     }
 }
 
 impl Stored for Edits {
     fn trees(&mut self) -> Vec<&mut Tree> {
-        self.change.trees_mut().chain(self.origin.sealed.trees_mut()).collect()
+        self.change.trees_mut().chain([&mut self.origin.done]).collect()
     }
 }
 
@@ -91,6 +122,7 @@ impl HeadEdit<'_> {
         if change.before == change.after {
             return Ok(());
         }
+        UNASKED.set(&mut self.batch, &(), &());
         let id = digest("larch set aside", &(&self.name, change.roots()));
         EDITS_ASIDE.set(
             &mut self.batch,
@@ -101,20 +133,29 @@ impl HeadEdit<'_> {
     }
 
     /// Saves all that can be read of `change`, and returns the rest with its gaps. Where a key has changed since, or
-    /// `may_be_stale`, the two values are a conflict. If they are to be `alone`, the crew's own saves are committed first.
+    /// `may_be_stale`, the two values are a conflict. What the branch has from their `origin` is not saved again.
     pub(super) fn take_back(
         &mut self,
         mut change: Change,
         may_be_stale: bool,
-        alone: bool,
+        origin: &Origin,
     ) -> Result<(Change, Vec<Gap>)> {
         let session = self.session.clone();
         let (gaps, mut readable) = (unreadable(&session, change.before, change.after)?, change.before);
         for range in around(&gaps) {
             readable = with_updates(&session, readable, change, range)?;
         }
-        if readable != change.before {
-            if alone {
+        let arrived = Arrived::among(self, &origin.commits)?;
+        let if_wanted = |update: Update| {
+            let is_done = origin.done.get(&session, &update.key)?.is_some();
+            Ok((!is_done && arrived.suppliers(&session, &update.key, &update.new)?.is_empty())
+                .then_some(update))
+        };
+        let found = Change { before: change.before, after: readable }.updates(&session);
+        let mut wanted = found.map(|update| update.and_then(if_wanted)).flatten_ok().peekable();
+        if wanted.peek().is_some() {
+            // A stand-in holds none of the crew's own saves.
+            if !origin.commits.is_empty() {
                 self.seal("")?;
             }
             // With no old value to replace, a pick joins.
@@ -123,11 +164,14 @@ impl HeadEdit<'_> {
                 false => update,
             };
             let moves = self.head.moves;
-            self.pick(Change { before: change.before, after: readable }.updates(&session).map_ok(doubted))?;
+            self.pick(wanted.map_ok(doubted))?;
             // It is no save of the crew's, so `undo` must pass over it.
             MOVES.remove(&mut self.batch, &(self.name.clone(), moves));
             RESTATED_BY.remove(&mut self.batch, &(self.name.clone(), moves));
             self.head.moves = moves;
+            if !origin.commits.is_empty() {
+                self.seal_stand_in(&origin.commits)?;
+            }
         }
         change.before = readable;
         Ok((change, gaps))
@@ -202,29 +246,31 @@ impl Replica {
     fn take_back_edits(&self, id: Hash, branch: &str) -> Result<()> {
         let session = self.session()?;
         if !tables::BRANCHES.has(&session, &branch.into())? {
-            // Whoever deleted it could not see these edits, so it comes back with them.
-            let Some(Edits { change, .. }) = EDITS_ASIDE.get(&session, &id)? else { return Ok(()) };
-            if !unreadable(&session, change.before, change.after)?.is_empty() {
-                return Ok(());
+            let Some(edits) = EDITS_ASIDE.get(&session, &id)? else { return Ok(()) };
+            let change = edits.with_a_readable_start(&session)?;
+            let (Some(change), true) = (change, edits.is_readable(&session)?) else { return Ok(()) };
+            let seen =
+                change.updates(&session).map(|update| Ok(edits.origin.done.get(&session, &update?.key)?));
+            if seen.process_results::<_, _, crate::Error, _>(|mut seen| seen.all(|it| it.is_some()))? {
+                let mut batch = Batch::default();
+                edits.forget(&session, &mut batch, id)?;
+                return Ok(session.commit(batch)?);
             }
+            // Whoever deleted it could not see these edits, so it comes back with them.
             self.make_branch_if_missing(&branch.into())?;
         }
         let mut edit = HeadEdit::begin(self, branch)?;
-        let Some(edits) = EDITS_ASIDE.get(&edit.session, &id)? else { return Ok(()) };
+        let Some(mut edits) = EDITS_ASIDE.get(&edit.session, &id)? else { return Ok(()) };
+        let Some(change) = edits.with_a_readable_start(&edit.session)? else { return Ok(()) };
         let may_be_stale = edits.origin.left_at != Some(edit.moment()?);
-        let Origin { commits, sealed, .. } = edits.origin.clone();
-        let (rest, _) = edit.take_back(edits.change, may_be_stale, !commits.is_empty())?;
-        if rest != edits.change && !commits.is_empty() {
-            edit.seal_stand_in(commits, Change { before: sealed, after: edits.change.after })?;
+        let shown = edit.head.working;
+        let (rest, _) = edit.take_back(change, may_be_stale, &edits.origin)?;
+        if edits.origin.is_salvaged {
+            let (part, is_last) = (Change { after: rest.before, ..change }, rest.before == rest.after);
+            edits.origin.done = edit.join_late_put_backs(part, shown, is_last, &edits.origin)?;
         }
         if rest.before == rest.after {
-            EDITS_ASIDE.remove(&mut edit.batch, &id);
-            let Lost(mut untold) = LOST.get(&edit.session, &edit.name)?.unwrap_or_default();
-            untold.retain(|gap| !edits.gaps.contains(gap));
-            match untold.is_empty() {
-                true => LOST.remove(&mut edit.batch, &edit.name),
-                false => LOST.set(&mut edit.batch, &edit.name, &Lost(untold)),
-            }
+            edits.forget(&edit.session, &mut edit.batch, id)?;
             tracing::warn!(branch, "saves that could not be read can be now, and are back on their branch");
         } else if rest != edits.change {
             let left_at = (!may_be_stale).then_some(edit.moment()?);
@@ -262,9 +308,6 @@ impl Replica {
             let (id, _) = item?;
             COMMITS_ASIDE.remove(&mut batch, &id);
             INBOX_ASIDE.remove(&mut batch, &id);
-        }
-        for item in STAND_INS.all(&session).filter_ok(|(_, stand_in)| is_tight || is_old(stand_in.time)) {
-            STAND_INS.remove(&mut batch, &item?.0);
         }
         for number in ORDERS_ASIDE.keys(&session)? {
             if is_tight || ARRIVALS.get(&session, &(number + 1))?.is_some_and(|next| is_old(next.time)) {

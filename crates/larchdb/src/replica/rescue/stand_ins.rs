@@ -1,95 +1,217 @@
 //! Commits that hold the edits of others, which could not be read and may have been sent all the same.
 //!
-//! If those turn up, the edits are in mainline twice, and one of the two is withdrawn on each key. As a rule that is the
-//! original, since others may have reverted or replaced the stand-in. If it is the original that was reverted, the
-//! stand-in is withdrawn on the keys that the crew has not corrected.
+//! If those *originals* turn up, the edits are in mainline twice. The stand-in's author then withdraws one of the two on
+//! each key: the original, unless others have reverted or replaced it. Only the author chooses, so no key loses both.
+//!
+//! That may be days later, or never. So a stand-in's message names its originals, and a depot that merges a revert of
+//! one withdraws the same writes of the stand-in.
 
+use bytes::Bytes;
 use itertools::Itertools;
-use larch_tree::{Edit, Tree};
-use serde::{Deserialize, Serialize};
+use larch_store::{Batch, Session};
+use larch_tree::{Edit, KeyRange, Tree};
 
-use super::unless_damaged;
+use super::{Replaced, unless_damaged};
 use crate::Result;
-use crate::history::{Change, CommitId, Stored, Update, tables};
-use crate::replica::HeadEdit;
+use crate::history::{CommitId, HeldCommit, Ledger, Mark, State, Summary, Update, revert_message, tables};
+use crate::replica::{HeadEdit, held};
 use crate::streams::batches;
-use crate::tables::STAND_INS;
+use crate::tables::{COMMITS_ASIDE, REPLACED};
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct StandIn {
-    pub(super) time: u64,
-    originals: Vec<CommitId>,
-    /// The crew's saves after the originals, which the stand-in holds too.
-    #[serde(skip)]
-    saves: Change,
+const MESSAGE: &str = "Edits that were saved again after damage to";
+/// As many as fit in a message. The oldest are the likeliest to have been sent.
+const MOST_NAMED: usize = 160;
+
+/// The short ids of a stand-in's originals. Any other commit has none.
+fn named(summary: &Summary) -> impl Iterator<Item = &str> {
+    summary.message.strip_prefix(MESSAGE).into_iter().flat_map(str::split_whitespace)
 }
 
-impl Stored for StandIn {
-    fn trees(&mut self) -> Vec<&mut Tree> {
-        self.saves.trees_mut().collect()
+fn names(summary: &Summary, id: CommitId) -> bool {
+    named(summary).contains(id.short().as_str())
+}
+
+/// The `spoilt` commits, and those that they stood in for.
+pub(super) fn originals_of(session: &Session, spoilt: &[HeldCommit]) -> Result<Vec<CommitId>> {
+    let mut earlier = REPLACED.keys(session)?;
+    earlier.retain(|id| spoilt.iter().any(|held| names(&held.commit.summary, *id)));
+    Ok(earlier.into_iter().chain(spoilt.iter().map(|held| held.id)).sorted().collect())
+}
+
+/// Those of some originals that have reached a branch after all, newest first.
+pub(super) struct Arrived(Option<Vec<HeldCommit>>);
+
+impl Arrived {
+    /// It knows nothing unless it has all of their changes.
+    pub fn among(edit: &HeadEdit, originals: &[CommitId]) -> Result<Arrived> {
+        let mut found = Vec::new();
+        for id in originals.iter().sorted().rev() {
+            if edit.has(*id)? {
+                match tables::COMMITS.get(&edit.session, id)?.or(COMMITS_ASIDE.get(&edit.session, id)?) {
+                    Some(held) if named(&held.commit.summary).next().is_some() => {}
+                    held => found.push(held),
+                }
+            }
+        }
+        Ok(Arrived(found.into_iter().collect()))
+    }
+
+    /// Those that wrote `key`, if the newest of them left it in `state`. Saving that again would add nothing.
+    pub fn suppliers(&self, session: &Session, key: &Bytes, state: &State) -> Result<Vec<CommitId>> {
+        let mut writers = Vec::new();
+        for held in self.0.iter().flatten() {
+            let read = || held.change.updates_of(session, std::slice::from_ref(key))?.next().transpose();
+            match unless_damaged(read())?.map(Option::flatten) {
+                Some(None) => {}
+                Some(Some(update)) if !writers.is_empty() || written(&update).reads_like(state) => {
+                    writers.push(held.id)
+                }
+                _ => return Ok(Vec::new()),
+            }
+        }
+        Ok(writers)
     }
 }
 
 impl HeadEdit<'_> {
-    /// Commits the branch's saves, which are nothing but the edits of `originals` and the later `saves`.
-    pub(super) fn seal_stand_in(&mut self, originals: Vec<CommitId>, saves: Change) -> Result<()> {
-        if let Some(id) = self.seal("Edits that were saved again after damage")? {
-            STAND_INS.set(&mut self.batch, &id, &StandIn { time: self.replica.now(), originals, saves });
-        }
-        Ok(())
+    /// Commits the branch's saves, which are nothing but the edits of `originals` and the saves after those.
+    pub(super) fn seal_stand_in(&mut self, originals: &[CommitId]) -> Result<()> {
+        let names = originals.iter().take(MOST_NAMED).map(CommitId::short).join(" ");
+        self.seal(&format!("{MESSAGE} {names}")).map(drop)
     }
 
-    /// The stand-ins whose originals have all arrived and been reverted, each with those and the keys on which it only repeats them.
-    pub(super) fn needless_stand_ins(&mut self) -> Result<Vec<(CommitId, Vec<CommitId>, Tree)>> {
-        let (session, mut found) = (self.session.clone(), Vec::new());
-        for item in STAND_INS.all(&session) {
-            let (id, StandIn { originals, saves, .. }) = item?;
-            let arrived: Vec<bool> = originals.iter().map(|id| self.has(*id)).try_collect()?;
-            // One that arrives alone is withdrawn on every key, after which the stand-in is needed for good.
-            if arrived.contains(&true) {
-                STAND_INS.remove(&mut self.batch, &id);
+    /// The keys on which each stand-in gives way, because it only repeats an original that others have reverted or
+    /// replaced. They are taken out of `due`, which has the keys on which each original would be withdrawn.
+    pub(super) fn giving_way(&self, due: &mut [(CommitId, Tree)]) -> Result<Vec<(CommitId, Tree)>> {
+        let (session, mut found) = (&self.session, Vec::new());
+        let Some(lowest) = due.iter().map(|(id, _)| id.height).min() else { return Ok(found) };
+        let (replaced, merged) =
+            (REPLACED.keys(session)?, concerning(session, self.head.mainline.ledger, lowest)?);
+        // A van has only the ledger to go by. A false message does no harm, since the originals then hold the edits.
+        let is_reverted = |id| merged.iter().any(|(_, it)| it.message.starts_with(&revert_message(id)));
+        for id in merged.iter().map(|(id, _)| *id).chain(self.pending()?).filter(|id| !replaced.contains(id))
+        {
+            let Some(stand_in) = tables::COMMITS.get(session, &id)? else { continue };
+            let summary = &stand_in.commit.summary;
+            let originals = replaced.iter().copied().filter(|id| names(summary, *id)).collect_vec();
+            // Once one has been withdrawn, the stand-in is needed for good.
+            let are_all_left = !originals.is_empty() && originals.len() == named(summary).count();
+            if !are_all_left || summary.author != self.replica.name() {
+                continue;
             }
-            if !arrived.contains(&false) && self.has(id)? && self.are_reverted(&originals)? {
-                found
-                    .extend(unless_damaged(self.repeated_keys(id, saves))?.map(|keys| (id, originals, keys)));
-            }
+            let arrived = Arrived::among(self, &originals)?;
+            let mut needless = |update: Update| {
+                let suppliers = arrived.suppliers(session, &update.key, &written(&update))?;
+                let Some(newest) = suppliers.first() else { return Ok(None) };
+                let sides = self.head.sealed.state(session, &update.key)?.sides(None);
+                let is_a_side = |id: &CommitId| sides.iter().any(|side| side.commits.contains(&id.short()));
+                let mut gives_way = is_reverted(*newest) || is_a_side(&id) && !is_a_side(newest);
+                let mut spared = due.iter_mut().filter(|(id, _)| suppliers.contains(id)).collect_vec();
+                for (_, keys) in &spared {
+                    gives_way &= keys.get(session, &update.key)?.is_some();
+                }
+                for (_, keys) in spared.iter_mut().filter(|_| gives_way) {
+                    *keys = keys.apply(session, [Ok(Edit::delete(update.key.clone()))])?;
+                }
+                Ok(gives_way.then_some(update.key))
+            };
+            found.push((id, keys_where(session, &stand_in, &mut needless)?));
         }
         Ok(found)
     }
+}
 
-    /// A van has only the ledger to go by. A false message does no harm, since the originals then hold the edits.
-    fn are_reverted(&self, originals: &[CommitId]) -> Result<bool> {
-        let lowest = originals.iter().map(|id| id.height).min().unwrap_or(0);
-        let mut standing = originals.to_vec();
-        for item in self.head.mainline.ledger.commits(&self.session, &[]).rev() {
-            let (id, summary) = item?;
-            if id.height <= lowest {
-                break;
-            }
-            standing
-                .retain(|original| !summary.message.starts_with(&crate::history::revert_message(*original)));
-        }
-        Ok(standing.is_empty())
+/// For a depot that has merged `step` into `ledger`. Where that has brought a stand-in and a revert of its original
+/// together, it notes the writes that the stand-in repeats, for [`withdraw_replaced`](HeadEdit::withdraw_replaced).
+pub fn carry_reverts_over(
+    session: &Session,
+    batch: &mut Batch,
+    ledger: Ledger,
+    step: &[HeldCommit],
+) -> Result<()> {
+    let mut heights = Vec::new();
+    for held in step {
+        heights
+            .extend(named(&held.commit.summary).filter_map(|id| id.split_once('-')?.0.parse::<u32>().ok()));
+        heights.extend(target_of(session, held)?.map(|id| id.height));
     }
+    let Some(lowest) = heights.into_iter().min() else { return Ok(()) };
+    let merged = concerning(session, ledger, lowest)?;
+    let is_new = |id: &CommitId| step.iter().any(|held| held.id == *id);
+    for (id, summary) in merged.iter().filter(|(_, it)| named(it).next().is_some()) {
+        let mut originals = Vec::new();
+        for (revert, _) in merged.iter().filter(|(other, it)| is_revert(it) && (is_new(id) || is_new(other)))
+        {
+            let target = target_of(session, &held(session, *revert)?)?.filter(|it| names(summary, *it));
+            originals.extend(target.map(|it| tables::COMMITS.get(session, &it)).transpose()?.flatten());
+        }
+        originals.retain(|original| original.author() == summary.author);
+        if originals.is_empty() {
+            continue;
+        }
+        let mut repeated = |update: Update| {
+            for original in &originals {
+                let first = original.change.updates_of(session, std::slice::from_ref(&update.key))?.next();
+                // Otherwise it may hold an earlier original's write too, and only its author knows if that is needed.
+                let is_oldest = named(summary).next() == Some(&original.id.short());
+                let is_same = |it: Update| {
+                    (is_oldest || it.old.reads_like(&update.old))
+                        && written(&it).reads_like(&written(&update))
+                };
+                if first.transpose()?.flatten().is_some_and(is_same) {
+                    return Ok(Some(update.key));
+                }
+            }
+            Ok(None)
+        };
+        let keys = keys_where(session, &held(session, *id)?, &mut repeated)?;
+        let earlier = REPLACED.get(session, id)?.map_or(Tree::EMPTY, |it| it.keys);
+        REPLACED.set(batch, id, &Replaced { keys: union(session, keys, earlier)? });
+    }
+    Ok(())
+}
 
-    fn repeated_keys(&self, id: CommitId, saves: Change) -> Result<Tree> {
-        let session = &self.session;
-        let Some(stand_in) = tables::COMMITS.get(session, &id)? else { return Ok(Tree::EMPTY) };
-        let mut later = vec![saves, Change { before: self.head.sealed, after: self.head.working }];
-        for item in tables::COMMITS.all(session) {
-            let (other, held) = item?;
-            let is_later = other.height > id.height && held.author() == self.replica.name();
-            later.extend((is_later && self.has(other)?).then_some(held.change));
-        }
-        let mut repeated = Tree::EMPTY;
-        for batch in batches(stand_in.change.updates(session), Update::weight) {
-            let mut keys = batch?.into_iter().map(|update| update.key).collect_vec();
-            for change in &later {
-                let mut touched = change.touches(session, &keys)?.into_iter();
-                keys.retain(|_| touched.next() == Some(false));
-            }
-            repeated = repeated.apply(session, keys.into_iter().map(|key| Ok(Edit::put(key, ""))))?;
-        }
-        Ok(repeated)
+/// The update's new state, without the sides that a join has only kept.
+fn written(Update { old, new, .. }: &Update) -> State {
+    let added = new.values().filter(|value| !old.holds(value)).exactly_one().ok();
+    added.filter(|_| new.is_conflict()).map_or_else(|| new.clone(), |value| State::Settled(value.clone()))
+}
+
+fn is_revert(summary: &Summary) -> bool {
+    summary.message.starts_with("Revert ")
+}
+
+/// The commit that `held` reverts.
+fn target_of(session: &Session, held: &HeldCommit) -> Result<Option<CommitId>> {
+    let summary = &held.commit.summary;
+    if !is_revert(summary) {
+        return Ok(None);
     }
+    let first = held.marks.range(session, KeyRange::ALL).next().transpose()?;
+    let target = first.and_then(|(_, mark)| Mark::read(&mark).targets().first().copied());
+    Ok(target.filter(|id| summary.message.starts_with(&revert_message(*id))))
+}
+
+/// The stand-ins and the reverts in `ledger` that may concern an original of that `height`, or a higher one.
+fn concerning(session: &Session, ledger: Ledger, height: u32) -> Result<Vec<(CommitId, Summary)>> {
+    // A stand-in is lower than those of its originals that were built on others.
+    let lowest = height.saturating_sub(MOST_NAMED as u32);
+    let commits = ledger.commits(session, &[]).rev();
+    let high = commits.take_while(|item| !matches!(item, Ok((id, _)) if id.height < lowest));
+    high.filter_ok(|(_, it)| is_revert(it) || named(it).next().is_some()).collect()
+}
+
+fn keys_where(
+    session: &Session,
+    held: &HeldCommit,
+    pick: &mut impl FnMut(Update) -> Result<Option<Bytes>>,
+) -> Result<Tree> {
+    batches(held.change.updates(session), Update::weight).try_fold(Tree::EMPTY, |keys, batch| {
+        let picked: Vec<_> = batch?.into_iter().map(&mut *pick).flatten_ok().try_collect()?;
+        Ok(keys.apply(session, picked.into_iter().map(|key| Ok(Edit::put(key, ""))))?)
+    })
+}
+
+pub(super) fn union(session: &Session, keys: Tree, more: Tree) -> Result<Tree> {
+    Ok(keys.apply(session, more.range(session, KeyRange::ALL).map_ok(|(key, value)| Edit::put(key, value)))?)
 }

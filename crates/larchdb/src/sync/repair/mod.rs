@@ -83,6 +83,9 @@ impl Node {
                 self.troubles.lock().damaged_nodes = in_use(&damaged);
                 rest = if in_use(&damaged) == 0 { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };
             }
+            for peer in self.peers() {
+                self.ask_for_set_aside(&peer).await?;
+            }
             self.write(|node| node.replica.take_back_set_aside()).await?;
             if self.work(|node| node.replica.has_edits_aside()).await? {
                 rest = rest.min(ASK_AGAIN_AFTER.max(began.elapsed()));
@@ -131,6 +134,24 @@ impl Node {
     pub(super) async fn find_damage(&self) -> Result<Vec<Damage>> {
         let verified = self.work(|node| node.replica.store().verify()).await?;
         Ok([verified.damaged, verified.set_aside].concat())
+    }
+
+    /// Fetches what `peer` has of the work that was set aside, so that it is neither lost nor saved again.
+    pub(super) async fn ask_for_set_aside(&self, peer: &Peer) -> Result<()> {
+        let (mut rounds, mut has_asked) = (Rounds::default(), false);
+        loop {
+            let damaged = self.work(|node| node.replica.unasked_damage()).await?;
+            if !rounds.is_worth_another(&damaged) {
+                break;
+            }
+            has_asked = true;
+            larch_transfer::repair(self.replica.store(), &peer.caller, &damaged).await?;
+        }
+        if has_asked && peer.is_depot() {
+            self.write(|node| node.replica.note_asked_for_set_aside()).await
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns the damage that is left. A damaged node hides any below it, so this goes round until nothing more mends.

@@ -60,6 +60,13 @@ impl Replica {
             })
         };
         let is_damaged = |outcome: &Result<Synced>| outcome.as_ref().is_err_and(Error::is_on_this_disk);
+        if !self.unasked_damage()?.is_empty() {
+            let asked = self.call_on(address, std::sync::Arc::new(drop), async |node, link| {
+                node.visit_to_mend(link, async |peer| node.ask_for_set_aside(peer).await).await
+            });
+            // The rest of the work must still go, and the next sync asks again.
+            _ = asked.inspect_err(|error| tracing::debug!(%error, "what is set aside was not fetched"));
+        }
         match self.take_back_set_aside() {
             // What is on the branch can still be delivered.
             Err(error) if error.is_full_disk() => {}

@@ -4,28 +4,39 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::{KeyRange, Tree};
+use larch_tree::{Edit, KeyRange, Tree};
 
-use super::super::commits::keys_of;
+use super::super::commits::{Replaced, keys_of, token};
 use super::super::ranges::{readable_mainline, readable_version, unreadable};
+use super::super::set_aside::Origin;
+use super::super::stand_ins::union;
 use super::super::unless_damaged;
 use crate::history::{BranchHead, Change, CommitId, Mark, Measured, State, Update, Version};
 use crate::replica::{HeadEdit, Lock, current, held};
 use crate::streams::batches;
-use crate::tables::{BRANCHES, COMMITS, COMMITS_ASIDE, HEADS_ASIDE, INBOX, TAGS, TAGS_ASIDE};
+use crate::tables::{BRANCHES, COMMITS, COMMITS_ASIDE, HEADS_ASIDE, INBOX, REPLACED, TAGS, TAGS_ASIDE};
 use crate::{Replica, Result};
 
 /// The commits of a head that its mainline lacks, as far as they can be followed.
 struct Ancestry {
     held: BTreeSet<CommitId>,
-    /// Those of the commits that are set aside too.
+    /// These two include the commits that are set aside.
+    ids: Vec<CommitId>,
     changes: Vec<Change>,
+    /// Whether all are held, and whether all are held or set aside.
     is_whole: bool,
+    is_listed: bool,
 }
 
 impl Ancestry {
     fn of(session: &Session, head: &BranchHead) -> Result<Ancestry> {
-        let mut found = Ancestry { held: BTreeSet::new(), changes: Vec::new(), is_whole: true };
+        let mut found = Ancestry {
+            held: BTreeSet::new(),
+            ids: Vec::new(),
+            changes: Vec::new(),
+            is_whole: true,
+            is_listed: true,
+        };
         let (mut seen, mut frontier) = (BTreeSet::new(), head.tips.clone());
         while let Some(id) = frontier.pop() {
             if !seen.insert(id) || unless_damaged(head.mainline.ledger.lists(session, id))? == Some(true) {
@@ -35,8 +46,11 @@ impl Ancestry {
             found.is_whole &= held.is_some();
             found.held.extend(held.as_ref().map(|_| id));
             if let Some(held) = held.or(COMMITS_ASIDE.get(session, &id)?) {
+                found.ids.push(id);
                 found.changes.push(held.change);
                 frontier.extend(held.commit.parents);
+            } else {
+                found.is_listed = false;
             }
         }
         Ok(found)
@@ -45,11 +59,13 @@ impl Ancestry {
 
 /// What is left to do for a later head that could not be taken whole.
 struct PutBacks {
-    later: BranchHead,
+    /// From that head's mainline to what it ended with.
+    later: Change,
     shown: Version,
     changes: Vec<Change>,
     touched: Tree,
-    awaits_mainline: bool,
+    /// Those of its commits that the branch lacks.
+    originals: Vec<CommitId>,
     _holding: Session,
 }
 
@@ -59,6 +75,19 @@ fn readable_head(session: &Session, head: &BranchHead) -> Result<Option<BranchHe
     let Some(sealed) = readable_version(session, mainline.version, head.sealed)? else { return Ok(None) };
     let working = readable_version(session, sealed, head.working)?;
     Ok(working.map(|working| BranchHead { mainline, sealed, working, ..head.clone() }))
+}
+
+/// `version`, with the states that `source` has for the keys of `changes`.
+fn with_keys_of(
+    session: &Session,
+    version: Version,
+    mut changes: impl Iterator<Item = Change>,
+    source: Version,
+) -> Result<Version> {
+    changes.try_fold(version, |version, change| {
+        let with_state = |Update { key, .. }| source.state(session, &key).map(|state| (key, state));
+        version.apply(session, change.updates(session).map(|update| update.and_then(with_state)))
+    })
 }
 
 impl Replica {
@@ -90,9 +119,8 @@ impl Replica {
             let finish = || {
                 let mut edit = HeadEdit::begin(self, &name)?;
                 unless_damaged(edit.join_put_backs(&put_backs))?;
-                if !put_backs.awaits_mainline {
-                    HEADS_ASIDE.remove(&mut edit.batch, &name);
-                }
+                unless_damaged(edit.note_joined(&put_backs))?;
+                HEADS_ASIDE.remove(&mut edit.batch, &name);
                 edit.finish()
             };
             unless_damaged(finish())?;
@@ -117,13 +145,6 @@ impl Replica {
             HEADS_ASIDE.remove(&mut edit.batch, name);
             return edit.finish().map(|_| None);
         }
-        // Only against its mainline do all of a head's edits show. A van goes over it again if a sync brings that.
-        let lacks_mainline = readable_mainline(&session, later.mainline)?.is_none();
-        let has_work = later.has_saves() || !later.tips.is_empty();
-        let awaits_mainline = lacks_mainline && has_work && !self.is_depot();
-        if awaits_mainline && !is_untouched && !is_new {
-            return Ok(None);
-        }
         let later = readable.unwrap_or(later);
 
         if let Some(mainline) = readable_mainline(&session, later.mainline)?.filter(|_| is_new) {
@@ -135,20 +156,36 @@ impl Replica {
         // Against what the branch shows now, the difference may also hold other crews' work, and must replace none.
         let may_be_stale = !is_untouched || base.is_none() && !is_on_same_mainline;
         let before = base.filter(|_| !is_on_same_mainline).unwrap_or(shown);
-        let (rest, gaps) = edit.take_back(Change { before, after: later.working }, may_be_stale, false)?;
         let saves = Change { before: later.sealed, after: later.working };
         let changes = [ancestry.changes, earlier.changes, vec![saves]].concat();
-        let touched = keys_of(&session, changes.iter().copied(), &gaps)?;
-        let hidden = if has_work && base.is_none() {
-            unreadable(&session, current(&session)?.mainline.version, later.sealed)?
-        } else {
-            Vec::new()
+        // Others' work is in that mainline, which a depot has. So only the crew's own keys come back, if they are known.
+        let own = || {
+            let earlier_saves = Change { before: edit.head.sealed, after: shown };
+            with_keys_of(&session, shown, changes.iter().copied().chain([earlier_saves]), later.working)
         };
+        let is_worth_trying = base.is_none() && ancestry.is_listed && !self.is_depot();
+        let own = is_worth_trying.then(|| unless_damaged(own())).transpose()?.flatten();
+        let found = Change { before, after: own.unwrap_or(later.working) };
+        let (mut rest, gaps) = edit.take_back(found, may_be_stale, &Origin::default())?;
+        let touched = keys_of(&session, changes.iter().copied(), &gaps)?;
+        let originals =
+            ancestry.ids.into_iter().filter(|id| !earlier.ids.contains(id)).sorted().collect_vec();
+        let saved = keys_of(&session, [Change { before, after: rest.before }].into_iter(), &[])?;
+        let done = union(&session, saved, touched)?;
+        let mut hidden = Vec::new();
+        // Only against its mainline do all of a head's edits show, so the rest of them wait for that.
+        if base.is_none() && own.is_none() && (later.has_saves() || !later.tips.is_empty()) {
+            hidden = unreadable(&session, current(&session)?.mainline.version, later.mainline.version)?;
+            rest.before = later.mainline.version;
+        }
         if rest.before != rest.after || !hidden.is_empty() {
-            edit.set_aside(rest, [gaps, hidden].concat(), Default::default())?;
+            let commits = if edit.is_home() { originals.clone() } else { Vec::new() };
+            let origin = Origin { left_at: None, commits, is_salvaged: true, done };
+            edit.set_aside(rest, [gaps, hidden].concat(), origin)?;
         }
         edit.finish()?;
-        Ok(Some(PutBacks { later, shown, changes, touched, awaits_mainline, _holding: session }))
+        let later = Change { before: later.mainline.version, after: later.working };
+        Ok(Some(PutBacks { later, shown, changes, touched, originals, _holding: session }))
     }
 }
 
@@ -174,6 +211,59 @@ impl HeadEdit<'_> {
         self.go_back(BranchHead { moves: head.moves.max(self.head.moves), ..head })
     }
 
+    /// The commits whose values have come back as joins may still turn up. The crew's next writes will not have seen
+    /// them, so they are withdrawn wherever the crew has done away with such a value.
+    fn note_joined(&mut self, PutBacks { later, touched, originals, .. }: &PutBacks) -> Result<()> {
+        let (session, mut joined) = (self.session.clone(), Vec::new());
+        if originals.is_empty() || !self.is_home() {
+            return Ok(());
+        }
+        for item in touched.range(&session, KeyRange::ALL) {
+            let (key, _) = item?;
+            if let State::Settled(value) = later.after.state(&session, &key)?
+                && self.head.working.state(&session, &key)?.holds(&value)
+            {
+                joined.push(Ok(Edit::put(key, token(&value))));
+            }
+        }
+        let keys = Tree::EMPTY.apply(&session, joined)?;
+        for id in originals {
+            if !self.has(*id)? && !REPLACED.has(&session, id)? {
+                REPLACED.set(&mut self.batch, id, &Replaced { keys });
+            }
+        }
+        Ok(())
+    }
+
+    /// [`join_put_backs`](HeadEdit::join_put_backs), for a `part` of the edits that could not be read at the salvage. If
+    /// it `is_last`, that covers the keys of their commits too. Returns the keys that are done by now.
+    pub(in super::super) fn join_late_put_backs(
+        &mut self,
+        part: Change,
+        shown: Version,
+        is_last: bool,
+        origin: &Origin,
+    ) -> Result<Tree> {
+        let (session, mut changes) = (self.session.clone(), vec![part]);
+        for id in origin.commits.iter().filter(|_| is_last) {
+            changes.extend(
+                COMMITS.get(&session, id)?.or(COMMITS_ASIDE.get(&session, id)?).map(|held| held.change),
+            );
+        }
+        let done = origin.done.range(&session, KeyRange::ALL).map_ok(|(key, _)| Edit::delete(key));
+        let touched = keys_of(&session, changes.iter().copied(), &[])?.apply(&session, done)?;
+        let _holding = session.clone();
+        self.join_put_backs(&PutBacks {
+            later: part,
+            shown,
+            changes,
+            touched,
+            originals: Vec::new(),
+            _holding,
+        })?;
+        union(&session, origin.done, touched)
+    }
+
     /// A key that was put back, to what mainline has or the branch had `shown`, is in no net change. So where one
     /// of `changes` had another value for a `touched` key, the value that `later` ended with is committed as a join.
     fn join_put_backs(&mut self, PutBacks { later, shown, changes, touched, .. }: &PutBacks) -> Result<()> {
@@ -183,9 +273,10 @@ impl HeadEdit<'_> {
         for keys in batches(keys, |key| key.len()) {
             let mut updates = Vec::new();
             for key in keys? {
-                let new = later.working.state(&session, &key)?;
-                let is_put_back = new == later.mainline.version.state(&session, &key)?
-                    || new == shown.state(&session, &key)?;
+                let new = later.after.state(&session, &key)?;
+                // Where that mainline cannot be read, any other value than the one that was shown has been saved again.
+                let is_put_back = new == shown.state(&session, &key)?
+                    || unless_damaged(later.before.state(&session, &key))?.is_some_and(|old| old == new);
                 if new.is_conflict() || !is_put_back {
                     continue;
                 }

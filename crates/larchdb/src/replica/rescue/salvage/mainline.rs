@@ -185,8 +185,11 @@ impl Replica {
     fn save_again(&self, later: Mainline, may_be_stale: bool) -> Result<()> {
         let mut edit = HeadEdit::begin(self, self.default_branch())?;
         let mainline = current(&edit.session)?.mainline;
-        let (rest, gaps) =
-            edit.take_back(Change { before: mainline.version, after: later.version }, may_be_stale, false)?;
+        let (rest, gaps) = edit.take_back(
+            Change { before: mainline.version, after: later.version },
+            may_be_stale,
+            &Default::default(),
+        )?;
         if rest.before != rest.after {
             edit.set_aside(rest, gaps, Default::default())?;
         }

@@ -1,0 +1,204 @@
+//! What a rescue or a salvage saves again never undoes what somebody has done to it since.
+
+use std::path::PathBuf;
+
+use larchdb::CommitId;
+
+use super::*;
+
+const KEYS: [usize; 3] = [7, 150, 290];
+
+fn nodes_since(disk: &MemoryDisk, start: usize) -> Vec<(PathBuf, u64)> {
+    let nodes = frames(disk).into_iter().skip(start).filter(|(.., is_node)| *is_node);
+    nodes.map(|(path, offset, _)| (path, offset)).collect()
+}
+
+fn sides(replica: &Replica, key: &str) -> Vec<Option<Bytes>> {
+    states(&main_of(replica)).remove(key.as_bytes()).unwrap_or(vec![None])
+}
+
+fn settled(value: impl Into<Bytes>) -> Vec<Option<Bytes>> {
+    vec![Some(value.into())]
+}
+
+fn has_a_stand_in(depot: &Replica) -> bool {
+    main_of(depot).log().unwrap().any(|entry| entry.unwrap().summary.message.contains("saved again"))
+}
+
+/// A van's commit of wrong values has reached the depot by bundle. It comes with the nodes that the van made for it.
+fn after_a_wrong_commit() -> (Disks, CommitId, Vec<(PathBuf, u64)>) {
+    let disks = Disks::new();
+    let (depot, van, start) = (open(&disks.depot), open(&disks.van), frames(&disks.van).len());
+    home(&van).save(KEYS.map(|n| Edit::put(key(n), "wrong"))).unwrap();
+    let wrong = home(&van).commit("").unwrap().unwrap();
+    let nodes = nodes_since(&disks.van, start);
+    bundle(&van, &depot).unwrap();
+    (disks, wrong, nodes)
+}
+
+/// The van's next bundle, made while those nodes cannot be read.
+fn bundle_without(disk: &MemoryDisk, van: &Replica, nodes: &[(PathBuf, u64)]) -> Vec<u8> {
+    // The first commit after a kill reads the whole log.
+    van.tag("any", "main").and_then(|_| van.delete_tag("any")).unwrap();
+    nodes.iter().for_each(|(path, offset)| disk.spoil(path, *offset).unwrap());
+    let mut bundle = Vec::new();
+    van.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+    disk.heal();
+    bundle
+}
+
+#[test]
+fn corrections_hold_although_the_van_has_saved_that_commit_again() {
+    let (sound, _, nodes) = after_a_wrong_commit();
+    let office = home(&open(&sound.depot));
+    office.save([Edit::put(key(7), "corrected"), Edit::delete(key(150))]).unwrap();
+    let correction = office.commit("").unwrap().unwrap();
+    home(&open(&sound.van)).put("later", "work").unwrap();
+    let mut stand_ins = 0;
+    for (first, lasts) in itertools::iproduct!(0..nodes.len(), [false, true]) {
+        println!("from node {first}, {lasts}");
+        let disks = sound.copy();
+        nodes[first..].iter().filter(|_| lasts).for_each(|(path, at)| scribble(&disks.van, path, *at));
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        depot.apply_bundle(&bundle_without(&disks.van, &van, &nodes[first..])[..]).unwrap();
+        night(&van, &serve(&depot, &[]).address);
+        let expected = [settled("corrected"), vec![None], settled("wrong")];
+        assert_eq!(KEYS.map(|n| sides(&depot, &key(n))), expected);
+        assert_eq!(sides(&depot, "later"), settled("work"));
+        // One of the two commits still holds the crew's values.
+        home(&depot).revert(&correction.to_string()).unwrap();
+        assert_eq!(KEYS.map(|n| sides(&depot, &key(n))), [0; 3].map(|_| settled("wrong")));
+        stand_ins += usize::from(has_a_stand_in(&depot));
+    }
+    assert!(stand_ins > 0);
+}
+
+#[test]
+fn a_revert_holds_whatever_the_van_does_after_its_rescue() {
+    let (sound, wrong, nodes) = after_a_wrong_commit();
+    commit_edit(&home(&open(&sound.van)), Edit::put("later", "work"));
+    let steps = ["nothing", "restore", "undo", "rescue", "revert late"];
+    let mut stand_ins = 0;
+    for (first, step) in itertools::iproduct!([0, nodes.len() / 2, nodes.len() - 3], steps) {
+        println!("from node {first}, {step}");
+        let disks = sound.copy();
+        let (depot, mut van, start) = (open(&disks.depot), open(&disks.van), frames(&disks.van).len());
+        let revert = || drop(home(&depot).revert(&wrong.to_string()).unwrap());
+        let assert_reverted = || KEYS.map(|n| assert_eq!(sides(&depot, &key(n)), settled(noise(n, 64))));
+        (step != "revert late").then(revert);
+        let sent = bundle_without(&disks.van, &van, &nodes[first..]);
+        match step {
+            "restore" => van = van.back_up("/backup").unwrap(),
+            "undo" => {
+                commit_edit(&home(&van), Edit::put(key(7), "typo"));
+                home(&van).undo().unwrap();
+            }
+            "rescue" => drop(bundle_without(&disks.van, &van, &nodes_since(&disks.van, start))),
+            _ => {}
+        }
+        depot.apply_bundle(&sent[..]).unwrap();
+        bundle(&van, &depot).unwrap();
+        (step == "revert late").then(revert);
+        // The van has heard nothing yet.
+        assert_reverted();
+        night(&van, &serve(&depot, &[]).address);
+        assert_reverted();
+        assert_eq!(sides(&depot, "later"), settled("work"));
+        stand_ins += usize::from(has_a_stand_in(&depot));
+    }
+    assert!(stand_ins >= steps.len());
+}
+
+#[test]
+fn a_revert_of_the_second_of_two_lost_commits_leaves_the_first() {
+    let (sound, _, mut nodes) = after_a_wrong_commit();
+    let (depot, van, start) = (open(&sound.depot), open(&sound.van), frames(&sound.van).len());
+    let worse = commit_edit(&home(&van), Edit::put(key(7), "worse"));
+    nodes.extend(nodes_since(&sound.van, start));
+    bundle(&van, &depot).unwrap();
+    home(&depot).revert(&worse.to_string()).unwrap();
+    let disks = sound.copy();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    bundle_without(&disks.van, &van, &nodes);
+    night(&van, &serve(&depot, &[]).address);
+    assert!(has_a_stand_in(&depot));
+    assert_eq!(KEYS.map(|n| sides(&depot, &key(n))), [0; 3].map(|_| settled("wrong")));
+}
+
+/// The van takes a mainline, and does some `work` on it. Then each part of the log that holds that mainline is lost in turn.
+fn after_losing_a_mainline(work: impl Fn(&Replica), check: impl Fn(&Replica, &Replica)) {
+    let disks = Disks::new();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    home(&depot).save([key(0), "shed".into()].map(|key| Edit::put(key, "red"))).unwrap();
+    let mut mainline = Vec::new();
+    depot.write_bundle(&Scope::Since(main_of(&van).origin().mainline), &mut mainline).unwrap();
+    van.tag("any", "main").unwrap();
+    let start = frames(&disks.van).len();
+    van.apply_bundle(&mainline[..]).unwrap();
+    let lost = frames(&disks.van).split_off(start);
+    work(&van);
+    let commit = lost.iter().find(|(.., is_node)| !is_node).unwrap();
+    for (log, offset, _) in lost.iter().filter(|(.., is_node)| *is_node) {
+        println!("byte {offset}");
+        let disks = disks.copy();
+        [commit.1, *offset].iter().for_each(|at| scribble(&disks.van, log, *at));
+        check(&open_or_salvage(&disks.van).0, &open(&disks.depot));
+    }
+}
+
+#[test]
+fn what_the_crew_corrects_after_a_salvage_stays_corrected() {
+    for (commits, reverts) in itertools::iproduct!([false, true], [false, true]) {
+        println!("{commits}, {reverts}");
+        let work = |van: &Replica| {
+            home(van).save(["gone", "kept", "note"].map(|key| Edit::put(key, "first"))).unwrap();
+            commits.then(|| home(van).commit("").unwrap());
+        };
+        after_losing_a_mainline(work, |van, depot| {
+            let crew = home(van).resolving();
+            // Saves in a node that only the lost mainline leads to are named, and the crew has not seen them.
+            if ["gone", "note"].iter().any(|key| text(&crew.snapshot().unwrap(), key).is_none()) {
+                return;
+            }
+            if reverts {
+                crew.commit("").unwrap();
+                let salvaged = crew.snapshot().unwrap().history("note").unwrap().writes.remove(0).entry.id;
+                crew.revert(&salvaged.to_string()).unwrap();
+            } else {
+                crew.save([Edit::delete("gone"), Edit::put("note", "second")]).unwrap();
+            }
+            night(van, &serve(depot, &[]).address);
+            assert_eq!(sides(depot, "gone"), [None]);
+            assert_eq!(sides(depot, "note"), if reverts { vec![None] } else { settled("second") });
+            assert_eq!(sides(depot, "kept").contains(&Some("first".into())), !reverts);
+        });
+    }
+}
+
+#[test]
+fn a_branch_that_is_deleted_after_a_salvage_stays_deleted() {
+    let work = |van: &Replica| drop(van.create_branch("draft", "main").unwrap().put("idea", "new").unwrap());
+    after_losing_a_mainline(work, |van, depot| {
+        van.delete_branch("draft").unwrap();
+        // The van's own branch had no work, so it has nothing to say against this.
+        home(depot).put("shed", "blue").unwrap();
+        depot.integrate().unwrap();
+        assert_eq!(night(van, &serve(depot, &[]).address), "");
+        assert!(!van.branches().unwrap().contains(&"draft".into()));
+        assert_eq!(sides(depot, "shed"), settled("blue"));
+    });
+}
+
+#[test]
+fn the_first_sync_after_a_salvage_delivers_all_that_the_lost_mainline_had_hidden() {
+    let work =
+        |van: &Replica| drop(home(van).save([Edit::put(key(0), "surveyed"), Edit::delete("shed")]).unwrap());
+    after_losing_a_mainline(work, |van, depot| {
+        // The van will never be sent the lost mainline.
+        home(depot).put("barn", "new").unwrap();
+        depot.integrate().unwrap();
+        van.sync(&serve(depot, &[]).address).unwrap();
+        assert!(sides(depot, &key(0)).contains(&Some("surveyed".into())));
+        assert!(sides(depot, "shed").contains(&None));
+    });
+}
