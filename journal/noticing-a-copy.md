@@ -35,4 +35,6 @@ that came between the two, all of which are later than the call.
 ## What is left
 
 An image that seals before it hears from any peer, by `commit` or for a bundle, seals plain writes. Nothing on it can know. They are
-concurrent with the original's commits, so they hide nothing, but a key that the original saved and took back before committing returns.
+concurrent with the original's commits, so they hide nothing, but a key that the original saved and took back before committing returns. It is a conflict
+once the image sees the original's commit ([S14](bugs/S14-image-brings-back-a-deleted-key.md)), or at once if a depot that has that commit applies the bundle
+([S41](bugs/S41-image-sends-old-saves-by-bundle.md)).

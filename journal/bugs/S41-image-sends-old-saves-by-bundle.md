@@ -1,14 +1,26 @@
-# S41. A disk image that writes a bundle first sends old work unmarked (open)
+# S41. A disk image that writes a bundle first sent old work unmarked (fixed in part)
 
 **Found by** the author of S14's fix, as a limit of it. An experiment confirmed it.
 
-**How it shows.** A van saves a key, its disk is imaged, and the crew deletes the key and syncs. The image is put back and writes a bundle. The depot then has the key, with no
-conflict. It becomes one with the van's next bundle after a reply, and never if the van is lost first. Over a link, the same `sync` corrects it. An unsent merge that the
-original undid is worse off: once a bundle has carried it, nothing corrects it. No other crew's concurrent write is replaced in either case.
+**How it showed.** A van saves a key, its disk is imaged, and the crew deletes the key and syncs. The image is put back and writes a bundle. The depot then had the key, with no
+conflict. It became one with the van's next bundle after a reply, and never if the van was lost first. An unsent merge that the original had undone was never corrected.
 
 **Cause.** The image has the same bytes that its original had, so it must write the bundle that the original would have. No change to the van can mend that.
 
-**A fix to try.** The depot has both commits, with one author, life, height and time of first save. It could make the joins itself. It cannot tell which is the image's,
-so it would have to doubt both, and depots that are apart would each do so. For a merge, the original's empty commit would have to name what was undone. Not tried.
+**Fix.** The depot that applies the bundle checks (`bundle/images.rs`). A new commit is doubted if one that is there already sealed the same saves no later. So is a commit of
+a local branch, if mainline has a commit of the maker's life that the maker does not list as its own. Before it takes such a commit, the depot joins the values that it shows for
+the keys that would change. The image's commit has not seen those joins, so no mainline has its values unmarked. An image that finds that commit makes no correction of its own,
+which would reopen what the office had settled.
 
-**Test.** `checks/open_bugs/image-sends-old-saves-by-bundle.sh`, which is expected to fail.
+**Tests.** In `copies_drop_nothing_on_a_guess.rs`: `a_depot_keeps_its_values_beside_the_old_saves_in_an_images_bundle` and the three after it. The simulator has
+`a_depot_doubts_the_old_saves_that_an_image_sends_in_a_bundle`. The first script failed before the fix and passes with it. The Rust tests were not run without it.
+
+**Cost.** Saves and merges that the crew made after the restore become conflicts too, if they share that commit or bundle. The kept side has the depot as its author.
+A bundle with a merge has 36 bytes for each of its maker's unmerged commits. Earlier builds skip that list.
+
+**Still open.** The commit may come over a link from a van that took the bundle, or before the original's commit. A depot's own undone merge is not covered either.
+`checks/open_bugs/image-sends-old-saves-by-bundle.sh` now shows the first, and is expected to fail.
+
+**Not taken.** A rule of merging would cover every route, but every commit would have to name it, and older depots would then merge nothing. Refusing the bundle loses
+the original's day if its bundle is the one that comes second. Having the depot withdraw the commit and join its values, as the image does, would put a thief's values under the
+depot's name, out of reach of `revert`.

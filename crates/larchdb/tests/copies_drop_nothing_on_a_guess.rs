@@ -44,12 +44,18 @@ fn backup(replica: &Replica) -> Replica {
 const DELIVERIES: [fn(&Fleet, &Replica); 3] = [
     |fleet, van| drop(fleet.sync(van)),
     |fleet, van| drop((home(van).commit("").unwrap(), fleet.sync(van))),
-    |fleet, van| {
-        let mut bundle = Vec::new();
-        van.write_bundle(&Scope::Commits, &mut bundle).unwrap();
-        fleet.depot.apply_bundle(&bundle[..]).unwrap();
-    },
+    send_bundle,
 ];
+
+fn bundle_of(replica: &Replica) -> Vec<u8> {
+    let mut bundle = Vec::new();
+    replica.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+    bundle
+}
+
+fn send_bundle(fleet: &Fleet, replica: &Replica) {
+    fleet.depot.apply_bundle(&bundle_of(replica)[..]).unwrap();
+}
 
 #[test]
 fn a_save_after_a_restore_counts_though_the_original_once_made_the_same() {
@@ -327,4 +333,102 @@ fn a_copy_says_that_a_doubted_merge_is_only_here() {
     let restored = raw_copy(&van);
     restored.branch("trial").unwrap().put("drafted", "x").unwrap();
     assert_eq!(restored.status().unwrap().transfers.unwrap().work, Whereabouts::OnlyHere);
+}
+
+#[test]
+fn a_depot_keeps_its_values_beside_the_old_saves_in_an_images_bundle() {
+    for (role, by_field) in itertools::iproduct!([Role::Van, Role::Depot], [false, true]) {
+        let fleet = Fleet::with_keys(1);
+        fleet.depot.set_merges_fields(by_field).unwrap();
+        home(&fleet.depot).put("record", "{}").unwrap();
+        let (original, take_image) = imaged(&fleet, role);
+        fleet.sync(&original);
+        let saves = [("kept", "K"), ("record", r#"{"use":1}"#), ("typo", "x")];
+        home(&original).save(saves.map(|(key, value)| Edit::put(key, value))).unwrap();
+        let image = take_image();
+        let later = [Edit::put("later", "L"), Edit::put("record", "{}"), Edit::delete("typo")];
+        home(&original).save(later).unwrap();
+        send_bundle(&fleet, &original);
+
+        let found =
+            || ["kept", "later", "record", "typo"].map(|key| sides(&fleet.depot, "main", key).join("|"));
+        let expected = ["K", "L", r#"{\"use\":1}|{}"#, "-|x"];
+        send_bundle(&fleet, &image);
+        assert_eq!(found(), expected, "{role} {by_field}");
+        fleet.sync(&image);
+        assert_eq!(found(), expected, "{role} {by_field}");
+    }
+}
+
+#[test]
+fn the_image_does_not_reopen_what_the_office_has_settled() {
+    for by_field in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        fleet.depot.set_merges_fields(by_field).unwrap();
+        let (original, take_image) = imaged(&fleet, Role::Van);
+        home(&original).put("typo", "x").unwrap();
+        let image = take_image();
+        save_and_sync(&fleet, &original, "typo", None);
+        send_bundle(&fleet, &image);
+        home(&fleet.depot).resolving().delete("typo").unwrap();
+        fleet.depot.integrate().unwrap();
+
+        let mut reply = Vec::new();
+        fleet.depot.write_bundle(&Scope::Whole, &mut reply).unwrap();
+        image.apply_bundle(&reply[..]).unwrap();
+        send_bundle(&fleet, &image);
+        assert_eq!(sides(&fleet.depot, "main", "typo"), ["-"]);
+    }
+}
+
+#[test]
+fn a_depot_keeps_its_values_beside_an_undone_merge_in_an_images_bundle() {
+    for (undoes, expected) in [(true, &["trial", "value 0"][..]), (false, &["trial"])] {
+        let fleet = Fleet::with_keys(1);
+        let (original, take_image) = imaged(&fleet, Role::Van);
+        merge_trial(&original);
+        let image = take_image();
+        if undoes {
+            home(&original).undo().unwrap();
+        }
+        save_and_sync(&fleet, &original, "later", Some("L"));
+        send_bundle(&fleet, &image);
+        assert_eq!(sides(&fleet.depot, "main", &key(0)), expected);
+    }
+}
+
+#[test]
+fn but_not_beside_a_merge_that_the_crew_made_again() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    merge_trial(&van);
+    home(&van).undo().unwrap();
+    send_bundle(&fleet, &van);
+    home(&van).merge("trial").unwrap();
+    send_bundle(&fleet, &van);
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["trial"]);
+}
+
+#[test]
+fn a_full_image_with_no_room_for_the_proof_delivers_joins() {
+    let (fleet, disk) = (Fleet::with_keys(1), MemoryDisk::new());
+    let original = fleet.van_on("van-1", &disk);
+    merge_trial(&original);
+    home(&original).put("typo", "x").unwrap();
+    original.gc().unwrap();
+    let small = disk.copy();
+    home(&original).delete("typo").unwrap();
+    home(&original).save((0..24).map(|n| Edit::put(format!("photo/{n:02}"), noise(n, 1 << 20)))).unwrap();
+    fleet.sync(&original);
+
+    small.set_capacity(Some(small.used_bytes() + (1 << 20)));
+    let environment = Environment { disk: Arc::new(small.clone()), ..Environment::default() };
+    let image = Replica::open_in(environment, original.dir()).unwrap();
+    let error = image.sync(&fleet.served.address).unwrap_err().to_string();
+    assert!(error.contains("was delivered"), "{error}");
+    assert_eq!(sides(&fleet.depot, "main", "typo"), ["-", "x"]);
+
+    small.set_capacity(None);
+    fleet.sync(&image);
+    assert_eq!(sides(&image, "crew/van-1", "typo"), ["-", "x"]);
 }

@@ -18,6 +18,7 @@ use crate::{Check, trace};
 const REPORT: &str = "Report a mainline that no depot in reach has";
 const WRITE_OFF: &str = "Write off lost commits";
 const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
+const KEEPING: &str = "Values kept beside ";
 const RESTATING: &str = "Provisional values that were saved as they stood";
 
 /// What a disk is known to hold. A copy of the disk takes a copy of this with it.
@@ -203,6 +204,7 @@ fn read_made(replica: &Replica, id: CommitId, is_copy: bool) -> Checked<Made> {
             }
         }
         _ if is_copy && message == JOINING_MERGES => Purpose::JoinsMerges(written()?),
+        _ if message.starts_with(KEEPING) && replica.role() == Role::Depot => Purpose::Keeps(written()?),
         _ if message == RESTATING => Purpose::Restates(written()?),
         _ if message == WRITE_OFF => Purpose::WritesOff,
         _ => Purpose::Seals,

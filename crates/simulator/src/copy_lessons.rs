@@ -41,3 +41,20 @@ fn an_image_that_commits_first_turns_its_stale_writes_into_sides() {
         },
     );
 }
+
+#[test]
+fn a_depot_doubts_the_old_saves_that_an_image_sends_in_a_bundle() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..12,
+        "a depot keeps its values",
+        async |world, _| {
+            then(world, 10.0, |_| ()).await;
+            let edits = vec![Edit::put("key", "a"), Edit::put("other", "a")];
+            then(world, 5.0, |it| (it.save(1, "crew/van-1", edits).unwrap(), it.back_up(1))).await;
+            then(world, 10.0, |it| (it.commit(1, "key", "b"), it.sync(1, 0))).await;
+            then(world, 30.0, |it| it.restore(1)).await;
+            then(world, 10.0, |it| it.exchange_bundles(1, 0)).await;
+        },
+    );
+}

@@ -9,6 +9,7 @@ mod commits;
 mod contents;
 mod facts;
 mod header;
+mod images;
 mod legs;
 mod offers;
 mod outlook;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::rescue::unless_damaged;
 use super::stale_commits::note_sibling;
 use super::undo::merges::Unsent;
-use super::{HeadEdit, Replica, current, held, undo};
+use super::{HeadEdit, Locked, Replica, commit_if_any, current, held, undo};
 use crate::encoding::digest;
 use crate::history::{BranchHead, CommitId, Summary, plain_record, tables};
 use crate::tables::{DOUBTED, LIFE, NEXT_KEY, REPLACED};
@@ -72,6 +72,12 @@ impl CopyCheck {
 
 pub fn life(session: &Session) -> Result<u32> {
     Ok(LIFE.get(session, &())?.map_or(0, |life| life.id))
+}
+
+/// Whether the saves of two commits of one height began together, so that one of them is a disk image's.
+pub fn have_same_start(one: &Summary, other: &Summary) -> bool {
+    (&one.author, one.life, &one.branch, one.first_saved())
+        == (&other.author, other.life, &other.branch, other.first_saved())
 }
 
 /// What makes a replica that has gone back in time like a restored backup.
@@ -192,6 +198,23 @@ impl Replica {
         LIFE.expect_unchanged(&mut batch, &session, &())?;
         LIFE.set(&mut batch, &(), &life);
         Ok(session.commit(batch)?)
+    }
+
+    /// For a disk with no room for the `proof` that a peer has named: doubts the default branch's work on its word alone.
+    /// The life goes on, so that the proof counts when it does come.
+    pub(crate) fn doubt_without(&self, proof: CommitId, _turn: &Locked) -> Result<()> {
+        let (session, mut batch, name) =
+            (self.session()?, Batch::default(), self.default_branch().to_owned());
+        let Some(home) = tables::BRANCHES.get(&session, &name)? else { return Ok(()) };
+        if tables::COMMITS.has(&session, &proof)? || REPLACED.has(&session, &proof)? {
+            return Ok(());
+        }
+        self.doubt_merges(&session, &mut batch, &home)?;
+        undo::bar_merges(&mut batch, &session, &name)?;
+        if home.has_saves() {
+            DOUBTED.set(&mut batch, &name, &());
+        }
+        commit_if_any(&session, batch)
     }
 
     /// Commits of this life that are bound for mainline or new in it, and yet never were on the default branch.

@@ -1,15 +1,17 @@
 //! Commits that a disk image made of its old saves, before it could know that it was one.
 //!
 //! The original's next commit then has the same height, and saves that began at the same time. Once that arrives, the
-//! image withdraws its own commit and joins the same values, as if it had known when it sealed them.
+//! image withdraws its own commit and joins the same values, as if it had known when it sealed them. A depot that
+//! finds such a commit in a bundle does not wait for that.
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
-use super::{HeadEdit, held};
+use super::copies::have_same_start;
+use super::{HeadEdit, current, held};
 use crate::Result;
-use crate::history::{BranchHead, Change, CommitId, Mark, Measured, Summary, Update, tables};
+use crate::history::{BranchHead, Change, CommitId, HeldCommit, Mark, Measured, Summary, Update, tables};
 use crate::streams::batches;
 use crate::tables::STALE_COMMITS;
 
@@ -20,11 +22,10 @@ pub fn note_sibling(
     home: &BranchHead,
     (stranger, made): &(CommitId, Summary),
 ) -> Result<()> {
-    let start = |it: &Summary| (it.author.clone(), it.life, it.branch.clone(), it.first_saved());
     for item in tables::COMMITS.starting_with(session, &stranger.height.to_be_bytes()) {
         let (id, held) = item?;
         if id != *stranger
-            && start(&held.commit.summary) == start(made)
+            && have_same_start(&held.commit.summary, made)
             && (home.mainline.ledger.has_merged(session, id)? || home.pending(session, &[])?.contains(&id))
         {
             STALE_COMMITS.set(batch, &id, &());
@@ -42,18 +43,15 @@ impl HeadEdit<'_> {
     pub(super) fn rejoin(&mut self, id: CommitId) -> Result<()> {
         STALE_COMMITS.remove(&mut self.batch, &id);
         let session = self.session.clone();
-        if !tables::COMMITS.has(&session, &id)? {
+        if !tables::COMMITS.has(&session, &id)? || was_doubted_at_a_depot(&session, id)? {
             return Ok(());
         }
         let stale = held(&session, id)?;
         let stands = |update: Update| {
-            let is_ordinary = !update.new.is_conflict()
-                && !Mark::of(&session, stale.marks, &update.key)?.is_some_and(|it| it.depends_on_others());
-            let is_shown = is_ordinary
-                && self.head.sealed.state(&session, &update.key)?.holds(&update.new.value().cloned());
+            let is_shown = self.head.sealed.state(&session, &update.key)?.holds(&update.new.value().cloned());
             Ok(is_shown.then_some(update))
         };
-        let standing = stale.change.updates(&session).map(|update| update.and_then(stands)).flatten_ok();
+        let standing = ordinary_writes(&session, &stale).map(|update| update.and_then(stands)).flatten_ok();
         let (mut change, mut withdrawals, mut joins) = (Change::default(), Tree::EMPTY, Tree::EMPTY);
         for batch in batches(standing, Update::weight) {
             let batch = batch?;
@@ -72,4 +70,49 @@ impl HeadEdit<'_> {
         self.head.working = self.version_with(withdrawals)?;
         self.commit_marked(&message, Vec::new(), withdrawals).map(drop)
     }
+
+    /// Joins the values that the branch shows, wherever `doubted`, which it has yet to take, writes another.
+    /// That commit has not seen the joins, and so does not replace them.
+    pub(crate) fn keep_sides_against(&mut self, doubted: &HeldCommit) -> Result<()> {
+        self.seal("")?;
+        let (session, shown) = (self.session.clone(), self.head.sealed);
+        // A join replaces nothing, so any other value will do as its old state.
+        let kept = |Update { key, new: old, .. }| {
+            let new = shown.state(&session, &key)?;
+            Ok((!new.reads_like(&old)).then_some(Update { key, old, new }))
+        };
+        let kept = ordinary_writes(&session, doubted).map(|update| update.and_then(kept)).flatten_ok();
+        let (mut change, mut joins) = (Change::default(), Tree::EMPTY);
+        for batch in batches(kept, Update::weight) {
+            let batch = batch?;
+            change = change.with(&session, &batch)?;
+            joins = Mark::add(&session, joins, batch.into_iter().map(|update| (update.key, Mark::Join)))?;
+        }
+        if joins.is_empty() {
+            return Ok(());
+        }
+        let change = Measured { change, counts: change.counts(&session)?, bulk: false };
+        self.commit_measured(&kept_beside(doubted.id), Vec::new(), change, joins).map(drop)
+    }
+}
+
+fn kept_beside(id: CommitId) -> String {
+    format!("Values kept beside {}, which may be from before a restore", id.short())
+}
+
+/// If so, joining the commit's values now would reopen the conflicts that the office has settled since.
+fn was_doubted_at_a_depot(session: &Session, id: CommitId) -> Result<bool> {
+    let (message, merged) = (kept_beside(id), current(session)?.mainline.ledger.commits(session, &[]).rev());
+    merged.process_results(|all| {
+        all.take_while(|(other, _)| other.height > id.height).any(|(_, made)| made.message == message)
+    })
+}
+
+/// The commit's writes that replace what their branch showed.
+fn ordinary_writes(session: &Session, held: &HeldCommit) -> impl Iterator<Item = Result<Update>> {
+    let if_ordinary = |update: Update| {
+        let is_marked = Mark::of(session, held.marks, &update.key)?.is_some_and(|it| it.depends_on_others());
+        Ok((!is_marked && !update.new.is_conflict()).then_some(update))
+    };
+    held.change.updates(session).map(move |update| update.and_then(if_ordinary)).flatten_ok()
 }

@@ -53,6 +53,8 @@ pub enum Purpose {
     Rejoins(CommitId, Contents),
     /// Its next commit withdraws the stale one's writes to the same keys.
     Withdraws(CommitId),
+    /// A depot joins these values of its own, before it takes a disk image's commit from a bundle.
+    Keeps(Contents),
 }
 
 #[derive(Clone)]
@@ -267,6 +269,13 @@ impl BranchModel {
                             .any(|it| it.key == key && it.written.0.contains(value))
                     })?
                 }
+                Purpose::Keeps(values) => {
+                    trace::note("work: a depot keeps its values beside an image's", "");
+                    let coming =
+                        history.commits.keys().filter(|id| !saw.contains(id) && is_forked(history, id));
+                    let writes = coming.flat_map(|&id| history.oracle.writes_of(id)).collect_vec();
+                    joins(values, &shown, |key, _| writes.iter().any(|it| it.key == key))?
+                }
                 Purpose::Withdraws(stale) => {
                     let withdraw = |key: Bytes| {
                         let shown = sides(&shown, &key).clone();
@@ -356,6 +365,17 @@ impl BranchModel {
         }
         deeds
     }
+}
+
+/// Whether the commit's author has made another, and neither follows the other.
+fn is_forked(history: &History, id: &CommitId) -> bool {
+    let commit = &history.commits[id];
+    history.commits.iter().any(|(other, it)| {
+        other != id
+            && it.author == commit.author
+            && !it.follows.contains(id)
+            && !commit.follows.contains(other)
+    })
 }
 
 /// Joins that Larch makes of its own accord. Each must be of a value that the branch shows, and that `is_due`.

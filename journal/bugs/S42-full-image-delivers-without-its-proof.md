@@ -1,0 +1,16 @@
+# S42. A full disk image delivered its old saves as plain writes
+
+**Found by** the lead, by reading. A test confirmed it.
+
+**How it showed.** A van's image held a save that the original went on to delete. Its disk had no room for the original's next commit. `sync` said that the work was
+delivered, and mainline had the key again with no conflict.
+
+**Cause.** The depot named that commit as proof, but only a commit that has arrived counts. The delivery from a full disk sealed whether or not it had.
+
+**Fix.** If the proof has not come by then, the van doubts its saves and unsent merges on the peer's word, and delivers them as joins. It keeps its life, so the proof still counts later.
+
+**Test.** `a_full_image_with_no_room_for_the_proof_delivers_joins`, in `copies_drop_nothing_on_a_guess.rs`. It fails without the fix.
+
+**Cost.** A van that lies can turn a full neighbour's saves into conflicts, if that neighbour runs `sync` with it. A serving image still sends no saves until the proof fits.
+
+**Not taken.** Waiting for the proof would keep the crew's day on a full disk.
