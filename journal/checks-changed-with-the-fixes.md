@@ -12,6 +12,9 @@ The replacements in the first table have had no second reader.
 | Simulator: an image's correcting commits were unpredicted, on the word of their message | Withdrawing writes and joining none | The joins must be of the stale commit's values, the withdrawal of the same keys, and the author must have another commit of that height |
 | Crew model: a depot could refuse a revert while it had any unsealed save | A wrong refusal | After a refusal the saves are committed, and the commit must then be taken back already |
 | `own_writes_show`, after a depot's restore and a write-off | An own write that is in neither branch nor tag | Each checkpoint reads the `before-write-off` tags, and one must account for the write, also for a read of `main` |
+| Crew model: on a key that had ever been written whole, a side could have any value in a disputed field | A replaced or invented field in a side | Only the field that the side's own whole write had, and only if no edit of fields is party to a dispute. Whole writes name no rule, so the product cannot do better |
+| Crew model: an edit of a guessed record could write any field that a withdrawn write wrote | A needless dispute | Only a field that mainline has otherwise, or for which the writes in hand may leave another value. Where the oracle has not read that mainline, as in the joins of a copy's merge, any field |
+| Crew model: three scripted histories gained `merge main` | What they end with when the branch waits | Each is played both ways, with an exact end for each |
 | Histories of marked commits could differ between depots | Any wrong value in such a row | They may not differ: the product changed ([S31](bugs/S31-depots-tell-different-histories.md)) |
 | A replica that had ever been restored could replace its token any number of times | A token that lapses with no cause | One change for each restore, counted from the token on the restored disk |
 | An unreadable parcel was excused in any run with a failed read | Damage before the fault | Only after the first such fault |
@@ -24,7 +27,6 @@ the image's joins taken out, those scripts fail.
 | Check | What it allows | Why it stays |
 |---|---|---|
 | A twin's original may seal joins, once the twin has merged a commit that both had only on a local branch | A needless side, and no loss | The original cannot tell which of the two is the copy. Until that merge it is held to plain saves |
-| By field, the oracle lets a save over a guessed record write the fields that mainline has otherwise or that a withdrawn write wrote, and every field if it has not read that mainline | A needless dispute in such a field | Larch restates those fields, or the save could be lost |
 | `own_writes_show` reads no tag for a disk that is lost before the checkpoint | A write hidden until the checkpoint, which is strict | The tags are lost with the disk |
 | `no_stale_reads` allows a replaced value as a side after any write-off | A needless side between checkpoints | It is documented, but the rule does not ask which keys the lost commit wrote |
 | An unreadable parcel after a failed read, on any replica | A parcel damaged by something else | It is fetched again, and `verify` stays strict |

@@ -179,3 +179,9 @@ Each of these was reported as a fault, and was then judged to be right by the de
 | A row that is added to a table again has its object as text (34000824) | No stored record showed the column's type. The model had counted a record that lacks that object. |
 | A save seems to be in no commit, after a van has reported a mainline beside its branch (33300127) | The model took the empty report for the commit of the saves. |
 | A new key is shut out by a second revocation that its depot had not heard of (34000199) | The model took the two revocations for one. |
+| A row of JSON Lines joins the guess that it repeats, though the crew had not edited it | The export was empty, so the file had no stamp. Such rows are plain saves, and the oracle now requires each as one. |
+| A field is back that only written-off commits had replaced | One of them was a creation that had been reverted. The oracle required that it stay for the edit on top of it, though the depot did not have it. |
+| An original joins its saves, after its twin has merged and sent a commit of a local branch | Take an image with those saves, whose original put them back, merged that branch, and was cut off after sending the one commit. It gets the same bytes, and must join. The model now predicts the joins for the saves that the original has when the commit arrives, and for no others. |
+| A deletion stands alone when the record's written-off creation turns up (44001311) | An edit had replaced the creation's only field. The oracle counted the fields that it lacked as values to keep. |
+
+Seed 34100212, in which a van refused a new key's bundle, passed again without a change to the model. `266af0b` is the only change to trust since it was found.

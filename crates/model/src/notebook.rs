@@ -31,6 +31,8 @@ pub struct Notebook {
     pub committed: Vec<(CommitId, Vec<Deed>)>,
     /// Whether this is a copy's branch that has not moved yet, and so may hold a merge that its original undid.
     pub is_fresh_copy: bool,
+    /// Whether the crew has just merged into it.
+    pub has_merged: bool,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -99,6 +101,7 @@ impl Notebook {
             errand: Vec::new(),
             committed: Vec::new(),
             is_fresh_copy: false,
+            has_merged: false,
             moves: Vec::new(),
             made: Commits::new(),
             file: None,
@@ -181,11 +184,17 @@ impl Notebook {
 
     /// The notebook of a copy of the disk.
     pub fn copy(&self) -> Notebook {
-        let mut copy = Notebook { is_fresh_copy: true, ..self.clone() };
-        copy.saves.values_mut().for_each(|save| save.is_copied = true);
-        if !copy.saves.is_empty() {
-            copy.moves.clear();
-        }
+        let mut copy = self.clone();
+        copy.doubt();
         copy
+    }
+
+    /// The replica takes itself for a copy.
+    pub fn doubt(&mut self) {
+        self.is_fresh_copy = true;
+        self.saves.values_mut().for_each(|save| save.is_copied = true);
+        if !self.saves.is_empty() {
+            self.moves.clear();
+        }
     }
 }

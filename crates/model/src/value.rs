@@ -87,6 +87,11 @@ impl Value {
         matches!(self, Value::Record([_, usage, _]) if *usage != NO_SITE || !IN_SITE.contains(&field))
     }
 
+    /// Whether this [field](Value::field) of a record is not there.
+    pub(crate) fn lacks_its_field(&self) -> bool {
+        matches!(self, Value::Record(letters) if letters.contains(&NO_SITE) || letters.contains(&NO_FIELD))
+    }
+
     /// A record with dots for all its other fields. Any other value, or a field past the last, is the whole.
     pub(crate) fn field(&self, field: usize) -> Value {
         match self {

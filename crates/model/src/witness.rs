@@ -42,14 +42,43 @@ pub struct Witness {
 impl Witness {
     /// Notes the commits that the machine has made since it was last read.
     pub fn read_branches(&mut self, machine: &mut Machine) -> Checked {
+        let (known, is_exposed) = (self.commits.len(), self.has_met_its_twin(machine)?);
         let replica = &machine.replica;
         for (name, notebook) in &mut machine.notebooks {
+            if is_exposed && !self.has_sealed_plainly(replica, name)? {
+                notebook.doubt();
+            }
+            notebook.has_merged = false;
             self.read_branch(replica, name, notebook)?;
             if name == replica.default_branch() {
                 self.offered.extend(notebook.sight.all());
             }
         }
+        machine.made_in_life.extend(&self.commits[known..]);
+        if is_exposed {
+            machine.made_in_life.clear();
+        }
         Ok(())
+    }
+
+    /// Whether it has just received a commit that it had made on a local branch, and that a twin has merged. A disk image
+    /// whose original had gone on would see just the same, so it must take itself for one.
+    fn has_met_its_twin(&self, machine: &Machine) -> Checked<bool> {
+        let home = &machine.notebooks[machine.replica.default_branch()];
+        let mut sent = &machine.made_in_life & &self.offered;
+        sent.retain(|id| !home.has_merged && !home.sight.holds(id) && !self.written_off.contains(id));
+        if sent.is_empty() {
+            return Ok(false);
+        }
+        let (inbox, merged) = (machine.replica.status()?.inbox, sight_of(&mainline_of(machine)?, "", "")?.0);
+        Ok(inbox.iter().map(|it| &it.id).chain(merged.all()).any(|id| sent.contains(id)))
+    }
+
+    /// Whether the branch has sealed since it was last read, and before the replica had any doubt.
+    fn has_sealed_plainly(&self, replica: &Replica, name: &str) -> Checked<bool> {
+        let own = sight_of(&replica.snapshot(name)?, replica.name(), name)?.1;
+        let Some(first) = own.into_iter().find(|id| !self.commits.contains(id)) else { return Ok(false) };
+        Ok(!replica.show(&first.to_string())?.entry.summary.message.contains("found on a copy"))
     }
 
     fn read_branch(&mut self, replica: &Replica, name: &str, notebook: &mut Notebook) -> Checked {

@@ -47,6 +47,8 @@ fn a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work() {
         "j=-|Axq",
         &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v1 load d1; v1 merge main; v1 set j -"),
     );
+    // Without that merge the branch waits for its own commit, and so shows the value that had replaced `Axq`.
+    ends("j=-", &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v1 load d1; v1 set j -"));
     let disputed = "fields; v1 set k .y.; d2 set k Byp; v1 sync d2; d2 set k .._; v1 set k ..q; v1 load d2";
     ends("k=Cy_|Cyq", &format!("{disputed}; v1 send d1; d1 write-off; v1 revert 3; d1 set k C.."));
 }
@@ -177,4 +179,38 @@ fn a_crew_has_one_side_though_it_edited_on_two_branches() {
 fn sealing_an_edit_of_a_guess_leaves_the_branch_as_it_was() {
     let remade = "v1 set k .~~; v3 set k .~~; v3 set k .y.; v3 send d1; v1 sync d1; v3 set k .x.; v3 sync d1";
     ends("k=Axq|Ay_", &format!("fields; {remade}; v3 revert 0; v3 set k ..q; v3 commit"));
+}
+
+#[test]
+fn a_new_key_gets_a_bundle_from_a_van_that_has_heard_only_of_the_old_ones_revocation() {
+    let rekeyed = "records; v2 twin; d1 revoke v2; d1 twin; v2+ rekey d1";
+    ends("k=Bxp", &format!("{rekeyed}; d1+ send v4; v4 send v3; v3 set k B..; v2+ get v3"));
+}
+
+#[test]
+fn a_row_with_no_stamp_is_a_save_of_the_guess_that_it_repeats() {
+    let imported = "records; v1 set k -; v1 export; v1 reimport k C..; v1 sync d2; d2 set k A..; v1 sync d2";
+    ends("k=Cxp", &format!("{imported}; v1 revert 0; v1 reimport k .x."));
+}
+
+#[test]
+fn a_field_that_only_written_off_commits_had_replaced_is_back_until_they_turn_up() {
+    let remade =
+        "fields; d1 set k ..q; v1 sync d1; v1 sync d2; d1 set k -; v1 load d1; v1 set k B..; v1 commit";
+    let edited = "v1 set k C..; v1 sync d1; v1 set k A..; v1 revert 1";
+    ends("k=Axp", &format!("{remade}; {edited}; v1 send d2; d2 write-off"));
+}
+
+#[test]
+fn a_van_whose_twin_has_sent_its_local_commit_doubts_the_saves_that_it_has_then() {
+    let sent = "v2/t set j B; v2/t commit; v2 twin; v2+ merge t; v2+ sync d1";
+    ends("k=A|B", &format!("{sent}; v2 set k B; v2 load d1"));
+    ends("k=A|B", &format!("{sent}; v2/t set k B; v2 sync d1; v2 merge t"));
+    ends("k=B", &format!("{sent}; v2 load d1; v2 set k B"));
+}
+
+#[test]
+fn a_late_creation_of_which_no_field_is_left_does_not_dispute_a_deletion() {
+    let edited = "fields; v1 set j .~~; v1 sync d3; v1 set j C..; v1 send d2; d2 write-off";
+    ends("j=-", &format!("{edited}; v1 load d2; v1 merge main; v1 set j -"));
 }

@@ -88,3 +88,50 @@ fn a_reverted_write_does_not_excuse_losing_a_put_back() {
     let verdict = |found| oracle.judge_mainline(&all, b"k", &sides(found)).map_err(|it| it.fault);
     assert_eq!([verdict("A|D"), verdict("D")], [Ok(()), Err(Fault::Lost)]);
 }
+
+/// The commits that it had merged and those that were pending, how it merges, its intent, and what it was shown and wrote.
+type Mixed<'a> = (&'a [u8], &'a [u8], Grain, Intent, &'a str, &'a str);
+
+/// Commits 1, 2 and so on. The last was made on a mainline that `held` that.
+#[track_caller]
+fn refuses_a_side(deeds: &[Mixed], held: &str, right: &str, wrong: &str) {
+    let (mut oracle, mut all) = (Oracle::default(), Commits::new());
+    for (number, (merged, pending, grain, intent, shown, written)) in (1..).zip(deeds) {
+        let [merged, pending] = [merged, pending].map(|all| all.iter().copied().map(commit).collect());
+        let occasion = Occasion {
+            commit: commit(number),
+            author: "v1",
+            sight: &Sight { merged, pending },
+            grain: *grain,
+        };
+        let deed =
+            Deed { key: "k".into(), intent: intent.clone(), shown: sides(shown), written: sides(written) };
+        oracle.record(occasion, deed, (usize::from(number) == deeds.len()).then(|| sides(held)).as_ref());
+        all.insert(commit(number));
+    }
+    let verdict = |found| oracle.judge_mainline(&all, b"k", &sides(found)).map_err(|it| it.fault);
+    assert_eq!([verdict(right), verdict(wrong)], [Ok(()), Err(Fault::FalseConflict)]);
+}
+
+#[test]
+fn a_whole_record_keeps_no_replaced_field_in_a_dispute_with_an_edit_of_fields() {
+    let deeds: [Mixed; 4] = [
+        (&[], &[], Grain::Whole, Intent::Put, "-", "Axp"),
+        (&[1], &[], Grain::Whole, Intent::Put, "Axp", "Byp"),
+        (&[1, 2], &[], Grain::Fields, Intent::Put, "Byp", "Bzp"),
+        (&[1], &[], Grain::Fields, Intent::Put, "Axp", "Cwp"),
+    ];
+    refuses_a_side(&deeds, "Axp", "Bzp|Cwp", "Byp|Bzp|Cwp");
+}
+
+#[test]
+fn an_edit_of_a_guess_does_not_write_a_field_that_was_guessed_rightly() {
+    let deeds: [Mixed; 5] = [
+        (&[], &[], Grain::Whole, Intent::Put, "-", "Axp"),
+        (&[1], &[], Grain::Whole, Intent::Put, "Axp", "Ayp"),
+        (&[1], &[], Grain::Fields, Intent::Put, "Axp", "Axq"),
+        (&[1, 2], &[], Grain::Fields, Intent::Revert(commit(2)), "Ayp", ""),
+        (&[1, 2], &[4], Grain::Fields, Intent::Put, "Axp", "Bxp"),
+    ];
+    refuses_a_side(&deeds, "Ayp", "Bxq", "Bxp|Bxq");
+}

@@ -59,6 +59,7 @@ fn merge_in(
     if unless_refused(scene.handle()?.merge(source))?.is_none() {
         return Ok(false);
     }
+    scene.notebook().has_merged = true;
     if source == LOCAL {
         let merged = scene.machine().notebooks[LOCAL].sight.pending.clone();
         let new = &merged - &scene.notebook().sight.pending;

@@ -97,7 +97,9 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         if is_bare && file.rows[key] == Value::Absent && !fits_a_table(shown.last()) && found == shown {
             continue;
         }
-        if found == shown && file.rows[key] != file.saved[key] {
+        // Rows of JSON Lines with no stamp among them are plain writes, edited or not.
+        let is_written = !file.is_table && file.stamps.is_empty() && shown.0.contains(&file.rows[key]);
+        if found == shown && (is_written || file.rows[key] != file.saved[key]) {
             let row = Some(&file.rows[key]).filter(|row| shown.0.contains(row));
             meant.push((key, row.unwrap_or(shown.last()).clone()));
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use larchdb::CommitId;
 
+use super::verdict::open_to_doubt;
 use super::{Commits, Deed, Grain, Intent, Occasion};
 use crate::value::{FIELDS, IN_SITE};
 use crate::{Sides, Value};
@@ -44,7 +45,7 @@ pub struct Entry {
     pub commit: Option<CommitId>,
     pub author: String,
     pub deed: Deed,
-    grain: Grain,
+    pub grain: Grain,
     /// The fields that it may write without changing them.
     may_restate: [bool; FIELDS + 1],
     /// The entries that the branch held, and those of them that its mainline lacked.
@@ -92,14 +93,16 @@ impl Entry {
             ..Entry::bare(deed)
         };
         // A van also writes the fields that it has guessed: those that its mainline has otherwise, and any that prove
-        // wrong. Only a withdrawn write can have hidden a field, and one that wrote a whole value may have hidden any.
+        // wrong. That takes a withdrawn write to the field, and that the writes in hand may leave something else there.
         if entry.grain == Grain::Fields && entry.may_be_on_a_guess(earlier) {
             let withdrawn = taken_back(earlier, &entry.knew).may;
             match on_mainline {
                 Some(held) => {
+                    let is_doubtful = open_to_doubt(earlier, occasion.sight, &entry.deed.shown);
                     entry.may_restate = std::array::from_fn(|at| {
                         let wrote_it = |&it: &usize| !earlier[it].fields[at].values.0.is_empty();
-                        held.field(at) != entry.deed.shown.field(at) || withdrawn.iter().any(wrote_it)
+                        held.field(at) != entry.deed.shown.field(at)
+                            || (is_doubtful.get(at) != Some(&false) && withdrawn.iter().any(wrote_it))
                     })
                 }
                 None => entry.grain = Grain::Either,
@@ -113,10 +116,6 @@ impl Entry {
 
     pub fn may_be_by_field(&self) -> bool {
         self.grain != Grain::Whole
-    }
-
-    pub fn may_be_a_whole_record(&self) -> bool {
-        self.grain != Grain::Fields && self.deed.written.0.iter().any(Value::is_record)
     }
 
     /// Whether it surely changed only some fields, of a record that was there.
@@ -266,6 +265,13 @@ impl Entry {
             if may_be_carried && field != WHOLE && !write.values.0.is_disjoint(&shown.0) {
                 replaces.may.extend(write.replaces.may.iter().cloned());
                 is_hidden = true;
+            }
+            // A field that a new record merely lacked is nothing to keep, once a crew that was shown so has removed the record.
+            if earlier[at].creation_around(field).is_some()
+                && !self.deed.written.0.iter().any(Value::is_record)
+            {
+                let lacks = write.values.0.intersection(&shown.0).filter(|it| it.lacks_its_field());
+                replaces.may.extend(lacks.map(|it| (at, it.clone())));
             }
         }
         for &at in &self.knew {

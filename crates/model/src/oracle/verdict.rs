@@ -7,9 +7,12 @@ use itertools::Itertools;
 use larchdb::CommitId;
 
 use super::entry::{Bounds, Claim, Entry, Positions, WHOLE, among, taken_back, written_off_under};
-use super::{Commits, Intent, Sight};
+use super::{Commits, Grain, Intent, Sight};
 use crate::violation::Checked;
-use crate::{Fault, Sides};
+use crate::{Fault, Sides, Value};
+
+/// Each field, with the values that it may show and those that it must.
+type Claims = [(usize, Bounds<Claim>)];
 
 /// The entries that a version holds.
 struct Case<'a> {
@@ -31,8 +34,8 @@ pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Check
     case.require_end_of_line(found)?;
     match found.is_conflict() {
         true if case.has_holes => case.allow_written(found),
-        true => allow_only(found, &claims, case.is_mixed()),
-        false => allow_only(found, &claims, case.is_mixed()).and_then(|()| case.refuse_written_off(found)),
+        true => case.allow_only(found, &claims),
+        false => case.allow_only(found, &claims).and_then(|()| case.refuse_written_off(found)),
     }
 }
 
@@ -52,24 +55,24 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
     let is_plain = case.gone.may.is_empty()
         && (case.fields().start == WHOLE || (is_settled && pending.all(Entry::edits_fields)));
-    if is_plain && !case.has_holes { allow_only(found, &claims, case.is_mixed()) } else { Ok(()) }
+    if is_plain && !case.has_holes { case.allow_only(found, &claims) } else { Ok(()) }
 }
 
-fn allow_only(found: &Sides, claims: &[(usize, Bounds<Claim>)], is_mixed: bool) -> Checked {
-    let fault = if found.is_conflict() { Fault::FalseConflict } else { Fault::CameBack };
-    let mut is_disputed = false;
-    for (field, claims) in claims {
-        let allowed = Sides(claims.may.iter().map(|(_, value)| value.clone()).collect());
-        is_disputed |= allowed.is_conflict();
-        // Where a deletion meets an edit, the edit's side needs the rest of its object.
-        let is_exact = *field == WHOLE
-            || !found.is_conflict()
-            || (found.0.iter().all(|side| side.has_room_for(*field)) && !(is_mixed && allowed.is_conflict()));
-        fault.unless(!is_exact || found.field(*field).0.is_subset(&allowed.0), || {
-            format!("{found}, where only {allowed} can stand")
-        })?;
-    }
-    fault.unless(is_disputed || !found.is_conflict(), || format!("{found}, though no field is in dispute"))
+/// The fields in which a branch with that `sight` may be wrong to show what it does.
+pub fn open_to_doubt(entries: &[Entry], sight: &Sight, shown: &Sides) -> [bool; WHOLE] {
+    let case = Case::new(entries, |id| sight.holds(id));
+    let possible: [Sides; WHOLE] = std::array::from_fn(|field| values_of(&case.claims(field).may));
+    std::array::from_fn(|field| {
+        let may_be_gone = possible.iter().flat_map(|it| &it.0).any(|value| !value.has_room_for(field));
+        case.has_holes
+            || may_be_gone
+            || possible[field].is_conflict()
+            || possible[field] != shown.field(field)
+    })
+}
+
+fn values_of(claims: &BTreeSet<Claim>) -> Sides {
+    Sides(claims.iter().map(|(_, value)| value.clone()).collect())
 }
 
 fn require_all<'a>(found: &Sides, field: usize, needed: impl Iterator<Item = &'a Claim>) -> Checked {
@@ -95,9 +98,48 @@ impl<'a> Case<'a> {
         }
     }
 
-    /// Whether a record may have been written while merging by field was off. Its side can stay as it was written.
-    fn is_mixed(&self) -> bool {
-        self.present.iter().any(|&at| self.entries[at].may_be_a_whole_record())
+    fn allow_only(&self, found: &Sides, claims: &Claims) -> Checked {
+        let fault = if found.is_conflict() { Fault::FalseConflict } else { Fault::CameBack };
+        let mut is_disputed = false;
+        for (field, bounds) in claims {
+            let allowed = values_of(&bounds.may);
+            is_disputed |= allowed.is_conflict();
+            // Where a deletion meets an edit, the edit's side needs the rest of its object.
+            let is_exact = *field == WHOLE
+                || !found.is_conflict()
+                || found.0.iter().all(|side| side.has_room_for(*field));
+            let is_allowed = |side: &Value| {
+                allowed.0.contains(&side.field(*field))
+                    || (found.is_conflict()
+                        && allowed.is_conflict()
+                        && self.is_as_written(side, *field, claims))
+            };
+            fault.unless(!is_exact || found.0.iter().all(is_allowed), || {
+                format!("{found}, where only {allowed} can stand")
+            })?;
+        }
+        fault
+            .unless(is_disputed || !found.is_conflict(), || format!("{found}, though no field is in dispute"))
+    }
+
+    /// Whether the side has `field` from a whole record that is a party in another field. Only a party that merges by
+    /// field has the sides brought up to date.
+    fn is_as_written(&self, side: &Value, field: usize, claims: &Claims) -> bool {
+        let is_by_field = |(at, _): &Claim| {
+            self.entries[*at].grain == Grain::Fields && self.entries[*at].deed.intent == Intent::Put
+        };
+        let is_updated =
+            claims.iter().any(|(_, it)| values_of(&it.must).is_conflict() && it.must.iter().any(is_by_field));
+        let mut disputes = claims.iter().filter(|(_, it)| values_of(&it.may).is_conflict());
+        !is_updated
+            && disputes.any(|(other, bounds)| {
+                bounds.may.iter().any(|(at, value)| {
+                    let entry = &self.entries[*at];
+                    entry.grain != Grain::Fields
+                        && *value == side.field(*other)
+                        && entry.fields[field].values.0.contains(&side.field(field))
+                })
+            })
     }
 
     /// Whether the entry was made with all the earlier ones in hand.
@@ -187,7 +229,9 @@ impl<'a> Case<'a> {
                         .any(|it| it.replaces.must.iter().any(|(by, _)| *by == at))
             };
             kept.may.extend((!heirs(&standing.may).is_empty()).then_some(at));
-            kept.must.extend(heirs(&standing.must).iter().any(rests_on_it).then_some(at));
+            // A creation that is written off may count through its heirs, as any such write may, but need not.
+            let is_needed = self.present.contains(&at) && heirs(&standing.must).iter().any(rests_on_it);
+            kept.must.extend(is_needed.then_some(at));
         }
         kept
     }
