@@ -87,7 +87,7 @@ fn judge_part(judge: &Judge, part: &[Row]) -> Result<Vec<Option<Outcome>>> {
     let (mut outcomes, mut bytes) = (Vec::new(), 0);
     for (row, state) in part.iter().zip(judge.version.states(judge.session, &keys_of(part))?) {
         let outcome = judge.outcome(row, &state?, None)?;
-        bytes += outcome.write.iter().flatten().map(Bytes::len).sum::<usize>();
+        bytes += outcome.write.iter().chain(&outcome.made_from).flatten().map(Bytes::len).sum::<usize>();
         if bytes > PART_BYTES {
             break;
         }

@@ -14,7 +14,7 @@ use super::strays::Strays;
 use super::tally::Tally;
 use super::unstamped::Search;
 use super::{IfStale, ImportOptions, Imported, layouts, origins, receipts, respelt_ids};
-use crate::replica::HeadEdit;
+use crate::replica::{Effect, HeadEdit};
 use crate::streams::join;
 use crate::{Branch, Error, Result};
 
@@ -215,7 +215,7 @@ impl Branch {
 
 fn save(
     edit: &mut HeadEdit,
-    mut writes: impl Iterator<Item = Result<(Edit, bool)>>,
+    mut writes: impl Iterator<Item = Result<(Edit, Effect)>>,
     options: &ImportOptions,
 ) -> Result<()> {
     match options.dry_run {

@@ -49,6 +49,8 @@ pub struct Outcome {
     pub write: Option<Option<Bytes>>,
     /// The write becomes one side of a conflict.
     pub joins: bool,
+    /// What the row's export showed, if the write opens a conflict.
+    pub made_from: Option<Option<Bytes>>,
     /// It is of the value that the branch shows, which is only a guess there. So it is saved, and changes nothing.
     pub restates: bool,
     pub was_present: bool,
@@ -426,6 +428,7 @@ impl Judge<'_> {
         }
         outcome.is_stale = if writes { value.as_ref() } else { current } != edited.as_ref();
         outcome.write = writes.then_some(value);
+        outcome.made_from = (writes && !state.is_conflict() && clashes).then(|| base.clone());
         if edited != base && sifted.receipt != received && !sifted.is_doubtful {
             self.restate(key, state, outcome)?;
         }

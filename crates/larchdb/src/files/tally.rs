@@ -14,10 +14,10 @@ use super::respelt_ids::RespeltIds;
 use super::rows::{EXAMPLES, Keys, Row};
 use super::{Counts, IfStale, ImportOptions};
 use crate::encoding::encode;
+use crate::replica::Effect;
 use crate::{Error, Result};
 
-/// An edit, and whether it joins what its key holds or replaces it.
-type Write = (Edit, bool);
+type Write = (Edit, Effect);
 
 pub struct Tally<'a> {
     spill_dir: &'a Path,
@@ -79,7 +79,7 @@ impl<'a> Tally<'a> {
     pub fn add_first(&mut self, edit: Edit) -> Option<Write> {
         self.note_row(&edit.key);
         *if edit.value.is_some() { &mut self.counts.added } else { &mut self.counts.unchanged } += 1;
-        edit.value.is_some().then_some((edit, false))
+        edit.value.is_some().then_some((edit, Effect::Replaces))
     }
 
     pub fn add(
@@ -114,9 +114,10 @@ impl<'a> Tally<'a> {
             let sorter = self.receipts.entry(export).or_insert_with(|| Sorter::new(self.spill_dir));
             sorter.push(Edit::put(key.clone(), encode(&receipt)))?;
         }
+        let effect = if outcome.joins { Effect::Joins(outcome.made_from) } else { Effect::Replaces };
         let Some(value) = outcome.write.clone().filter(|_| !outcome.restates) else {
             self.counts.unchanged += u64::from(is_in_file || outcome.was_present);
-            return Ok(outcome.write.map(|value| (Edit { key, value }, outcome.joins)));
+            return Ok(outcome.write.map(|value| (Edit { key, value }, effect)));
         };
         *match (outcome.was_present, &value) {
             (_, None) => &mut self.counts.deleted,
@@ -126,7 +127,7 @@ impl<'a> Tally<'a> {
         if !is_in_file {
             self.lacking.add(&key);
         }
-        Ok(Some((Edit { key, value }, outcome.joins)))
+        Ok(Some((Edit { key, value }, effect)))
     }
 
     /// `covered` is how many keys the range that is replaced had, and `absent` the fields that the file lacks.

@@ -3,15 +3,18 @@
 use std::collections::BTreeSet;
 
 use larch_store::Session;
-use larch_tree::{Nodes, Tree};
+use larch_tree::{Difference, KeyRange, Nodes, Tree};
 use larch_trust::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::change::Measured;
-use super::rules::{CurrentSides, SoundRecords};
+use super::rules::OwnBases;
+use super::settle::Act;
 use super::sight::Sight;
 use super::version::write_near;
-use super::{Change, Commit, CommitId, HeldCommit, Mainline, Rules, Stored, Summary, Version, view};
+use super::{
+    Change, Commit, CommitId, HeldCommit, Mainline, Mark, Rules, Stored, Summary, Update, Version, view,
+};
 use crate::Result;
 
 /// The mainline covers the ledger of every pending commit. So a commit made here has seen the
@@ -77,7 +80,7 @@ impl BranchHead {
         merges_fields: bool,
         (Measured { change, counts, bulk }, marks): (Measured, Tree),
     ) -> Result<HeldCommit> {
-        let ledger = self.mainline.ledger;
+        let (ledger, rules) = (self.mainline.ledger, Rules::usual(merges_fields));
         let commit = Commit {
             height: ledger.next_height(session, &self.tips)?,
             mainline: self.mainline.id(),
@@ -89,11 +92,7 @@ impl BranchHead {
             writes_off,
             certificate: identity.certificate.clone(),
             summary: Summary { edits: counts.edits.max(marks.len()), tally: Some(counts.tally), ..summary },
-            rules: if merges_fields {
-                Rules::default().with(&SoundRecords).with(&CurrentSides)
-            } else {
-                Rules::default()
-            },
+            rules: if gives_a_base(session, change, marks)? { rules.with(&OwnBases) } else { rules },
             marks: Commit::root_of_marks(marks),
         };
         let (id, signature, arrived) = (commit.id(), commit.sign(identity), commit.summary.sealed());
@@ -145,6 +144,19 @@ impl BranchHead {
             moves: self.moves,
         })
     }
+}
+
+/// Whether a commit needs [`OwnBases`]. Older depots hold it back if it does.
+fn gives_a_base(nodes: &dyn Nodes, Change { before, after }: Change, marks: Tree) -> Result<bool> {
+    for difference in before.conflicts.diff(nodes, after.conflicts, KeyRange::ALL) {
+        let Difference { key, old: None, new: Some(entry) } = difference? else { continue };
+        let (old, mark) = (before.state(nodes, &key)?, Mark::of(nodes, marks, &key)?);
+        let act = Act::draft("", Some(Update { key, old, new: after.conflict(nodes, &entry)? }), mark);
+        if (Act { may_give_a_base: true, ..act }).own_base().is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// `tips` and their ancestors, less those in `mainline`. The walk also stops at `known`.

@@ -47,7 +47,7 @@ pub use records::{held, is_on_a_depot};
 pub use rewind::rewind;
 #[cfg(test)]
 pub use rules::Rule;
-pub use rules::{CurrentSides, Rules, SoundRecords};
+pub use rules::Rules;
 pub use sight::Sight;
 pub use slim_joins::SlimJoins;
 pub use state::{Side, Sides, State};

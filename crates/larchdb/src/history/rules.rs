@@ -11,7 +11,7 @@ use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 /// Every rule that this release can merge by. A tag is never used for another rule.
-const KNOWN: &[Known] = &[known::<SoundRecords>(), known::<CurrentSides>()];
+const KNOWN: &[Known] = &[known::<SoundRecords>(), known::<CurrentSides>(), known::<OwnBases>()];
 
 /// A commit travels in one message. A rule that has more to say puts it in the commit's marks.
 pub const MOST_RULE_BYTES: usize = 32 << 10;
@@ -46,6 +46,15 @@ impl Rule for CurrentSides {
     const TAG: u32 = 2;
 }
 
+/// Rule 3: a write that opens a conflict gives the value that it was made from, and that is the base. Only a commit
+/// with such a write names it.
+#[derive(Serialize, Deserialize)]
+pub struct OwnBases;
+
+impl Rule for OwnBases {
+    const TAG: u32 = 3;
+}
+
 struct Known {
     tag: u32,
     is_sound: fn(&[u8]) -> bool,
@@ -60,6 +69,15 @@ const fn known<R: Rule>() -> Known {
 pub struct Rules(Vec<(u32, Bytes)>);
 
 impl Rules {
+    /// Those that every commit names, if it merges by field.
+    pub fn usual(merges_fields: bool) -> Rules {
+        if merges_fields {
+            Rules::default().with(&SoundRecords).with(&CurrentSides)
+        } else {
+            Rules::default()
+        }
+    }
+
     pub fn has<R: Rule>(&self) -> bool {
         self.0.iter().any(|(tag, _)| *tag == R::TAG)
     }
@@ -76,9 +94,18 @@ impl Rules {
         self
     }
 
+    /// The tags of all that this release can merge by.
+    pub fn known() -> impl Iterator<Item = u32> {
+        KNOWN.iter().map(|known| known.tag)
+    }
+
+    pub fn tags(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|(tag, _)| *tag)
+    }
+
     /// The tags that only a later release knows.
     pub fn unknown(&self) -> Vec<u32> {
-        self.0.iter().map(|(tag, _)| *tag).filter(|tag| KNOWN.iter().all(|known| known.tag != *tag)).collect()
+        self.tags().filter(|tag| KNOWN.iter().all(|known| known.tag != *tag)).collect()
     }
 
     /// Checks a received list, so that no merge can fail on it.

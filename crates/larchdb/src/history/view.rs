@@ -128,7 +128,9 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
         }
     }
     let first_write = acts.iter().find(|act| act.kind != Kind::Withdraw).filter(|_| !start.is_conflict());
-    Ok(case.settle(|_| false)?.state.with_base(first_write.map_or(start, |act| &act.old).base()))
+    let state = case.settle(|_| false)?.state;
+    let own_base = acts.iter().rev().filter(|act| act.new.reads_like(&state)).find_map(Act::own_base);
+    Ok(state.with_base(own_base.or(first_write.map_or(start, |act| &act.old).base())))
 }
 
 /// A branch of 0.1 merged fields only among its pending commits, and it reads the same after an upgrade.

@@ -146,7 +146,22 @@ impl<'a> Window<'a> {
                 && let act = self.act(id)?
                 && act.kind != Kind::Withdraw
             {
-                return Ok(act.old.base());
+                return Ok(self.older_base(id, writers)?.or(act.old.base()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The base that one of `writers` gives itself, unless that value came after the sides parted at `parting`.
+    fn older_base(&self, parting: CommitId, writers: &BTreeSet<CommitId>) -> Result<Option<Option<Bytes>>> {
+        for join in writers.iter().filter_map(|id| self.acts.get(id)) {
+            let Some(base) = join.own_base() else { continue };
+            let wrote_it = |&id: &CommitId| -> Result<bool> {
+                Ok(self.sight.saw(join.id, id)? && self.act(id)?.new.holds(&base))
+            };
+            let since = self.inside.range(parting..).take_while(|id| **id < join.id);
+            if !since.map(wrote_it).process_results(|mut all| all.contains(&true))? {
+                return Ok(Some(base));
             }
         }
         Ok(None)

@@ -8,7 +8,7 @@ use larch_trust::{Comparison, Fact, PublicKey, Refusal, Role};
 use tokio::time::timeout;
 
 use super::conversation::next_known;
-use super::message::{ABILITIES, FACT_PAGES, Hello, News, Notice, PROTOCOL, Request, Welcome, tell};
+use super::message::{FACT_PAGES, Hello, News, Notice, PROTOCOL, Request, Welcome, abilities, tell};
 use super::peer::{Peer, Told};
 use super::roster_news::Ruled;
 use super::{Event, Node};
@@ -118,7 +118,7 @@ impl Node {
             copy_check,
             is_brief: self.is_brief,
             is_holding: !awaited.is_empty(),
-            abilities: ABILITIES.iter().map(|&name| name.into()).collect(),
+            abilities: abilities(),
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
 

@@ -72,11 +72,17 @@ pub const HEADS_BY_NAME: Ability = "heads";
 pub const COMMITS_AS_TREES: Ability = "trees";
 /// Swaps [`Notice::Facts`].
 pub const FACT_PAGES: Ability = "facts";
-/// Merges by [`SoundRecords`](crate::history::SoundRecords).
-pub const RULE_1: Ability = "rule 1";
-/// And by [`CurrentSides`](crate::history::CurrentSides).
-pub const RULE_2: Ability = "rule 2";
-pub const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES, FACT_PAGES, RULE_1, RULE_2];
+const ABILITIES: &[Ability] = &[SAFEKEEPING, HEADS_BY_NAME, COMMITS_AS_TREES, FACT_PAGES];
+
+/// The ability to merge by the [rule](crate::history::Rules) with this tag.
+pub fn merging_by(tag: u32) -> String {
+    format!("rule {tag}")
+}
+
+/// All that this release has.
+pub fn abilities() -> BTreeSet<String> {
+    ABILITIES.iter().map(|&name| name.into()).chain(crate::history::Rules::known().map(merging_by)).collect()
+}
 
 tagged! {
     pub struct Hello {

@@ -3,28 +3,28 @@
 use itertools::Itertools;
 
 use super::Node;
-use super::message::{RULE_1, RULE_2};
+use super::message::merging_by;
 use super::peer::Peer;
-use crate::history::{CurrentSides, Rules, SoundRecords, tables};
+use crate::history::{Rules, tables};
 use crate::{Error, Result};
 
 impl Node {
     /// A depot takes a mainline ready merged only as it is cloned. An older one looks for rules that it lacks only in
     /// its inbox, so it would replay that mainline's commits by the wrong rules, and part from the others for good.
     pub(super) async fn check_may_clone(&self, peer: &Peer) -> Result<()> {
-        if !peer.is_depot() || peer.can(RULE_2) {
+        let lacked =
+            Rules::known().filter(|&tag| peer.is_depot() && !peer.can(&merging_by(tag))).collect_vec();
+        if lacked.is_empty() {
             return Ok(());
         }
-        // A commit that names rule 2 names rule 1 too.
-        let (number, is_named): (_, fn(&Rules) -> bool) =
-            if peer.can(RULE_1) { (2, Rules::has::<CurrentSides>) } else { (1, Rules::has::<SoundRecords>) };
-        let needs_rule = self.work(move |node| -> Result<bool> {
+        let needed = self.work(move |node| -> Result<Option<u32>> {
             let session = node.replica.session()?;
-            let named = tables::COMMITS.all(&session).map_ok(|(_, it)| is_named(&it.commit.rules));
-            // While the setting is on, such a commit may come before the clone ends.
-            Ok(node.replica.merges_fields()? || named.process_results(|mut named| named.contains(&true))?)
+            let named = tables::COMMITS.all(&session).map_ok(|(_, it)| it.commit.rules);
+            // While the fleet merges by field, such a commit may come before the clone ends.
+            let all = [Ok(Rules::usual(node.replica.merges_fields()?))].into_iter().chain(named);
+            all.filter_map_ok(|rules| rules.tags().find(|tag| lacked.contains(tag))).next().transpose()
         });
-        if needs_rule.await? {
+        if let Some(number) = needed.await? {
             return Err(Error::Invalid(format!(
                 "this fleet's commits merge by rule {number}, which the new depot's Larch lacks: upgrade it"
             )));

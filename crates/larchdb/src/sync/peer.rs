@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::bases::HeldByPeer;
 use super::ledgers::LastLedger;
-use super::message::{Ability, Intent, PlanStep};
+use super::message::{Intent, PlanStep};
 use super::roster_news::ToldFacts;
 use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId};
@@ -208,7 +208,7 @@ impl Peer {
         self.certificate.name()
     }
 
-    pub fn can(&self, ability: Ability) -> bool {
+    pub fn can(&self, ability: &str) -> bool {
         self.abilities.contains(ability)
     }
 

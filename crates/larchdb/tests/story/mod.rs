@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use larchdb::bundle::{Bundle, Scope};
-use larchdb::{Edit, Replica, State};
+use larchdb::files::{ExportOptions, Format, ImportOptions, ReadOptions, read};
+use larchdb::{Edit, KeyRange, Replica, State};
+use serde_json::{Value, json};
 
 use super::support::{Fleet, commit_edit, home, main_of};
 
@@ -17,6 +19,8 @@ pub struct Story {
     pub vans: BTreeMap<String, Replica>,
     /// Commits by the names that `commit` steps gave them.
     pub commits: BTreeMap<String, String>,
+    /// The stamp in the last export.
+    stamp: Value,
 }
 
 fn value(word: &str) -> Option<String> {
@@ -45,7 +49,7 @@ impl Story {
     pub fn tell(merges_fields: bool, start: &str, steps: &str) -> Story {
         let fleet = Fleet::with_keys(1);
         fleet.depot.set_merges_fields(merges_fields).unwrap();
-        let mut story = Story { fleet, vans: BTreeMap::new(), commits: BTreeMap::new() };
+        let mut story = Story { fleet, vans: BTreeMap::new(), commits: BTreeMap::new(), stamp: Value::Null };
         story.then(&format!("d put {start}"));
         for name in ["v1", "v2", "v3"].into_iter().filter(|name| steps.contains(name)) {
             story.vans.insert(name.into(), story.fleet.van(name));
@@ -73,6 +77,26 @@ impl Story {
                         branch.save([edit]).unwrap();
                         branch.commit("").unwrap();
                     }
+                }
+                ["save", word] => {
+                    drop(branch.save([Edit { key: KEY.into(), value: value(word).map(Into::into) }]).unwrap())
+                }
+                ["commit"] => drop(branch.commit("").unwrap()),
+                // Mainline moves, and the key stays as it is.
+                ["other"] => drop(commit_edit(&branch, Edit::put("other", "work"))),
+                ["export"] => {
+                    let (range, mut file) = (KeyRange::prefix(KEY.as_bytes()), Vec::new());
+                    let options = ExportOptions { format: Format::JsonLines, range, name: None };
+                    replica.export(branch.name(), &options, &mut file, drop).unwrap();
+                    let mut rows = serde_json::Deserializer::from_slice(&file).into_iter::<Value>();
+                    self.stamp = rows.next().unwrap().unwrap()["larch_base"].take();
+                }
+                // The exported row comes back with this value.
+                ["import", word] => {
+                    let row = json!({"key": KEY, "value": value(word), "delete": word == "-", "larch_base": self.stamp});
+                    let file =
+                        read(row.to_string().as_bytes(), &ReadOptions::default(), replica.dir()).unwrap();
+                    branch.import_with(file, &ImportOptions::default(), || Ok(())).unwrap();
                 }
                 ["revert", name] => drop(branch.revert(&self.commits[name]).unwrap()),
                 ["pick", name] => drop(branch.cherry_pick(&self.commits[name]).unwrap()),

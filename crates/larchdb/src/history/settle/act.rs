@@ -4,7 +4,7 @@ use bytes::Bytes;
 use larch_tree::Hash;
 
 use super::fields::may_be_object;
-use crate::history::rules::{CurrentSides, SoundRecords};
+use crate::history::rules::{CurrentSides, OwnBases, SoundRecords};
 use crate::history::{CommitId, HeldCommit, Mark, Side, State, Update};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +38,8 @@ pub struct Act {
     pub keeps_records_sound: bool,
     /// Whether it names [`CurrentSides`].
     pub keeps_sides_current: bool,
+    /// Whether it names [`OwnBases`].
+    pub may_give_a_base: bool,
     /// Whether the fields that it leaves alone may hold the values of commits that are written off.
     pub may_carry_lost_work: bool,
     /// Such a write replaces all that it had seen.
@@ -61,6 +63,7 @@ impl Act {
         let mut act = Act { keeps_records_sound, restated, ..Act::draft(held.author(), update, mark) };
         act.id = held.id;
         act.keeps_sides_current = held.commit.rules.has::<CurrentSides>();
+        act.may_give_a_base = held.commit.rules.has::<OwnBases>();
         act.is_format_1 = held.commit.is_format_1();
         act.cuts_fields = held.commit.merges_fields && !act.is_format_1;
         act.is_by_field = held.commit.merges_fields
@@ -97,6 +100,7 @@ impl Act {
             is_on_a_guess: false,
             keeps_records_sound: false,
             keeps_sides_current: false,
+            may_give_a_base: false,
             may_carry_lost_work: false,
             is_format_1: false,
         }
@@ -111,6 +115,14 @@ impl Act {
     /// neither writes nor replaces the sides that it kept.
     pub fn adds_sides(&self) -> bool {
         self.kind == Kind::Join || self.kind == Kind::Put && self.new.is_conflict() && !self.is_format_1
+    }
+
+    /// If it opened a conflict with a side that was made from an older value than the one it found: that value. A side
+    /// that names commits is from an earlier conflict, which an undo has reopened.
+    pub fn own_base(&self) -> Option<Option<Bytes>> {
+        let (State::Settled(found), State::Conflict(sides)) = (&self.old, &self.new) else { return None };
+        let is_new = self.adds_sides() && sides.iter().all(|side| side.commits.is_empty());
+        sides.base().filter(|base| self.may_give_a_base && is_new && *base != found).cloned()
     }
 
     /// The same act to the rules, without the sides that it merely kept. Each join records the whole conflict, so

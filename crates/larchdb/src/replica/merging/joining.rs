@@ -10,6 +10,14 @@ use crate::history::{Change, CommitId, State, Update, Version};
 use crate::replica::{Branch, HeadEdit, Snapshot};
 use crate::streams::batches;
 
+/// What a write does to the values that its key has.
+pub enum Effect {
+    Replaces,
+    /// It joins them, unless it is among them. One that opens a conflict may give the value that it was made from,
+    /// which is then the base.
+    Joins(Option<Option<Bytes>>),
+}
+
 impl Branch {
     /// Saves the change that `commit` made. Where a key is no longer as that commit found it, the commit's value
     /// joins the key's as one more side of a [conflict](Snapshot::conflicts).
@@ -41,18 +49,18 @@ impl HeadEdit<'_> {
         self.save_with_joins(picked, restated)
     }
 
-    /// Saves edits whose keys ascend strictly, as one move. One that comes with `true` joins its key's values,
-    /// unless it is among them. The others are plain writes.
-    pub fn write_or_join(&mut self, sorted: impl Iterator<Item = Result<(Edit, bool)>>) -> Result<()> {
+    /// Saves edits whose keys ascend strictly, as one move.
+    pub fn write_or_join(&mut self, sorted: impl Iterator<Item = Result<(Edit, Effect)>>) -> Result<()> {
         let (before, nodes) = (self.head.working, &self.session);
         let is_open = |key: &Bytes| before.conflicts.get_unloaded(nodes, key).map(|entry| entry.is_some());
         let mut restated = self.restated()?;
         let states = sorted.map(|edit| {
-            let (Edit { key, value }, joins) = edit?;
+            let (Edit { key, value }, effect) = edit?;
             restated.note(&key, &value)?;
-            if joins {
-                let state = before.state(nodes, &key)?.joined(&value, self.replica.name());
-                return Ok((key, state));
+            if let Effect::Joins(made_from) = effect {
+                let found = before.state(nodes, &key)?;
+                let base = made_from.or(found.base());
+                return Ok((key, found.joined(&value, self.replica.name()).with_base(base)));
             }
             if !self.resolves && !before.conflicts.is_empty() && is_open(&key)? {
                 return Err(crate::Error::InConflict { key });

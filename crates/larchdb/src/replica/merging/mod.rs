@@ -5,6 +5,7 @@ mod restating;
 mod taking_back;
 
 use itertools::Itertools;
+pub use joining::Effect;
 use larch_store::Session;
 
 use super::revision::{Revision, base_for};
