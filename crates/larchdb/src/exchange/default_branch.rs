@@ -74,7 +74,14 @@ impl Exchange {
             ..Summary::default()
         };
         let nothing = (head.saves(session)?, Tree::EMPTY);
-        let held = head.seal(session, &replica.identity(session)?, summary, Vec::new(), false, nothing)?;
+        let held = head.seal(
+            session,
+            &replica.identity(session)?,
+            summary,
+            Vec::new(),
+            Default::default(),
+            nothing,
+        )?;
         HeadEdit::store_commit(&mut batch, &held, true);
         Ok(session.commit(batch)?)
     }
