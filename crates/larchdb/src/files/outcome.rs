@@ -305,8 +305,8 @@ impl Judge<'_> {
             }
             let value =
                 shown.get(self.session, key)?.filter(|value| is_covered && origin.capacity.holds(key, value));
-            // A record that was shown, and has since become something else, is a clash like any other.
-            if !may_delete && value.is_none() {
+            // A record that was shown or imported, and has since become something else, is a clash like any other.
+            if !may_delete && value.is_none() && origin.receipts.get(self.session, key)?.is_empty() {
                 continue;
             }
             match &base {
