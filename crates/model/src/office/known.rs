@@ -109,6 +109,15 @@ fn a_dump_does_not_spoil_a_list_of_edits() {
 }
 
 #[test]
+fn a_renamed_file_takes_an_edit_back() {
+    passes(|it| {
+        let renamed = Errand::Copy { from: 0, to: 0, name: "saved.csv" };
+        let taken_back = Errand::Edit { desk: 0, edit: Edit::TakeBack { lots: ONE } };
+        vec![typed(0, TWELVE, 0, 'B'), import(0, false, it), taken_back, renamed, import(0, false, it)]
+    });
+}
+
+#[test]
 fn a_remade_branch_takes_the_edits() {
     let import = |answer| Errand::Import {
         at: None,
