@@ -60,6 +60,42 @@ fn a_programs_rows_replace_a_range_whatever_has_been_dumped() {
 }
 
 #[test]
+fn a_programs_own_earlier_rows_never_stop_it() {
+    for (dump, has_old_key) in [("export", false), ("export", true), ("export --prefix gps/", false)] {
+        let larch = parcels();
+        if has_old_key {
+            larch.ok("put gps/old 0");
+        }
+        larch.ok(dump);
+        for (night, last) in [("1", "gps/b"), ("2", "gps/b"), ("3", "gps/c"), ("1", "gps/b")] {
+            larch.write("feed.jsonl", rows(&[("gps/a", night), (last, night)]));
+            larch.ok("import feed.jsonl --replace --prefix gps/");
+            assert_eq!(larch.ok("scan --prefix gps/"), format!("gps/a\t{night}\n{last}\t{night}"));
+            for line in ["integrate", &format!("put a1 {night}"), "gc", dump] {
+                larch.ok(line);
+            }
+        }
+    }
+}
+
+#[test]
+fn but_other_work_between_two_imports_of_a_filled_in_export_stays() {
+    let larch = parcels();
+    larch.ok("export --prefix n -o work.jsonl");
+    let import = "import work.jsonl --replace --prefix n --force";
+    larch.write("work.jsonl", rows(&[("n2", "clerk"), ("n3", "clerk"), ("n4", "clerk")]));
+    for line in [import, "put n1 crew", "put n2 crew", "delete n3", "gc"] {
+        larch.ok(line);
+    }
+    larch.edit("work.jsonl", "work.jsonl", &[(r#"n4","value":"clerk"#, r#"n4","value":"again"#)]);
+    for _ in 0..2 {
+        larch.fails(4, import, "last change of \"n1\", \"n2\", \"n3\"\n");
+        larch.ok(&format!("{import} --keep-newer"));
+        assert_eq!(larch.ok("scan --prefix n"), "n1\tcrew\nn2\tcrew\nn4\tagain");
+    }
+}
+
+#[test]
 fn an_empty_bound_replaces_nothing() {
     let larch = parcels();
     larch.write("work.jsonl", rows(&[("a1", "x"), ("a2", "x"), ("a3", "x")]));

@@ -10,6 +10,7 @@ use larch_tree::{Edit, KeyRange, Tree};
 use super::batch::{Judging, learn_shape};
 use super::outcome::Judge;
 use super::rows::{Row, batches, rows_of};
+use super::shown::Shown;
 use super::strays::Strays;
 use super::tally::Tally;
 use super::unstamped::Search;
@@ -114,7 +115,7 @@ impl Branch {
             if search.needs_rows() {
                 edits = self.go_over(edits, |row| search.add(session, contents, row))?;
             }
-            lookalikes = search.finish(session, self.name())?;
+            lookalikes = search.finish(session, self.name(), replaced)?;
         }
 
         // A deletion that other work has made too is still one of the file's edits.
@@ -177,6 +178,10 @@ impl Branch {
         )?;
         if options.dry_run {
             return Ok(());
+        }
+        let has_left_doubts = options.if_stale == IfStale::Merge && tally.counts.doubted > 0;
+        if let Some(range) = replaced.filter(|_| is_list && !has_stamps && !has_left_doubts) {
+            Shown::note_rows(edit, self.name(), range)?;
         }
         // An edit that the branch had already gets a receipt too, and so does not count again once other work replaces it.
         let newer = std::mem::take(&mut tally.receipts).into_iter();

@@ -240,15 +240,8 @@ impl Judge<'_> {
 
     /// Whether the key has been written since an export that the file may be.
     fn has_left_a_lookalike(&self, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
-        for Lookalike { shown, receipts, .. } in self.lookalikes.iter().filter(|it| it.shown.covers_key(key))
-        {
-            if shown.get(self.session, key)?.as_ref() != current
-                || !receipts.get(self.session, key)?.is_empty()
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let overtaken = self.lookalikes.iter().map(|it| it.is_overtaken(self.session, key, current));
+        overtaken.process_results(|mut all| all.contains(&true))
     }
 
     /// Whether an absent key was there when the file or an earlier table was exported, or history shows its deletion.

@@ -3,6 +3,8 @@
 //! That is a version, with overrides for some keys. It starts as the exported version and costs nothing. Each
 //! collection moves it on to the branch's present version, and puts the old values of the keys that differ among the
 //! overrides. So it never keeps a whole old version. Losing one costs refusals, and never a wrong edit.
+//!
+//! What a program's rows left in a range that they replaced is kept in the same way, under a name that is no export's.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -12,13 +14,13 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::{ExportId, short_hash};
 use larch_store::{Batch, Session};
-use larch_tree::{Edit, KeyRange, Tree};
+use larch_tree::{Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::past::pending_commits;
 use crate::encoding::encode;
 use crate::history::{BranchHead, CommitId, Ledger, Stored, Summary, Update, tables};
-use crate::replica::{Replica, commit_if_any};
+use crate::replica::{HeadEdit, Replica, commit_if_any};
 use crate::streams::join;
 use crate::tables::{BASELINES, EXPORTS, Key, Table};
 use crate::{Error, Result};
@@ -31,6 +33,7 @@ const KEYS_PER_OVERRIDE: u64 = 64;
 const LEAST_ALLOWANCE: u64 = 250_000;
 /// The override for a key that the export did not have.
 const ABSENT: &[u8] = b"\0\xfflarch: absent\xff\0";
+const ROWS: &str = "rows ";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Shown {
@@ -117,12 +120,37 @@ impl Shown {
                 shown.pending = head.pending(source, &[])?.into_iter().rev().take(MOST_PENDING).collect();
             }
         }
-        newest_first(session)?
-            .iter()
-            .skip(MOST_EXPORTS - 1)
-            .for_each(|(id, _)| EXPORTS.remove(&mut batch, id));
-        EXPORTS.set(&mut batch, &id, &shown);
+        shown.keep(session, &mut batch, &id)?;
         Ok(source.commit(batch)?)
+    }
+
+    /// What the last plain rows that replaced just this range of the branch left there.
+    pub fn left_by_rows(session: &Session, branch: &str, range: &KeyRange) -> Result<Option<Shown>> {
+        EXPORTS.get(session, &name_of_rows(branch, range))
+    }
+
+    /// Notes that for the import which `edit` has saved. It matters only beside an older export.
+    pub fn note_rows(edit: &mut HeadEdit, branch: &str, range: &KeyRange) -> Result<()> {
+        let (session, number) = (&edit.session, Shown::next_number(&edit.session)?);
+        if number == 0 && BASELINES.keys(session)?.is_empty() {
+            return Ok(());
+        }
+        let left = Shown::of(edit.head.working.contents, range.clone());
+        let left = Shown { number: number.max(1), branch: Some(branch.into()), ..left };
+        left.keep(session, &mut edit.batch, &name_of_rows(branch, range))
+    }
+
+    /// The oldest of its own kind make way.
+    fn keep(&self, session: &Session, batch: &mut Batch, name: &String) -> Result<()> {
+        let others = newest_first(session)?.into_iter().map(|(other, _)| other);
+        let alike = others.filter(|other| other != name && is_of_rows(other) == is_of_rows(name));
+        alike.skip(MOST_EXPORTS - 1).for_each(|other| EXPORTS.remove(batch, &other));
+        EXPORTS.set(batch, name, self);
+        Ok(())
+    }
+
+    pub fn is_later_than(&self, other: &Shown) -> bool {
+        self.number > other.number
     }
 
     pub fn range(&self) -> KeyRange {
@@ -208,6 +236,14 @@ impl Shown {
     }
 }
 
+fn name_of_rows(branch: &str, range: &KeyRange) -> String {
+    format!("{ROWS}{}", Hash::of(&encode(&(branch, &range.start, &range.end))))
+}
+
+fn is_of_rows(name: &str) -> bool {
+    name.starts_with(ROWS)
+}
+
 fn newest_first(session: &Session) -> Result<Vec<(String, Shown)>> {
     let mut all: Vec<_> = EXPORTS.all(session).try_collect()?;
     all.sort_by_key(|(_, shown)| Reverse(shown.number));
@@ -232,7 +268,8 @@ pub fn trim(replica: &Replica) -> Result<()> {
         kept += moved.as_ref().map_or(0, |moved| moved.overrides.len());
         Ok(moved)
     };
-    for (id, shown) in newest_first(&session)? {
+    // Exports have the first call on the allowance.
+    for (id, shown) in newest_first(&session)?.into_iter().sorted_by_key(|(id, _)| is_of_rows(id)) {
         let (before, moved) = (shown.version, move_on(shown)?);
         if moved.as_ref().is_none_or(|moved| moved.version != before) {
             replace(&session, &mut batch, EXPORTS, &id, moved)?;

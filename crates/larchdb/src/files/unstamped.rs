@@ -3,21 +3,35 @@
 //! Such a file may be an export that has lost its stamps, or never had any. That cannot be proved, so these exports
 //! are never merged against. They only give cause to refuse.
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::{ExportId, Format, Row};
 use larch_store::Session;
-use larch_tree::Tree;
+use larch_tree::{KeyRange, Tree};
 
 use super::receipts::Receipts;
 use super::shown::Shown;
-use crate::Result;
 use crate::tables::BASELINES;
+use crate::{Error, Result};
 
 /// An export that the file may be.
 pub struct Lookalike {
     pub id: ExportId,
     pub shown: Shown,
     pub receipts: Receipts,
+    /// What plain rows have left since in the range that the file replaces, if it has none of the export's keys.
+    own_rows: Option<Shown>,
+}
+
+impl Lookalike {
+    /// Whether other work has written the key since the export. A program's last run is not other work.
+    pub fn is_overtaken(&self, session: &Session, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
+        let has_it =
+            |it: &Shown| Ok::<_, Error>(it.covers_key(key) && it.get(session, key)?.as_ref() == current);
+        Ok(self.shown.covers_key(key)
+            && !self.own_rows.as_ref().map_or(Ok(false), has_it)?
+            && (!has_it(&self.shown)? || !self.receipts.get(session, key)?.is_empty()))
+    }
 }
 
 /// An export that is compared with the file's rows.
@@ -69,8 +83,8 @@ impl Search {
         let (rows, replaces) = (self.rows, self.replaces);
         for it in self.candidates.iter_mut().filter(|it| it.shown.covers_key(&edit.key)) {
             let is_open = match it.unstamped_keys {
-                None => it.shared == 0,
-                Some(keys) => !it.is_like(rows, replaces) && (is_idle || 2 * rows >= keys),
+                Some(keys) if !replaces => !it.is_like(rows, replaces) && (is_idle || 2 * rows >= keys),
+                _ => it.shared == 0,
             };
             if is_open && let Some(value) = it.shown.get(session, &edit.key)? {
                 it.shared += 1;
@@ -80,10 +94,18 @@ impl Search {
         Ok(())
     }
 
-    pub fn finish(self, session: &Session, branch: &str) -> Result<Vec<Lookalike>> {
+    pub fn finish(
+        self,
+        session: &Session,
+        branch: &str,
+        replaced: Option<&KeyRange>,
+    ) -> Result<Vec<Lookalike>> {
         let Search { candidates, is_list, replaces, rows } = self;
-        let lookalike = |Candidate { id, shown, .. }| {
-            Ok(Lookalike { id, shown, receipts: Receipts::find(session, id, branch)? })
+        let left = replaced.filter(|_| is_list).map(|range| Shown::left_by_rows(session, branch, range));
+        let left = left.transpose()?.flatten();
+        let lookalike = |Candidate { id, shown, shared, .. }| {
+            let own_rows = left.clone().filter(|left| shared == 0 && left.is_later_than(&shown));
+            Ok(Lookalike { id, shown, receipts: Receipts::find(session, id, branch)?, own_rows })
         };
         candidates
             .into_iter()
