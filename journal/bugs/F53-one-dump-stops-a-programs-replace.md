@@ -1,13 +1,30 @@
-# F53. One old dump stops a program's plain rows with `--replace`
+# F53. One old dump stopped a program's plain rows with `--replace`
 
-**Open.** Found by a tester of the fixes. The fix of F32 caused it.
+**Found by** a tester of the fixes. The fix of F32 caused it.
 
-**How it shows.** After one export of everything as JSON Lines, a program that replaces a newer range with its own rows is refused from its second run on.
-Nothing is lost, and `--overwrite` saves the rows.
+**How it showed.** After one export of everything as JSON Lines, a program that replaced a newer range with its own rows was refused from its second run on.
+Nothing was lost.
 
-**Cause.** Such a file has none of the export's keys, and nor has a clerk's copy of a district that was empty in the export.
+**Cause.** Such a file has none of the export's keys, and nor has a clerk's copy of a district that was empty in the export. So whatever had changed since the export
+was refused, and that included the program's own last run.
 
-**What failed.** 86d7d1a counted an export only if all of its range was replaced. Another tester then showed that one district of a wider export deleted newer keys
-in silence, which is worse, so that was undone. For an export of e7d3cb9, counting only the keys inside the replaced range may help. Nothing known tells an empty district from a feed.
+**Fix.** The replica notes what plain rows left in the range that they replaced, as it notes an export. A key that is still so is not later work for the next such file of that range.
 
-**Test.** `checks/open_bugs/one-dump-stops-a-programs-replace.sh` is expected to fail.
+**Tests.** In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `a_programs_own_earlier_rows_never_stop_it`, and
+`but_other_work_between_two_imports_of_a_filled_in_export_stays`.
+
+**Cost.** One record for each range that is replaced, on a replica that remembers an export. Two clerks who each fill in a copy of an empty export are taken for two runs of one program.
+The second is then stopped only by the need for `--force` to delete most of a range.
+
+**What remains, and why.** The program is still refused where it would undo *somebody else's* write since such a dump. So there an export that the file did not come from does have an effect.
+Take a dump, a crew's new key, and then plain rows with `--replace` that lack the key. A program and a clerk who fills in an empty district give the same bytes to the same replica.
+One of three things has to give:
+
+| Give up | Result |
+|---|---|
+| Protecting the clerk | The crew's key is deleted with no conflict, which is F32 |
+| Deleting by plain `--replace` without `--overwrite` | No export matters, and every program of 0.1 that deletes so is refused |
+| Ignoring other exports, in this case alone | A refusal that names the key. This was chosen |
+
+**What failed.** 86d7d1a counted an export only if all of its range was replaced. A tester then showed that one district of a wider export deleted newer keys
+in silence, so that was undone.
