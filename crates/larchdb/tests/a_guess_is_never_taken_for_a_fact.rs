@@ -216,11 +216,25 @@ fn so_do_a_diff_and_a_watch_over_http() {
 
 #[test]
 fn a_file_that_replaces_all_deletes_a_key_that_is_guessed_to_be_absent() {
-    let story =
-        Story::tell(false, "-", "v1 put B as mine; v2 put B; v2 sync; v1 sync; v1 revert mine; v1 shows -");
-    let file =
-        read(&br#"{"key":"j","value":"1"}"#[..], &ReadOptions::default(), story.fleet.dir.path()).unwrap();
-    let options = ImportOptions { replace: Some(KeyRange::ALL), force: true, ..ImportOptions::default() };
-    home(&story.replica("v1")).import_with(file, &options, || Ok(())).unwrap();
-    story.ends_as("-|B");
+    for exported in [None, Some("parcel/"), Some("")] {
+        let story = Story::tell(
+            false,
+            "-",
+            "v1 put B as mine; v2 put B; v2 sync; v1 sync; v1 revert mine; v1 shows -",
+        );
+        if let Some(prefix) = exported {
+            let options = ExportOptions {
+                format: Format::JsonLines,
+                range: KeyRange::prefix(prefix.as_bytes()),
+                name: None,
+            };
+            let van = story.replica("v1");
+            van.export(van.default_branch(), &options, std::io::sink(), drop).unwrap();
+        }
+        let file = read(&br#"{"key":"j","value":"1"}"#[..], &ReadOptions::default(), story.fleet.dir.path())
+            .unwrap();
+        let options = ImportOptions { replace: Some(KeyRange::ALL), force: true, ..ImportOptions::default() };
+        home(&story.replica("v1")).import_with(file, &options, || Ok(())).unwrap();
+        story.ends_as("-|B");
+    }
 }

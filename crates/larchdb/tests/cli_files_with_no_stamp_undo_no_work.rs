@@ -96,6 +96,20 @@ fn but_other_work_between_two_imports_of_a_filled_in_export_stays() {
 }
 
 #[test]
+fn a_programs_rows_are_not_booked_as_edits_of_an_export() {
+    for option in ["", " --keep-mine"] {
+        let larch = parcels();
+        larch.ok("export -o work.jsonl");
+        larch.write("feed.jsonl", rows(&[("gps/a", "fix")]));
+        larch.ok("import feed.jsonl --replace --prefix gps/");
+        larch.drop_row("work.jsonl", r#"{"key":"a1""#);
+        let done = larch.ok(&format!("import work.jsonl --replace{option}"));
+        assert!(done.contains("0 added, 0 changed, 1 deleted"), "{done}");
+        assert_eq!(larch.ok("get gps/a"), "fix");
+    }
+}
+
+#[test]
 fn an_empty_bound_replaces_nothing() {
     let larch = parcels();
     larch.write("work.jsonl", rows(&[("a1", "x"), ("a2", "x"), ("a3", "x")]));

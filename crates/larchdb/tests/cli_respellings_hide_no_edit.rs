@@ -270,6 +270,12 @@ fn a_small_file_over_large_records_needs_little_memory() {
         let peak = larch.peak_mib("import owners.csv --key lot --overwrite --dry-run");
         assert!(peak < 300, "{peak} MiB");
     }
+    // An export that is cut down to its ids and stamps needs no option.
+    let cut = r#"larch -C depot export --format csv | cut -d, -f1,3 | sed '1s/,/,owner,/; 2,$s/,/,Wen,/' >owners.csv"#;
+    assert!(larch.shell(cut).status.success());
+    let peak = larch.peak_mib("import owners.csv --key lot --dry-run");
+    assert!(peak < 300, "{peak} MiB");
+    assert!(larch.ok("import owners.csv --key lot").contains("600 changed"));
 }
 
 /// Before, each level doubled the work, which came to hours here.

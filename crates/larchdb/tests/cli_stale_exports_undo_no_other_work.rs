@@ -135,6 +135,20 @@ fn an_edit_that_has_been_corrected_is_not_repeated() {
 }
 
 #[test]
+fn nor_is_it_when_the_clerk_has_typed_in_what_other_rows_have_gained() {
+    let larch = parcels();
+    larch.ok("export --prefix a -o work.csv");
+    larch.edit("work.csv", "work.csv", &[("a1,Ines,orchard", "a1,Ines,pond")]);
+    larch.ok("import work.csv --key lot");
+    larch.ok(&format!("put a2 {}", lot("a2", "Cy", "wood")));
+    larch.write("fix.csv", "lot,owner,use\na1,Ines,lake\n");
+    larch.ok("import fix.csv --key lot --overwrite");
+    larch.edit("work.csv", "work.csv", &[("a2,Ines,orchard", "a2,Cy,wood")]);
+    assert_eq!(import(&larch, "work.csv --key lot"), [0, 0, 0, 4, 1, 0]);
+    assert_eq!(larch.ok("get a1"), lot("a1", "Ines", "lake"));
+}
+
+#[test]
 fn a_fresh_dump_is_not_taken_for_an_earlier_one_of_the_same_data() {
     let larch = Scratch::with_depot();
     larch.ok("put gate open");

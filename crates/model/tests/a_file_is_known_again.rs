@@ -30,3 +30,9 @@ fn a_table_that_has_lost_every_stamp_may_add_a_key() {
     let emptied = "records; v2 tabulate; v2 reimport k -; v2 set k .x.";
     ends("j=Axp", &format!("{emptied}; v2 reimport j ..q; v2 set j -; v2 reimport j Axp"));
 }
+
+#[test]
+fn removing_an_added_row_is_not_passed_over_once_its_key_holds_a_text() {
+    let removed = "records; v1 tabulate; v1 reimport j .y.; d1 set j C..; v1 sync d1; v1 reimport j -";
+    ends("j=T", &format!("{removed}; v1 set j T; v1 reimport k B.."));
+}

@@ -7,7 +7,7 @@ use larch_formats::{ExportId, Format, LeftOut, WriteOptions, short_hash};
 use super::receipts::Receipts;
 use super::rows::NAMED_KEYS;
 use super::shown::{Shown, view_of};
-use super::{ExportOptions, Exported, Selection, layouts, origins};
+use super::{ExportOptions, Exported, Selection, layouts, origins, unstamped};
 use crate::encoding::encode;
 use crate::history::tables;
 use crate::{Replica, Result, Snapshot, names};
@@ -81,7 +81,9 @@ impl Replica {
             let is_overtaken =
                 |(_, shown): &(_, Shown)| shown.may_be_overtaken(session, from.head()).unwrap_or(true);
             let id = last.as_ref().map_or(plain, |(id, _)| *id);
-            if !Receipts::exist(session, id)? && !last.as_ref().is_some_and(is_overtaken) {
+            let has_come_back =
+                Receipts::exist(session, id)? || Receipts::exist(session, unstamped::apart(id))?;
+            if !has_come_back && !last.as_ref().is_some_and(is_overtaken) {
                 return Ok(id);
             }
         }

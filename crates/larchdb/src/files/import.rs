@@ -124,7 +124,7 @@ impl Branch {
             shown.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range.clone()));
         // A file that is to be the whole range also means the absence of a key which is only guessed to be absent.
         let guesses = edit.guesses()?;
-        let is_whole_range = !needs_proof || (is_list && !has_stamps && lookalikes.is_empty());
+        let is_whole_range = !needs_proof || (is_list && !has_stamps);
         let guessed =
             replaced.filter(|_| is_whole_range).into_iter().flat_map(|range| guesses.keys(range.clone()));
         let all_rows = |edits| {

@@ -16,9 +16,12 @@ use crate::{Error, Result};
 
 /// An export that the file may be.
 pub struct Lookalike {
+    /// The [`apart`] form of its id, and the receipts of the files that looked like it.
     pub id: ExportId,
-    pub shown: Shown,
     pub receipts: Receipts,
+    pub shown: Shown,
+    /// Those of the files that had its stamps.
+    stamped_receipts: Receipts,
     /// What plain rows have left since in the range that the file replaces, if it has none of the export's keys.
     own_rows: Option<Shown>,
 }
@@ -28,10 +31,17 @@ impl Lookalike {
     pub fn is_overtaken(&self, session: &Session, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
         let has_it =
             |it: &Shown| Ok::<_, Error>(it.covers_key(key) && it.get(session, key)?.as_ref() == current);
+        let is_in = |receipts: &Receipts| receipts.get(session, key).map(|it| !it.is_empty());
         Ok(self.shown.covers_key(key)
             && !self.own_rows.as_ref().map_or(Ok(false), has_it)?
-            && (!has_it(&self.shown)? || !self.receipts.get(session, key)?.is_empty()))
+            && (!has_it(&self.shown)? || is_in(&self.receipts)? || is_in(&self.stamped_receipts)?))
     }
+}
+
+/// The id under which files that only look like an export keep their receipts. The export itself must not take them
+/// for its own edits.
+pub fn apart(id: ExportId) -> ExportId {
+    ExportId { fleet: id.fleet.map(|byte| !byte), ..id }
 }
 
 /// An export that is compared with the file's rows.
@@ -105,7 +115,14 @@ impl Search {
         let left = left.transpose()?.flatten();
         let lookalike = |Candidate { id, shown, shared, .. }| {
             let own_rows = left.clone().filter(|left| shared == 0 && left.is_later_than(&shown));
-            Ok(Lookalike { id, shown, receipts: Receipts::find(session, id, branch)?, own_rows })
+            let (stamped_receipts, id) = (Receipts::find(session, id, branch)?, apart(id));
+            Ok(Lookalike {
+                id,
+                receipts: Receipts::find(session, id, branch)?,
+                shown,
+                stamped_receipts,
+                own_rows,
+            })
         };
         candidates
             .into_iter()
