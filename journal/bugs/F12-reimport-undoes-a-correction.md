@@ -19,4 +19,5 @@ value, or only history shows the earlier import, the file is refused.
 option. A clerk who typed that table from old notes, while another crew created `j`, gives the same bytes to a replica with the same
 records, and there the change undoes the crew's work. Only the file's name, or an export that it may not have come from, tells the two apart.
 Making every such row a conflict would satisfy the script, but a new edition with a forgotten `--overwrite` would then send thousands of
-conflicts to the fleet. So it is refused, with the key. The tests edit the export in place.
+conflicts to the fleet. So it is refused, with the key. The tests edit the export in place, and
+`nor_is_it_when_the_clerk_has_typed_in_what_other_rows_have_gained` plays the script's own steps so.

@@ -15,4 +15,4 @@ are judged when their turn comes.
 
 **Why the first script still fails.** It changes a stored owner from a table with no stamps and no `--overwrite`, and takes any refusal for
 the bug. That the other 999 rows agree proves nothing: they do in an old export too. F12's entry has what was weighed. The refusal comes after
-every row has been judged, within the script's cap on memory. The test adds the option.
+every row has been judged, within the script's cap on memory. The test imports such a table with the option, and an export that is cut down to its ids and stamps without it.

@@ -16,7 +16,7 @@ that have changed since that export are refused.
 stamps. In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `an_export_with_none_of_its_rows_left_deletes_no_newer_key`,
 `a_programs_rows_replace_a_range_whatever_has_been_dumped`.
 
-**Cost.** A program that replaces a range with its own rows needs `--overwrite` if that range was once exported while empty. Such an
+**Cost.** A program that replaces a range with its own rows needs `--overwrite` to undo others' writes, if that range was once exported with none of its keys ([F53](F53-one-dump-stops-a-programs-replace.md)). Such an
 import sorts its rows twice on a replica that remembers any dump. Without `--replace`, or on another replica, the file is a list of writes.
 
 **What was weighed.** A row with a stamp and no key would be real proof, but programs that read exports expect a key in every row.
