@@ -187,3 +187,33 @@ fn a_list_of_edits_is_saved_as_it_is() {
         assert!(larch.json("conflicts").is_empty());
     }
 }
+
+fn list(rows: impl IntoIterator<Item = (u32, &'static str)>) -> String {
+    let row = |(n, value)| format!("{{\"key\":\"{n}\",\"value\":\"{value}\"}}\n");
+    String::from_iter(rows.into_iter().map(row))
+}
+
+#[test]
+fn a_dump_sets_no_list_against_the_one_before() {
+    let larch = Scratch::with_depot();
+    larch.write("all.jsonl", list((1..200).map(|n| (n, "orchard"))));
+    larch.write("monday.jsonl", list([(7, "meadow"), (8, "meadow")]));
+    larch.write("tuesday.jsonl", list([(7, "pond"), (9, "orchard")]));
+    for line in ["import all.jsonl", "export", "import monday.jsonl", "import tuesday.jsonl"] {
+        larch.ok(line);
+    }
+    assert_eq!(larch.ok("get 7"), "pond");
+    assert!(larch.json("conflicts").is_empty());
+}
+
+#[test]
+fn a_list_may_repeat_stored_values_and_set_an_earlier_one() {
+    let (larch, _server, _) = fleet();
+    larch.write("all.jsonl", list((1..200).map(|n| (n, "orchard"))));
+    let day = (20..60).map(|n| (n, if n < 50 { "pond" } else { "orchard" }));
+    larch.write("day.jsonl", list(day.chain([(7, "orchard")])));
+    for line in ["import all.jsonl", "integrate", "put 7 meadow", "integrate", "import day.jsonl"] {
+        larch.ok(line);
+    }
+    assert_eq!([larch.ok("get 7"), larch.ok("get 20")], ["orchard", "pond"]);
+}
