@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::certificate::Mark;
 use crate::keys::{Digest, digest, joined, shorten};
-use crate::{Certificate, FleetId, PublicKey, RecoveryKey, Refusal, Role, Signature};
+use crate::{Certificate, FleetId, PublicKey, RecoveryKey, Refusal, Revocation, Role, Signature};
 
 /// Settles a dispute between depots. Only the latest counts, so each repeats what still holds of the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub(crate) struct Decision {
     pub revoked: BTreeSet<PublicKey>,
     /// The grants that stay good, the revocations that are final, and the [shields](Decision::shields).
     pub kept: BTreeSet<Mark>,
-    /// The revocations that do not count.
+    /// The revocations that do not count, and the earlier rulings that its depot had heard of.
     pub quashed: BTreeSet<Mark>,
 }
 
@@ -65,13 +65,17 @@ impl Decision {
 
     /// Whether it favours `member` over `revoker`, so that no revocation between them counts, known or not.
     pub fn shields(&self, member: &Certificate, revoker: &Certificate) -> bool {
-        // A ruling of 0.2's first builds does not say whom it favours, but that is a depot.
-        let is_favoured = if self.kept.contains(&self.shield(None)) {
+        let is_favoured = if self.names_the_favoured() {
             self.kept.contains(&self.shield(Some(member.key())))
         } else {
             member.role() == Role::Depot
         };
         is_favoured && self.shuts_out(revoker)
+    }
+
+    /// A ruling of 0.2's first builds does not say whom it favours, though that is a depot, nor what it had heard of.
+    fn names_the_favoured(&self) -> bool {
+        self.kept.contains(&self.shield(None))
     }
 
     /// It covers the number, so a shield lasts only until the next ruling, which may find its member stolen.
@@ -90,6 +94,24 @@ impl Ruling {
     /// Whether it has the member out.
     pub fn shuts_out(&self, member: &Certificate) -> bool {
         self.decision.shuts_out(member)
+    }
+
+    /// Whether it keeps the revocation from counting.
+    pub fn undoes(&self, revocation: &Revocation) -> bool {
+        self.decision.quashed.contains(&shorten(revocation.id()))
+            || self.decision.shields(revocation.who(), revocation.by())
+    }
+
+    /// Whether it was made without hearing of `other`. Then only two clocks say which of them is the later.
+    pub(crate) fn is_unaware_of(&self, other: &Ruling) -> bool {
+        self.key == other.key
+            && self != other
+            && self.decision.names_the_favoured()
+            && !self.decision.quashed.contains(&other.mark())
+    }
+
+    pub(crate) fn mark(&self) -> Mark {
+        shorten(self.id())
     }
 
     /// Of two rulings, the one with the higher rank counts.

@@ -18,6 +18,8 @@ pub type Marked = Arc<(Mark, Revocation)>;
 #[derive(Clone, Debug, Default)]
 pub struct Verdicts {
     pub ruling: Option<Arc<Ruling>>,
+    /// The rulings that it outranks, but had not heard of.
+    rivals: Vec<Arc<Ruling>>,
     /// All that cover a name, by that name, whether they count or not.
     of_names: BTreeMap<String, Vec<Marked>>,
     /// By the key that they revoke.
@@ -27,9 +29,16 @@ pub struct Verdicts {
 }
 
 impl Verdicts {
-    /// The verdicts that `ruling` makes of `revocations` and of the known `certificates`.
-    pub fn under(ruling: Option<Arc<Ruling>>, revocations: &[Marked], known: &[&Certificate]) -> Verdicts {
-        let mut verdicts = Verdicts { ruling, ..Verdicts::default() };
+    /// The verdicts that `ruling`, beside the `others`, makes of `revocations` and of the `known` certificates.
+    pub fn under(
+        ruling: Option<Arc<Ruling>>,
+        others: &[Arc<Ruling>],
+        revocations: &[Marked],
+        known: &[&Certificate],
+    ) -> Verdicts {
+        let is_rival = |other: &&Arc<Ruling>| ruling.as_ref().is_some_and(|it| it.is_unaware_of(other));
+        let rivals = others.iter().filter(is_rival).cloned().collect();
+        let mut verdicts = Verdicts { ruling, rivals, ..Verdicts::default() };
         revocations.iter().for_each(|revocation| verdicts.weigh(revocation.clone()));
         verdicts.strand_all(known);
         verdicts
@@ -171,11 +180,15 @@ impl Verdicts {
 
     fn is_overruled(&self, revocation: &Marked) -> bool {
         let (mark, revocation) = &**revocation;
-        self.decision().is_some_and(|it| {
-            it.quashed.contains(mark)
-                || [revocation.by(), self.on_word_of(revocation)]
-                    .iter()
-                    .any(|by| it.shields(revocation.who(), by))
-        })
+        let Some(decision) = self.decision() else { return false };
+        let is_shielded = self.speakers(revocation).iter().any(|by| decision.shields(revocation.who(), by));
+        // A rival may be the later word, given after the shielded member was stolen.
+        decision.quashed.contains(mark)
+            || is_shielded && !self.rivals.iter().any(|it| it.decision.kept.contains(mark))
+    }
+
+    /// The depot that signed it, and the one whose word it is.
+    pub fn speakers<'a>(&'a self, revocation: &'a Revocation) -> [&'a Certificate; 2] {
+        [revocation.by(), self.on_word_of(revocation)]
     }
 }

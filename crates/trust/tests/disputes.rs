@@ -429,3 +429,47 @@ fn a_replacement_needs_no_voucher_for_a_key_that_it_gives_itself() {
     roster.learn(fleet.get("d2").vouch(&second.certificate, &roster).unwrap()).unwrap();
     assert_eq!(roster.vet(&third), Ok(()));
 }
+
+/// `d2` rules, and so shuts out `d4`, which `d3` had admitted unheard. Then `d2` is stolen, and `d4` revokes it.
+fn theft_after_a_ruling(fleet: &mut Fleet) -> [Fact; 3] {
+    let retirement = fleet.get("d3").retire(&fleet.known);
+    let stale = fleet.ruling("d2", &fleet.hear([&retirement]), &[]);
+    let unheard = join(fleet.get("d3"), "d4", Role::Depot);
+    fleet.known.learn(Fact::Admitted(unheard.certificate.clone())).unwrap();
+    fleet.members.push(unheard);
+    [fleet.get("d3").retire(&fleet.known), stale, fleet.revocation("d4", "d2")]
+}
+
+#[test]
+fn a_ruling_from_before_a_depots_theft_does_not_save_it_by_the_clock() {
+    let mut fleet = Fleet::new();
+    let [retirement, stale, revocation] = theft_after_a_ruling(&mut fleet);
+    let (heard, d4) = (fleet.hear([&retirement, &revocation]), &fleet.get("d4").certificate);
+    for now in [NOW - 1, NOW, NOW + 1] {
+        let later = heard.rule(&fleet.recovery, d4, &BTreeSet::new(), now).unwrap();
+        let outcomes = fleet.in_every_order(&[retirement.clone(), stale.clone(), revocation.clone(), later]);
+        assert!(outcomes.iter().exactly_one().unwrap().contains("d2"), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn the_next_ruling_upholds_a_revocation_that_a_shield_had_only_held_off() {
+    let mut fleet = Fleet::new();
+    let facts = theft_after_a_ruling(&mut fleet);
+    let heard = fleet.hear(&facts);
+    assert_eq!(fleet.out(&heard), ["d3", "d4"].into());
+    for (at, reinstated, out) in [("d4", &[][..], "d2 d3"), ("d1", &["d4"], "d2 d3"), ("d1", &[], "d2 d3 d4")]
+    {
+        let ruling = fleet.ruling(at, &heard, reinstated);
+        assert_eq!(fleet.in_every_order(&[&facts[..], &[ruling]].concat()), always(out));
+    }
+}
+
+#[test]
+fn a_ruling_that_had_heard_of_another_overrules_it_though_not_of_its_revocations() {
+    let fleet = Fleet::new();
+    let (mistake, of_thief) = (fleet.revocation("d1", "d2"), fleet.revocation("d2", "d1"));
+    let first = fleet.ruling("d1", &fleet.hear([&mistake]), &[]);
+    let second = fleet.ruling("d2", &fleet.hear([&first, &of_thief]), &[]);
+    assert_eq!(fleet.in_every_order(&[mistake, of_thief, first, second]), always("d1"));
+}

@@ -10,7 +10,7 @@ pub use self::heirs::Heir;
 use crate::certificate::Mark;
 use crate::keys::shorten;
 use crate::verdicts::{Marked, Verdicts};
-use crate::{Certificate, Fact, FactId, FleetId, PublicKey, Refusal, Revocation, Role};
+use crate::{Certificate, Fact, FactId, FleetId, PublicKey, Refusal, Revocation, Role, Ruling};
 
 /// One key of the fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +34,7 @@ pub struct Roster {
     adopted: BTreeMap<String, Vec<usize>>,
     vouchers: Vec<usize>,
     revocations: Vec<Marked>,
+    rulings: Vec<Arc<Ruling>>,
     /// Facts that count for nothing here and are not passed on, and the places of those that are in the log.
     void: (BTreeSet<FactId>, BTreeSet<usize>),
     recovery_key: Option<PublicKey>,
@@ -51,6 +52,7 @@ impl Roster {
             adopted: BTreeMap::new(),
             vouchers: Vec::new(),
             revocations: Vec::new(),
+            rulings: Vec::new(),
             void: Default::default(),
             recovery_key: None,
             verdicts: Verdicts::default(),
@@ -112,7 +114,11 @@ impl Roster {
                     && self.known().any(|it| revocation.breaks_chain_of(it));
             }
             // Whichever key was trusted when it was learned.
-            Fact::Ruled(ruling) => self.heed(ruling.clone()),
+            Fact::Ruled(ruling) => {
+                let ruling = Arc::new(ruling.clone());
+                self.rulings.push(ruling.clone());
+                self.heed(ruling);
+            }
             Fact::Adopted(adoption) if adoption.is_voucher() => self.vouchers.push(place),
             Fact::Adopted(adoption) => self.adopted.entry(adoption.by.name().into()).or_default().push(place),
             Fact::Admitted(_) | Fact::Endorsed(_) => {}

@@ -1,6 +1,7 @@
 //! Which recovery key a roster trusts, and the ruling that it would make with it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::Roster;
 use crate::ruling::Decision;
@@ -20,21 +21,21 @@ impl Roster {
 
     /// From now on heeds the rulings of `key`, and no other's.
     pub fn trust(&mut self, key: PublicKey) {
-        let rulings = self.facts().filter_map(|fact| match fact {
-            Fact::Ruled(ruling) if ruling.key == key => Some(ruling),
-            _ => None,
-        });
+        let rulings = self.rulings.iter().filter(|ruling| ruling.key == key);
         // An earlier key's ruling stands until the new key makes one, or changing keys would reopen the dispute.
         let latest = rulings.max_by_key(|ruling| ruling.rank()).cloned();
         self.recovery_key = Some(key);
         latest.into_iter().for_each(|ruling| self.heed(ruling));
     }
 
-    pub(super) fn heed(&mut self, ruling: Ruling) {
-        if self.ruling().is_none_or(|old| old.key != ruling.key || old.rank() < ruling.rank()) {
-            let known = Vec::from_iter(self.known());
-            self.verdicts = Verdicts::under(Some(ruling.into()), &self.revocations, &known);
-        }
+    pub(super) fn heed(&mut self, ruling: Arc<Ruling>) {
+        let old = self.verdicts.ruling.clone();
+        let latest = match old.filter(|old| old.key == ruling.key && old.rank() >= ruling.rank()) {
+            Some(old) if !old.is_unaware_of(&ruling) => return,
+            old => old.unwrap_or(ruling),
+        };
+        let known = Vec::from_iter(self.known());
+        self.verdicts = Verdicts::under(Some(latest), &self.rulings, &self.revocations, &known);
     }
 
     /// The depots that are known and shut out.
@@ -86,7 +87,7 @@ impl Roster {
             self.revocations.iter().for_each(|it| _ = decision.kept.remove(&it.0));
         }
         let known = Vec::from_iter(self.known().chain([depot]));
-        let before = Verdicts::under(earlier, &self.revocations, &[]);
+        let before = Verdicts::under(earlier, &self.rulings, &self.revocations, &[]);
         // A thief may have granted a key other terms since, so its first certificate stands for it.
         let named = reinstated.iter().filter_map(|key| self.certificates(key).next());
         let favoured = Vec::from_iter(named.chain([depot]));
@@ -98,16 +99,25 @@ impl Roster {
             };
             !it.is_retirement() && favoured.iter().any(is_earlier_key) && self.is_retired(it.who().key())
         };
-        let counts =
-            |it: &&Marked| before.is_in_force(it) && !is_favoured(it.1.who().key()) && !is_own_past(&it.1);
+        decision.revoked.retain(|key| !is_favoured(*key));
+        // A shield also holds off honest depots that its ruling had not heard of, or that are now let back in. Their
+        // word counts again, for the shielded member may have been stolen since.
+        let was_only_held_off = |it: &Marked| {
+            !decision.quashed.contains(&it.0)
+                && before.speakers(&it.1).iter().all(|by| !decision.revoked.contains(&by.key()))
+        };
+        let counts = |it: &&Marked| {
+            (before.is_in_force(it) || was_only_held_off(it))
+                && !is_favoured(it.1.who().key())
+                && !is_own_past(&it.1)
+        };
         let (upheld, quashed): (Vec<&Marked>, Vec<_>) = self.revocations.iter().partition(counts);
 
-        decision.revoked.retain(|key| !is_favoured(*key));
-        decision.quashed.extend(quashed.iter().map(|it| it.0));
+        decision.quashed.extend(quashed.iter().map(|it| it.0).chain(self.rulings.iter().map(|it| it.mark())));
         decision.kept = &decision.kept - &decision.quashed;
         let upheld = Vec::from_iter(upheld.into_iter().cloned());
         let grants = |so_far: &Decision| {
-            Verdicts::under(Some(so_far.clone().sign(recovery).into()), &upheld, &known).grants(&known)
+            Verdicts::under(Some(so_far.clone().sign(recovery).into()), &[], &upheld, &known).grants(&known)
         };
         // What an earlier ruling kept may have fallen since, so only grants that are known to be sound stay.
         decision.kept =

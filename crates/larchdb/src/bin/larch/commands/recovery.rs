@@ -72,6 +72,8 @@ pub fn recover(context: &mut Context, Recover { file, reinstate }: Recover) -> R
     let (key, reinstate) =
         (read_secret(&file, "recovery key")?, Vec::from_iter(reinstate.iter().map(String::as_str)));
     let Recovered { depots, reinstated, still_revoked } = context.replica()?.recover(&key, &reinstate)?;
+    // Rulings are ordered by their seconds, and the operator's next must not tie with this one.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     let row = || {
         Row::new()
             .with("depots", &depots)
