@@ -7,30 +7,23 @@ somebody has to wait.
 | Evidence | Outlasts | Shows that nothing is missing? |
 |---|---|---|
 | A record beside the depot's directory | Any restore on the same disk | Yes, if it is the very file that the backup remembers, by inode and birth time |
-| A record in each backup, to which `revoke` adds | The disk, if the backup was in reach | No: it cannot know of a `revoke` that did not reach it |
-| What the vans have heard | The disk and the backup's absence | As far as anything can, once every van has called |
+| What the peers have heard | The disk and the backup's absence | No: the only one that heard may be off line, or unknown to the backup |
 | The operator | Everything | Yes |
 
 A copy in another directory keeps a record of its own, and goes on reading its original's. Once it revokes something that the original's lacks, it marks that one as out of date.
 The model of thefts found the need for this, with two restores into different directories.
 
-The depot uses all four. It makes vans wait only when the first is gone, and then until it has the third or the fourth, or another depot's word.
+The depot takes facts from all three. It makes peers wait only when the first is gone, and then until it has the last.
 
 ## What it costs
 
-Measured with the `larch` program, one depot and 20 honest vans on one busy machine, with one run of each.
+On the same disk, by the manual's steps, none of 20 vans was turned away, in one run.
 
-| Restore | Vans that were turned away |
-|---|---|
-| On the same disk, by the manual's steps | 0 of 20 |
-| On a new disk, with each van running `sync` in turn | 19 of 20 in the first round, with exit code 7, and none in the second |
-| On a new disk, with all vans serving | The wait ended 0.3 s after they started |
+**On a new disk nobody is served until `larch members --confirm`,** even beside a sound depot. The same goes for a depot that was only moved to another disk, and for every restore or lossy `salvage` of one that
+cannot write beside its directory. An operator is at the machine in each of those cases. Without one, a depot on a file system that renumbers its inodes, as FAT does, waits after each mount. No work is lost meanwhile.
+A peer of an earlier build sees only a closed link. A backup that an earlier build made knows of no record, so it reads one if it is there, and makes nobody wait.
 
-The record takes 20 bytes, and 393 more for the revocation of a van by the founder. Each revocation costs one more sync, and one for each backup in reach.
-
-**One van that never calls keeps all the others waiting.** In a fleet of hundreds that is likely, so a lone depot on a new disk in practice needs `larch members --confirm`. The same goes for one that was only
-moved to another disk, and for every restore of one that cannot write beside its directory. New members wait too. No work is lost meanwhile. A van of an earlier build sees only a closed link, and counts as
-heard only if it has the same facts as the depot. A backup that an earlier build made knows of no record, so it reads one if it is there, and makes nobody wait.
+The record takes 20 bytes, and 393 more for the revocation of a van by the founder. Each revocation costs one more sync.
 
 ## What was rejected
 
@@ -39,14 +32,18 @@ heard only if it has the same facts as the depot. A backup that an earlier build
 | Make vans wait after every restore | It stops every program that follows the manual, even where the depot can know all |
 | Admit only a van that shows something from the lost time | The thief can too, if he synced between the backup and his revocation |
 | Admit vans once two have called, or after some hours | A guess: none of them need have heard |
+| End the wait once every listed van has called | Built, and taken out. It missed vans that joined after the backup, and one dead van made it endless, as it would be in any fleet of hundreds |
+| End it on another depot's word | Built, and taken out. That depot may be the stolen one, or [not have heard](bugs/T34-unaware-depot-ends-the-hold.md) |
+| A record in each backup, to which `revoke` adds | Built, and taken out. It cannot show that it lacks nothing, and [a trial wrote to it](bugs/T39-a-trial-revokes-members-in-the-real-backups.md) |
 | One record for a depot and all its copies | A backup that is tried out on the same machine would revoke members, or retire the key, of the depot in service |
 
 ## What is left
 
-| Case | Why nothing tells |
-|---|---|
-| The disk is lost, the backup was out of reach, and no van that the backup lists had heard | The revocation is gone, like any write that only that disk had |
-| The same, but the stolen member is a depot, and calls first | Doubting every depot would stop each restore in a fleet that has a sound one |
-| The whole disk goes back to an image or a snapshot | The record goes back with it, and is the same file |
+A depot's whole disk goes back to an image, and the thief calls before any peer that has heard. No fix is possible without a witness outside that disk.
 
-In each the operator has to repeat the `revoke`, as before.
+Take two histories. In one, the depot is switched off, switched on a week later, and called by an honest van. In the other, its disk is imaged while it is off. It runs on, revokes that van, and a week later starts from the image.
+The van calls, having synced with nobody since. Disk, inodes, clock and every byte from the caller are the same, so the depot does the same in both. To refuse the thief it must refuse every van after every restart, until an operator or
+all its peers have spoken. Then a power cut would stop a night, and the brief says that a restart may cost only time.
+
+A counter in a TPM, or a second machine that must answer at each start, would be such a witness. The first is not on every depot, and the second ends the promise that a depot works while it is cut off.
+So the operator has to repeat the `revoke`, or restore a backup in place of an image.

@@ -183,6 +183,9 @@ class Http(Client):
             return "unknown", {}
         finally:
             connection.close()
+        if token == self.replica.void_token and "Authorization" not in headers:
+            what = f"{self.replica.writer} refuses the token from before its restore"
+            self.replica.record.claim(what, response.status, equals=401)
         if response.status == 401 and "Authorization" not in headers and self.replica.has_replaced(token):
             return self.request(method, path, query, body, **headers)
         names = {"root": "Larch-Root", "stamp": "Larch-Stamp", "origin": "Larch-Origin", "etag": "ETag"}

@@ -49,6 +49,7 @@ class Replica:
         self.port: int | None = None
         self.http_port: int | None = None
         self.token = ""
+        self.void_token: str | None = None
         self._may_replace_token = True
         self._token_turn = threading.Lock()
         self.server: Process | None = None
@@ -257,4 +258,5 @@ class Replica:
         # The old disk may bring back an old token, which is not the replica's doing.
         stored = self.directory / "http-token"
         self.token = stored.read_text().strip() if stored.exists() else self.token
+        self.void_token = None if how == "image" else self.token
         self._may_replace_token = True

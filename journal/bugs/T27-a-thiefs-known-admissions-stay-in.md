@@ -16,3 +16,4 @@ depot heard of them. A thief chooses the dates that he signs, but cannot put his
 **What it costs.** Revoking the founder prints a line for nearly every member.
 
 **Test.** `the_members_that_are_in_on_a_revoked_depots_word_are_named_in_the_order_that_they_were_heard_of` in `revoked_keys_stay_out.rs`.
+`checks/open_bugs/thiefs-known-van-stays-in.sh` is expected to fail.

@@ -15,10 +15,7 @@ Found by a tester of the fixes for T14 and T22, and the last by the crew model. 
 
 **What it costs.** No member can join during a hold. If a replacement is stolen while its restored depot has forgotten both it and the first revocation, `revoke` misses it until it has called.
 
-Two restores that rule within one second still tie, as they did before, and the earlier may win.
-
-**Open.** A hold does not wait for vans that joined after the backup. It waits for ever for a key that `--keep-old-key` replaced, and a standing link does not end it when the other
-depot is confirmed. `members --confirm` ends those two. Each has a script in `checks/open_bugs`.
+What this left open became [T32](T32-a-stolen-depot-stays-in.md), [T33](T33-drill-then-rekey.md) and [T34](T34-unaware-depot-ends-the-hold.md).
 
 **Tests.** `a_restored_depot_forgets_no_revocation.rs`, `an_heir_stays_out_without_its_depot.rs`, and `disputes.rs` in `crates/trust`. The van on e7d3cb9 and the renamed folder were checked
 only by the tester's scripts.

@@ -1,16 +1,18 @@
 # T33. After a rehearsed restore, the real depot's next `rekey` shuts it out
 
-**Open.** Found by a tester of the fixes.
+**Fixed.** Found by a tester of the fixes. The record of revocations caused it, and the first repair, in T31, was incomplete.
 
-**Breaks** P117 and P114. **266af0b's fix of the rehearsal in T31 is incomplete.** e7d3cb9 is right. f7a1187 fails earlier, at the rehearsal.
+**How it showed.** A backup was tried at the depot's path with `rekey`, and never served. The real depot was put back. After its own next `rekey` both of its keys were revoked, and no van could sync.
+No data was lost.
 
-A backup is tried at the depot's path with `rekey` (`recover` is not needed), and is never served. The real depot is put back, and vans sync. At any later time it runs `larch rekey`,
-which succeeds. At its next start both of its keys are revoked, and no van can sync. With `BEFORE=1` the real `rekey` comes between the backup and the rehearsal, and the depot is out at once.
-`recover` lets the depot back in, but a van that joined after the backup stays out. No data is lost.
+**Cause.** The trial wrote its retirement of the shared key to the depot's record. The depot left that out only while it named the *present* key. Under the next key it was learnt,
+and it kept neither that key nor the later vans. By reading, a trial's `recover` did like harm with no `rekey`: its ruling shut out the vans of a revoked depot that the backup had not heard of.
 
-**Cause.** `read_records` leaves out the rehearsal's retirement only while it names the depot's *present* key, and the fact stays in the record for good. Under the next key it is learnt,
-and it keeps neither that key nor the later vans. The filter needs all of the depot's own earlier keys.
+**Fix.** The record is there to keep others out. It gives back no retirement of the depot's own name, and a ruling only together with a revocation that the ruling undid.
 
-The script fails every time, and passes with `CONTROL=1`.
+**Rejected:** marking each fact with the life that wrote it. A depot that is put back after a real restore must still take that restore's revocations.
 
-**Test.** `checks/open_bugs/drill-then-rekey.sh` is expected to fail. 
+**What it costs.** A restored depot gets any other ruling back from its peers, as it did before there was a record. A `revoke` in a trial at the depot's own path still counts for the real depot,
+which cannot tell a trial from a restore that was served.
+
+**Tests.** `nor_its_later_keys_nor_the_vans_that_the_trial_had_not_heard_of` in `a_restored_depot_forgets_no_revocation.rs`, which fails without the fix. `a_ruling_comes_back_with_the_revocation_that_it_undid` guards the other side.

@@ -1,14 +1,17 @@
 # T34. A depot that never heard of a revocation ends the hold, and the revoked van writes to mainline
 
-**Open.** Found by a tester of the fixes.
+**Fixed.** Found by a tester of the fixes. e7d3cb9 has it too, as it has no hold.
 
-**Breaks** P112, and the README's "only in two cases". e7d3cb9 has it too, as it has no hold.
+**How it showed.** A van was revoked while the second depot was off line. The first depot was restored on a new disk, and the honest second depot called it, which ended the hold.
+The revoked van then synced, and its write merged.
 
-A van is revoked while the second depot is off line. A van that the backup lists hears of it. The first depot is restored on a new disk, and the honest second depot calls it, which ends the hold.
-The revoked van then syncs, and its write is merged for good. Neither case in trust.md's limits applies: a listed van had heard, and the depot that called was not stolen.
+**Cause.** The hold ended on a peer's word: any depot's, or that of all the vans in the backup. No peer can know that it has heard everything. The same cause let a stolen depot in if it called first,
+and a stolen van if only later vans had heard. The list of awaited vans also never emptied beside a wiped van's key, or on a link that was already open.
 
-**Cause.** `note_heard` lets any depot that is not itself waiting speak for all, however long ago it last heard from this one. trust.md says that such a link ends the hold, so adding this third case to the limits may be enough.
+**Fix.** Only the operator ends a hold, and it holds depots off as well as vans. The lists of vans that had called or been invited are gone, and so is a field of the greeting.
+[What survives a restore](../what-survives-a-restore.md) has the argument and the cost.
 
-The script passes with `CONTROL=1`, where the second depot does not call.
+**Our wrong guess** was that listing the case under the manual's limits would do.
 
-**Test.** `checks/open_bugs/unaware-depot-ends-the-hold.sh` is expected to fail. 
+**Tests.** In `a_restored_depot_forgets_no_revocation.rs`, `nor_does_another_depot_since_it_may_be_stolen_or_not_have_heard` and `nor_a_van_that_joined_after_a_backup_which_lists_none`, which fail without the fix.
+The model of thefts now excuses no thief after a restore, and predicts each hold.

@@ -69,31 +69,42 @@ fn by_a_member_that_it_admitted() {
 
 #[test]
 fn so_it_does_long_after_a_restore_though_it_has_merged_as_much_again() {
+    notices_days_after_a_restore(30);
+}
+
+/// An open bug: a mainline bears no date, so the restore itself may have lost it.
+#[test]
+#[should_panic(expected = "it keeps its token")]
+fn and_in_the_week_after_a_restore() {
+    notices_days_after_a_restore(1);
+}
+
+fn notices_days_after_a_restore(days: u64) {
     let Fleet { depot, dir, .. } = Fleet::with_keys(1);
     let (path, snapshot) = (dir.path().join("restored"), dir.path().join("snapshot"));
     Token::load(&depot.back_up(&path).unwrap()).unwrap();
-    let a_month_later = |dir| {
-        let clock = Arc::new(|| (Environment::default().clock)() + 30 * 24 * 3600);
+    let later = |dir| {
+        let clock = Arc::new(move || (Environment::default().clock)() + days * 24 * 3600);
         let depot = Replica::open_in(Environment { clock, ..Environment::default() }, &path).unwrap();
         Fleet { served: serve(&depot, &[]), depot, dir }
     };
-    let fleet = a_month_later(dir);
+    let fleet = later(dir);
     let (witness, busy, token) = (fleet.van("v1"), fleet.van("v2"), Token::load(&fleet.depot).unwrap());
     let Fleet { dir, .. } = { fleet };
     copy_dir(&path, &snapshot);
 
-    let fleet = a_month_later(dir);
+    let fleet = later(dir);
     home(&witness).put("lost", "work").unwrap();
     fleet.sync(&witness);
     let Fleet { dir, .. } = { fleet };
     roll_back(&path, &snapshot);
 
-    let fleet = a_month_later(dir);
+    let fleet = later(dir);
     home(&busy).put("other", "work").unwrap();
     fleet.sync(&busy);
     assert_eq!(Token::load(&fleet.depot).unwrap().full(), token.full());
     fleet.sync(&witness);
-    assert_ne!(Token::load(&fleet.depot).unwrap().full(), token.full());
+    assert_ne!(Token::load(&fleet.depot).unwrap().full(), token.full(), "it keeps its token");
 }
 
 #[test]

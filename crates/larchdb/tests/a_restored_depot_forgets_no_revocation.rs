@@ -23,14 +23,11 @@ struct Theft {
     dir: tempfile::TempDir,
 }
 
-/// A backup that is `carried_off` is not where it was made when the van is revoked.
-fn theft(carried_off: bool, before_backup: impl FnOnce(&Fleet)) -> Theft {
+fn theft(before_backup: impl FnOnce(&Fleet)) -> Theft {
     let fleet = Fleet::with_keys(1);
     let [stolen, witness, unaware] = ["stolen", "witness", "unaware"].map(|name| fleet.van(name));
     before_backup(&fleet);
-    let made = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
-    let backup = if carried_off { made.with_file_name("in-the-safe") } else { made.clone() };
-    fs::rename(made, &backup).unwrap();
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
     fleet.depot.revoke("stolen").unwrap();
     fleet.sync(&witness);
     home(&stolen).put("forged", "thief").unwrap();
@@ -72,7 +69,7 @@ fn is_unconfirmed(depot: &Replica) -> bool {
 #[test]
 fn the_record_beside_it_keeps_the_thief_out_and_no_van_waits() {
     for place in ["depot-1", "elsewhere"] {
-        let theft = theft(true, |_| ());
+        let theft = theft(|_| ());
         let (depot, served) = theft.restore_to(&theft.dir.path().join(place));
         theft.assert_thief_is_out(&depot, &served);
         theft.unaware.sync(&served.address).unwrap();
@@ -95,15 +92,25 @@ fn also_when_its_files_are_rolled_back_in_place() {
 }
 
 #[test]
-fn a_backup_that_was_in_reach_has_the_revocation_though_the_disk_is_lost() {
-    let theft = theft(false, |_| ());
-    let (depot, served) = theft.restore_on_a_new_disk();
-    theft.assert_thief_is_out(&depot, &served);
+fn nor_does_it_merge_the_thiefs_commit_before_it_is_served() {
+    let fleet = Fleet::with_keys(1);
+    let (stolen, lost) = (fleet.van("stolen"), fleet.van("lost"));
+    let first = fleet.depot.back_up(fleet.dir.path().join("first")).unwrap();
+    home(&lost).put("lost", "work").unwrap();
+    let missing = home(&lost).commit("").unwrap().unwrap();
+    fleet.sync(&lost);
+    fleet.sync(&stolen);
+    home(&stolen).put("forged", "thief").unwrap();
+    assert_eq!(first.apply_bundle(&bundle(&stolen, Scope::Commits)[..]).unwrap().commits_stuck, 1);
+    let second = first.back_up(fleet.dir.path().join("second")).unwrap();
+    first.revoke("stolen").unwrap();
+    second.write_off(&[missing]).unwrap();
+    assert_eq!(text(&main_of(&second), "forged"), None);
 }
 
 #[test]
-fn with_neither_no_van_gets_in_until_all_have_called() {
-    let theft = theft(true, |_| ());
+fn without_it_nobody_gets_in_until_the_operator_confirms() {
+    let theft = theft(|_| ());
     let (depot, served) = theft.restore_on_a_new_disk();
     for van in [&theft.stolen, &theft.unaware, &theft.stolen] {
         assert!(is_held_off(van.sync(&served.address)));
@@ -112,7 +119,10 @@ fn with_neither_no_van_gets_in_until_all_have_called() {
     let served = serve(&Replica::open(depot.dir()).unwrap(), &[]);
     assert!(is_held_off(depot.sync(&serve(&theft.stolen, &[]).address)) && is_unconfirmed(&depot));
 
-    theft.witness.sync(&served.address).unwrap();
+    // A van that joined after the backup may know more than all of these.
+    assert!(is_held_off(theft.witness.sync(&served.address)));
+    assert_eq!(out(&depot), ["stolen"]);
+    depot.confirm_members().unwrap();
     theft.unaware.sync(&served.address).unwrap();
     theft.assert_thief_is_out(&depot, &served);
     assert!(!is_unconfirmed(&depot));
@@ -120,14 +130,15 @@ fn with_neither_no_van_gets_in_until_all_have_called() {
 
 #[test]
 fn nor_by_bundle() {
-    let theft = theft(true, |_| ());
+    let theft = theft(|_| ());
     let (depot, served) = theft.restore_on_a_new_disk();
     let reply = |file: &[u8]| depot.write_bundle(&Scope::Reply(Box::new(Bundle::read(file)?)), Vec::new());
     let [stolen, unaware, witness] =
         [&theft.stolen, &theft.unaware, &theft.witness].map(|van| bundle(van, Scope::Commits));
-    for file in [&stolen, &unaware] {
-        assert!(is_held_off(depot.apply_bundle(&file[..])) && is_held_off(reply(file)));
+    for file in [&stolen, &unaware, &witness] {
+        assert!(is_held_off(reply(file)) && is_held_off(depot.apply_bundle(&file[..])));
     }
+    depot.confirm_members().unwrap();
     for file in [&witness, &unaware] {
         depot.apply_bundle(&file[..]).and_then(|_| reply(file)).unwrap();
     }
@@ -135,10 +146,22 @@ fn nor_by_bundle() {
 }
 
 #[test]
+fn nor_a_van_that_joined_after_a_backup_which_lists_none() {
+    let fleet = Fleet::with_keys(1);
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap();
+    let van = fleet.van("later");
+    fs::remove_file(record_beside(fleet.depot.dir())).unwrap();
+    let served = serve(&backup, &[]);
+    assert!(is_held_off(van.sync(&served.address)) && is_held_off(van.sync(&served.address)));
+    // It has called, so the operator can name it.
+    backup.revoke("later").unwrap();
+}
+
+#[test]
 fn a_record_that_is_an_old_copy_or_damaged_is_not_taken_for_complete() {
     for is_copy in [false, true] {
         let mut old = Vec::new();
-        let theft = theft(true, |fleet| old = fs::read(record_beside(fleet.depot.dir())).unwrap());
+        let theft = theft(|fleet| old = fs::read(record_beside(fleet.depot.dir())).unwrap());
         let record = record_beside(&theft.place);
         if is_copy {
             fs::rename(&record, theft.dir.path().join("lost")).unwrap();
@@ -158,7 +181,7 @@ fn a_record_that_is_an_old_copy_or_damaged_is_not_taken_for_complete() {
 
 #[test]
 fn an_operator_ends_the_hold_and_no_new_member_does() {
-    let theft = theft(true, |_| ());
+    let theft = theft(|_| ());
     let (depot, served) = theft.restore_on_a_new_disk();
     let fleet = Fleet { depot: depot.clone(), served, dir: tempfile::tempdir().unwrap() };
     for (name, role) in [("van", Role::Van), ("depot", Role::Depot)] {
@@ -178,36 +201,35 @@ fn an_operator_ends_the_hold_and_no_new_member_does() {
 }
 
 #[test]
-fn another_depot_ends_it_unless_it_is_under_one_itself() {
+fn nor_does_another_depot_since_it_may_be_stolen_or_not_have_heard() {
     let mut other = None;
-    let theft = theft(true, |fleet| other = Some(fleet.join("d2", Role::Depot)));
+    let theft = theft(|fleet| other = Some(fleet.join("d2", Role::Depot)));
     let other = other.unwrap();
-    let restored_too = other.back_up(theft.dir.path().join("d2-backup")).unwrap();
+    home(&other).put("forged", "thief").unwrap();
     let (depot, served) = theft.restore_on_a_new_disk();
-    fs::remove_file(record_beside(other.dir())).unwrap();
-    restored_too.sync(&served.address).unwrap();
-    assert!(is_unconfirmed(&depot));
-
-    theft.witness.sync(&serve(&other, &[]).address).unwrap();
-    other.sync(&served.address).unwrap();
-    assert!(!is_unconfirmed(&depot));
-    theft.assert_thief_is_out(&depot, &served);
+    assert!(is_held_off(other.sync(&served.address)));
+    assert!(is_held_off(depot.sync(&serve(&other, &[]).address)));
+    assert!(is_held_off(depot.apply_bundle(&bundle(&other, Scope::Commits)[..])));
+    assert!(is_held_off(theft.stolen.sync(&served.address)) && is_unconfirmed(&depot));
+    assert_eq!([text(&main_of(&depot), "forged"), text(&main_of(&other), "secret")], [None, None]);
 }
 
 #[test]
-fn a_copy_that_is_tried_out_elsewhere_revokes_nobody_at_its_original() {
+fn a_copy_that_is_tried_out_elsewhere_revokes_nobody_at_its_original_or_in_its_backups() {
     let fleet = Fleet::with_keys(1);
     let van = fleet.van("v1");
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap();
     let trial = fleet.depot.back_up(fleet.dir.path().join("trial")).unwrap();
     trial.revoke("v1").unwrap();
     trial.rekey().unwrap();
     drop(fleet.served);
+    assert_eq!(out(&backup), [""; 0]);
     van.sync(&serve(&Replica::open(fleet.depot.dir()).unwrap(), &[]).address).unwrap();
 }
 
 #[test]
 fn a_record_is_out_of_date_once_a_copy_elsewhere_has_revoked() {
-    let theft = theft(true, |_| ());
+    let theft = theft(|_| ());
     let (moved, _) = theft.restore_to(&theft.dir.path().join("second"));
     moved.revoke("unaware").unwrap();
     let (_depot, served) = theft.restore_to(&theft.dir.path().join("third"));
@@ -216,7 +238,7 @@ fn a_record_is_out_of_date_once_a_copy_elsewhere_has_revoked() {
 
 #[test]
 fn a_backup_that_was_once_used_in_place_still_misses_its_originals_record() {
-    let theft = theft(true, |_| ());
+    let theft = theft(|_| ());
     bundle(&Replica::open(&theft.backup).unwrap(), Scope::Whole);
     Replica::open(&theft.place).unwrap().revoke("unaware").unwrap();
     let (_depot, served) = theft.restore_on_a_new_disk();
@@ -225,7 +247,7 @@ fn a_backup_that_was_once_used_in_place_still_misses_its_originals_record() {
 
 #[test]
 fn a_trial_in_its_place_that_took_a_new_key_and_ruled_does_not_shut_it_out() {
-    let theft = theft(true, |_| ());
+    let theft = theft(|_| ());
     let key = recovery_key(&Replica::open(&theft.place).unwrap());
     for _ in 0..2 {
         let (depot, _) = theft.restore_to(&theft.place);
@@ -236,9 +258,53 @@ fn a_trial_in_its_place_that_took_a_new_key_and_ruled_does_not_shut_it_out() {
 }
 
 #[test]
-fn a_backup_lists_the_revocations_that_it_was_told_of_and_passes_them_to_its_own() {
-    let theft = theft(false, |_| ());
-    fs::remove_file(record_beside(&theft.place)).unwrap();
+fn nor_its_later_keys_nor_the_vans_that_the_trial_had_not_heard_of() {
+    for (trial_rekeys, rekeys_first) in [(true, false), (true, true), (false, true)] {
+        let fleet = Fleet::with_keys(1);
+        let (other, key) = (fleet.join("d2", Role::Depot), recovery_key(&fleet.depot));
+        let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+        let (late, far) = (fleet.van("late"), fleet.dir.path().join("far"));
+        let invitation = other.invite("far", Role::Van).unwrap();
+        let far = Replica::clone_from(&serve(&other, &[]).address, far, &invitation, Default::default());
+        fleet.sync(&other);
+        fleet.depot.revoke("d2").unwrap();
+        let Fleet { depot, served, dir } = fleet;
+        let (place, aside) = (depot.dir().to_owned(), dir.path().join("aside"));
+        drop(served);
+        drop(if rekeys_first { depot.rekey().unwrap() } else { depot.clone() });
+        drop(depot);
+
+        fs::rename(&place, &aside).unwrap();
+        copy_dir(&backup, &place);
+        let trial = Replica::open(&place).unwrap();
+        let trial = if trial_rekeys { trial.rekey().unwrap() } else { trial };
+        trial.recover(&key, &[]).unwrap();
+        drop(trial);
+        fs::remove_dir_all(&place).unwrap();
+        fs::rename(&aside, &place).unwrap();
+
+        let served = serve(&Replica::open(&place).unwrap().rekey().unwrap(), &[]);
+        for van in [late, far.unwrap()] {
+            van.sync(&served.address).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_ruling_comes_back_with_the_revocation_that_it_undid() {
+    let theft = theft(|_| ());
+    let depot = Replica::open(&theft.place).unwrap();
+    depot.revoke("unaware").unwrap();
+    depot.recover(&recovery_key(&depot), &["unaware"]).unwrap();
+    drop(depot);
+    let (depot, served) = theft.restore_to(&theft.place);
+    theft.unaware.sync(&served.address).unwrap();
+    theft.assert_thief_is_out(&depot, &served);
+}
+
+#[test]
+fn a_backup_of_a_backup_still_reads_the_depots_record() {
+    let theft = theft(|_| ());
     let second = Replica::open(&theft.backup).unwrap().back_up(theft.dir.path().join("second")).unwrap();
     assert_eq!(out(&second), ["stolen"]);
 }
@@ -246,7 +312,7 @@ fn a_backup_lists_the_revocations_that_it_was_told_of_and_passes_them_to_its_own
 #[test]
 fn repeating_a_forgotten_revocation_spares_the_replacement_and_repeating_a_known_one_does_not() {
     for is_known in [false, true] {
-        let theft = theft(true, |_| ());
+        let theft = theft(|_| ());
         let depot = Replica::open(&theft.place).unwrap();
         let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
         let new = fleet.van("stolen");

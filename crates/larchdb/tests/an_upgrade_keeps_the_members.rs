@@ -86,3 +86,25 @@ fn a_commit_with_its_own_key_still_shows_one() {
     copy.sync(&served.address).unwrap();
     assert_ne!(Token::load(&copy).unwrap().full(), token);
 }
+
+/// An open bug: the van sees the commit only in its ledger, which names no key.
+#[test]
+#[should_panic(expected = "it takes itself for a copy")]
+fn a_late_commit_of_the_van_that_it_replaced_shows_no_restore() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&frozen::fixture("..").join("replaced-van-under-0.1"), &dir.path().join("fleet"));
+    let [depot, van] = ["d1", "van"].map(|name| open(&dir.path().join("fleet").join(name)));
+    let token = Token::load(&van).unwrap().full();
+    van.sync(&serve(&depot, &[]).address).unwrap();
+    assert_eq!(text(&main_of(&van), "late").unwrap(), "work");
+    assert_eq!(Token::load(&van).unwrap().full(), token, "it takes itself for a copy");
+}
+
+/// An open bug: a copy that an earlier release made knows of no record of revocations.
+#[test]
+#[should_panic(expected = "the revoked van gets in")]
+fn a_copy_from_before_the_upgrade_forgets_no_revocation_on_a_new_disk() {
+    let ((_lost, [original]), (_new, [restored, van])) = (upgraded(["d1"]), upgraded(["d1", "van"]));
+    original.revoke("van").unwrap();
+    assert!(van.sync(&serve(&restored, &[]).address).is_err(), "the revoked van gets in");
+}

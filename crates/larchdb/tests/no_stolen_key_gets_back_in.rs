@@ -33,11 +33,19 @@ struct Machine {
     /// Lost with its disk, so that it tells nobody what it knew. The operator retires it only in the end.
     is_destroyed: bool,
     was_restored: bool,
+    /// While it has to wait for the operator after a restore: the lost machines that it had heard of before.
+    held: Option<BTreeSet<usize>>,
     /// The lost machines whose revocation has reached it.
     has_heard: BTreeSet<usize>,
     /// An unused invitation for a new key, and its depot.
     invited: Option<(usize, Invitation)>,
-    backup: Option<(PathBuf, BTreeSet<usize>)>,
+    backup: Option<Backup>,
+}
+
+struct Backup {
+    dir: PathBuf,
+    has_heard: BTreeSet<usize>,
+    is_held: bool,
 }
 
 struct World {
@@ -101,6 +109,7 @@ impl World {
             is_lost,
             is_destroyed: false,
             was_restored: false,
+            held: None,
             has_heard,
             invited: None,
             backup: None,
@@ -123,7 +132,12 @@ impl World {
 
     fn meet(&mut self, caller: usize, called: usize) -> Option<()> {
         let served = serve(&self.machines[called].replica, &[]);
-        allowed(self.machines[caller].replica.sync(&served.address))?;
+        let outcome = self.machines[caller].replica.sync(&served.address);
+        let is_held = [caller, called].iter().any(|&it| self.machines[it].held.is_some());
+        let is_held_off = outcome.as_ref().is_err_and(|it| it.to_string().contains("members --confirm"));
+        assert!(is_held || !is_held_off, "{caller} and {called} wait for no cause: {:#?}", self.told);
+        allowed(outcome)?;
+        assert!(!is_held, "{caller} and {called} met before the members were confirmed: {:#?}", self.told);
         for (host, guest) in [(caller, called), (called, caller)] {
             assert!(!self.must_refuse(host, guest), "{host} had heard, and let {guest} in: {:#?}", self.told);
         }
@@ -220,6 +234,10 @@ impl World {
     fn step(&mut self) -> Option<String> {
         let (anyone, honest) = (self.any(|_, _| true)?, self.any(|_, it| !it.is_lost)?);
         let (depot, thief) = (self.honest_depot()?, self.any(|_, it| it.is_lost));
+        if self.machines[depot].held.is_some() && self.told.len().is_multiple_of(2) {
+            self.confirm(depot);
+            return Some(format!("{depot} is confirmed"));
+        }
         let role = *[Role::Van, Role::Van, Role::Depot].choose(&mut self.random)?;
         let (what, outcome) = match self.random.random_range(0..26) {
             0..7 => {
@@ -271,8 +289,8 @@ impl World {
     }
 
     fn back_up_or_restore(&mut self, depot: usize) -> Option<String> {
-        if let Some((dir, has_heard)) = self.machines[depot].backup.take() {
-            return Some(self.restore(depot, &dir, has_heard));
+        if let Some(backup) = self.machines[depot].backup.take() {
+            return Some(self.restore(depot, backup));
         }
         let (machine, made) =
             (&mut self.machines[depot], self.dir.path().join(format!("b{}", self.told.len())));
@@ -280,35 +298,42 @@ impl World {
         let dir = if self.random.random() { made.with_extension("carried-off") } else { made.clone() };
         std::fs::rename(made, &dir).unwrap();
         let told = format!("{depot} is backed up in {:?}", dir.file_name()?);
-        machine.backup = Some((dir, machine.has_heard.clone()));
+        machine.backup =
+            Some(Backup { dir, has_heard: machine.has_heard.clone(), is_held: machine.held.is_some() });
         Some(told)
     }
 
     /// The thieves that it had shut out are the first to call.
-    fn restore(&mut self, depot: usize, dir: &std::path::Path, had_heard: BTreeSet<usize>) -> String {
+    fn restore(&mut self, depot: usize, backup: Backup) -> String {
         let (old, is_new_disk) = (self.machines[depot].replica.clone(), self.random.random::<bool>());
         let thieves =
             self.thieves_out_at(depot).into_iter().filter(|&it| self.must_refuse(depot, it)).collect_vec();
+        let machine = &mut self.machines[depot];
+        let had_heard = &machine.has_heard | &machine.held.take().unwrap_or_default();
+        machine.held = (is_new_disk || backup.is_held).then_some(had_heard);
         if is_new_disk {
             std::fs::remove_file(format!("{}-{:.8}.revocations", old.dir().display(), old.fleet())).ok();
-            self.machines[depot].has_heard = had_heard;
+            machine.has_heard = backup.has_heard;
         }
-        (self.machines[depot].replica, self.machines[depot].was_restored) = (self.open(dir), true);
+        (self.machines[depot].replica, self.machines[depot].was_restored) = (self.open(&backup.dir), true);
         drop(serve(&self.machines[depot].replica, &[]));
         let told = format!("{depot} is restored on {} disk", if is_new_disk { "a new" } else { "its" });
         for thief in thieves {
-            // With its disk gone, it believes any other depot, and all its vans together.
-            if is_new_disk && self.machines[thief].replica.role() == Role::Depot {
-                continue;
-            }
-            let is_in = self.meet(thief, depot).is_some();
-            let honest = self.honest().into_iter().map(|it| key_of(&self.machines[it].replica)).collect_vec();
-            let members = self.machines[depot].replica.members().unwrap();
-            let awaits_a_van =
-                members.iter().any(|it| it.role == Role::Van && !it.revoked && honest.contains(&it.key));
-            assert!(!is_in || is_new_disk && !awaits_a_van, "{told}, and lets {thief} in: {:#?}", self.told);
+            assert!(self.meet(thief, depot).is_none(), "{told}, and lets {thief} in: {:#?}", self.told);
         }
         told
+    }
+
+    /// The manual's steps for a depot that was restored on a new disk. A name that has been given again is left alone.
+    fn confirm(&mut self, depot: usize) {
+        let Some(had_heard) = self.machines[depot].held.take() else { return };
+        for lost in &had_heard - &self.machines[depot].has_heard {
+            let name = self.machines[lost].replica.name();
+            if self.honest().iter().all(|&it| self.machines[it].replica.name() != name) {
+                self.revoke(depot, lost);
+            }
+        }
+        self.machines[depot].replica.confirm_members().unwrap();
     }
 
     /// Its files go back to before an invitation was cancelled and a van admitted, and that van calls.
@@ -350,10 +375,6 @@ impl World {
         }
         self.rule(SAFE);
         for &member in &refused {
-            let depot = &self.machines[member].replica;
-            if depot.membership().unwrap().warnings.iter().any(|it| it.contains("members --confirm")) {
-                depot.confirm_members().unwrap();
-            }
             if self.meet(member, SAFE).is_none() {
                 // If it is another depot that refuses this one, the refusal says to get a new key from it.
                 let is_refuser = round % 4 == 3 && self.machines[member].replica.role() == Role::Depot;
@@ -366,6 +387,7 @@ impl World {
     }
 
     fn end(&mut self) {
+        self.honest().into_iter().for_each(|member| self.confirm(member));
         // A restored depot may have forgotten a stolen member's very name, and only a new key for it shuts that out.
         if self.machines.iter().positions(|it| it.is_lost).any(|lost| !self.knows(SAFE, lost)) {
             for depot in self.honest().into_iter().filter(|&it| self.machines[it].was_restored).collect_vec()

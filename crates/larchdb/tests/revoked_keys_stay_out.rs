@@ -434,7 +434,7 @@ fn a_barred_commit_comes_over_a_standing_link_once_its_author_is_reinstated() {
 }
 
 #[test]
-fn a_revoked_carriers_last_bundle_still_delivers_other_members_commits() {
+fn a_revoked_carriers_bundle_merges_nothing_and_the_crew_still_delivers_its_own() {
     let fleet = Fleet::with_keys(10);
     let (carrier, crew) = (fleet.van("carrier"), fleet.van("crew"));
     home(&carrier).put(key(1), "thief").unwrap();
@@ -442,8 +442,11 @@ fn a_revoked_carriers_last_bundle_still_delivers_other_members_commits() {
     tell(&crew, &carrier);
     fleet.depot.revoke("carrier").unwrap();
     assert!(is_revoked(fleet.depot.apply_bundle(&bundle(&carrier, Scope::Commits)[..])));
-    assert_eq!(on_main(&fleet.depot), ["value 1", "honest"]);
+    assert_eq!(on_main(&fleet.depot), ["value 1", "value 2"]);
+    assert!(fleet.depot.status().unwrap().inbox.is_empty());
     assert_eq!(fleet.depot.membership().unwrap().barred.len(), 1);
+    fleet.sync(&crew);
+    assert_eq!(on_main(&fleet.depot), ["value 1", "honest"]);
 }
 
 #[test]

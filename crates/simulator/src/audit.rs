@@ -32,6 +32,8 @@ pub struct Known {
     pub is_copy: bool,
     /// Whether it was restored from copied files, and no crew has written to it since.
     pub is_unused_copy: bool,
+    /// Whether it is a depot's that was restored from copied files, and its members have not been confirmed since.
+    pub is_unconfirmed: bool,
     pub copies: Copies,
     /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
     pub last_read: BTreeMap<String, (Origin, Hash)>,

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::rc::Rc;
 
 use larchdb::bundle::{Bundle, Scope};
-use larchdb::{CommitId, Error, MainlineId, Refusal, Replica, Role};
+use larchdb::{CommitId, Error, MainlineId, Replica, Role};
 use tempfile::NamedTempFile;
 
 use crate::audit::holds;
@@ -78,7 +78,7 @@ impl World {
         let bundle = match made {
             Err(Error::NotRetained(_)) if matches!(scope, Scope::Since(_)) => return None,
             Err(Error::Refused(_)) if self.may_refuse_members() => return None,
-            Err(error) if self.is_holding_off_vans(maker, &error) => return None,
+            Err(error) if self.is_holding_off(maker, &error) => return None,
             made => self.judge(maker, made.map_err(Problem::from))?,
         };
         trace::note(
@@ -105,7 +105,7 @@ impl World {
         let kind = match &applied {
             Err(Error::Invalid(_)) if !must_fit => "bundle: does not fit",
             Err(Error::Refused(_)) if self.may_refuse_members() => "bundle: is refused",
-            Err(error) if self.is_holding_off_vans(index, error) => "bundle: is held off",
+            Err(error) if self.is_holding_off(index, error) => "bundle: is held off",
             _ => {
                 trace::note(
                     "bundle: is applied",
@@ -117,17 +117,8 @@ impl World {
         };
         let error = applied.err()?;
         self.machines[carried.maker].is_told_to_rekey |= error.to_string().contains("larch rekey");
-        // A depot takes the commits that a revoked key has carried. `RevokedStayOut` judges what it then merges.
-        let is_by_revoked = matches!(
-            error,
-            Error::Refused(
-                Refusal::Revoked { .. } | Refusal::IssuerRevoked { .. } | Refusal::KeyReplaced { .. }
-            )
-        );
-        let may_take =
-            is_by_revoked && self.machines[index].role == Role::Depot && carried.bundle.commits > 0;
         trace::note(kind, error);
-        self.check_unmoved(index, before, |before, after| before == after || may_take);
+        self.check_unmoved(index, before, |before, after| before == after);
         None
     }
 
@@ -185,12 +176,8 @@ impl World {
         Some((status.mainline.origin().mainline, status.inbox.iter().map(|entry| entry.id).collect()))
     }
 
-    /// Only a depot that has been restored may wait to hear of revocations.
-    fn is_holding_off_vans(&self, index: usize, error: &Error) -> bool {
-        let machine = &self.machines[index];
-        machine.role == Role::Depot
-            && machine.lost_disks > 0
-            && error.to_string().contains("members --confirm")
+    fn is_holding_off(&self, index: usize, error: &Error) -> bool {
+        self.machines[index].known.is_unconfirmed && error.to_string().contains("members --confirm")
     }
 
     /// Whether somebody may have been shut out, or a certificate may seem to have lapsed.

@@ -289,8 +289,10 @@ impl World {
         // An image of the whole disk looks like the original to the replica, and copied files do not.
         let is_unused_copy = self.one_in(2) || known.is_unused_copy;
         let disk = if is_unused_copy { copy.raw_copy() } else { copy.copy() };
+        let is_unconfirmed = role == Role::Depot && is_unused_copy || known.is_unconfirmed;
         (self.machines[index].disk, self.machines[index].known) =
-            (disk, Known { is_copy: true, is_unused_copy, ..known });
+            (disk, Known { is_copy: true, is_unused_copy, is_unconfirmed, ..known });
+        self.confirm_members_later(index);
     }
 
     /// Ends every fault but wrong clocks. Links that are up stay up, with whatever state they are in.

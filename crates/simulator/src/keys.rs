@@ -168,22 +168,33 @@ impl World {
         Check::RevokedStayOut.require(stolen.is_none(), || format!("its ruling lets in {stolen:?}"))
     }
 
-    /// A depot that was restored on a new disk may wait for a van that will never call.
-    fn confirm_restored_depots(&mut self) {
-        let is_waiting =
-            |it: &Machine| it.node.iter().any(|node| node.health().is_ok_and(|it| it.is_unconfirmed));
-        for depot in self.all(|it| !it.has_left && is_waiting(it)) {
-            let Some(replica) = self.machines[depot].replica.clone() else { continue };
-            trace::note("operator: confirms the members of a restored depot", replica.name());
-            self.judge(depot, replica.confirm_members().map_err(Problem::from));
-            self.end_turn(depot, "confirming members");
+    /// The manual's last step in restoring a depot on a new disk, which the operator takes once the machine is up.
+    pub fn confirm_members_later(&mut self, depot: usize) {
+        let Machine { known, has_left, .. } = &self.machines[depot];
+        if !known.is_unconfirmed || *has_left {
+            return;
         }
+        let delay = self.some_time(4000);
+        self.after(delay, move |world| {
+            world.confirm_members(depot);
+            world.confirm_members_later(depot);
+        });
+    }
+
+    fn confirm_members(&mut self, depot: usize) -> Option<()> {
+        let machine = &self.machines[depot];
+        let replica =
+            machine.replica.clone().filter(|_| machine.is_running() && machine.known.is_unconfirmed)?;
+        trace::note("operator: confirms the members of a restored depot", replica.name());
+        let confirmed = self.judge(depot, replica.confirm_members().map_err(Problem::from));
+        self.machines[depot].known.is_unconfirmed = confirmed.is_none();
+        self.end_turn(depot, "confirming members");
+        confirmed
     }
 
     /// Lets back in the members that should not be out. The operator rules once after a theft, and beyond that acts
     /// only on what a replica says of itself.
     pub fn let_back_in(&mut self) -> Option<()> {
-        self.confirm_restored_depots();
         let depot = self.any_working_depot()?;
         if self.owes_ruling {
             return self.recover_at(depot);

@@ -123,7 +123,7 @@ impl World {
                 (shut_out.is_some(), "is shut out"),
                 (
                     machine.node.iter().any(|it| it.health().is_ok_and(|it| it.is_unconfirmed)),
-                    "holds off its vans",
+                    "holds off its peers",
                 ),
                 (barred.iter().any(|it| owed.contains(&it.id)), "has barred a commit that it had taken"),
                 (

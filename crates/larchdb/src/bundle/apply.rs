@@ -45,8 +45,8 @@ impl Replica {
     /// van merges mainline into its default branch. Applying a bundle again does nothing.
     ///
     /// One from another fleet or a revoked replica, or made for a base that is not here, is refused and changes
-    /// nothing, except that a depot takes the commits in a revoked maker's, and [bars](crate::Barred) those of revoked
-    /// authors. So is a damaged one, except that whole steps of mainline before the damage are kept.
+    /// nothing, except that a depot sets aside the [barred](crate::Barred) commits in a revoked maker's, for an operator to
+    /// accept. So is a damaged one, except that whole steps of mainline before the damage are kept.
     pub fn apply_bundle(&self, input: impl Read) -> Result<Applied> {
         let (header, mut reader) = Header::open(input)?;
         let maker = reader.maker.clone();
@@ -175,27 +175,23 @@ impl Replica {
         let roster = header.check(maker, Roster::clone(&*self.roster(&session)?), now)?;
         if !self.is_depot() {
             roster.vet(maker)?;
-        } else if roster.vet(maker).is_err() || self.holds_off(&session, maker)? {
+        } else if roster.vet(maker).is_err() || self.is_held(&session)? {
             self.learn(header.facts.clone())?;
             self.vet(maker)?;
-            self.note_heard(maker, false)?;
-            if self.holds_off(&self.session()?, maker)? {
+            if self.is_held(&session)? {
                 return Err(held_off_by(self.name()));
             }
         }
         Ok(roster)
     }
 
-    /// A revoked member's last bundle may hold the only copy of an honest day, its own or another's. Nothing that it
-    /// says is believed, but each commit is signed, and is judged by its own author.
+    /// A revoked member's last bundle may hold the only copy of its honest day, so that is kept for an operator to
+    /// accept. Members in good standing deliver their own commits.
     fn take_from_the_refused(&self, header: &Header, reader: &mut Reader<impl Read>) -> Result<()> {
         let session = self.session()?;
-        let mut commits = self.read_commits(header, reader, &session)?.commits;
-        // Under a hold, one that is not barred may yet be a thief's.
-        if !self.awaited_vans(&session)?.is_empty() {
-            let roster = self.roster(&session)?;
-            commits.retain(|it| roster.check_author(&it.commit.certificate, &it.id.hash.0, None).is_err());
-        }
+        let (roster, mut commits) =
+            (self.roster(&session)?, self.read_commits(header, reader, &session)?.commits);
+        commits.retain(|it| roster.check_author(&it.commit.certificate, &it.id.hash.0, None).is_err());
         let (taken, _) = self.keep_commits(commits)?;
         if taken > 0 { self.integrate().map(drop) } else { Ok(()) }
     }

@@ -131,7 +131,7 @@ impl Replica {
         }
         let admitted = roster.admit(recipient, recipient.key(), now).and_then(|()| roster.vet(recipient));
         admitted.map_err(|refusal| explain(refusal, recipient.key(), &roster))?;
-        if self.holds_off(&session, recipient)? {
+        if self.is_held(&session)? {
             return Err(held_off_by(self.name()));
         }
         Ok(recipient)

@@ -111,6 +111,8 @@ struct Shared {
     roster: members::RosterCache,
     saves: group::SaveQueues,
     has_looked_for_copy: AtomicBool,
+    /// Whether the roster has taken in the record of revocations since the replica was opened.
+    has_recalled: AtomicBool,
 }
 
 impl Replica {
@@ -198,6 +200,7 @@ impl Replica {
             roster,
             saves: Default::default(),
             has_looked_for_copy: AtomicBool::new(false),
+            has_recalled: AtomicBool::new(false),
         }))
     }
 
@@ -249,7 +252,9 @@ impl Replica {
         if let Err(error) = self.review_unread_records(0) {
             tracing::warn!(%error, "records that could not be read are left out of the backup");
         }
-        let expected = self.expect_backup(dir.as_ref());
+        if let Err(error) = self.start_record_for_backup() {
+            tracing::warn!(%error, "the backup may not find the record of revocations");
+        }
         let store = self.0.store.back_up_as_of(self.moment_for_backup()?, dir.as_ref())?;
         let verified = store.verify();
         if !verified.as_ref().is_ok_and(|verified| verified.damaged.is_empty()) {
@@ -264,9 +269,6 @@ impl Replica {
         if let Err(error) = copy.finish_backup() {
             copy.store().clone().discard()?;
             return Err(error);
-        }
-        if let Err(error) = expected.and_then(|()| self.start_record_in(dir.as_ref())) {
-            tracing::warn!(%error, "later revocations will not be added to the backup");
         }
         Ok(copy)
     }

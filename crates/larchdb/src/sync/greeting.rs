@@ -24,7 +24,6 @@ const GREETING_BYTES: u64 = 64 << 10;
 struct Greeted {
     peer: Arc<Peer>,
     rosters_differ: bool,
-    is_holding: bool,
 }
 
 impl Node {
@@ -34,7 +33,7 @@ impl Node {
         let greeted = greeted.unwrap_or_else(|_| Err(Error::Peer("the peer did not say who it is".into())));
         // This may take long, but only with a member, and every page is progress.
         let swapped = async {
-            let Greeted { peer, rosters_differ, is_holding } = greeted?;
+            let Greeted { peer, rosters_differ } = greeted?;
             // An earlier build's facts come only with its first news.
             let has_told_all = !rosters_differ || peer.can(FACT_PAGES);
             if rosters_differ && has_told_all {
@@ -42,7 +41,7 @@ impl Node {
             }
             let is_doubted = !has_told_all && self.view().roster.vet(&peer.certificate).is_err();
             let news = if is_doubted { self.take_first_facts(link).await? } else { None };
-            self.let_in(&peer, has_told_all || news.is_some(), is_holding).await?;
+            self.let_in(&peer, has_told_all || news.is_some()).await?;
             if let Some(news) = news {
                 self.hear_news(&peer, news).await?;
             }
@@ -61,17 +60,16 @@ impl Node {
     }
 
     /// The last word on a peer, which has to wait for its facts.
-    async fn let_in(&self, peer: &Peer, has_told_all: bool, is_holding: bool) -> Result<()> {
-        let (theirs, speaks_for_all) = (peer.certificate.clone(), peer.is_depot() && !is_holding);
+    async fn let_in(&self, peer: &Peer, has_told_all: bool) -> Result<()> {
+        let theirs = peer.certificate.clone();
         let judge = move |node: &Node| {
             let replica = &node.replica;
             if has_told_all {
                 replica.vet(&theirs)?;
-                replica.note_heard(&theirs, speaks_for_all)?;
             } else {
                 replica.roster(&replica.session()?)?.vet(&theirs)?;
             }
-            let is_held_off = replica.holds_off(&replica.session()?, &theirs)?;
+            let is_held_off = replica.is_held(&replica.session()?)?;
             Ok((is_held_off, if is_held_off { None } else { replica.renew(&theirs)? }))
         };
         let (is_held_off, renewed) = self.write(judge).await?;
@@ -99,12 +97,7 @@ impl Node {
             tell(&link.caller, &Notice::Paused);
             return Err(Error::Paused);
         }
-        let (identity, awaited) = self
-            .work(|node| {
-                let session = node.replica.session()?;
-                Ok::<_, Error>((node.replica.identity(&session)?, node.replica.awaited_vans(&session)?))
-            })
-            .await?;
+        let identity = self.work(|node| node.replica.identity(&node.replica.session()?)).await?;
         let comparisons = [false, true].map(|all| Comparison::new(&view.roster, all));
         let facts = comparisons.each_ref().map(Comparison::outline);
         let (ruled, clock) = (Ruled::of(&view.roster), self.replica.now());
@@ -117,7 +110,6 @@ impl Node {
             clock,
             copy_check,
             is_brief: self.is_brief,
-            is_holding: !awaited.is_empty(),
             abilities: abilities(),
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
@@ -130,7 +122,6 @@ impl Node {
             clock,
             copy_check,
             is_brief,
-            is_holding,
             abilities,
         } = self.hear_hello(link).await?;
         if ruling != ruled.rank {
@@ -161,7 +152,7 @@ impl Node {
             .await?;
         let told = Told { facts, twin, ..Told::default() };
         let peer = Peer::new(certificate, link.caller.clone(), is_brief, abilities, told);
-        Ok(Greeted { peer: Arc::new(peer), rosters_differ, is_holding })
+        Ok(Greeted { peer: Arc::new(peer), rosters_differ })
     }
 
     async fn hear_hello(&self, link: &mut Link) -> Result<Hello> {

@@ -49,7 +49,7 @@ pub struct Health {
     pub is_shut_out: bool,
     /// Whether this is a depot that knows of a member on which replicas may disagree, as its revoker is revoked too.
     pub has_dispute: bool,
-    /// Whether this is a restored depot that may have missed revocations, and so serves no van yet.
+    /// Whether this is a restored depot that may have missed revocations, and so serves nobody yet.
     pub is_unconfirmed: bool,
     /// Whether this is a depot whose clock seems to be years out.
     pub doubts_clock: bool,
@@ -115,7 +115,7 @@ impl Node {
         let has_stuck_work = self.has_stuck_work()?;
         let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
         let has_dispute = self.replica.is_depot() && self.view().roster.disputed().next().is_some();
-        let is_unconfirmed = !self.replica.awaited_vans(&self.replica.session()?)?.is_empty();
+        let is_unconfirmed = self.replica.is_held(&self.replica.session()?)?;
         let troubles = self.troubles.lock();
         Ok(Health {
             failures: troubles.by_task.values().cloned().collect(),

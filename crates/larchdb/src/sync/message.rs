@@ -55,7 +55,7 @@ pub enum Notice {
         page: Vec<Fact>,
         has_more: bool,
     },
-    /// After the facts, as a last word to a van: the sender is a restored depot that serves none yet.
+    /// After the facts, as a last word: the sender is a restored depot that serves nobody yet.
     HeldOff,
     /// One of a later release, which is skipped. New notices go just above this.
     #[serde(other)]
@@ -99,8 +99,6 @@ tagged! {
         20 => abilities: BTreeSet<String>,
         /// Sent with `ruling`, if there is one.
         60 => ruling_keys: Option<RulingKeys>,
-        /// Whether the sender is a restored depot that may have missed revocations, and holds its vans off.
-        61 => is_holding: bool,
     }
 }
 

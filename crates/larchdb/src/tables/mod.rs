@@ -7,7 +7,6 @@
 mod table;
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -23,7 +22,7 @@ use crate::history::{
     BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, SlimJoins,
     Withdrawals,
 };
-use crate::replica::members::{authors, hold, invitations, membership, recovery, revocation_record};
+use crate::replica::members::{authors, invitations, membership, recovery, revocation_record};
 use crate::replica::{
     KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, custody, overnight,
     rescue, save_times, undo,
@@ -205,10 +204,8 @@ schema! {
     WENT_BACK = "went-back", () => u64;
     /// Where a depot keeps its revocations outside its directory. Earlier builds keep none.
     REVOCATION_RECORD = "revocation-record", () => revocation_record::KeptRecord;
-    /// Where its backups keep theirs, by a digest of the path.
-    BACKUP_RECORDS = "backup-record/", Hash => OsString;
-    /// On a depot that was restored without that record: who has called since.
-    HOLD = "hold", () => hold::Hold;
+    /// On a depot that was restored without that record, until an operator confirms its members.
+    HOLD = "hold", () => ();
     /// The facts by which revoked depots struck back, and which this replica was ignoring under Larch 0.1.
     VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>;
     /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.

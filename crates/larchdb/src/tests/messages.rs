@@ -47,7 +47,6 @@ pub fn hello(replica: &Replica) -> Hello {
         clock: 4,
         copy_check: Some(crate::replica::CopyCheck { life: 3, height: 4 }),
         is_brief: true,
-        is_holding: false,
         abilities: [SAFEKEEPING.into()].into(),
     }
 }

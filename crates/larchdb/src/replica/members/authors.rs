@@ -248,7 +248,7 @@ impl Replica {
 
     /// `step` less its barred commits and their descendants. Every merge passes through here.
     pub(crate) fn without_barred(&self, session: &Session, step: Vec<HeldCommit>) -> Result<Vec<HeldCommit>> {
-        let (roster, mut allowed) = (self.roster(session)?, Vec::new());
+        let (roster, mut allowed) = (self.roster_once_recalled()?, Vec::new());
         for held in &step {
             if self.bar_to(session, &roster, held.id, &held.commit)?.is_none() {
                 allowed.push(held.id);

@@ -5,7 +5,7 @@ use larch_tree::Hash;
 use larch_trust::{Certificate, Fact, Invitation, PublicKey, Refusal, Role, Roster};
 use serde::{Deserialize, Serialize};
 
-use super::{hold, keys_called};
+use super::keys_called;
 use crate::encoding::digest;
 use crate::history::plain_record;
 use crate::replica::{Lock, days};
@@ -89,7 +89,6 @@ impl Replica {
                     let now = self.now().max(depot.certificate.issued());
                     let certificate = depot.issue(&invited.name, invited.role, key, now)?;
                     voucher = depot.vouch(&certificate, roster);
-                    hold::note_invited(session, batch, key)?;
                     certificate
                 }
             };

@@ -69,19 +69,17 @@ impl Replica {
                     .into(),
             );
         }
-        if let [first, others @ ..] = &self.awaited_vans(&session)?[..] {
-            let others =
-                if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
-            warnings.push(format!(
-                "This depot was restored without its record of revocations, so it serves no van until another depot \
-                 or every van has called. It has yet to hear from {first}{others}. To go on without them, repeat any \
-                 `larch revoke` that `larch members` lacks, and run `larch members --confirm`"
-            ));
+        if self.is_held(&session)? {
+            warnings.push(
+                "This depot was restored or moved without its record of revocations, so it serves nobody yet. Repeat \
+                 any `larch revoke` that `larch members` lacks, and run `larch members --confirm`"
+                    .into(),
+            );
         }
         if self.doubts_roster(&session)? {
             warnings.push(
                 "This depot was restored from a copy. Its unused invitations and its old token are void, and it may \
-                 have missed revocations and new members. Sync it with another depot, or check `larch members` and revoke again"
+                 have missed revocations and new members. Check `larch members`, and revoke again any that it lacks"
                     .into(),
             );
         }

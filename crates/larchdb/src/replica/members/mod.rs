@@ -151,9 +151,8 @@ impl Replica {
                 chosen.extend(out.into_iter().max_by_key(|it| it.certificate.expires()));
             }
             chosen.iter().map(|member| Ok(identity.revoke(member.certificate, roster)?)).collect()
-        })?;
-        let _turn = self.lock(Lock::Members)?;
-        self.tell_backups(&self.session()?)
+        })
+        .map(drop)
     }
 
     /// Refuses a member that has given this replica its facts, if it is revoked, or is the heir to a revoked name.

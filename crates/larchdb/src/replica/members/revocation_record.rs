@@ -1,30 +1,29 @@
 //! A depot's record of revocations, which lies outside its directory so that a restore does not take it back.
 //!
-//! The record is a file beside the directory, and only grows. Each backup has another, to which `revoke` adds while it
-//! can reach it. A restored depot reads them all. Only the very file that its original kept is sure to lack nothing, so
-//! without that the depot [holds its vans off](super::hold).
+//! The record is a file beside the directory, and only grows. A restored depot reads its original's too. Only the very
+//! file that its original kept is sure to lack nothing, so without that the depot [holds its peers off](super::hold).
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use itertools::Itertools;
-use larch_store::{Access, Batch, Session};
-use larch_trust::{Fact, Roster};
+use larch_store::{Access, Batch};
+use larch_trust::{Certificate, Fact, Revocation, Roster};
 use serde::{Deserialize, Serialize};
 
-use super::hold::Hold;
-use crate::encoding::{decode_start, digest, encode};
+use crate::encoding::{decode_start, encode};
 use crate::history::plain_record;
 use crate::replica::copies::life;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::{BACKUP_RECORDS, HOLD, IDENTITY, REVOCATION_RECORD};
+use crate::tables::{HOLD, IDENTITY, REVOCATION_RECORD};
 use crate::{Replica, Result};
 
-plain_record!(KeptRecord, OsString);
+plain_record!(KeptRecord);
 /// Signed facts follow it, one after another.
 const FIRST_LINE: &[u8] = b"larch revocations 1\n";
 /// No fact begins with this.
@@ -66,6 +65,24 @@ pub(super) fn is_recorded(fact: &Fact) -> bool {
     matches!(fact, Fact::Revoked(_) | Fact::Ruled(_)) || fact.is_voucher()
 }
 
+/// A backup that was tried out in the depot's place has written to the same record, and its new key and its ruling would
+/// shut out all that it had not heard of. So the record has no say on the depot's own changes of key, and gives back a
+/// ruling only with a revocation that it undid.
+fn to_take_back(mut facts: Vec<Fact>, own: &Certificate) -> Vec<Fact> {
+    facts.retain(
+        |fact| !matches!(fact, Fact::Revoked(it) if it.is_retirement() && it.who().name() == own.name()),
+    );
+    let revocations: Vec<Revocation> = facts
+        .iter()
+        .filter_map(|fact| if let Fact::Revoked(it) = fact { Some(it.clone()) } else { None })
+        .collect();
+    facts.retain(|fact| match fact {
+        Fact::Ruled(ruling) => !ruling.shuts_out(own) && revocations.iter().any(|it| ruling.undoes(it)),
+        _ => true,
+    });
+    facts
+}
+
 impl Replica {
     /// Brings a depot and its record level, and starts a hold if the depot was restored and the record is gone.
     /// It comes before any peer is judged.
@@ -76,16 +93,15 @@ impl Replica {
         unless_damaged(self.notice_copy_once())?;
         let (facts, is_complete) = self.read_records()?;
         self.despite_full_disk(|| self.learn(facts.clone()))?;
+        self.0.has_recalled.store(true, Release);
 
         let _turn = self.lock(Lock::Members)?;
         self.despite_full_disk(|| {
             let (session, mut batch) = (self.session()?, Batch::default());
             let (old, life) = (REVOCATION_RECORD.get(&session, &())?, life(&session)?);
-            // A backup that was made during a hold has heard from vans that may have learned more since.
-            let holds = old.as_ref().is_some_and(|old| old.life != life)
-                && (!is_complete || HOLD.has(&session, &())?);
+            let holds = !is_complete && old.as_ref().is_some_and(|old| old.life != life);
             if holds {
-                HOLD.set(&mut batch, &(), &Hold::default());
+                HOLD.set(&mut batch, &(), &());
             }
             let mut new = KeptRecord { life, files: old.clone().map(|it| it.files).unwrap_or_default() };
             // The hold stands in for the files that are lost.
@@ -105,30 +121,21 @@ impl Replica {
         let known = kept.map(|it| it.files).unwrap_or_default();
         let (mut facts, mut is_complete) = (Vec::new(), true);
         let paths = known.iter().map(|(path, _)| PathBuf::from(path));
-        for path in paths.chain([own.clone(), self.record_within(self.dir())]).unique() {
+        for path in paths.chain([own]).unique() {
             let contents = self.read_record(&path, &roster);
             if let Some((_, file)) = known.iter().find(|(it, _)| it == path.as_os_str()) {
                 is_complete &= contents.end.is_some() && *file == self.file_at(&path);
             }
             facts.extend(contents.facts.into_iter().filter(|fact| !roster.has(fact)));
         }
-        // A thief or a trial may have replaced this key, and the backup must still be able to take a new one.
-        let certificate = self.identity(&session)?.certificate;
-        facts.retain(|fact| match fact {
-            Fact::Revoked(it) => !it.is_retirement() || it.who().key() != certificate.key(),
-            Fact::Ruled(it) => !it.shuts_out(&certificate),
-            _ => true,
-        });
-        Ok((facts, is_complete))
+        Ok((to_take_back(facts, &self.identity(&session)?.certificate), is_complete))
     }
 
     /// The roster, with what a restored depot has yet to take back from its records. It changes nothing.
     pub(super) fn roster_once_recalled(&self) -> Result<Arc<Roster>> {
         let session = self.session()?;
         let mut roster = self.roster(&session)?;
-        if let Some(kept) = REVOCATION_RECORD.get(&session, &())?
-            && (kept.life != life(&session)? || self.is_fresh_copy(&session)?)
-        {
+        if !self.0.has_recalled.load(Acquire) && REVOCATION_RECORD.has(&session, &())? {
             for fact in self.read_records()?.0 {
                 Arc::make_mut(&mut roster).learn(fact)?;
             }
@@ -173,39 +180,9 @@ impl Replica {
         kept.files.push((own.clone().into(), written.ok().and_then(|()| self.file_at(&own))));
     }
 
-    /// Remembers a backup that is about to be made in `dir`, so that the backup remembers itself too.
-    /// Reading a copy changes nothing in it.
-    pub(in crate::replica) fn expect_backup(&self, dir: &Path) -> Result<()> {
-        if !self.is_depot() || self.store().is_read_only() || self.is_fresh_copy(&self.session()?)? {
-            return Ok(());
-        }
-        let path = OsString::from(self.record_within(&std::path::absolute(dir)?));
-        self.recall_revocations()?;
-        let mut batch = Batch::default();
-        BACKUP_RECORDS.set(&mut batch, &digest("larch backup", &path), &path);
-        Ok(self.session()?.commit(batch)?)
-    }
-
-    /// Starts the record in a new backup. It also has what was revoked while the copy was being made.
-    pub(in crate::replica) fn start_record_in(&self, backup: &Path) -> Result<()> {
-        if self.is_depot() {
-            self.write_record(&self.record_within(backup), &*self.roster_once_recalled()?)?;
-        }
-        Ok(())
-    }
-
-    /// Adds the revocations to each backup that is still where it was made.
-    pub(super) fn tell_backups(&self, session: &Session) -> Result<()> {
-        let roster = self.roster(session)?;
-        for item in BACKUP_RECORDS.all(session) {
-            let path = PathBuf::from(item?.1);
-            if self.file_at(&path).is_some()
-                && let Err(error) = self.write_record(&path, &roster)
-            {
-                tracing::warn!(%error, path = %path.display(), "a backup cannot be told of the revocation");
-            }
-        }
-        Ok(())
+    /// A backup has to know which file its original keeps. Reading a copy changes nothing in it.
+    pub(in crate::replica) fn start_record_for_backup(&self) -> Result<()> {
+        if self.is_fresh_copy(&self.session()?)? { Ok(()) } else { self.recall_revocations() }
     }
 
     /// Named after the directory, so that a copy which is tried out elsewhere never writes to its original's.
@@ -213,10 +190,6 @@ impl Replica {
         let mut path = self.dir().canonicalize().unwrap_or_else(|_| self.dir().into()).into_os_string();
         path.push(format!("-{:.8}.revocations", self.fleet()));
         path.into()
-    }
-
-    fn record_within(&self, backup: &Path) -> PathBuf {
-        backup.join(format!("{:.8}.revocations", self.fleet()))
     }
 
     fn file_at(&self, path: &Path) -> Option<InodeAndBirth> {

@@ -101,7 +101,7 @@ pub fn invite(context: &mut Context, Invite { name, role, keep_old_key, rekey }:
 
 #[derive(Args)]
 pub struct Members {
-    /// On a restored depot: say that every stolen replica is listed as revoked, so that vans need not wait
+    /// On a restored depot: say that every stolen replica is listed as revoked, so that it may serve its peers
     #[arg(long)]
     confirm: bool,
 }
