@@ -3,6 +3,7 @@
 import heapq
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, nullcontext
+from itertools import chain
 from operator import itemgetter
 
 from ._mapping import Entries, Writable, updates
@@ -46,7 +47,8 @@ class Transaction(Writable):
 
     def clear(self) -> None:
         """Deletes every key. `Branch.clear` does that without holding the keys in memory."""
-        for key in self:
+        # A key that the van only guesses to be absent must be deleted too.
+        for key in chain(self, self.start._now().provisional_keys()):
             self.discard(key)
 
     def __len__(self) -> int:

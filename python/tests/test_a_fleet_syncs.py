@@ -68,3 +68,22 @@ def test_changes_say_what_is_only_a_vans_guess(depot: Replica, tmp_path: Path) -
         (b"b", False),
     ]
     assert [it.provisional for it in van.changes(next(crew.log()).id)] == [True]
+
+
+def test_clearing_a_transaction_deletes_a_key_that_is_only_guessed_to_be_absent(
+    depot: Replica, tmp_path: Path
+) -> None:
+    with depot.serve("127.0.0.1:0") as server:
+        van = larchdb.clone(server.address, tmp_path / "van", depot.invite("van-1"))
+        crew = van.branch()
+        crew["a"] = "1"
+        crew.commit()
+        added = next(crew.log()).id
+        depot.branch()["a"] = "1"
+        van.sync(server.address)
+        crew.revert(added)
+        assert "a" not in crew
+        with crew.transaction() as writes:
+            writes.clear()
+        van.sync(server.address)
+    assert [[side.value for side in it.sides] for it in crew.conflicts()] == [[None, b"1"]]

@@ -1,6 +1,6 @@
 //! Reading one version.
 
-use larchdb::Proof;
+use larchdb::{KeyRange, Proof};
 use pyo3::prelude::*;
 
 use crate::arguments::{Data, Keys, parse};
@@ -83,6 +83,12 @@ impl Snapshot {
 
     fn is_provisional(&self, py: Python, key: Data) -> Result<bool> {
         self.look_up(py, |snapshot| snapshot.is_provisional(&key.0))
+    }
+
+    fn provisional_keys(&self, py: Python) -> Result<Vec<Vec<u8>>> {
+        let snapshot = self.0.get()?;
+        let keys = || snapshot.guesses()?.keys(KeyRange::ALL).map(|key| key.map(Vec::from)).collect();
+        Ok(py.detach::<larchdb::Result<_>, _>(keys)?)
     }
 
     fn count(&self, py: Python, keys: Keys) -> Result<u64> {
