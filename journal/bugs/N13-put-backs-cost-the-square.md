@@ -15,8 +15,7 @@ Found by the review before this round.
 
 **What was not done.** A withdrawn write buries nothing, so a key that only ever has put-backs is still replayed from its start, at a cost
 that follows its history. Stopping sooner would trust a commit's old state where today's rules do not, so it would be a new rule of merging.
-By reading, a square remains by field: a record that is created and put back thousands of times, and then created for good, has each
-creation reviewed for each later write.
+A square remained by field, for a record that was created and put back thousands of times: see [S45](S45-remade-records-cost-a-square.md).
 
 **Cost.** In that rare history, a save that was a put-back is an ordinary write. It may conflict, and loses nothing.
 

@@ -214,3 +214,22 @@ fn a_late_creation_of_which_no_field_is_left_does_not_dispute_a_deletion() {
     let edited = "fields; v1 set j .~~; v1 sync d3; v1 set j C..; v1 send d2; d2 write-off";
     ends("j=-", &format!("{edited}; v1 load d2; v1 merge main; v1 set j -"));
 }
+
+#[test]
+fn a_guess_is_checked_again_once_another_revert_has_been_merged() {
+    let whole =
+        "records; v1 set k .y.; v1 commit; v1 set k B..; v1 commit; v1 revert 1; d1 fields on; v1 sync d1";
+    let guessed = "v1 set k ..q; v1 sync d1; v1/t revert 1; v1 revert 0; v1 set k .._; v1 commit";
+    ends("k=Cx_|Cy_", &format!("{whole}; {guessed}; v1 merge t; v1 set k C.."));
+}
+
+#[test]
+fn an_undo_that_reopens_a_conflict_keeps_its_deletion_past_an_edit_of_a_text() {
+    let remade = "fields; v1 set k .y.; d2 set k -; d2 integrate; d2 set k A..; v1 sync d2; v1 revert 1";
+    let undone = "v1 set k .~~; d2 set k T; v1 send d1; d1 write-off; v1 load d2; v1 undo";
+    ends("k=-|Ayp|A~~", &format!("{remade}; {undone}; v1 set k .y.; d1 set k .~~"));
+    let remade =
+        "fields; d2 set k -; d2 integrate; d2 set k Axp; d2 twin; v1 set k C..; v1 sync d2; v1 revert 1";
+    let undone = "v1 set k .y.; d2 set k T; v1 send d2+; v1 undo; d2+ write-off; v1 load d2";
+    ends("k=-|Ayp|Cxp|Cyp", &format!("{remade}; {undone}; d2+ set k .y.; v1 set k .y."));
+}

@@ -3,7 +3,7 @@
 use larch_store::MemoryDisk;
 
 use super::support::*;
-use crate::work;
+use crate::{Edit, work};
 
 /// The work of the last few commits, and of merging them all, must grow no faster than the number of commits.
 fn grows_in_step(merges_fields: bool, value: impl Fn(usize) -> String + Sync) {
@@ -39,4 +39,23 @@ fn a_flag_with_three_values() {
 #[test]
 fn a_flag_in_a_record_whose_other_field_moves_on() {
     grows_in_step(true, |number| format!(r#"{{"busy":{},"jobs":{}}}"#, number % 3 == 1, number / 3));
+}
+
+#[test]
+fn a_record_that_is_made_and_edited_and_removed() {
+    let [few, many] = [10, 100].map(|times| {
+        let depot = in_memory(&MemoryDisk::new());
+        depot.set_merges_fields(true).unwrap();
+        let commit = |value: Option<String>| {
+            home(&depot).save([Edit { key: "job".into(), value: value.map(Into::into) }]).unwrap();
+            home(&depot).commit("").unwrap();
+        };
+        let job = |number, is_done| Some(format!(r#"{{"done":{is_done},"number":{number}}}"#));
+        (0..times).flat_map(|number| [job(number, false), job(number, true), None]).for_each(commit);
+        commit(job(times, false));
+        let merging = work::of(|| drop(depot.integrate().unwrap()));
+        assert_eq!(text(&main_of(&depot), "job"), job(times, false));
+        merging
+    });
+    assert!(few > 0 && many <= 20 * few, "{few} grew to {many}");
 }

@@ -1,12 +1,12 @@
 //! Which writes count, and which of them have been replaced, in one field at a time.
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::fields::Part;
+use super::fields::{Part, Parts};
 use super::{Case, Kind};
 use crate::{Result, work};
 
@@ -24,8 +24,11 @@ pub struct Judge<'a> {
     standing: Vec<usize>,
     /// For each creation, the later writes to whose knowledge it held, ascending. See [`Judge::review_through`].
     believers: RefCell<BTreeMap<Creation, Vec<usize>>>,
-    /// How many acts have been reviewed for those lists.
-    reviewed: Cell<usize>,
+    /// The writes that have yet to be reviewed for those lists.
+    unreviewed: RefCell<BTreeSet<usize>>,
+    /// Those that went with a creation, ascending, by the act that first withdrew them. They are reviewed only if their
+    /// view is needed, or a record that is often made and put back would cost the square of that.
+    deferred: RefCell<BTreeMap<usize, Vec<usize>>>,
     /// Whether each creation stays, with all that the case has.
     staying: RefCell<HashMap<Creation, bool>>,
 }
@@ -37,13 +40,24 @@ impl<'a> Judge<'a> {
             targets_of(case, act).for_each(|target| withdrawers[target].push(act));
         }
         let writes = (0..case.acts.len()).filter(|&act| case.acts[act].kind == Kind::Put);
-        let (standing, withdrawn): (Vec<_>, Vec<_>) = writes.partition(|&act| withdrawers[act].is_empty());
+        let (standing, withdrawn): (Vec<_>, Vec<_>) =
+            writes.clone().partition(|&act| withdrawers[act].is_empty());
         let creations = withdrawn.into_iter().flat_map(|act| {
             let is_outermost = move |&field: &usize| created_around(case, act, field) == Some(field);
             (0..case.fields.len()).filter(is_outermost).map(move |object| ((act, object), Vec::new()))
         });
-        let believers = RefCell::new(creations.collect());
-        Judge { case, withdrawers, standing, believers, reviewed: Cell::new(0), staying: RefCell::default() }
+        let believers = BTreeMap::from_iter(creations);
+        let mut deferred =
+            BTreeMap::from_iter(believers.keys().map(|&(act, _)| (withdrawers[act][0], Vec::new())));
+        let mut unreviewed = BTreeSet::new();
+        for act in writes {
+            match withdrawers[act].first().and_then(|first| deferred.get_mut(first)) {
+                Some(acts) => acts.push(act),
+                None => _ = unreviewed.insert(act),
+            }
+        }
+        let (believers, unreviewed, deferred) = (believers.into(), unreviewed.into(), deferred.into());
+        Judge { case, withdrawers, standing, believers, unreviewed, deferred, staying: RefCell::default() }
     }
 
     /// The claims that count at `field`, and that nothing which counts has replaced.
@@ -55,7 +69,7 @@ impl<'a> Judge<'a> {
         for (position, claim) in self.case.claims.iter().enumerate() {
             if claim.covers[field]
                 && !replaced.contains(&position)
-                && claim.act.map_or(Ok(true), |act| self.counts(act, field, &writers))?
+                && claim.act.map_or(Ok(true), |act| self.counts(act, &claim.parts, field, &writers))?
             {
                 latest.push(position);
             }
@@ -65,8 +79,8 @@ impl<'a> Judge<'a> {
 
     /// A put-back says nothing of its own, unless somebody built on the edit without knowing that it was put back,
     /// or imported it again.
-    /// `writers` are the standing writes to `field`.
-    fn counts(&self, act: usize, field: usize, writers: &[usize]) -> Result<bool> {
+    /// `parts` are those of one of its claims, and `writers` are the standing writes to `field`.
+    fn counts(&self, act: usize, parts: &Parts, field: usize, writers: &[usize]) -> Result<bool> {
         if self.is_void(act, field, None)? {
             return Ok(false);
         }
@@ -81,9 +95,12 @@ impl<'a> Judge<'a> {
         {
             return Ok(true);
         }
-        // Taking an object away is at odds with an edit to any field inside it.
+        // Taking an object away is at odds with an edit to any field inside it. Under rule 2 that goes for each side.
         let own = &self.case.claims[self.case.claims_of(Some(act))];
-        let keeps_object = own.iter().any(|claim| claim.parts[field].is_object());
+        let keeps_object = match self.case.acts[act].keeps_sides_current {
+            true => parts[field].is_object(),
+            false => own.iter().any(|claim| claim.parts[field].is_object()),
+        };
         let fields = if keeps_object { field..field + 1 } else { self.case.fields.within(field) };
         let Some(&oldest) = targets.first() else { return Ok(false) };
         let later = after(if fields.len() == 1 { writers } else { &self.standing }, oldest);
@@ -223,6 +240,7 @@ impl<'a> Judge<'a> {
         let Some(object) = created_around(self.case, act, field) else { return Ok(true) };
         let creation = (act, object);
         if let Some(viewer) = viewer {
+            self.stop_deferring(viewer);
             self.review_through(viewer)?;
             return Ok(self.believers.borrow()[&creation].binary_search(&viewer).is_err());
         }
@@ -249,25 +267,41 @@ impl<'a> Judge<'a> {
     /// Notes which creations held for each write up to `last`. A write's view rests only on those of earlier ones, so
     /// from the oldest up every answer that it needs is noted already, and nothing recurses over the key's history.
     fn review_through(&self, last: usize) -> Result<()> {
-        while let viewer = self.reviewed.get()
-            && viewer <= last
-        {
+        while let Some(viewer) = { self.unreviewed.borrow().first().copied() }.filter(|&next| next <= last) {
+            // It may rest on the writes that it did not know to be withdrawn, so those come first.
+            let mut needed = Vec::new();
+            for (&withdrawer, acts) in self.deferred.borrow().iter().filter(|(_, acts)| acts[0] < viewer) {
+                needed.extend((!self.case.saw(viewer, withdrawer)?).then_some(acts[0]));
+            }
+            work::note(self.believers.borrow().len());
+            if !needed.is_empty() {
+                needed.into_iter().for_each(|act| self.stop_deferring(act));
+                continue;
+            }
+            let is_builder =
+                |other| Ok(self.case.saw(viewer, other)? && !self.is_withdrawn(other, Some(viewer))?);
             let mut holding = Vec::new();
-            if self.case.acts[viewer].kind == Kind::Put {
-                let is_builder =
-                    |other| Ok(self.case.saw(viewer, other)? && !self.is_withdrawn(other, Some(viewer))?);
-                for (&creation, believers) in self.believers.borrow().range(..(viewer, 0)) {
-                    let holds = !self.is_withdrawn(creation.0, Some(viewer))?
-                        || self.creation_stays(creation, believers.iter().copied(), is_builder)?;
-                    holding.extend(holds.then_some(creation));
-                }
+            for (&creation, believers) in self.believers.borrow().range(..(viewer, 0)) {
+                let holds = !self.is_withdrawn(creation.0, Some(viewer))?
+                    || self.creation_stays(creation, believers.iter().copied(), is_builder)?;
+                holding.extend(holds.then_some(creation));
             }
+            self.unreviewed.borrow_mut().remove(&viewer);
             for creation in holding {
-                self.believers.borrow_mut().entry(creation).or_default().push(viewer);
+                // Whatever asks for this write's view may go on to ask for the creation's.
+                self.stop_deferring(creation.0);
+                let mut all = self.believers.borrow_mut();
+                let believers = all.entry(creation).or_default();
+                believers.insert(believers.partition_point(|&other| other < viewer), viewer);
             }
-            self.reviewed.set(viewer + 1);
         }
         Ok(())
+    }
+
+    /// Has the write reviewed in its turn, with those that were withdrawn together with it.
+    fn stop_deferring(&self, act: usize) {
+        let acts = self.withdrawers[act].first().and_then(|first| self.deferred.borrow_mut().remove(first));
+        self.unreviewed.borrow_mut().extend(acts.into_iter().flatten());
     }
 }
 
