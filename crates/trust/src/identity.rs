@@ -6,7 +6,7 @@ use crate::adoption::COMMITS_PER_ADOPTION;
 use crate::certificate::Mark;
 use crate::keys::{digest, shorten};
 use crate::restriction::Terms;
-use crate::revocation::{ASKS_FOR_VOUCHERS, SPARES_NAMESAKES, following, knowing};
+use crate::revocation::{ASKS_FOR_VOUCHERS, SPARES_NAMESAKES, following};
 use crate::{
     Adoption, Certificate, Endorsement, Fact, Invitation, PublicKey, Refusal, Restriction, Revocation, Role,
     Roster, Ruling, SecretKey, Signature, check_name,
@@ -62,13 +62,14 @@ impl Identity {
 
     /// Revokes a member, and any [heir](Roster::heirs) to its name that `roster` does not know. If it is a depot,
     /// the admissions and revocations of its that `roster` knows stay good, and no others.
-    pub fn revoke(&self, who: &Certificate, roster: &Roster) -> Result<Fact, Refusal> {
-        let known = roster.revocations_of(who.name()).iter().map(|it| knowing(&it.0));
+    ///
+    /// `nonce` must be random. A restored depot could otherwise sign a forgotten fact again, for which an heir has a voucher.
+    pub fn revoke(&self, who: &Certificate, roster: &Roster, nonce: [u8; 16]) -> Result<Fact, Refusal> {
         let namesakes = roster.members().filter(|it| it.certificate.name() == who.name());
         self.revoke_keeping(
             who,
             roster,
-            namesakes.map(|it| it.certificate.mark()).chain(known).chain([ASKS_FOR_VOUCHERS]),
+            namesakes.map(|it| it.certificate.mark()).chain([ASKS_FOR_VOUCHERS, nonce]),
         )
     }
 

@@ -19,11 +19,6 @@ pub(crate) fn following(cause: &Mark) -> Mark {
     shorten(digest("larch 2 cause", &[cause]))
 }
 
-/// Among the kept, this says that the signer knew of an earlier revocation of the name.
-pub(crate) fn knowing(earlier: &Mark) -> Mark {
-    shorten(digest("larch 2 known", &[earlier]))
-}
-
 /// Revokes one key.
 ///
 /// A thief can put any date on what he signs, so time cannot separate a depot's honest work from his.

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use super::Roster;
 use crate::certificate::Mark;
-use crate::revocation::knowing;
 use crate::verdicts::Marked;
 use crate::{Certificate, Fact, Refusal, Revocation, Role};
 
@@ -62,10 +61,6 @@ impl Roster {
         by_key.into_values().collect()
     }
 
-    pub(crate) fn revocations_of(&self, name: &str) -> &[Marked] {
-        self.verdicts.of_name(name)
-    }
-
     /// The revocations of the member's name that do not know of it, whether they count or not.
     pub(crate) fn missing<'a>(&'a self, member: &Certificate) -> impl Iterator<Item = &'a Marked> {
         self.verdicts.of_name(member.name()).iter().filter(move |it| it.1.misses(member))
@@ -116,7 +111,7 @@ impl Roster {
             || self
                 .issuing_namesake(member)
                 .is_some_and(|it| cause.1.misses(&it) && self.spares(cause, &it, spared))
-            || self.same_word(cause).flat_map(|word| self.vouching(word, mark)).any(|by| {
+            || self.vouching(cause.0, mark).any(|by| {
                 (self.may_vouch(by, member) || self.hands_over(cause, by))
                     && by.lineage(|name| name == member.name()).all(|it| self.spares(cause, &it, spared))
             });
@@ -129,13 +124,6 @@ impl Roster {
         let keys = Vec::from_iter(member.lineage(|name| name == member.name()));
         let signer = keys.iter().find(|it| it.key() == member.key())?.signer();
         keys.into_iter().find(|it| it.key() == signer && it.key() != member.key())
-    }
-
-    /// The revocation, and any that it only repeats, because its depot was restored and had forgotten it.
-    fn same_word<'a>(&'a self, cause: &'a Marked) -> impl Iterator<Item = Mark> {
-        let keys = |it: &Revocation| (it.by().key(), it.who().key());
-        let is_same = move |it: &&Marked| keys(&it.1) == keys(&cause.1) && !cause.1.keeps(&knowing(&it.0));
-        self.revocations_of(cause.1.who().name()).iter().filter(is_same).map(|it| it.0)
     }
 
     /// A depot that is out speaks only for keys that it admitted itself, or that outlived it.

@@ -131,6 +131,42 @@ impl Roster {
         let sound = grants(&decision).into_iter().filter(|(_, is_sound)| *is_sound);
         decision.kept.extend(sound.map(|(mark, _)| mark));
         decision.revoked.extend(upheld.iter().map(|it| it.1.who().key()));
+        // Its key is out without that. Earlier builds would refuse whomever a final retirement does not list, even `depot`.
+        upheld.iter().filter(|it| it.1.is_retirement()).for_each(|it| _ = decision.kept.remove(&it.0));
         Ok(Fact::Ruled(decision.sign(recovery)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Identity, SecretKey};
+
+    /// Earlier builds enforce a final revocation whatever the ruling keeps, and ignore any other by a key that is out.
+    #[test]
+    fn a_thiefs_retirement_of_the_ruling_depots_earlier_key_is_not_made_final() {
+        let old = Identity::found("d", SecretKey::from_seed([1; 32]), 0).unwrap();
+        let recovery = RecoveryKey::new(old.certificate.fleet(), [2; 32]);
+        let [thiefs, (own, own_retirement)] = [3, 4].map(|seed| {
+            let new = old.issue("d", Role::Depot, SecretKey::from_seed([seed; 32]).public(), 0).unwrap();
+            let mut roster = Roster::new(old.certificate.fleet());
+            roster.learn(Fact::Admitted(new.clone())).unwrap();
+            (new, old.retire(&roster))
+        });
+        let mut roster = Roster::new(old.certificate.fleet());
+        roster.trust(recovery.public());
+        for fact in [Fact::Admitted(thiefs.0.clone()), thiefs.1, Fact::Admitted(own.clone()), own_retirement]
+        {
+            roster.learn(fact).unwrap();
+        }
+        for _ in 0..2 {
+            roster.learn(roster.rule(&recovery, &own, &BTreeSet::new(), 0).unwrap()).unwrap();
+            let decision = roster.verdicts.decision().unwrap();
+            assert!(
+                !roster.revocations.iter().any(|it| decision.kept.contains(&it.0) && it.1.shuts_out(&own))
+            );
+            assert!(decision.shuts_out(&old.certificate) && decision.shuts_out(&thiefs.0));
+            assert!(roster.standing(&own).is_ok() && roster.standing(&thiefs.0).is_err());
+        }
     }
 }
