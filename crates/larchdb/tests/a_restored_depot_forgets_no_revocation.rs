@@ -310,7 +310,7 @@ fn a_backup_of_a_backup_still_reads_the_depots_record() {
 }
 
 #[test]
-fn repeating_a_forgotten_revocation_spares_the_replacement_and_repeating_a_known_one_does_not() {
+fn repeating_a_revocation_covers_a_replacement_until_it_takes_a_new_key() {
     for is_known in [false, true] {
         let theft = theft(|_| ());
         let depot = Replica::open(&theft.place).unwrap();
@@ -319,10 +319,14 @@ fn repeating_a_forgotten_revocation_spares_the_replacement_and_repeating_a_known
         drop((fleet.served, fleet.depot));
         let (depot, served) =
             if is_known { theft.restore_to(&theft.place) } else { theft.restore_on_a_new_disk() };
-        // Or the repeat would be the very same fact.
-        depot.revoke("unaware").unwrap();
         depot.revoke("stolen").unwrap();
         depot.confirm_members().unwrap();
-        assert_eq!(new.sync(&served.address).is_err(), is_known);
+        home(&new).put("honest", "work").unwrap();
+        assert!(matches!(new.sync(&served.address), Err(Error::Refused(Refusal::Revoked { .. }))));
+        assert_eq!(text(&main_of(&depot), "honest"), None);
+
+        let invitation = depot.invite_keeping_old_key("stolen", Role::Van).unwrap();
+        new.rekey_from(&served.address, &invitation).unwrap().sync(&served.address).unwrap();
+        assert_eq!(text(&main_of(&depot), "honest").as_deref(), Some("work"));
     }
 }

@@ -64,12 +64,12 @@ impl Identity {
     /// the admissions and revocations of its that `roster` knows stay good, and no others.
     ///
     /// `nonce` must be random. A restored depot could otherwise sign a forgotten fact again, for which an heir has a voucher.
-    pub fn revoke(&self, who: &Certificate, roster: &Roster, nonce: [u8; 16]) -> Result<Fact, Refusal> {
+    pub fn revoke(&self, who: &Certificate, roster: &Roster, nonce: [u8; 32]) -> Result<Fact, Refusal> {
         let namesakes = roster.members().filter(|it| it.certificate.name() == who.name());
         self.revoke_keeping(
             who,
             roster,
-            namesakes.map(|it| it.certificate.mark()).chain([ASKS_FOR_VOUCHERS, nonce]),
+            namesakes.map(|it| it.certificate.mark()).chain([ASKS_FOR_VOUCHERS, shorten(nonce)]),
         )
     }
 

@@ -111,7 +111,7 @@ mod tests {
             let mut roster = Roster::new(van.fleet());
             assert_eq!(roster.learn(Fact::Admitted(van.clone())), Ok(true));
             assert_eq!(roster.admit(&van, van.key(), None), Err(unenforced));
-            roster.learn(depot.revoke(&van, &roster, [0; 16]).unwrap()).unwrap();
+            roster.learn(depot.revoke(&van, &roster, [0; 32]).unwrap()).unwrap();
             assert!(roster.is_revoked(&van.key()));
         }
     }

@@ -22,7 +22,7 @@ fn strangers_are_refused_with_the_reason() {
     assert_eq!(admit(&roster, &borrowed), Err(Refusal::WrongKey { name: "van-1".into() }));
     let not_a_depot = Refusal::NotADepot { name: "van-1".into() };
     assert_eq!(van.issue("van-2", Role::Van, key("van-2").public(), NOW), Err(not_a_depot.clone()));
-    assert_eq!(van.revoke(&founder.certificate, &roster, [0; 16]), Err(not_a_depot));
+    assert_eq!(van.revoke(&founder.certificate, &roster, [0; 32]), Err(not_a_depot));
 }
 
 #[test]

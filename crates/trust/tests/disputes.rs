@@ -36,7 +36,7 @@ impl Fleet {
 
     /// Signed by a depot that has heard nothing of the trouble.
     fn revocation(&self, by: &str, who: &str) -> Fact {
-        self.get(by).revoke(&self.get(who).certificate, &self.known, [0; 16]).unwrap()
+        self.get(by).revoke(&self.get(who).certificate, &self.known, [0; 32]).unwrap()
     }
 
     fn out(&self, roster: &Roster) -> BTreeSet<&str> {
@@ -80,7 +80,7 @@ fn two_depots_that_revoke_each_other_are_both_out_whichever_is_senior() {
         assert_eq!(fleet.in_every_order(&facts), always(&format!("{one} {other}")));
         // The answer may also come from a depot that has heard of its own revocation.
         let answer =
-            fleet.get(other).revoke(&fleet.get(one).certificate, &fleet.hear(&facts[..1]), [0; 16]).unwrap();
+            fleet.get(other).revoke(&fleet.get(one).certificate, &fleet.hear(&facts[..1]), [0; 32]).unwrap();
         assert_eq!(fleet.in_every_order(&[facts[0].clone(), answer]), always(&format!("{one} {other}")));
     }
 }
@@ -95,7 +95,7 @@ fn no_revocations_let_anybody_back_in_and_their_order_changes_nothing() {
     facts.push(
         fleet
             .get("d3")
-            .revoke(&fleet.get("d2").certificate, &Roster::new(fleet.known.fleet()), [0; 16])
+            .revoke(&fleet.get("d2").certificate, &Roster::new(fleet.known.fleet()), [0; 32])
             .unwrap(),
     );
     for some in facts.into_iter().combinations(3) {
@@ -132,7 +132,7 @@ fn reinstating_a_member_that_fell_with_its_depot_leaves_that_depot_out() {
 fn a_struck_depots_revocations_count_through_every_step_of_its_recovery() {
     let fleet = Fleet::new();
     let mut facts = vec![fleet.revocation("d1", "d3"), fleet.revocation("d3", "v1")];
-    facts.push(fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear(&facts), [0; 16]).unwrap());
+    facts.push(fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear(&facts), [0; 32]).unwrap());
     for reinstated in [&[][..], &["d3"]] {
         facts.push(fleet.ruling("d2", &fleet.hear(&facts), reinstated));
     }
@@ -194,7 +194,7 @@ fn a_revocation_covers_the_namesakes_that_its_signer_did_not_know_and_nobody_vou
     let newer = fleet.get("d1").issue("v1", Role::Van, key("v1 again").public(), NOW).unwrap();
     let (admission, unaware) = (Fact::Admitted(newer.clone()), fleet.revocation("d2", "v1"));
     let informed =
-        fleet.get("d2").revoke(&fleet.get("v1").certificate, &fleet.hear([&admission]), [0; 16]).unwrap();
+        fleet.get("d2").revoke(&fleet.get("v1").certificate, &fleet.hear([&admission]), [0; 32]).unwrap();
     let voucher = fleet.get("d1").vouch(&newer, &fleet.hear([&unaware])).unwrap();
     let heirs = |facts: &[&Fact]| {
         let earlier = fleet.hear(facts[..facts.len() - 1].iter().copied());
@@ -223,7 +223,7 @@ fn a_revocation_that_may_be_a_thiefs_is_reported_until_either_remedy_settles_it(
         let rosters = [fleet.hear(&facts), fleet.hear(facts.iter().rev())];
         assert_eq!(rosters.each_ref().map(disputed), [third; 2]);
         for at in &rosters {
-            let again = fleet.get("d2").revoke(&fleet.get(third).certificate, at, [0; 16]).unwrap();
+            let again = fleet.get("d2").revoke(&fleet.get(third).certificate, at, [0; 32]).unwrap();
             for (remedy, out) in [(again, vec!["d1", third]), (fleet.ruling("d2", at, &[third]), vec!["d1"])]
             {
                 for mut roster in rosters.clone() {
@@ -236,7 +236,7 @@ fn a_revocation_that_may_be_a_thiefs_is_reported_until_either_remedy_settles_it(
     }
     let of_van = fleet.revocation("d1", "v1");
     let informed =
-        fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear([&of_van]), [0; 16]).unwrap();
+        fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear([&of_van]), [0; 32]).unwrap();
     assert_eq!(disputed(&fleet.hear([&informed, &of_van])), "");
 }
 
@@ -306,9 +306,9 @@ fn a_ruling_gives_one_verdict_in_every_order_and_cannot_be_answered() {
     let mut fleet = Fleet::new();
     fleet.members.push(join(fleet.get("d1"), "puppet", Role::Depot));
     let honest = fleet.revocation("d1", "v1");
-    let word = fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear([&honest]), [0; 16]).unwrap();
+    let word = fleet.get("d2").revoke(&fleet.get("d1").certificate, &fleet.hear([&honest]), [0; 32]).unwrap();
     let keeps_nothing = Roster::new(fleet.known.fleet());
-    let answer = fleet.get("d1").revoke(&fleet.get("d2").certificate, &keeps_nothing, [0; 16]).unwrap();
+    let answer = fleet.get("d1").revoke(&fleet.get("d2").certificate, &keeps_nothing, [0; 32]).unwrap();
     let at_d2 = fleet.hear([&honest, &word, &answer]);
     assert_eq!(fleet.out(&at_d2), ["d1", "d2", "puppet", "v1", "v2"].into());
 
@@ -337,7 +337,7 @@ fn a_later_ruling_wins_and_a_member_that_was_let_back_in_can_be_revoked_again() 
     facts.push(fleet.ruling("d1", &fleet.hear(&facts), &[]));
     facts.push(fleet.ruling("d1", &fleet.hear(&facts), &["v1"]));
     assert_eq!(fleet.in_every_order(&facts), always(""));
-    facts.push(fleet.get("d1").revoke(&fleet.get("v1").certificate, &fleet.hear(&facts), [0; 16]).unwrap());
+    facts.push(fleet.get("d1").revoke(&fleet.get("v1").certificate, &fleet.hear(&facts), [0; 32]).unwrap());
     assert_eq!(fleet.in_every_order(&facts), always("v1"));
 }
 

@@ -41,7 +41,7 @@ fn a_stolen_depot_mints_and_promotes_nobody_and_its_revocations_are_reported() {
     assert_eq!(roster.depots().count(), 2);
 
     for (thief, victim) in [(&stolen, &other), (&puppet, &van)] {
-        roster.learn(thief.revoke(&victim.certificate, &thiefs, [0; 16]).unwrap()).unwrap();
+        roster.learn(thief.revoke(&victim.certificate, &thiefs, [0; 32]).unwrap()).unwrap();
         assert!(admit(&roster, victim).is_err());
     }
     assert_eq!(roster.disputed().map(|it| it.who().name()).collect_vec(), ["depot-3", "van-1"]);

@@ -30,7 +30,7 @@ fn one_more_revocation_costs_little_however_many_there_are() {
     let depot = found("depot-1");
     let empty = roster_of(&[&depot]);
     let revocation =
-        |n| depot.revoke(&join(&depot, &format!("van-{n}"), Role::Van).certificate, &empty, [0; 16]).unwrap();
+        |n| depot.revoke(&join(&depot, &format!("van-{n}"), Role::Van).certificate, &empty, [0; 32]).unwrap();
     let facts: Vec<Fact> = (0..2040).map(revocation).collect();
     let holding = |range: std::ops::Range<usize>| {
         let mut roster = empty.clone();

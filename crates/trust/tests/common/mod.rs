@@ -25,7 +25,7 @@ pub fn roster_of(members: &[&Identity]) -> Roster {
 }
 
 pub fn revoke(roster: &mut Roster, depot: &Identity, who: &Identity) {
-    roster.learn(depot.revoke(&who.certificate, roster, [0; 16]).unwrap()).unwrap();
+    roster.learn(depot.revoke(&who.certificate, roster, [0; 32]).unwrap()).unwrap();
 }
 
 pub fn admit(roster: &Roster, peer: &Identity) -> Result<(), Refusal> {

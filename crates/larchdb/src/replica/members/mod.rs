@@ -150,7 +150,8 @@ impl Replica {
                 // The name may have an heir that this depot has not heard of.
                 chosen.extend(out.into_iter().max_by_key(|it| it.certificate.expires()));
             }
-            chosen.iter().map(|member| Ok(identity.revoke(member.certificate, roster)?)).collect()
+            let nonce = (self.environment().random)();
+            chosen.iter().map(|member| Ok(identity.revoke(member.certificate, roster, nonce)?)).collect()
         })
         .map(drop)
     }
