@@ -147,3 +147,25 @@ def test_python_exits_cleanly_under_a_daemon_thread(depot: Replica, main: Branch
 def test_an_idle_child_keeps_neither_the_port_nor_the_links(depot: Replica) -> None:
     with running(depot, IDLE_CHILD) as process:
         assert process.communicate(timeout=60)[0].split() == ["None", "True"]
+
+
+SHORT_OF_THREADS = """
+import larchdb, os, resource, tempfile, threading
+if os.getuid() == 0:  # Root is held to no limit.
+    os.setuid(50_000_000 + os.getpid())
+usual = resource.getrlimit(resource.RLIMIT_NPROC)
+with tempfile.TemporaryDirectory() as folder:
+    for limit in (1, 5):
+        resource.setrlimit(resource.RLIMIT_NPROC, (limit, usual[1]))
+        try:
+            larchdb.init(folder + "/depot")
+        except larchdb.DiskError as error:
+            print("threads" in str(error))
+    resource.setrlimit(resource.RLIMIT_NPROC, usual)
+    print(len(larchdb.init(folder + "/depot").branch()))
+"""
+
+
+def test_a_shortage_of_threads_is_a_disk_error_that_ends_with_it() -> None:
+    said = subprocess.check_output([sys.executable, "-c", SHORT_OF_THREADS], text=True)
+    assert said.split() == ["True", "True", "0"]

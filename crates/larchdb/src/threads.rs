@@ -2,12 +2,12 @@
 //!
 //! Other programs may take the room at any time. So the threads that those two cannot do without start at once.
 
-use std::error::Error;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::{LazyLock, mpsc};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use rustix::process::{Resource, geteuid, getrlimit};
@@ -27,33 +27,49 @@ const TRY_AGAIN_EVERY: Duration = Duration::from_secs(1);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 const ADVICE: &str = "raise `ulimit -u`, or the container's or the service's limit on tasks";
 
-/// How many more threads could be started when this process first asked. The shared pool is made to fit.
-static ROOM: LazyLock<usize> = LazyLock::new(|| {
-    let room = room_now();
-    if room < FOR_LOCAL_WORK {
-        return room;
-    }
-    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-    // A codec makes a second pool of the same size for each change that it works on.
-    let fitting = (room < PLENTY && room / 8 < cores()).then_some(room / 8);
-    match rayon::ThreadPoolBuilder::new().num_threads(fitting.unwrap_or_default()).build_global() {
-        Err(refused) if refused.source().is_some() => 0,
-        // If the program has made the pool already, its size is the program's choice.
-        _ => room,
-    }
-});
+/// The most room for threads that this process has found, or 0 until the shared pool has been started to fit it.
+static ROOM: AtomicUsize = AtomicUsize::new(0);
 
 pub fn room() -> usize {
-    *ROOM
+    ROOM.load(Relaxed)
 }
 
+/// A shortage is not remembered, so a call after it has ended succeeds.
 pub fn require(needed: usize) -> Result<()> {
     if room() >= needed {
         return Ok(());
     }
-    let message =
-        format!("this needs room for {needed} more threads, and the system allows {}; {ADVICE}", room());
-    Err(io::Error::other(message).into())
+    let found = room_now();
+    if found < needed {
+        let message =
+            format!("this needs room for {needed} more threads, and the system allows {found}; {ADVICE}");
+        return Err(io::Error::other(message).into());
+    }
+    if room() == 0 {
+        start_pool(found).map_err(|_| refused())?;
+    }
+    ROOM.fetch_max(found, Relaxed);
+    Ok(())
+}
+
+/// Rayon allows one try at its shared pool, so the threads are started first and then handed to it.
+fn start_pool(room: usize) -> io::Result<()> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let asked = std::env::var("RAYON_NUM_THREADS").ok().and_then(|it| it.parse().ok()).filter(|&it| it > 0);
+    // A codec makes a second pool of the same size for each change that it works on.
+    let size = if room < PLENTY && room / 8 < cores { room / 8 } else { asked.unwrap_or(cores) };
+    let start = |_| {
+        let (give, given) = mpsc::channel();
+        std::thread::Builder::new().spawn(move || given.recv().map(rayon::ThreadBuilder::run)).map(|_| give)
+    };
+    let idle = (0..size).map(start).collect::<io::Result<Vec<_>>>()?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(size);
+    let pool = pool.spawn_handler(|worker| {
+        idle[worker.index()].send(worker).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    });
+    // This fails only if the program has made the pool already, and then its size is the program's choice.
+    _ = pool.build_global();
+    Ok(())
 }
 
 fn refused() -> crate::Error {

@@ -25,7 +25,7 @@ impl Limited {
         let scratch = Scratch::new();
         std::fs::set_permissions(scratch.path(""), PermissionsExt::from_mode(0o777)).unwrap();
         assert!(scratch.shell("cp \"$(command -v larch)\" larch").status.success());
-        Limited(scratch, 1_000_000 + std::process::id() * 4 + test)
+        Limited(scratch, 1_000_000 + std::process::id() * 5 + test)
     }
 
     fn command(&self, threads: impl Display, line: &str) -> Command {
@@ -95,6 +95,27 @@ fn room_that_goes_after_the_start_gives_no_panic() {
             "{line}: {said}"
         );
     }
+}
+
+#[test]
+fn an_export_that_is_short_of_threads_does_not_blame_its_file() {
+    let larch = Limited::new(4);
+    let rows = (0..50_000).map(|n| format!("{{\"key\":\"{n}\",\"value\":\"{n:060}\"}}\n"));
+    larch.0.write("rows.jsonl", String::from_iter(rows));
+    for line in ["init", "import rows.jsonl"] {
+        assert_eq!(larch.code("hard", line), Some(0));
+    }
+    // Once its replica is open, the export waits for the reader of this pipe.
+    assert!(larch.0.shell("mkfifo -m 666 out.csv").status.success());
+    let mut export = larch.command("hard", "export -o out.csv");
+    let export = export.env("RAYON_NUM_THREADS", "1").stderr(Stdio::piped()).spawn().unwrap();
+    let threads = || std::fs::read_dir(format!("/proc/{}/task", export.id())).unwrap().count();
+    support::eventually("its pool has started", || threads() > 1);
+    larch.set_limit(export.id(), "1");
+    std::fs::read(larch.0.path("out.csv")).unwrap();
+    let output = export.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || output.status.code() == Some(9) && said.contains("threads"), "{said}");
 }
 
 #[test]

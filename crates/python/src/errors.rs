@@ -26,6 +26,11 @@ pub fn invalid(message: impl Display) -> Failure {
     Failure(InvalidError::new_err(larchdb::without_secrets(&message.to_string())))
 }
 
+/// Unlike a failure of the caller's own file, this is no `OSError`.
+pub fn no_thread(error: std::io::Error) -> Failure {
+    Failure(DiskError::new_err(format!("the system allows no more threads: {error}")))
+}
+
 impl From<larchdb::Error> for Failure {
     fn from(error: larchdb::Error) -> Failure {
         let raise: fn(String) -> PyErr = match error.kind() {

@@ -9,7 +9,7 @@ use larchdb::{Bytes, Conflict, KeyWrite, LogEntry, State, Update};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-use crate::errors::{Result, invalid};
+use crate::errors::{Result, invalid, no_thread};
 use crate::fork::Unforked;
 use crate::records::{Made, Record};
 use crate::waiting::receive;
@@ -195,7 +195,9 @@ impl Stream {
     /// Items that come from a peer. A thread of its own waits for them, so that Ctrl-C can end the wait.
     pub fn fetched<T: Item>(mut items: Items<'static, T>) -> Result<Stream> {
         let (send, fetched) = mpsc::sync_channel(1);
-        std::thread::Builder::new().spawn(move || _ = items.try_for_each(|item| send.send(item)))?;
+        std::thread::Builder::new()
+            .spawn(move || _ = items.try_for_each(|item| send.send(item)))
+            .map_err(no_thread)?;
         Ok(Stream(Ending::new(Reading::new(Box::new(()), |_| Box::new(fetched)))))
     }
 }

@@ -12,7 +12,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
 use crate::calling::call_named;
-use crate::errors::Result;
+use crate::errors::{Result, no_thread};
 use crate::fork::Unforked;
 
 pub const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(50);
@@ -67,7 +67,10 @@ impl<T: Send + 'static> Job<T> {
 
 fn spawn_helper() -> Result<Unforked<Helper>> {
     let (jobs, queued) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
-    std::thread::Builder::new().name("larch".into()).spawn(|| queued.into_iter().for_each(|job| job()))?;
+    std::thread::Builder::new()
+        .name("larch".into())
+        .spawn(|| queued.into_iter().for_each(|job| job()))
+        .map_err(no_thread)?;
     Ok(Unforked::new(Helper(jobs)))
 }
 

@@ -183,7 +183,10 @@ pub fn export(context: &mut Context, Export { revision, output, format, range }:
         let exported = replica.export(&name, &options, out, |keys| advance(&progress, keys));
         progress.finish_and_clear();
         exported.map_err(|error| match error {
-            larchdb::Error::Io(error) => anyhow::Error::from(error),
+            // The reader has gone, which is no failure. The file notes any other of its own.
+            larchdb::Error::Io(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {
+                anyhow::Error::from(error)
+            }
             other => other.into(),
         })
     };
