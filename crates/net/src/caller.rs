@@ -108,6 +108,18 @@ impl Caller {
         }
     }
 
+    /// Waits until the notices and calls on `channel` have left the queue, or the link has ended. Under a rate
+    /// limit they first wait for the bytes before them to be paid for.
+    pub async fn sent(&self, channel: u8) {
+        loop {
+            let wrote = self.0.wrote.notified();
+            if self.0.state.lock().outbox.queued_bytes((channel, false)) == 0 {
+                return;
+            }
+            tokio::select! { biased; () = self.finished() => return, () = wrote => {} }
+        }
+    }
+
     /// Stops reading once the peer has sent `bytes` in all, until a call with `None`. Anybody can finish a
     /// handshake, so this bounds what a stranger can make us hold before we have seen a certificate.
     pub fn ration(&self, bytes: Option<u64>) {

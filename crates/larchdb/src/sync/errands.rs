@@ -8,6 +8,7 @@ use tokio::time::timeout;
 
 use super::Node;
 use super::conversation::closed;
+use super::message::CONTROL;
 use super::peer::Peer;
 use crate::Result;
 
@@ -60,6 +61,9 @@ impl Node {
         };
         let done = visit.await;
         self.put_trees_away().await;
+        if done.is_ok() {
+            caller.sent(CONTROL).await;
+        }
         // Long enough to hand the last messages to the system. The peer's goodbye would cost a round trip.
         timeout(FLUSH, caller.finished()).await.ok();
         self.store_underway().await;
