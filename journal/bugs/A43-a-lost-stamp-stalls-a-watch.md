@@ -13,3 +13,5 @@ pending, so without that limit the cost would be a square.
 
 **Test.** `crates/larchdb/src/tests/a_lost_stamp_costs_no_square.rs`. It was not run without the fix. The tester's script failed before it, and passes.
 Its first form delivered over a link, and failed now and then, since the number of steps varied. It now uses a bundle, with the same bound.
+
+**Since.** [A48](A48-a-lost-stamp-is-slow-after-a-sync.md) replaces this fix, its limit and its test.

@@ -1,12 +1,20 @@
-# A44. A damaged tag that was deleted still fails `verify` and `backup`
+# A44. A damaged tag that was deleted still failed `verify` and `backup`
 
-**Open.** Found by a tester of the fixes. The fix of A34 caused it, and e7d3cb9 fails too.
+**Found by** a tester of the fixes. e7d3cb9 fails too.
 
-**How it shows.** Only a tag reaches a damaged node. After `tag -d`, both commands exit with 8 until a collection. Nothing is lost.
+**How it showed.** Only a tag reached a damaged node. After `tag -d`, both commands exited with 8. Nothing was lost.
 
-**Cause.** The version is kept for watches in `passed/`, which both take for needed data.
+**Cause.** Two records still reached the node: the version, kept for watches by A34's fix, and the commit of the deleted branch, kept
+so that it can be merged by id. Both commands took them for needed data.
 
-**Considered, and not built.** Reading the version as it is deleted would take minutes for an old tag. Moving the table under `aside/` would leave it out of
-backups, and so expire cursors at a restore. A backup could drop just the damaged records of that table.
+**Fix.** When either command meets damage that only such remains reach, it does with them what a repair does with spare records, notes
+that, and tries again. The commit is set aside, and comes back if it can be read. The version is dropped, and its sound neighbours stay.
+A depot's repair now sets such a commit aside too.
 
-**Test.** `checks/open_bugs/deleted-tag-stops-backups.sh` is expected to fail.
+**Test.** `damage_that_only_a_deleted_tag_reached_fails_no_check_and_no_backup`, in `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`. It fails without the fix.
+
+**Cost.** `verify` reads the replica twice in that case, and then exits with 0 although the disk has spoilt something: only its note
+says so. A backup that meets damage runs a `verify` before it gives up. A cursor of the damaged version expires.
+
+**What failed.** The first account blamed the kept version alone, and said that a collection ends the fault. Dropping that version
+did not pass the script, and nor did a collection, since the commit stays. Reading a version as it is deleted would take minutes for an old tag.

@@ -248,6 +248,30 @@ fn a_cursor_lasts_until_a_collection_through_undo_and_any_number_of_saves() {
 }
 
 #[test]
+fn damage_that_only_a_deleted_tag_reached_fails_no_check_and_no_backup() {
+    for is_verified_first in [false, true] {
+        let scratch = Scratch::new();
+        let dir = scratch.path("lone");
+        let replica = Replica::init(&dir, "lone").unwrap();
+        replica.create_branch("side", "main").unwrap().put("scan", support::noise(1, 3 << 20)).unwrap();
+        let doomed = replica.tag("nightly", "side").unwrap().stamp().to_string();
+        replica.delete_branch("side").unwrap();
+        replica.gc().unwrap();
+        let sound = ["a", "b"].map(|key| home(&replica).put(key, "1").unwrap());
+        support::damage::damage_nodes(&dir);
+        let back_up = |name| replica.back_up_anywhere(scratch.path(name));
+        assert!(back_up("refused").is_err() && !replica.verify().unwrap().damaged.is_empty());
+        replica.delete_tag("nightly").unwrap();
+        assert!(!is_verified_first || replica.verify().unwrap().damaged.is_empty());
+        for replica in [&back_up("copy").unwrap(), &replica] {
+            assert_eq!(replica.verify().unwrap().damaged, []);
+            assert_eq!(resumed(replica, &doomed).unwrap_err().kind(), ErrorKind::Expired);
+            assert_all_resume(replica, &sound, "a deleted tag");
+        }
+    }
+}
+
+#[test]
 fn a_cursor_in_the_middle_of_a_commit_outlasts_a_revert() {
     let replica = support::in_memory(&larch_store::MemoryDisk::new());
     let main = home(&replica);
@@ -305,7 +329,7 @@ fn another_crews_branch_is_read_and_watched_through_a_gap_in_its_commits() {
 }
 
 #[test]
-fn another_crews_stamps_resume() {
+fn another_crews_stamps_resume_and_work_on_a_newer_mainline_waits_for_it() {
     let fleet = Fleet::with_keys(3);
     let (van, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
     let served = serve(&carrier, &[]);
@@ -326,9 +350,16 @@ fn another_crews_stamps_resume() {
         }
     };
     resume_all();
-    home(&fleet.depot).put("news", "1").unwrap();
+    // This is too large for a bundle to offer unasked.
+    home(&fleet.depot).put("news", support::noise(1, 1 << 20)).unwrap();
+    fleet.sync(&van);
+    home(&van).put("d", "1").unwrap();
+    carrier.apply_bundle(&support::members::bundle(&van, larchdb::bundle::Scope::Commits)[..]).unwrap();
+    assert_eq!(support::text(&carrier.snapshot("crew/van-1").unwrap(), "d"), None);
+    resume_all();
     fleet.sync(&carrier);
     resume_all();
+    assert_eq!(support::text(&carrier.snapshot("crew/van-1").unwrap(), "d").unwrap(), "1");
 }
 
 #[test]
@@ -446,7 +477,8 @@ fn a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair() {
         }
         let environment = larchdb::Environment { disk: std::sync::Arc::new(disk), ..Default::default() };
         let van = Replica::open_in(environment, "/van".as_ref()).unwrap();
-        assert_ne!(van.verify().unwrap().damaged, []);
+        // After the undo, only a watch could ask for the damaged version.
+        assert_eq!(van.verify().unwrap().damaged.is_empty(), is_undone);
         assert_eq!(van.repair(&fleet.served.address).unwrap().damaged, []);
         home(&van).put("later", "1").unwrap();
         assert_eq!(seen.map(|stamp| resumed(&van, &stamp).unwrap().len()), [2, 1]);

@@ -255,7 +255,7 @@ impl Replica {
         if let Err(error) = self.start_record_for_backup() {
             tracing::warn!(%error, "the backup may not find the record of revocations");
         }
-        let store = self.0.store.back_up_as_of(self.moment_for_backup()?, dir.as_ref())?;
+        let store = self.copy_store(dir.as_ref())?;
         let verified = store.verify();
         if !verified.as_ref().is_ok_and(|verified| verified.damaged.is_empty()) {
             store.discard()?;

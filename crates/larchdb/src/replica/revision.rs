@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use larch_store::Session;
 
+use super::watch::passed;
 use super::{Replica, Snapshot, current, overnight};
 use crate::history::{BranchHead, CommitId, Mainline, MainlineId, Summary, held, tables};
 use crate::{Error, Result, names};
@@ -28,8 +29,14 @@ impl Replica {
     /// root of a retained mainline, or `main@evening`, which is mainline before the last night. Hashes may be cut short.
     pub fn snapshot(&self, revision: &str) -> Result<Snapshot> {
         let session = self.store().session_for_reading()?;
-        let head = Revision::parse(&session, revision)?.into_head(&session)?;
-        Ok(Snapshot::new(session, head))
+        let revision = Revision::parse(&session, revision)?;
+        let is_of_crew = matches!(revision, Revision::Crew(_));
+        let head = revision.into_head(&session)?;
+        let version = Snapshot::new(session, head);
+        if is_of_crew {
+            passed::note_crew(self, &version);
+        }
+        Ok(version)
     }
 }
 
@@ -102,17 +109,13 @@ pub fn base_for(session: &Session, candidates: &[Mainline], tips: &[CommitId]) -
 }
 
 /// Those of `commits` that had seen no mainline work which `mainline` lacks.
-pub(super) fn fitting(
-    session: &Session,
-    mainline: Mainline,
-    commits: Vec<CommitId>,
-) -> Result<Vec<CommitId>> {
+fn fitting(session: &Session, mainline: Mainline, commits: Vec<CommitId>) -> Result<Vec<CommitId>> {
     let fits = |id| Ok(base_for(session, &[mainline], &[id])?.map(|_| id));
     commits.into_iter().map(fits).flatten_ok().collect()
 }
 
 /// Those of `commits` whose ancestors are all here or in `mainline`. Commits arrive in any order.
-pub(super) fn with_ancestors(
+fn with_ancestors(
     session: &Session,
     mainline: Mainline,
     mut commits: Vec<CommitId>,
@@ -141,7 +144,7 @@ pub(super) fn with_ancestors(
 }
 
 /// A merge makes no commit, so a crew's branch also has those that it made on local branches.
-pub(super) fn is_of_crew(summary: &Summary, branch: &str) -> bool {
+fn is_of_crew(summary: &Summary, branch: &str) -> bool {
     summary.branch != names::MAIN && branch.strip_prefix(names::CREW) == Some(&summary.author)
 }
 

@@ -7,7 +7,7 @@ use larch_tree::Hash;
 
 use super::{Replica, copies, rescue};
 use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE};
-use crate::{Environment, Result};
+use crate::{Environment, Error, Result};
 
 /// What [`Replica::verify`] found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,9 +30,25 @@ impl Replica {
 
     /// [`verify`](Replica::verify), telling how far it has come.
     pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
-        let larch_store::Verified { nodes, bytes, damaged, .. } =
-            self.store().verify_observed(on_progress)?;
+        let mut verified = self.store().verify_observed(on_progress)?;
+        if self.gets_round(&verified.damaged) {
+            verified = self.store().verify_observed(on_progress)?;
+        }
+        let larch_store::Verified { nodes, bytes, damaged, .. } = verified;
         Ok(Verified { nodes, bytes, damaged, damaged_deltas: crate::sync::set_aside_damaged_parcels(self)? })
+    }
+
+    /// Copies the store as of a moment that suits a backup.
+    pub(super) fn copy_store(&self, dir: &Path) -> Result<Store> {
+        let copy = || Ok::<_, Error>(self.store().back_up_as_of(self.moment_for_backup()?, dir)?);
+        let can_do_without = || self.store().verify().is_ok_and(|it| self.gets_round(&it.damaged));
+        copy().or_else(|error| if error.is_on_this_disk() && can_do_without() { copy() } else { Err(error) })
+    }
+
+    /// Whether some of `damaged` lay only in what was deleted, which is now out of the way. If that fails, as on
+    /// a read-only disk, the damage is what the caller must hear of.
+    fn gets_round(&self, damaged: &[Damage]) -> bool {
+        !damaged.is_empty() && self.drop_damaged_remains(damaged).unwrap_or(false)
     }
 
     /// Makes the replica in `dir` open again after it has lost the file `head`, or the end of its log.

@@ -152,6 +152,8 @@ schema! {
     MOVES = "undo/", undo::Place => undo::Move, Wait;
     /// Versions that have left that log since the last collection, by branch and the store's sequence.
     PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Wait;
+    /// Versions of other crews' branches that have been read since the last collection, by stamp.
+    CREW_CURSORS = "crew-cursor/", Hash => crate::replica::watch::passed::CrewCursor;
     /// The commit that holds a move, and the moves below it down to the next entry.
     HELD_BY = "undo-held/", undo::Place => CommitId;
     /// The commit of joins that a save made as it was saved, which is as much a part of it as the move.

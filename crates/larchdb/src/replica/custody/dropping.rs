@@ -112,6 +112,17 @@ impl Replica {
         Ok(droppable)
     }
 
+    /// This replica's unshared commits that no branch or tag has any more.
+    pub(in crate::replica) fn deleted_commits(&self, session: &Session) -> Result<BTreeSet<CommitId>> {
+        let ledger = current(session)?.mainline.ledger;
+        let needed = needed_commits(session, &mut Batch::default(), ledger)?;
+        let all = self.candidates(session, ledger, ledger)?.into_iter();
+        Ok(all
+            .filter(|it| it.reason == Reason::Deleted && !needed.contains(&it.id))
+            .map(|it| it.id)
+            .collect())
+    }
+
     /// The commits that are held here, lowest first. A depot keeps all of its mainline's, so those are left out.
     fn candidates(&self, session: &Session, ledger: Ledger, mirrored: Ledger) -> Result<Vec<Candidate>> {
         let mut found = Vec::new();

@@ -2,17 +2,22 @@
 //!
 //! A read that failed shows nothing about the bytes. So of the records that cannot be made again, it drops none.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use larch_store::{Batch, Damage, Record, Session};
 use larch_tree::{Link, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::commits::pending_on_others;
-use crate::history::{Retained, Stored, tables};
+use super::unless_damaged;
+use crate::history::{CommitId, Retained, Stored, tables};
 use crate::replica::arrivals::Order;
 use crate::replica::watch::passed;
 use crate::replica::{Lock, commit_if_any, held};
-use crate::tables::{IfDamaged, ORDER, REPLACED, REPLACED_ASIDE, RETAINED_ASIDE, UNREAD_RECORDS, if_damaged};
+use crate::tables::{
+    IfDamaged, ORDER, PASSED, REPLACED, REPLACED_ASIDE, RETAINED_ASIDE, UNREAD_RECORDS, if_damaged,
+};
 use crate::{Replica, Result};
 
 /// Says that reads of a record's nodes failed. The record stays in its table, which keeps it up to date.
@@ -35,24 +40,56 @@ impl Stored for UnreadRecord {
 impl Replica {
     /// It is for `damaged` nodes that no peer has. Those that any other record needs stay, with all that reaches them.
     pub(crate) fn drop_damaged_spares(&self, damaged: &[Damage]) -> Result<()> {
+        let deleted = unless_damaged(self.deleted_commits(&self.session()?))?.unwrap_or_default();
+        self.drop_spares_among(damaged, &deleted, |_| true).map(drop)
+    }
+
+    /// The same for what has been deleted: commits that no branch or tag has, which are set aside, and versions that
+    /// only a watch could ask for, which the next collection would drop. So no peer is asked first. Returns whether
+    /// there was any.
+    pub(in crate::replica) fn drop_damaged_remains(&self, damaged: &[Damage]) -> Result<bool> {
+        let deleted = self.deleted_commits(&self.session()?)?;
+        let is_passed = |name: &[u8]| PASSED.key_in(name).is_some();
+        let is_gone = |name: &[u8]| {
+            is_passed(name) || tables::COMMITS.key_in(name).is_some_and(|id| deleted.contains(&id))
+        };
+        if !damaged.iter().any(|it| is_gone(&it.record))
+            || !self.drop_spares_among(damaged, &deleted, is_gone)?
+        {
+            return Ok(false);
+        }
+        // A damaged node that is still in the cache has passed for sound, and its version has been kept again.
+        let mut batch = Batch::default();
+        self.store().spare_records_with(damaged, is_passed)?.keys().for_each(|name| batch.remove(name));
+        commit_if_any(&self.session()?, batch).map(|()| true)
+    }
+
+    fn drop_spares_among(
+        &self,
+        damaged: &[Damage],
+        deleted: &BTreeSet<CommitId>,
+        may_go: impl Fn(&[u8]) -> bool,
+    ) -> Result<bool> {
         let session = self.session()?;
         let pending = pending_on_others(&session, "")?;
         // A van keeps merged commits only in case a depot loses them, and could not give a damaged one back.
-        let kept_commit =
-            |name: &[u8]| tables::COMMITS.key_in(name).filter(|id| !self.is_depot() && !pending.contains(id));
-        let is_spare = |name: &[u8]| if_damaged(name).is_spare() || kept_commit(name).is_some();
+        let is_spare_commit =
+            |id: &CommitId| deleted.contains(id) || !self.is_depot() && !pending.contains(id);
+        let kept_commit = |name: &[u8]| tables::COMMITS.key_in(name).filter(is_spare_commit);
+        let is_spare =
+            |name: &[u8]| may_go(name) && (if_damaged(name).is_spare() || kept_commit(name).is_some());
         let names = self.store().spare_records_with(damaged, is_spare)?;
 
         let _turns = (self.lock(Lock::Mainline)?, self.lock(Lock::Commits)?);
         let (latest, mut batch) = (self.session()?, Batch::default());
         let pending = pending_on_others(&latest, "")?;
-        let mut dropped = Vec::new();
+        let (mut dropped, has_any) = (Vec::new(), !names.is_empty());
         for (name, nodes) in names {
             let Some(record) = session.get(&name)? else { continue };
             if latest.get(&name)?.as_ref() != Some(&record) {
                 continue;
             }
-            tracing::warn!(record = %name.escape_ascii(), "going on without a record that no peer could mend");
+            tracing::warn!(record = %name.escape_ascii(), "going on without a damaged record that the replica can do without");
             batch.expect(&name, Some(record.clone()));
             let is_wrong = |node| self.store().check_node(node).is_err_and(|error| error.is_damage());
             match (kept_commit(&name), if_damaged(&name)) {
@@ -71,7 +108,7 @@ impl Replica {
             }
         }
         passed::keep_sound(&mut batch, &latest, &dropped)?;
-        commit_if_any(&latest, batch)
+        commit_if_any(&latest, batch).map(|()| has_any)
     }
 
     /// For the tables that are [`IfDamaged::SetAside`].

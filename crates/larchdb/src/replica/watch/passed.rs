@@ -1,19 +1,19 @@
 //! Versions that a branch has left. A cursor or a stamp may name any of them, so each stays until a collection.
 //!
 //! Those on either side of a save are in the log of moves, and come here when the log lets go of them. Any other
-//! comes here as the head leaves it.
+//! comes here as the head leaves it. Another crew's branch has no stored head, so its versions come as they are read.
 
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::Tree;
+use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{BranchHead, Stored, Version, tables};
+use crate::history::{BranchHead, Stored, Version, plain_record, tables};
 use crate::replica::rescue::unreadable;
 use crate::replica::{HeadEdit, commit_if_any, current, undo};
-use crate::tables::{MOVES, PASSED};
-use crate::{Replica, Result};
+use crate::tables::{CREW_CURSORS, MOVES, PASSED};
+use crate::{Replica, Result, Snapshot};
 
 /// The log is copied whenever it has gained this many moves, which is half of what it holds. So few records are
 /// quick to drop, even on a full disk.
@@ -32,6 +32,11 @@ impl Stored for Passed {
         self.versions.iter_mut().flat_map(Version::trees_mut).collect()
     }
 }
+
+/// Says how to rebuild a version of another crew's branch, which its stamp does not.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CrewCursor(String);
+plain_record!(CrewCursor);
 
 /// What one edit of a head leaves behind.
 #[derive(Default)]
@@ -110,8 +115,26 @@ pub fn find(session: &Session, is_it: impl Fn(&Version) -> bool) -> Result<Optio
     all.process_results(|mut versions| versions.find(is_it))
 }
 
+/// For a version of another crew's branch that is about to be shown. A full or read-only disk must not fail the read.
+pub fn note_crew(replica: &Replica, version: &Snapshot) {
+    let note = || {
+        let (stamp, mut batch) = (version.stamp(), Batch::default());
+        // With no commits it is mainline, which is retained.
+        if !version.head.tips.is_empty() && cursor_of_crew(&version.session, stamp)?.is_none() {
+            CREW_CURSORS.set(&mut batch, &stamp, &CrewCursor(version.watch_cursor()));
+        }
+        commit_if_any(&replica.session()?, batch)
+    };
+    _ = note().inspect_err(|error| tracing::debug!(%error, "a watch could not resume from this stamp"));
+}
+
+pub fn cursor_of_crew(session: &Session, stamp: Hash) -> Result<Option<String>> {
+    Ok(CREW_CURSORS.get(session, &stamp)?.map(|cursor| cursor.0))
+}
+
 pub fn forget(replica: &Replica) -> Result<()> {
     let (session, mut batch) = (replica.session()?, Batch::default());
     PASSED.keys(&session)?.iter().for_each(|key| PASSED.remove(&mut batch, key));
+    CREW_CURSORS.keys(&session)?.iter().for_each(|stamp| CREW_CURSORS.remove(&mut batch, stamp));
     commit_if_any(&session, batch)
 }

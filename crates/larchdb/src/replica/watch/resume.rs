@@ -3,17 +3,16 @@
 //! A cursor is a version's stamp, then its mainline and newest commits. Those only say where to look:
 //! whatever is found must have the stamp. So a watch resumes exactly or not at all.
 
-use std::collections::BTreeSet;
-
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
 
-use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Retained, Version, tables};
+use super::passed;
+use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Version, tables};
 use crate::proof::stamp_of;
-use crate::replica::revision::{find_commit, fitting, is_of_crew, retained, with_ancestors};
+use crate::replica::revision::{find_commit, retained};
 use crate::replica::{Replica, Snapshot, undo};
-use crate::{Error, ErrorKind, Result, names};
+use crate::{Error, ErrorKind, Result};
 
 /// Needs no escaping in a URL or a shell.
 const SEPARATOR: &str = ".";
@@ -35,7 +34,10 @@ impl Replica {
             let is_it = |version: &Version| stamp_of(&version.roots()) == stamp;
             let head = match self.kept(&now, is_it)? {
                 None if since.contains(SEPARATOR) => self.rebuilt(session, parts, is_it)?,
-                None if branch != self.default_branch() => earlier_of_crew(session, branch, is_it)?,
+                None => match passed::cursor_of_crew(session, stamp)? {
+                    Some(cursor) => self.rebuilt(session, cursor.split(SEPARATOR).skip(1), is_it)?,
+                    None => None,
+                },
                 found => found,
             };
             if let Some(head) = head {
@@ -70,7 +72,7 @@ impl Replica {
         let logs =
             tables::BRANCHES.keys(session)?.into_iter().map(|name| undo::whole_versions(session, &name));
         let saved = logs.flatten_ok().process_results(|mut versions| versions.find(&is_it))?;
-        let saved = if saved.is_some() { saved } else { super::passed::find(session, is_it)? };
+        let saved = if saved.is_some() { saved } else { passed::find(session, is_it)? };
         Ok(saved.map(|working| BranchHead { working, ..now.head.clone() }))
     }
 
@@ -124,45 +126,4 @@ impl Replica {
         }
         Ok(BranchHead { working, sealed: working, ..head })
     }
-}
-
-/// For each mainline. Rebuilding a version walks all of its pending commits, so every one would take their square.
-const MOST_REBUILT: usize = 32;
-
-/// Another crew's branch is never stored, and a bare stamp does not say where to look. So this goes over its past
-/// again: each retained mainline, with the crew's commits in the order that they came.
-fn earlier_of_crew(
-    session: &Session,
-    branch: &str,
-    is_it: impl Fn(&Version) -> bool,
-) -> Result<Option<BranchHead>> {
-    if !branch.starts_with(names::CREW) {
-        return Ok(None);
-    }
-    let of_crew = tables::COMMITS.all(session).filter_ok(|(_, it)| is_of_crew(&it.commit.summary, branch));
-    let mut commits: Vec<_> = of_crew.map_ok(|(id, held)| (held.arrived, id)).try_collect()?;
-    commits.sort();
-    let mut mainlines: Vec<_> = tables::RETAINED.all(session).map_ok(|(_, it)| it).try_collect()?;
-    mainlines.push(Retained::default());
-    mainlines.sort_by_key(|it| it.number);
-    let ends = mainlines.iter().skip(1).map(|next| next.arrived).chain([u64::MAX]);
-    for (&Retained { mainline, .. }, end) in mainlines.iter().zip(ends) {
-        let mut come = Vec::new();
-        for &(_, id) in commits.iter().take_while(|(arrived, _)| *arrived <= end) {
-            come.extend((!mainline.ledger.has_merged(session, id)?).then_some(id));
-        }
-        let tried = come.split_off(come.len().saturating_sub(MOST_REBUILT));
-        let mut head = BranchHead::at(mainline);
-        for id in tried {
-            come.push(id);
-            let whole = BTreeSet::from_iter(with_ancestors(session, mainline, come.clone())?);
-            come.retain(|id| !whole.contains(id));
-            let tips = fitting(session, mainline, Vec::from_iter(whole))?;
-            head = head.joined(session, &[], mainline, &tips)?;
-            if is_it(&head.working) {
-                return Ok(Some(head));
-            }
-        }
-    }
-    Ok(None)
 }
