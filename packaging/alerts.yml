@@ -9,6 +9,10 @@ groups:
         expr: larch_healthy == 0
         for: 5m
         annotations: { summary: "Work is failing, data is damaged or the disk is full; the status page says which" }
+      - alert: LarchWarnings
+        expr: larch_warnings > 0
+        for: 1h
+        annotations: { summary: "Something waits for an operator, such as a barred commit; the status page says what" }
       - alert: LarchDiskLow
         expr: larch_disk_free_bytes < 0.2 * larch_disk_used_bytes
         for: 30m

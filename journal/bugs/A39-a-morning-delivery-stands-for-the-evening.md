@@ -12,6 +12,8 @@
 **Test.** `a_delivery_in_the_morning_does_not_stand_for_the_evenings`, in `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
 
 **Cost.** None. If fresh work is the first to reach a depot in 18 hours, that begins a night at any hour. The depot knows no time zone,
-and nothing else tells it from an evening. That case is open, and has a script in `checks/open_bugs`.
+and nothing else tells it from an evening. That case was left open.
 
 **What failed.** Applying the second rule to later calls too made a van overdue that had called an hour or two before. An older test caught it.
+
+**Since.** This fix caused [A45](A45-an-office-save-marks-every-van-absent.md), whose rule and tests replace it and close the open case.

@@ -9,7 +9,7 @@ mod support;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use cli_support::Scratch;
+use cli_support::{Running, Scratch};
 use http_support::{Client, Served};
 use itertools::Itertools;
 use larchdb::sync::CloneOptions;
@@ -19,6 +19,13 @@ use support::{Fleet, cut_after, eventually, home, noise, serve};
 /// The page of a server that has only just started, and so knows only what is stored.
 fn fresh(replica: &Replica) -> Served {
     Served::of(replica.clone(), tempfile::tempdir().unwrap())
+}
+
+/// Its operator has taken the recovery key away, as `status` asks.
+fn fleet_with_no_warning() -> Fleet {
+    let fleet = Fleet::with_keys(3);
+    std::fs::remove_file(fleet.depot.membership().unwrap().recovery_key_file.unwrap()).unwrap();
+    fleet
 }
 
 fn words(client: &Client, path: &str) -> String {
@@ -35,7 +42,7 @@ fn says(replica: &Replica, wanted: &[&str]) -> bool {
 
 #[test]
 fn a_van_whose_upload_was_cut_has_work_to_deliver_until_it_arrives_by_any_way() {
-    let fleet = Fleet::with_keys(3);
+    let fleet = fleet_with_no_warning();
     let (van, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
     eventually("both are in", || says(&fleet.depot, &["Healthy", "2 of 2 vans", "None is held up"]));
     home(&van).put("scan", noise(1, 3 << 20)).unwrap();
@@ -51,8 +58,21 @@ fn a_van_whose_upload_was_cut_has_work_to_deliver_until_it_arrives_by_any_way() 
 }
 
 #[test]
+fn a_van_under_a_link_rate_is_up_to_date_after_its_sync() {
+    let scratch = Scratch::with_depot();
+    let (_server, address) = scratch.serve("depot");
+    scratch.add_van("van", &address);
+    scratch.write("day", noise(1, 30_000));
+    for line in ["settings --link-rate 128kbit", "put day --file day", &format!("sync {address}")] {
+        scratch.ok(&format!("-C van {line}"));
+    }
+    let depot = Replica::open(scratch.path("depot")).unwrap();
+    eventually("its last news is stored", || says(&depot, &["1 of 1 van", "Vans merged 1"]));
+}
+
+#[test]
 fn a_van_whose_commit_waits_for_a_barred_one_is_not_up_to_date() {
-    let fleet = Fleet::with_keys(3);
+    let fleet = fleet_with_no_warning();
     let (stolen, van) = (fleet.van("stolen"), fleet.van("van-1"));
     home(&stolen).put("a", "1").unwrap();
     stolen.sync(&serve(&van, &[]).address).unwrap();
@@ -71,8 +91,50 @@ fn a_van_whose_commit_waits_for_a_barred_one_is_not_up_to_date() {
 }
 
 #[test]
+fn every_warning_of_status_needs_attention() {
+    let fleet = fleet_with_no_warning();
+    let (stolen, carrier) = (fleet.van("stolen"), fleet.van("van-1"));
+    home(&stolen).put("a", "1").unwrap();
+    stolen.sync(&serve(&carrier, &[]).address).unwrap();
+    fleet.depot.revoke("stolen").unwrap();
+    fleet.sync(&carrier);
+    eventually("it is barred", || fleet.depot.membership().unwrap().barred.len() == 1);
+    let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("restored")).unwrap();
+    for replica in [&fleet.depot, &carrier] {
+        assert!(says(replica, &["1 commit barred"]) && !says(replica, &["None is held up"]));
+    }
+    for replica in [&fleet.depot, &carrier, &restored] {
+        let (warnings, served) = (replica.membership().unwrap().warnings, fresh(replica));
+        for page in ["/", "/vans", "/conflicts"].map(|path| words(&served.client, path)) {
+            assert!(
+                page.contains("Needs attention") && warnings.iter().all(|it| page.contains(it)),
+                "{page}"
+            );
+        }
+        let metric = format!("larch_warnings {}\n", warnings.len());
+        assert!(!warnings.is_empty() && served.client.ok("GET /metrics").text().contains(&metric));
+    }
+}
+
+#[test]
+fn a_member_that_is_ahead_has_work_that_this_mainline_lacks() {
+    let fleet = fleet_with_no_warning();
+    let behind = fleet.join("depot-2", Role::Depot);
+    home(&fleet.depot).put("news", "1").unwrap();
+    // A clone brings the value, but not the commit.
+    let van = fleet.van("van-1");
+    let served = serve(&behind, &[]);
+    van.sync(&served.address).ok();
+    eventually("it is ahead", || says(&behind, &["Work outstanding", "1 member ahead of this mainline"]));
+    drop(served);
+    behind.sync(&fleet.served.address).unwrap();
+    behind.integrate().unwrap();
+    assert!(says(&behind, &["Healthy", "None is held up"]));
+}
+
+#[test]
 fn an_offer_that_was_taken_back_marks_a_van_only_until_its_next_call() {
-    let fleet = Fleet::with_keys(3);
+    let fleet = fleet_with_no_warning();
     let van = fleet.van("van-1");
     let image = van.back_up_anywhere(fleet.dir.path().join("image")).unwrap();
     home(&van).put("scan", noise(1, 3 << 20)).unwrap();
@@ -84,7 +146,7 @@ fn an_offer_that_was_taken_back_marks_a_van_only_until_its_next_call() {
 
 #[test]
 fn work_that_is_only_on_a_local_branch_is_outstanding() {
-    let fleet = Fleet::with_keys(3);
+    let fleet = fleet_with_no_warning();
     for replica in [&fleet.van("van-1"), &fleet.depot] {
         replica.create_branch("survey", "main").unwrap().put("lot", "1").unwrap();
         assert!(says(replica, &["Work outstanding", "1 edit only on local branches or tags"]));
@@ -96,10 +158,10 @@ fn work_that_is_only_on_a_local_branch_is_outstanding() {
     assert!(says(&fleet.depot, &["Work outstanding", "1 saved edit"]));
 }
 
-/// A fleet whose depot's clock is set by hours and minutes since the time that is returned.
-fn fleet_with_a_clock() -> (Fleet, impl Fn(u64, u64), u64) {
+/// A fleet whose depot's clock is set by hours and minutes since `hours_ago`, which is the time that is returned.
+fn fleet_with_a_clock(hours_ago: u64) -> (Fleet, impl Fn(u64, u64), u64) {
     let (dir, minutes) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));
-    let (start, later) = ((Environment::default().clock)(), minutes.clone());
+    let (start, later) = ((Environment::default().clock)() - hours_ago * 3600, minutes.clone());
     let clock = Arc::new(move || start + 60 * later.load(SeqCst));
     let environment = Environment { clock, ..Environment::default() };
     let depot = Replica::init_in(environment, &dir.path().join("depot"), "depot-1").unwrap();
@@ -107,51 +169,73 @@ fn fleet_with_a_clock() -> (Fleet, impl Fn(u64, u64), u64) {
     (Fleet { served: serve(&depot, &[]), depot, dir }, at, start)
 }
 
+/// The first page of `replica`, from a program in the time zone `zone`.
+fn page_in(zone: &str, replica: &Replica) -> String {
+    let scratch = Scratch::new();
+    let mut command = scratch.command("serve --listen 127.0.0.1:0 --http 127.0.0.1:0 --json");
+    command.env("LARCH_DIR", replica.dir()).env("TZ", zone);
+    let mut server = Running::of(command);
+    let url = server.until(|line| line["url"].is_string())["url"].as_str().unwrap().to_owned();
+    let token = scratch.ok(&format!("-C {} token", replica.dir().display()));
+    words(&Client::new(&url, &token), "/")
+}
+
+/// A time zone in which `time` is at that hour, on the hour.
+fn zone_with(time: u64, hour: i64) -> String {
+    let west = (time as i64 - hour * 3600).rem_euclid(24 * 3600);
+    format!("VAN{}:{:02}:{:02}", west / 3600, west / 60 % 60, west % 60)
+}
+
 #[test]
-fn a_delivery_in_the_morning_does_not_stand_for_the_evenings() {
-    for has_a_night_before in [true, false] {
-        let (fleet, at, _) = fleet_with_a_clock();
+fn only_the_time_of_day_says_whether_a_call_was_tonights() {
+    // A call is followed by hours in which nothing happens, and may come 12 hours after a save in the office.
+    for (hours_ago, is_office_first) in [7, 11, 14].into_iter().cartesian_product([false, true]) {
+        let (fleet, at, start) = fleet_with_a_clock(hours_ago + 48);
         let van = fleet.van("van-1");
-        for number in (0..2).filter(|_| has_a_night_before) {
-            home(&van).put("evening", number.to_string()).unwrap();
-            fleet.sync(&van);
+        for hour in [0, 36].into_iter().filter(|&hour| hour == 0 || is_office_first) {
+            at(hour, 0);
+            home(&fleet.depot).put("office", hour.to_string()).unwrap();
+            fleet.depot.integrate().unwrap();
         }
+        at(48, 0);
         home(&van).put("a", "1").unwrap();
-        at(15, 0);
         fleet.sync(&van);
         eventually("the call is stored", || says(&fleet.depot, &["1 of 1 van"]));
         drop(fleet.served);
-        at(17, 0);
-        assert!(says(&fleet.depot, &["1 of 1 van"]));
-        at(if has_a_night_before { 19 } else { 25 }, 0);
-        assert!(says(&fleet.depot, &["0 of 1 van", "1 not heard from tonight"]));
+        let called = start + 48 * 3600;
+        for (zone, is_tonights) in
+            [(zone_with(called, 8), false), (zone_with(called, 20), true), ("UTC0".into(), hours_ago < 12)]
+        {
+            let page = page_in(&zone, &fleet.depot);
+            let wanted = match is_tonights {
+                true => ["1 of 1 van", "Vans merged 1"],
+                false => ["1 not heard from tonight", "Vans merged 0"],
+            };
+            assert!(wanted.iter().all(|it| page.contains(it)), "{hours_ago} h ago in {zone}: {page}");
+        }
     }
 }
 
 #[test]
 fn tonight_is_when_the_depot_took_the_work() {
-    let (fleet, at, start) = fleet_with_a_clock();
+    let (fleet, at, start) = fleet_with_a_clock(20);
     let van = fleet.van("van-1");
+    // By the van's own clock this is made now, which is tonight in every zone.
     home(&van).put("a", "1").unwrap();
-    home(&van).commit("").unwrap();
-    at(13, 0);
     fleet.sync(&van);
-    at(22, 0);
+    at(19, 0);
     fleet.sync(&van);
     let seen = || fresh(&fleet.depot).client.ok("GET /v1/members").lines()[0]["seen"].as_u64();
-    eventually("the morning's call is stored", || seen() == Some(start + 22 * 3600));
+    eventually("the later call is stored", || seen() == Some(start + 19 * 3600));
     drop(fleet.served);
-    at(24, 59);
     let merged = "Vans merged 1 Commits 1 Edits 1";
-    assert!(says(&fleet.depot, &[merged, "1 of 1 van"]));
-    at(25, 1);
-    assert!(says(&fleet.depot, &["Vans merged 0 Commits 0 Edits 0"]));
-    // The morning's call does not stand for the evening's.
-    at(33, 0);
-    assert!(says(&fleet.depot, &["0 of 1 van", "1 not heard from tonight"]));
-    at(14, 0);
+    let [taken_at_noon, taken_before] = [start, start + 1].map(|noon| zone_with(noon, 12));
+    for (zone, wanted) in [(&taken_at_noon, merged), (&taken_before, "Vans merged 0 Commits 0 Edits 0")] {
+        let page = page_in(zone, &fleet.depot);
+        assert!([wanted, "1 of 1 van", "since 12:00 VAN"].iter().all(|it| page.contains(it)), "{page}");
+    }
     fleet.depot.revoke("van-1").unwrap();
-    assert!(says(&fleet.depot, &[merged]));
+    assert!(page_in(&taken_at_noon, &fleet.depot).contains(merged));
 }
 
 #[test]
@@ -164,12 +248,12 @@ fn a_new_depots_first_copy_is_not_a_nights_work() {
     let (served, invitation) = (serve(&depot, &[]), depot.invite("depot-2", Role::Depot).unwrap());
     let second =
         Replica::clone_from(&served.address, dir.path().join("2"), &invitation, CloneOptions::default());
-    assert!(says(&second.unwrap(), &["Commits 0 Edits 0"]));
+    assert!(page_in("UTC0", &second.unwrap()).contains("Commits 0 Edits 0"));
 }
 
 #[test]
 fn a_vans_page_knows_of_a_sync_beside_it_and_of_its_own_held_work() {
-    let fleet = Fleet::with_keys(3);
+    let fleet = fleet_with_no_warning();
     let van = fleet.van("van-1");
     assert!(says(&van, &["Healthy", "depot-1 Up to date"]));
     let page = fresh(&van);

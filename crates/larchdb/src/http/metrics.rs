@@ -63,6 +63,11 @@ pub fn serve(call: &mut Call) -> Outcome {
     out.family("info", "This replica", [(who, 1)]);
     for (name, help, value) in [
         ("healthy", "1 if the health check passes", health.problems().is_empty().into()),
+        (
+            "warnings",
+            "Warnings of status, such as a barred commit",
+            call.replica().membership()?.warnings.len() as u64,
+        ),
         ("damaged_nodes", "Nodes found damaged and not yet mended", health.damaged_nodes as u64),
         ("keys", "Keys in mainline", status.mainline.len()),
         ("conflicts", "Open conflicts in mainline", status.mainline.conflict_count()),

@@ -15,7 +15,7 @@ pub const EVENING: &str = "main@evening";
 const HOUR: u64 = 3600;
 /// A night begins when mainline moves after a pause, so that a morning's late commits belong to the night before.
 const LEAST_PAUSE: u64 = HOUR;
-pub const LEAST_DAY: u64 = 18 * HOUR;
+const LEAST_DAY: u64 = 18 * HOUR;
 /// A replica whose mainline never pauses still begins one every day.
 const LONGEST_DAY: u64 = 24 * HOUR;
 

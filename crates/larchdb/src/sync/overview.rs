@@ -10,25 +10,26 @@ use larch_store::Session;
 use larch_trust::Role;
 
 use super::Node;
-use super::sightings::{HOUR, recent_start};
 use super::step::steps_from;
+use super::tonight::{HOUR, tonight_began};
 use crate::Result;
 use crate::exchange::sightings::Sighting;
-use crate::history::{CommitId, Mainline, MainlineId, Retained, held, tables};
+use crate::history::{CommitId, Mainline, MainlineId, held, tables};
 use crate::replica::arrivals::Order;
 use crate::replica::current;
-use crate::replica::overnight::LEAST_DAY;
-use crate::tables::{ARRIVALS, JOINED_WITH, OVERNIGHT};
+use crate::tables::{ARRIVALS, JOINED_WITH};
 
 /// Bounds the work of one look. That is ten commits each for the largest fleet.
 const MOST_COMMITS_READ: usize = 20_000;
-const DAY: u64 = 24 * HOUR;
 
-/// The fleet as one replica sees it. "Recent" is the last [`RECENT_HOURS`](super::RECENT_HOURS) hours.
+/// The fleet as one replica sees it. "Recent" is since [`night_began`](Overview::night_began).
 #[derive(Clone, Debug)]
 pub struct Overview {
     /// When it was taken, in Unix seconds.
     pub time: u64,
+    /// The last noon in this machine's time zone, or [`RECENT_HOURS`](super::RECENT_HOURS) ago if that is UTC.
+    /// It is at least an hour ago.
+    pub night_began: u64,
     /// Every other member that this replica knows, furthest behind first.
     pub members: Vec<MemberStatus>,
     /// Commits that this replica's mainline took recently.
@@ -140,12 +141,12 @@ impl Node {
             (sightings.by_name.clone(), sightings.total)
         };
         let session = self.replica.session()?;
-        let Retained { mainline, arrived, .. } = current(&session)?;
-        let (work, recent) = (newest_work(&session, mainline)?, recent_work(&session, mainline, time)?);
+        let (mainline, night_began) = (current(&session)?.mainline, tonight_began(time));
+        let (work, recent) =
+            (newest_work(&session, mainline)?, recent_work(&session, mainline, night_began, time)?);
         let unmerged = tables::INBOX.keys(&session)?.into_iter().filter(|_| self.replica.is_depot());
         let unmerged = unmerged.map(|id| Ok(held(&session, id)?.author().to_owned()));
         let unmerged: BTreeSet<_> = unmerged.collect::<Result<_>>()?;
-        let night_began = OVERNIGHT.get(&session, &())?.map_or(arrived, |night| night.since);
         let mut distances = BTreeMap::from([(mainline.id(), Some(0))]);
 
         // A replica that replaced another has its name, and stands for both.
@@ -159,7 +160,7 @@ impl Node {
                 None => Standing::Unseen,
                 Some(seen) if seen.commits > mainline.ledger.len() => Standing::Ahead,
                 Some(seen) if seen.mainline == mainline.id() => {
-                    let is_due = link.is_none() && is_due(seen, work, night_began, time);
+                    let is_due = link.is_none() && seen.time < night_began;
                     if is_due { Standing::Absent } else { Standing::Current }
                 }
                 Some(seen) => match work.filter(|_| link.is_none()) {
@@ -192,7 +193,7 @@ impl Node {
                 last_work: work.map(|work| work.made.min(work.taken.unwrap_or(u64::MAX))),
                 recent_commits: tally.commits,
                 recent_edits: tally.edits,
-                recent_traffic: sighting.map(|seen| seen.recent_traffic(time)).unwrap_or_default(),
+                recent_traffic: sighting.map(|seen| seen.traffic_since(night_began)).unwrap_or_default(),
                 name: member.name,
                 role: member.role,
             });
@@ -200,19 +201,8 @@ impl Node {
         members.sort_by_key(|member| (member.standing, Reverse(member.commits_behind)));
         let recent_commits = recent.values().map(|tally| tally.commits).sum();
         let recent_edits = recent.values().map(|tally| tally.edits).fold(0, u64::saturating_add);
-        Ok(Overview { time, members, recent_commits, recent_edits, traffic })
+        Ok(Overview { time, night_began, members, recent_commits, recent_edits, traffic })
     }
-}
-
-/// Whether a member that lacked nothing when `seen` should have called again by `now`. A morning's call belongs to
-/// the night before. Either that night shows it, or the age of the work that the call delivered.
-fn is_due(seen: &Sighting, work: Option<&Work>, night_began: u64, now: u64) -> bool {
-    let came_late = |work: &&Work| {
-        work.taken.is_some_and(|taken| taken.abs_diff(seen.time) < HOUR && work.made < recent_start(taken))
-    };
-    let late = work.filter(came_late);
-    let next_days = [Some(night_began.saturating_add(LEAST_DAY)), late.map(|work| work.made + DAY)];
-    seen.time < recent_start(now) || next_days.into_iter().flatten().any(|day| seen.time < day && day <= now)
 }
 
 impl Work {
@@ -238,7 +228,12 @@ fn newest_work(session: &Session, mainline: Mainline) -> Result<BTreeMap<String,
 }
 
 /// What mainline took in the recent hours, by author. Vans' clocks have no say in it.
-fn recent_work(session: &Session, mainline: Mainline, now: u64) -> Result<BTreeMap<String, Tally>> {
+fn recent_work(
+    session: &Session,
+    mainline: Mainline,
+    since: u64,
+    now: u64,
+) -> Result<BTreeMap<String, Tally>> {
     let (order, mut all) = (Order::read(session)?, BTreeMap::<_, Tally>::new());
     let is_clone = JOINED_WITH.has(session, &())?;
     let first_copy = ARRIVALS.get(session, &1)?.filter(|_| is_clone);
@@ -249,7 +244,7 @@ fn recent_work(session: &Session, mainline: Mainline, now: u64) -> Result<BTreeM
         // A clone takes all of history at once, and only the commits can say when they were made.
         let time =
             if Some(arrival) == first_copy { summary.sealed().min(arrival.time) } else { arrival.time };
-        if time < recent_start(now) {
+        if time < since {
             break;
         }
         // This replica's own clock may have been set back since.

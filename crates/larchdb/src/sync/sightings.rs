@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::Node;
 use super::peer::Peer;
+use super::tonight::{HOUR, LONGEST_NIGHT};
 use crate::exchange::sightings::{Offered, Sighting, read_sightings, store_sightings};
 use crate::history::CommitId;
 use crate::{Replica, Result};
@@ -21,9 +22,6 @@ const SAVE_EVERY: Duration = Duration::from_secs(60);
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Enough to say that a member has much to deliver.
 const MOST_OFFERS_KEPT: usize = 1024;
-pub const HOUR: u64 = 3600;
-/// What "recent" means: long enough to cover last night in the morning, and not the night before.
-pub const RECENT_HOURS: u64 = 12;
 
 #[derive(Default)]
 pub struct Sightings {
@@ -36,15 +34,15 @@ pub struct Sightings {
     pub total: Traffic,
 }
 
-/// The start of the recent hours, in Unix seconds.
-pub fn recent_start(now: u64) -> u64 {
-    now.saturating_sub(RECENT_HOURS * HOUR)
+/// The first clock hour whose traffic may still count as tonight's.
+fn oldest_hour(now: u64) -> u64 {
+    now.saturating_sub(LONGEST_NIGHT) / HOUR
 }
 
 impl Sighting {
-    /// From the start of the clock hour in which the recent hours began.
-    pub fn recent_traffic(&self, now: u64) -> Traffic {
-        let hours = self.hours.range(recent_start(now) / HOUR..).map(|(_, bytes)| bytes);
+    /// From the start of the clock hour that `time` is in.
+    pub fn traffic_since(&self, time: u64) -> Traffic {
+        let hours = self.hours.range(time / HOUR..).map(|(_, bytes)| bytes);
         Traffic { sent: hours.clone().map(|it| it.0).sum(), received: hours.map(|it| it.1).sum() }
     }
 }
@@ -68,7 +66,7 @@ impl Node {
             (status.traffic.sent - counted.sent, status.traffic.received - counted.received);
         let old = sightings.by_name.remove(&status.name);
         let (mut hours, mut offered) = old.map(|old| (old.hours, old.offered)).unwrap_or_default();
-        hours.retain(|hour, _| (recent_start(time) / HOUR..=time / HOUR).contains(hour));
+        hours.retain(|hour, _| (oldest_hour(time)..=time / HOUR).contains(hour));
         let hour = hours.entry(time / HOUR).or_default();
         *hour = (hour.0 + sent, hour.1 + received);
         // A barred commit is not the carrier's to deliver.
@@ -167,7 +165,7 @@ impl Node {
             let Sightings { by_name, have_offered, .. } = &mut *sightings;
             for (name, seen) in by_name {
                 let Some(earlier) = stored.get(name) else { continue };
-                for (&hour, bytes) in earlier.hours.range(recent_start(seen.time) / HOUR..) {
+                for (&hour, bytes) in earlier.hours.range(oldest_hour(seen.time)..) {
                     let sum = seen.hours.entry(hour).or_default();
                     *sum = (sum.0 + bytes.0, sum.1 + bytes.1);
                 }

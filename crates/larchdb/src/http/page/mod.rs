@@ -9,11 +9,12 @@ mod words;
 use hyper::header::{CONTENT_SECURITY_POLICY, REFERRER_POLICY};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+use self::words::{count, number};
 use super::call::Call;
 use super::problem::Outcome;
 use super::reply;
-use crate::sync::{Health, Overview};
-use crate::{Status, Whereabouts};
+use crate::sync::{Health, MemberStatus, Overview, Standing};
+use crate::{Membership, Status, Whereabouts};
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; \
                       base-uri 'none'; frame-ancestors 'none'";
@@ -24,26 +25,50 @@ const REFRESH_SECONDS: u32 = 10;
 /// What every page is made from.
 struct Facts {
     status: Status,
+    membership: Membership,
     overview: Overview,
 }
 
 impl Facts {
     fn of(call: &Call) -> Outcome<Facts> {
-        Ok(Facts { status: call.replica().status()?, overview: call.shared.node.overview()? })
+        let (status, membership) = (call.replica().status()?, call.replica().membership()?);
+        Ok(Facts { status, membership, overview: call.shared.node.overview()? })
     }
 
-    /// Whether any work is known of that mainline lacks.
-    fn has_work_outstanding(&self) -> bool {
-        let has_own = self.status.transfers.as_ref().is_some_and(|it| it.work != Whereabouts::InMainline);
-        let Status { unsealed_edits, inbox, local_work, .. } = &self.status;
-        let has_here = *unsealed_edits > 0 || !inbox.is_empty() || !local_work.is_empty();
-        has_own || has_here || self.overview.undelivered_commits() > 0
+    /// What is known of the work that mainline lacks, beyond the number of commits here.
+    fn work_outstanding(&self) -> Vec<String> {
+        let Facts { status, membership, overview } = self;
+        let counted = |how_many: u64, text: String| (how_many > 0).then_some(text);
+        let (waiting, undelivered) = (status.waiting.len() as u64, overview.undelivered_commits());
+        let local = status.local_work.iter().map(|work| work.edits).fold(0, u64::saturating_add);
+        let barred = membership.barred.len() as u64;
+        let is_ahead = |it: &&MemberStatus| it.commits_ahead > 0 && it.standing != Standing::Revoked;
+        let ahead =
+            (overview.members.iter().filter(is_ahead).count() as u64).max(status.ahead.is_some().into());
+        let own = status.transfers.as_ref().and_then(|transfers| match transfers.work {
+            Whereabouts::OnlyHere => Some("some work is only on this van"),
+            Whereabouts::WithVan => Some("another van is carrying some work"),
+            Whereabouts::AtDepot => Some("a depot has this van's work"),
+            Whereabouts::InMainline => None,
+        });
+        let all = [
+            counted(status.unsealed_edits, format!("and {}", count(status.unsealed_edits, "saved edit"))),
+            counted(waiting, format!("{} waiting for others", number(waiting))),
+            counted(barred, format!("{} barred", count(barred, "commit"))),
+            counted(undelivered, format!("{} offered and not delivered", number(undelivered))),
+            counted(ahead, format!("{} ahead of this mainline", count(ahead, "member"))),
+            own.map(String::from),
+            counted(local, format!("{} only on local branches or tags", count(local, "edit"))),
+        ];
+        all.into_iter().flatten().collect()
     }
 }
 
 fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
     let (replica, health) = (call.replica(), call.shared.node.health()?);
-    let is_healthy = health.problems().is_empty();
+    let warnings = &facts.membership.warnings;
+    let is_healthy = health.problems().is_empty() && warnings.is_empty();
+    let is_all_in = facts.status.inbox.is_empty() && facts.work_outstanding().is_empty();
     // The other pages have forms, which a refresh would empty.
     let refreshes = tab == TABS[0].0;
     let page = html! {
@@ -61,11 +86,11 @@ fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
                 header {
                     h1 { (replica.name()) }
                     @if !is_healthy { span.pill.bad { "Needs attention" } }
-                    @else if facts.has_work_outstanding() { span.pill.waiting { "Work outstanding" } }
+                    @else if !is_all_in { span.pill.waiting { "Work outstanding" } }
                     @else { span.pill.current { "Healthy" } }
                     nav { @for (name, link) in TABS { a href=(link) aria-current=[(name == tab).then_some("page")] { (name) } } }
                 }
-                main { @if !is_healthy { (troubles(&health)) } (content) }
+                main { @if !is_healthy { (troubles(&health, warnings)) } (content) }
                 footer {
                     "Larch " (env!("CARGO_PKG_VERSION")) " · as of " (words::instant(replica.now()))
                     @if refreshes { " · refreshes every " (REFRESH_SECONDS) " seconds" }
@@ -79,14 +104,12 @@ fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
     Ok(reply)
 }
 
-fn troubles(health: &Health) -> Markup {
+/// The `warnings` are those of `status`, which cover the problems of health that concern membership.
+fn troubles(health: &Health, warnings: &[String]) -> Markup {
     html! {
         section.alarm role="alert" {
             @if health.has_stuck_work { p { b { "Commits are waiting for others that no depot in reach can merge." } " " code { "larch status" } " on a depot says which, and what to do." } }
-            @if health.is_shut_out { p { b { "The fleet refuses this replica." } " " code { "larch status" } " says why, and what to do." } }
-            @if health.has_dispute { p { b { "Replicas may disagree on who is revoked." } " " code { "larch status" } " says what to do." } }
-            @if health.is_unconfirmed { p { b { "This depot was restored, and serves no van yet." } " " code { "larch status" } " says what to do." } }
-            @if health.doubts_clock { p { b { "This depot's clock seems to be years out." } " " code { "larch status" } " says what to do." } }
+            @for warning in warnings { p { b { "Warning:" } " " (warning) } }
             @if health.is_blocked { p { b { "A transaction or an import is holding the default branch." } " Its saves and mainline wait until that ends." } }
             @if health.is_disk_full { p { b { "The disk is nearly full." } " Free some room, and run " code { "larch gc" } "." } }
             @if health.damaged_nodes > 0 {

@@ -3,12 +3,12 @@
 use itertools::Itertools;
 use maud::{Markup, html};
 
-use super::words::{ago, bytes, count, number};
+use super::words::{ago, bytes, count, number, time_of_day};
 use super::{Facts, conflicts, frame, members};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
-use crate::sync::{MemberStatus, Overview, RECENT_HOURS, Standing};
-use crate::{Barred, KeyRange, Role, Status, Whereabouts};
+use crate::sync::{MemberStatus, Overview, Standing};
+use crate::{Barred, KeyRange, Role, Status};
 
 const MOST_VANS: usize = 8;
 const MOST_WAITING: usize = 5;
@@ -16,15 +16,15 @@ const MOST_CONFLICTS: usize = 3;
 
 pub fn serve(call: &mut Call) -> Outcome {
     let facts = Facts::of(call)?;
-    let Facts { status, overview } = &facts;
+    let Facts { status, membership, overview } = &facts;
     let members = overview.members.iter().filter(|it| it.standing != Standing::Revoked);
     let (vans, depots): (Vec<_>, Vec<_>) = members.partition(|it| it.role == Role::Van);
     let behind = vans.iter().copied().filter(|van| van.standing == Standing::Behind).collect_vec();
     let open = status.mainline.conflict_count();
     let content = html! {
         @if status.role == Role::Depot { (tonight(overview, &vans)) }
-        (tiles(status, overview))
-        @if !status.waiting.is_empty() { (waiting(status, &call.replica().membership()?.barred)) }
+        (tiles(&facts))
+        @if !status.waiting.is_empty() { (waiting(status, &membership.barred)) }
         @if !behind.is_empty() {
             section {
                 h2 { "Furthest behind" a href="vans?standing=behind" { "All " (number(behind.len() as u64)) } }
@@ -72,7 +72,7 @@ fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
                     }
                 }
             }
-            h2 { "Tonight" small { "the last " (RECENT_HOURS) " hours" } }
+            h2 { "Tonight" small { "since " (time_of_day(overview.night_began)) } }
             dl {
                 div { dt { "Vans merged" } dd { (number(merged as u64)) } }
                 div { dt { "Commits" } dd { (number(overview.recent_commits)) } }
@@ -84,7 +84,8 @@ fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
     }
 }
 
-fn tiles(status: &Status, overview: &Overview) -> Markup {
+fn tiles(facts: &Facts) -> Markup {
+    let Facts { status, overview, .. } = facts;
     let (mainline, now) = (&status.mainline, overview.time);
     html! {
         .tiles {
@@ -94,7 +95,7 @@ fn tiles(status: &Status, overview: &Overview) -> Markup {
             }
             section {
                 h2 { "Not yet merged" } b { (count(status.inbox.len() as u64, "commit")) }
-                p { (unmerged(status, overview)) }
+                p { (unmerged(facts)) }
             }
             section {
                 h2 { "Conflicts" } b { (number(mainline.conflict_count())) " open" }
@@ -105,26 +106,10 @@ fn tiles(status: &Status, overview: &Overview) -> Markup {
     }
 }
 
-/// What is known of the work that mainline lacks, beyond the number of commits here.
-fn unmerged(status: &Status, overview: &Overview) -> String {
-    let counted = |how_many: u64, text: String| (how_many > 0).then_some(text);
-    let (waiting, undelivered) = (status.waiting.len() as u64, overview.undelivered_commits());
-    let local = status.local_work.iter().map(|work| work.edits).fold(0, u64::saturating_add);
-    let own = status.transfers.as_ref().and_then(|transfers| match transfers.work {
-        Whereabouts::OnlyHere => Some("some work is only on this van"),
-        Whereabouts::WithVan => Some("another van is carrying some work"),
-        Whereabouts::AtDepot => Some("a depot has this van's work"),
-        Whereabouts::InMainline => None,
-    });
-    let all = [
-        counted(status.unsealed_edits, format!("and {}", count(status.unsealed_edits, "saved edit"))),
-        counted(waiting, format!("{} waiting for others", number(waiting))),
-        counted(undelivered, format!("{} offered and not delivered", number(undelivered))),
-        own.map(String::from),
-        counted(local, format!("{} only on local branches or tags", count(local, "edit"))),
-        status.links.is_paused.then(|| "links are paused".into()),
-    ];
-    match all.into_iter().flatten().join("; ") {
+fn unmerged(facts: &Facts) -> String {
+    let status = &facts.status;
+    let paused = status.links.is_paused.then(|| "links are paused".into());
+    match facts.work_outstanding().into_iter().chain(paused).join("; ") {
         said if !said.is_empty() => said,
         _ if status.inbox.is_empty() => "None is held up".into(),
         _ if status.role == Role::Depot => "ready to merge".into(),

@@ -29,3 +29,9 @@ pub fn ago(now: u64, then: u64) -> String {
 pub fn instant(seconds: u64) -> String {
     jiff::Timestamp::from_second(seconds as i64).unwrap_or_default().strftime("%F %T UTC").to_string()
 }
+
+/// In this machine's time zone, which it names.
+pub fn time_of_day(seconds: u64) -> String {
+    let time = jiff::Timestamp::from_second(seconds as i64).unwrap_or_default();
+    time.to_zoned_datetime(jiff::tz::TimeZone::system()).strftime("%R %Z").to_string()
+}
