@@ -89,8 +89,9 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
     if commits_stuck > 0 {
         return Err(Waiting(
             format!(
-                "{} cannot merge yet: this was built on work that {peer} lacks, or that a revoked member made. Nothing is \
-             lost; `larch status` on {peer} names that work, and says how to end the wait",
+                "{} cannot merge yet: this was built on work that {peer} lacks, or that a revoked member made, or \
+             it needs a newer Larch there. Nothing is lost; `larch status` on {peer} names that work, and \
+             says how to end the wait",
                 show::count(commits_stuck as u64, "commit")
             ),
         ).into());
