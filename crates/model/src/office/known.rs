@@ -167,3 +167,17 @@ fn importing_again_undoes_no_correction() {
 fn two_replicas_may_use_one_name() {
     passes(|it| on_a_van(TWELVE, vec![export(1, 1, "", "work.csv")], it));
 }
+
+/// The model's own fault: it took an import that had changed nothing for a second value of the cell.
+#[test]
+fn a_take_back_that_looked_unedited_does_not_make_a_repeat_new() {
+    passes(|answer| {
+        let on_a_van =
+            Errand::Import { at: Some(1), desk: 0, replaces: false, answer, manner: Manner::Plain };
+        let taken_back = Errand::Edit { desk: 0, edit: Edit::TakeBack { lots: ONE } };
+        let copy = Errand::Copy { from: 0, to: 1, name: "work.csv" };
+        let first = vec![typed(0, ONE, 0, 'B'), on_a_van, taken_back, import(0, false, answer)];
+        let second = vec![typed(0, ONE, 0, 'C'), copy, import(1, false, answer), set(ONE, Some('B'), false)];
+        [first, second, vec![import(0, false, answer)]].concat()
+    });
+}

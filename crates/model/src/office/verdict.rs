@@ -211,9 +211,14 @@ impl Import {
             let committed = is_made.then_some(self.syncs_of(self.at));
             let saved = (self.before != self.after).then_some(self.syncs.len());
             let delivery = Delivery { at: self.at, value, committed, saved };
+            let mut by_any = file.delivered_by_any.borrow_mut();
+            let earlier = by_any.entry(cell).or_default();
+            // Where the edit has never come, taking it back gives the very bytes of an unedited file.
+            let looks_unedited =
+                value == shown && !self.named.contains(lot) && earlier.iter().all(|it| it.at != self.at);
             // An addition or a deletion that was declined has left no trace, so there is nothing to take back.
-            if !is_declined || shown.and(value).is_some() {
-                file.delivered_by_any.borrow_mut().entry(cell).or_default().push(delivery);
+            if !looks_unedited && (!is_declined || shown.and(value).is_some()) {
+                earlier.push(delivery);
             }
             if !is_declined {
                 file.delivered.entry(cell).or_default().push(delivery);
