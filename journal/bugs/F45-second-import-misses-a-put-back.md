@@ -14,6 +14,7 @@ against a write from the same export, if neither had seen the other. A save that
 
 **Tests.** In `crates/larchdb/tests/imports_meet_other_work_truly.rs`: `an_edit_that_was_put_back_is_disputed_when_another_van_imports_it_unawares` and
 `by_field_that_holds_for_each_cell`. Two more there guard against needless conflicts.
+The first two fail without the fix, and so does the crew model, whose oracle has the rule.
 
 **Cost.**
 - A depot with `e7d3cb9` holds back a commit that puts back an imported edit, until it is upgraded.

@@ -12,6 +12,7 @@ another side had parted before that value was written. A row that joins a confli
 
 **Tests.** In `crates/larchdb/tests/imports_meet_other_work_truly.rs`: `the_base_is_what_the_export_showed`, `a_van_shows_that_base_before_a_depot_has_the_import`,
 `a_long_base_is_kept_whole`. `a_side_that_parted_before_the_export_has_the_older_base` guards against taking the named base too readily.
+The first three fail without the fix.
 
 **Cost.** A depot with `e7d3cb9` holds back such a commit, and those built on it, until it is upgraded. No other commit names the rule.
 

@@ -12,6 +12,7 @@ was refused, and that included the program's own last run.
 
 **Tests.** In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `a_programs_own_earlier_rows_never_stop_it`, and
 `but_other_work_between_two_imports_of_a_filled_in_export_stays`.
+Both fail without the fix.
 
 **Cost.** One record for each range that is replaced, on a replica that remembers an export. Two clerks who each fill in a copy of an empty export are taken for two runs of one program.
 The second is then stopped only by the need for `--force` to delete most of a range.
