@@ -1,8 +1,8 @@
 //! Which log is current, and how far it is known to go.
 //!
 //! `head` decides the first. But it can be lost or put back, and a log that has lost its end looks like one that
-//! was never longer. So each sync also notes its position in `acknowledged`. That file is never synced: it may
-//! lag, but whatever it says was once durable.
+//! was never longer. So each sync also notes its position in `acknowledged`. Whatever that says was once durable,
+//! and it is itself synced before any commit is confirmed.
 
 use std::sync::Arc;
 
@@ -81,7 +81,14 @@ pub(super) struct Acknowledged(Option<Arc<dyn DiskFile>>);
 
 impl Acknowledged {
     pub fn open(directory: &Directory) -> Acknowledged {
-        Acknowledged(directory.open(ACKNOWLEDGED, Access::Create).ok())
+        let create = || directory.open(ACKNOWLEDGED, Access::Create).inspect(|_| _ = directory.sync_root());
+        Acknowledged(directory.open(ACKNOWLEDGED, Access::Write).or_else(|_| create()).ok())
+    }
+
+    /// A commit that has rotted looks just like one that a power cut tore. Only a later write can tell them apart.
+    pub fn note_durably(&self, durable: Position) {
+        self.note(durable);
+        _ = self.0.as_ref().map(|file| file.sync());
     }
 
     pub fn note(&self, durable: Position) {

@@ -42,8 +42,7 @@ impl Log {
         self.sync_to(self.shared.position(Word::LastCommit))
     }
 
-    /// Records how much is durable, so that rot in the last commit cannot pass for a torn write.
-    /// The mark is not synced, and nothing is lost without it.
+    /// Records in the log itself how much is durable, in case `acknowledged` is lost. The mark is not synced.
     pub(super) fn mark(&self) {
         let _ = self.appender().and_then(|appender| appender.append_mark());
     }
@@ -81,9 +80,9 @@ impl Log {
         let file = self.file_holding(end)?;
         self.shared.set(Word::Syncing, 1)?;
         sync(&*file)?;
+        self.acknowledged.note_durably(end);
         self.shared.advance(Word::Durable, end)?;
         self.shared.set(Word::Syncing, 0)?;
-        self.acknowledged.note(end);
         Ok(())
     }
 }

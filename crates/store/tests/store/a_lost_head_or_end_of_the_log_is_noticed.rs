@@ -214,3 +214,18 @@ fn one_wrong_bit_in_the_last_commit_costs_nothing_although_no_sign_of_its_sync_i
         }
     }
 }
+
+#[test]
+fn a_confirmed_commit_that_rots_after_a_power_cut_is_not_taken_for_a_torn_one() {
+    for seed in 0..20 {
+        let (disk, store) = new_store();
+        let log = segments(&disk).remove(0);
+        save(&store, "head", &entries(0..1, 0)).unwrap();
+        let start = disk.read(&log, u64::MAX).unwrap().iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        save(&store, "head", &entries(0..2, 1)).unwrap();
+        disk.crash(seed);
+        write_over(&disk, &log, &[0; 512], start);
+        assert!(matches!(open(&disk), Err(Error::NeedsSalvage { .. })), "seed {seed}");
+        assert!(salvage(&disk).unwrap().lost_commits);
+    }
+}

@@ -40,12 +40,13 @@ fn each_copy_of_head_may_rot(disk: &MemoryDisk, acknowledged: u32) {
 }
 
 #[test]
-fn no_save_makes_more_than_four_syncs() {
+fn no_save_makes_more_than_six_syncs() {
     let (disk, store) = new_store();
     for key in 0..SAVES {
         let before = disk.syncs();
         save(&store, "head", &entries([key], 0)).unwrap();
-        assert!(disk.syncs() - before <= 4);
+        // Its own commit and the end of the old log, and then the two copies in `head`.
+        assert!(disk.syncs() - before <= 2 * SYNCS_OF_A_COMMIT + 2);
     }
     assert!(segments(&disk).len() >= 3);
 }

@@ -1,4 +1,4 @@
-//! A small commit costs one sync, and a process per commit leaves no trail of files.
+//! A small commit costs one sync of the log, and a process per commit leaves no trail of files.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ fn with_default_sizes(disk: &MemoryDisk) -> Store {
 }
 
 #[test]
-fn a_process_that_saves_once_syncs_once_and_adds_no_file() {
+fn a_process_that_saves_once_syncs_the_log_once_and_adds_no_file() {
     let (disk, store) = new_store();
     save(&store, "head", &entries(0..1000, 0)).unwrap();
     drop(store);
@@ -20,7 +20,7 @@ fn a_process_that_saves_once_syncs_once_and_adds_no_file() {
     for key in 0..100 {
         let before = disk.syncs();
         save(&with_default_sizes(&disk), "head", &entries([key], 1)).unwrap();
-        assert_eq!(disk.syncs() - before, 1);
+        assert_eq!(disk.syncs() - before, SYNCS_OF_A_COMMIT);
     }
     assert_eq!(disk.files(), files);
 }

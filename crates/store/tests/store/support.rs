@@ -11,6 +11,8 @@ use larch_workload::{Kind, Workload};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+/// One of the log, and one of `acknowledged`.
+pub const SYNCS_OF_A_COMMIT: u64 = 2;
 pub const DIR: &str = "/store";
 /// So small that a few commits rotate the log, fold the catalog and fill segments.
 pub const TINY: Options = Options { cache_bytes: 0, segment_bytes: 32 << 10, log_bytes: 64 << 10 };

@@ -23,7 +23,7 @@ fn to_threads_processes_and_newcomers() {
     own.set(store.clone()).unwrap();
     let before = disk.syncs();
     set(&store.session().unwrap(), "head", data(1)).unwrap();
-    assert_eq!(disk.syncs(), before + 1);
+    assert_eq!(disk.syncs(), before + SYNCS_OF_A_COMMIT);
     assert_eq!(store.session().unwrap().get(b"head").unwrap(), Some(data(1)));
 }
 
@@ -51,7 +51,7 @@ fn commits_that_arrive_during_a_sync_share_the_next() {
         write(&store.session().unwrap(), larch_tree::Tree::EMPTY, &entries(0..1, 0)).unwrap();
         gate.wait();
     });
-    assert_eq!((store.sequence().unwrap(), disk.syncs() - syncs), (9, 2));
+    assert_eq!((store.sequence().unwrap(), disk.syncs() - syncs), (9, 2 * SYNCS_OF_A_COMMIT));
 }
 
 /// Otherwise it would build on the record before, and then find the dead holder's commit in its way.
@@ -92,7 +92,7 @@ fn one_who_looks_ahead_builds_on_them_and_shares_their_sync() {
     let [first, second, third] = [&store, &other, &store].map(|store| count_ahead(store).unwrap());
     assert_eq!((load(&store, "head").unwrap().len(), disk.syncs()), (0, syncs));
     [third, first, second].into_iter().for_each(|appended| appended.wait().unwrap());
-    assert_eq!((load(&other, "head").unwrap(), disk.syncs()), (entries(0..3, 0), syncs + 1));
+    assert_eq!((load(&other, "head").unwrap(), disk.syncs()), (entries(0..3, 0), syncs + SYNCS_OF_A_COMMIT));
 }
 
 #[test]
