@@ -6,13 +6,14 @@
 
 **Cause.** The signs that a commit was synced are written after the sync, and are not synced themselves.
 
-**Fix.** In part. Recovery tries each bit of the first unsound frame, and goes on if one fits the checksum. That is safe for a torn write
-too, since a commit that was not confirmed may take effect whole. If it drops a commit whose header it can see, it warns.
+**Fix.** `acknowledged` is synced after the log, before any commit is confirmed or shown. Damage to a confirmed commit is then always reported, and `salvage` takes over.
+In case that file is lost too, recovery tries each bit of the first unsound frame, and warns if it drops a commit whose header it can see.
 
-**Tests.** `one_wrong_bit_in_the_last_commit_costs_nothing_although_no_sign_of_its_sync_is_left` in
-`crates/store/tests/store/a_lost_head_or_end_of_the_log_is_noticed.rs`. `checks/open_bugs/rot-after-a-power-cut-looks-torn.py` is expected to fail.
+**Tests.** `a_confirmed_commit_that_rots_after_a_power_cut_is_not_taken_for_a_torn_one` and `one_wrong_bit_in_the_last_commit_costs_nothing_although_no_sign_of_its_sync_is_left` in
+`crates/store/tests/store/a_lost_head_or_end_of_the_log_is_noticed.rs`. The first replaces a script that stood for the power cut by deleting `acknowledged`, which no power cut does now.
 
-**Cost.** The first opening after a torn write searches one frame of at most 64 KiB.
+**Cost.** Two syncs for each commit, or group of commits, in place of one. 200 runs of `larch put` took 5.7 to 6.2 s, against 5.3 to 5.4 (three runs each, development builds, a busy machine).
+A program that does nothing but save waits mostly for its syncs, so it may be about half as fast. That was not measured.
 
-**What is left.** If a whole sector of the last sync reads as zeros after such a cut, the disk is exactly as if that write had been torn.
-No reader can tell the two apart. A writer could, with a second sync before it confirms each save, and that was not built.
+**What failed.** No fix with one sync can work: a sector of that sync which reads as zeros leaves the disk exactly as if the write had been torn. A mark in the log would not do for the
+second write, since it usually shares the commit's last sector.

@@ -20,3 +20,4 @@ each old mainline.
 **Why one of the first scripts still fails.** It expects the damaged edit to be given up, and then imports the table that the fleet was
 founded with. The edit is now recovered, so that table, which has no stamps, would undo it. The import is refused with the key, also when the script
 makes no export. Its `gc`, `backup`, repair and `import --overwrite` all succeed.
+The script is wrong: with its damage taken out, it fails on that same import, also on e7d3cb9. With 16 bytes ruined and no undo log, so that the edit is given up as it expects, it passes.

@@ -802,3 +802,91 @@ fn a_full_disk_keeps_edits_that_can_be_read_again() {
     night(&van, &serve(&depot, &[]).address);
     assert_eq!(text(&main_of(&depot), "day/2999"), Some(noise(2999, 128)));
 }
+
+#[test]
+fn a_key_whose_save_may_be_lost_cannot_be_read_until_that_has_been_reported() {
+    let (sound, mut losses) = (Disks::new(), 0);
+    let van = open(&sound.van);
+    // With no undo log, the branch has the only copy of its saves.
+    van.set_settings(&larchdb::Settings { change_days: 0, ..van.settings().unwrap() }).unwrap();
+    let start = frames(&sound.van).len();
+    home(&van).put(key(150), "later").unwrap();
+    for (path, offset, _) in frames(&sound.van).into_iter().skip(start).filter(|(.., is_node)| *is_node) {
+        let disks = sound.copy();
+        frames(&sound.van)
+            .into_iter()
+            .skip(start)
+            .filter(|it| it.2 && it.1 <= offset)
+            .for_each(|it| scribble(&disks.van, &path, it.1));
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        bundle(&van, &depot).unwrap();
+        let crew = home(&van).snapshot().unwrap();
+        let (key, all) = (key(150), larchdb::KeyRange::ALL);
+        let errors = [
+            crew.get(&key).err(),
+            crew.state(&key).err(),
+            crew.range(all.clone()).find_map(Result::err),
+            crew.cursor(all, true).advance().err(),
+            home(&van).transaction(|it| it.get(&key).map(drop)).err(),
+        ];
+        let Err(Error::EditsLost(named)) = van.report_lost_edits() else { panic!("the save is not named") };
+        assert!(errors.iter().all(|error| matches!(error, Some(Error::EditsLost(_)))), "{errors:?}");
+        if !is_named(&named, "parcel/0000000") {
+            assert_eq!(text(&crew, "parcel/0000000").unwrap(), "surveyed");
+            losses += 1;
+        }
+        assert_eq!(text(&home(&van).snapshot().unwrap(), &key), Some(noise(150, 64)));
+    }
+    assert!(losses > 0);
+}
+
+#[test]
+fn a_lone_depot_makes_again_the_nodes_that_a_sector_took() {
+    let disk = MemoryDisk::new();
+    let depot = Replica::init_in(on(&disk), Path::new(DIR), "depot-1").unwrap();
+    home(&depot).save((0..300).map(|n| Edit::put(key(n), noise(n, 64)))).unwrap();
+    depot.integrate().unwrap();
+    home(&depot).save([7, 150, 290].map(|n| Edit::put(key(n), "merged"))).unwrap();
+    home(&depot).commit("").unwrap();
+    let start = frames(&disk).len();
+    let merged = states(&depot.integrate().unwrap().main);
+    depot.tag("evening", "main").unwrap();
+    // Only nodes lie here, and the header of the second is lost with them.
+    let all = frames(&disk).split_off(start);
+    for (first, second) in all.iter().tuple_windows().filter(|(first, second)| first.2 && second.2) {
+        println!("byte {}", first.1);
+        let disk = disk.copy();
+        disk.open(&first.0, Access::Write)
+            .unwrap()
+            .write_at(&vec![0; (second.1 - first.1) as usize], first.1)
+            .unwrap();
+        let (depot, _) = open_or_salvage(&disk);
+        assert_eq!(states(&depot.integrate().unwrap().main), merged);
+        assert_eq!(depot.verify().unwrap().damaged, []);
+    }
+}
+
+#[test]
+fn a_backup_that_is_killed_opens_only_if_it_was_finished() {
+    let (sound, mut refusals, mut has_opened) = (Disks::new(), 0, false);
+    for operation in 0.. {
+        let disk = sound.depot.copy();
+        let depot = open(&disk);
+        disk.power_off_after(operation);
+        let (is_finished, left) = (depot.back_up("/backup").is_ok(), disk.copy());
+        match Replica::open_in(on(&left), Path::new("/backup")) {
+            // Only the last commit can have been under way, which comes after every refusal.
+            Ok(_) => {
+                assert!(refusals > 0, "at {operation}");
+                has_opened = true;
+            }
+            Err(error) => {
+                assert!(!is_finished && !has_opened, "{error}");
+                refusals += usize::from(error.to_string().contains("is unfinished"));
+            }
+        }
+        if is_finished {
+            break;
+        }
+    }
+}

@@ -179,11 +179,14 @@ fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
         let bytes = own.iter().flat_map(|path| (0..disk.file_len(path).unwrap()).map(move |at| (path, at)));
         let (bytes, mut random) = (Vec::from_iter(bytes), larch_workload::Random::new(7));
         let (mut losses, mut split_losses) = (0, 0);
-        for round in 0..rounds {
-            let disk = disk.copy();
-            for _ in 0..=round % 3 {
+        // One wrong byte is corrected, so a run with those has more rounds, in which every fault is a failed read.
+        for round in 0..rounds + if wrong_bytes == 1 { rounds / 4 } else { 0 } {
+            let (disk, mut is_correctable) = (disk.copy(), wrong_bytes == 1);
+            for _ in 0..=if round < rounds { round % 3 } else { 2 } {
                 let (path, at) = random.pick(&bytes);
-                if random.below(3) == 0 { disk.spoil(path, at) } else { disk.flip(path, at) }.unwrap();
+                let is_unreadable = random.below(3) == 0 || round >= rounds;
+                if is_unreadable { disk.spoil(path, at) } else { disk.flip(path, at) }.unwrap();
+                is_correctable &= !is_unreadable;
                 (1..wrong_bytes).for_each(|more| disk.flip(path, at + more).unwrap());
             }
             // Nothing can stand in for both copies of the catalog.
@@ -202,15 +205,15 @@ fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
                 Err(Error::EditsLost(named)) => {
                     let unnamed = lost.find(|key| !is_named(&named, str::from_utf8(key).unwrap()));
                     assert_eq!(unnamed, None, "round {round}: {named}");
-                    losses += 1;
+                    assert!(!is_correctable, "round {round}: {named}");
+                    losses += usize::from(round < rounds);
                     split_losses += usize::from(named.contains(", and to "));
                 }
                 told => assert_eq!((told.unwrap(), lost.next()), ((), None), "round {round}"),
             }
         }
         println!("{losses} rounds lost keys, {split_losses} of them in several ranges");
-        // One wrong byte is corrected.
-        assert!(losses > rounds / 10 && (split_losses > 0 || wrong_bytes == 1));
+        assert!(losses > rounds / 10 && split_losses > 0);
     }
 }
 

@@ -15,19 +15,19 @@ impl Store {
     /// Writes and collections go on meanwhile. The copy shares no file with this store, and does not
     /// open until it is whole and durable. If any node is damaged, no copy is left.
     pub fn back_up(&self, dir: &Path) -> Result<Store> {
-        self.back_up_as_of(self.session()?, dir)
+        self.back_up_as_of(self.session()?, dir, Batch::default())
     }
 
-    /// [`back_up`](Store::back_up), of what one of its sessions reads.
-    pub fn back_up_as_of(&self, session: Session, dir: &Path) -> Result<Store> {
+    /// [`back_up`](Store::back_up), of what one of its sessions reads. The copy has `changes` from the start.
+    pub fn back_up_as_of(&self, session: Session, dir: &Path, mut changes: Batch) -> Result<Store> {
         let log = &self.core.log;
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
-            let (mut walk, mut left_out) = (Walk::marking(&self.core), Batch::default());
+            let mut walk = Walk::marking(&self.core);
             walk.mark(&session.catalog().fold.trees())?;
             let aside = SetAside::read(&session)?;
             for item in session.scan(&[]) {
                 let (name, record) = item?;
-                if aside.holds(&name, &record) { left_out.remove(name) } else { walk.mark(&record.trees)? }
+                if aside.holds(&name, &record) { changes.remove(name) } else { walk.mark(&record.trees)? }
             }
             for (&id, live) in &walk.into_marks()?.0 {
                 if !copy_live(&self.core, directory, id, live, Haste::Full)? {
@@ -39,8 +39,8 @@ impl Store {
             }
             crate::usage::record_baseline(directory)?;
             let mut catalog = session.catalog().clone();
-            if !left_out.is_empty() {
-                catalog.apply(catalog.admit(&session, left_out)?);
+            if !changes.is_empty() {
+                catalog.apply(catalog.admit(&session, changes)?);
             }
             Ok((log.shared.get(Word::NextSegment), catalog))
         })

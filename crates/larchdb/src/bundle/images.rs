@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::{CommitId, HeldCommit, Sight, tables};
 use crate::names::is_shared;
 use crate::replica::copies::{CopyCheck, have_same_start, life};
+use crate::replica::rescue::stand_ins::has_a_stand_in;
 use crate::replica::{HeadEdit, current, held};
 use crate::{Replica, Result};
 
@@ -70,7 +71,7 @@ impl Replica {
         for commit in carried {
             if !tables::COMMITS.has(&session, &commit.id)?
                 && !ledger.lists(&session, commit.id)?
-                && (is_image && is_local_work(commit, maker) || repeats_saves(&session, commit)?)
+                && (is_image && is_local_work(commit, maker) || repeats_saves(&session, commit, carried)?)
             {
                 let mut edit = HeadEdit::begin(self, self.default_branch())?;
                 edit.keep_sides_against(commit)?;
@@ -86,17 +87,20 @@ fn is_local_work(held: &HeldCommit, author: &str) -> bool {
 }
 
 /// Whether a commit that is here had sealed the same saves before `new` did.
-fn repeats_saves(session: &Session, new: &HeldCommit) -> Result<bool> {
+fn repeats_saves(session: &Session, new: &HeldCommit, carried: &[HeldCommit]) -> Result<bool> {
     let (commit, made) = (&new.commit, &new.commit.summary);
     if commit.is_format_1() || !is_shared(&made.branch) {
         return Ok(false);
     }
+    let was_rescued = |id| has_a_stand_in(session, current(session)?.mainline.ledger, carried, id);
     for item in tables::COMMITS.starting_with(session, &commit.height.to_be_bytes()) {
-        let other = item?.1.commit;
+        let (id, HeldCommit { commit: other, .. }) = item?;
         // A write-off is made beside the branch, and seals nothing.
         if have_same_start(&other.summary, made)
             && other.summary.sealed() <= made.sealed()
             && other.writes_off.is_empty()
+            && !was_rescued(id)?
+            && !was_rescued(new.id)?
         {
             return Ok(true);
         }

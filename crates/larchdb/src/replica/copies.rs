@@ -265,6 +265,7 @@ impl Replica {
     pub(super) fn finish_backup(&self) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         LIFE.set(&mut batch, &(), &Life { id: life(&session)?, place: None });
+        crate::tables::UNFINISHED_BACKUP.remove(&mut batch, &());
         Ok(session.commit(batch)?)
     }
 }

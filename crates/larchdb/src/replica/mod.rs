@@ -90,7 +90,7 @@ pub use watch::{Changed, Watch};
 
 pub(crate) use crate::history::held;
 use crate::history::{BranchHead, Retained, plain_record, tables};
-use crate::tables::IDENTITY;
+use crate::tables::{IDENTITY, UNFINISHED_BACKUP};
 use crate::{Environment, Error, Result, names, threads};
 
 plain_record!(Identity);
@@ -172,6 +172,10 @@ impl Replica {
         let identity =
             IDENTITY.get(&store.session()?, &())?.ok_or_else(|| Error::UnfinishedClone(dir.into()))?;
         identity.certificate.require_enforced()?;
+        if rescue::unless_damaged(UNFINISHED_BACKUP.has(&store.session()?, &()))? == Some(true) {
+            let advice = "delete it, and back up again";
+            return Err(Error::Invalid(format!("the backup in {} is unfinished; {advice}", dir.display())));
+        }
         let replica = Replica::assemble(environment, dir, store, identity);
         replica.note_place_after_upgrade()?;
         // A replica must open for repair whatever is damaged.

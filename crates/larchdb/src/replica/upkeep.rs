@@ -2,11 +2,11 @@
 
 use std::path::{Path, absolute};
 
-use larch_store::{Damage, OnProgress, Salvaged, Store};
+use larch_store::{Batch, Damage, OnProgress, Salvaged, Store};
 use larch_tree::Hash;
 
 use super::{Replica, copies, rescue};
-use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE};
+use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged};
 use crate::{Environment, Error, Result};
 
 /// What [`Replica::verify`] found.
@@ -40,7 +40,11 @@ impl Replica {
 
     /// Copies the store as of a moment that suits a backup.
     pub(super) fn copy_store(&self, dir: &Path) -> Result<Store> {
-        let copy = || Ok::<_, Error>(self.store().back_up_as_of(self.moment_for_backup()?, dir)?);
+        let copy = || {
+            let mut unfinished = Batch::default();
+            UNFINISHED_BACKUP.set(&mut unfinished, &(), &());
+            Ok::<_, Error>(self.store().back_up_as_of(self.moment_for_backup()?, dir, unfinished)?)
+        };
         let can_do_without = || self.store().verify().is_ok_and(|it| self.gets_round(&it.damaged));
         copy().or_else(|error| if error.is_on_this_disk() && can_do_without() { copy() } else { Err(error) })
     }
@@ -67,10 +71,19 @@ impl Replica {
             batch
         };
         let mut salvaged = Store::salvage(environment.disk.clone(), dir, on_loss)?;
-        let store = Store::open(environment.disk.clone(), dir)?;
-        salvaged.mended_catalog = store.mend_catalog()?;
-        if salvaged.lost_commits && IDENTITY.has(&store.session()?, &())? {
-            drop(store);
+        let open = || Store::open(environment.disk.clone(), dir);
+        salvaged.mended_catalog = open()?.mend_catalog()?;
+        if !IDENTITY.has(&open()?.session()?, &())? {
+            return Ok(salvaged);
+        }
+        if salvaged.lost_nodes
+            && !salvaged.lost_commits
+            && Replica::open_in(environment.clone(), dir)?.still_needs_lost_nodes()?
+        {
+            let again = Store::salvage_from_lost_nodes(environment.disk.clone(), dir, on_loss)?;
+            salvaged.lost_commits = again.lost_commits;
+        }
+        if salvaged.lost_commits {
             let replica = Replica::open_in(environment, dir)?;
             replica.take_back_set_aside()?;
             let session = replica.session()?;
@@ -82,5 +95,17 @@ impl Replica {
             }
         }
         Ok(salvaged)
+    }
+
+    /// A lone depot's newest nodes are nowhere else. It lets go of what it can do without, and says if that is not enough.
+    fn still_needs_lost_nodes(&self) -> Result<bool> {
+        if !self.is_depot() || self.roster(&self.session()?)?.depots().nth(1).is_some() {
+            return Ok(false);
+        }
+        let damaged = self.store().verify()?.damaged;
+        if damaged.iter().any(|damage| !if_damaged(&damage.record).is_spare()) {
+            return Ok(true);
+        }
+        self.drop_damaged_spares(&damaged).map(|()| false)
     }
 }

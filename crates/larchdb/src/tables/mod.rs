@@ -169,6 +169,8 @@ schema! {
     STEPS_DONE = "migrated", () => u64;
     /// What tells the replica from a copy of it. One of format 1 has none until it is first written.
     LIFE = "life", () => copies::Life;
+    /// In a backup, until it has been verified. It does not open meanwhile.
+    UNFINISHED_BACKUP = "unfinished-backup", () => ();
     /// How long this replica keeps old versions and changes.
     SETTINGS = "settings", () => Settings;
     /// The settings that depots make for the whole fleet.

@@ -125,6 +125,39 @@ fn a_revert_of_the_second_of_two_lost_commits_leaves_the_first() {
     assert_eq!(KEYS.map(|n| sides(&depot, &key(n))), [0; 3].map(|_| settled("wrong")));
 }
 
+#[test]
+fn a_revert_of_the_stand_in_holds_without_its_van() {
+    let (sound, _, nodes) = after_a_wrong_commit();
+    let disks = sound.copy();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    bundle_without(&disks.van, &van, &nodes);
+    bundle(&van, &depot).unwrap();
+    let writes = main_of(&depot).history(key(7)).unwrap().writes;
+    let stand_in = writes.iter().find(|write| write.entry.summary.message.contains("saved again")).unwrap();
+    home(&depot).revert(&stand_in.entry.id.to_string()).unwrap();
+    assert_eq!(KEYS.map(|n| sides(&depot, &key(n))), KEYS.map(|n| settled(noise(n, 64))));
+}
+
+#[test]
+fn a_value_that_was_saved_after_a_revert_outlives_the_rescue_of_that_revert() {
+    let (sound, wrong, _) = after_a_wrong_commit();
+    let (depot, van, start) = (open(&sound.depot), open(&sound.van), frames(&sound.van).len());
+    home(&van).revert(&wrong.to_string()).unwrap();
+    bundle(&van, &depot).unwrap();
+    let of_the_revert = nodes_since(&sound.van, start).len();
+    commit_edit(&home(&van), Edit::put(key(7), "wrong"));
+    let nodes = nodes_since(&sound.van, start);
+    for (first, end) in (0..of_the_revert).flat_map(|first| [(first, of_the_revert), (first, nodes.len())]) {
+        println!("nodes {first} to {end}");
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        bundle_without(&disks.van, &van, &nodes[first..end]);
+        night(&van, &serve(&depot, &[]).address);
+        assert!(sides(&depot, &key(7)).contains(&Some("wrong".into())));
+        assert_eq!(sides(&depot, &key(150)), settled(noise(150, 64)));
+    }
+}
+
 /// The van takes a mainline, and does some `work` on it. Then each part of the log that holds that mainline is lost in turn.
 fn after_losing_a_mainline(work: impl Fn(&Replica), check: impl Fn(&Replica, &Replica)) {
     let disks = Disks::new();
@@ -155,6 +188,7 @@ fn what_the_crew_corrects_after_a_salvage_stays_corrected() {
             commits.then(|| home(van).commit("").unwrap());
         };
         after_losing_a_mainline(work, |van, depot| {
+            _ = van.report_lost_edits();
             let crew = home(van).resolving();
             // Saves in a node that only the lost mainline leads to are named, and the crew has not seen them.
             if ["gone", "note"].iter().any(|key| text(&crew.snapshot().unwrap(), key).is_none()) {

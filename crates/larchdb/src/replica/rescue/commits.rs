@@ -84,7 +84,8 @@ impl Replica {
         if is_waiting {
             return Ok(());
         }
-        let mut keys = replaced.map_or(Tree::EMPTY, |replaced| replaced.keys);
+        let known = replaced.map_or(Tree::EMPTY, |replaced| replaced.keys);
+        let mut keys = known;
         for batch in batches(change.updates(&session), Update::weight) {
             let (batch, mut more) = (batch?, Vec::new());
             let states = working.states(&session, &batch.iter().map(|it| it.key.clone()).collect_vec())?;
@@ -94,6 +95,12 @@ impl Replica {
                 }
             }
             keys = keys.apply(&session, more)?;
+        }
+        if let Some(held) = tables::COMMITS.get(&session, &id)?.or(COMMITS_ASIDE.get(&session, &id)?) {
+            let fresh = keys
+                .apply(&session, known.range(&session, KeyRange::ALL).map_ok(|(key, _)| Edit::delete(key)))?;
+            let withdrawn = withdrawn_for_good(&session, &[held], fresh)?;
+            edit.join_put_backs(Change { after: working, ..change }, change.before, &[change], withdrawn)?;
         }
         REPLACED.set(&mut edit.batch, &id, &Replaced { keys });
         UNREAD_COMMITS.remove(&mut edit.batch, &id);
@@ -297,6 +304,28 @@ pub(super) fn keys_of(
         }
     }
     Ok(keys)
+}
+
+/// Those of `keys` on which a `spoilt` commit may withdraw the write of a sound one. That is final if it turns up, so a
+/// value which the crew has saved again since needs a write of its own, although the sound commit seems to hold it.
+pub(super) fn withdrawn_for_good(session: &Session, spoilt: &[HeldCommit], keys: Tree) -> Result<Tree> {
+    let replaced = [REPLACED.keys(session)?, spoilt.iter().map(|held| held.id).collect()].concat();
+    let read = || {
+        let mut found = Tree::EMPTY;
+        for held in spoilt {
+            let mut marked = Vec::new();
+            for item in held.marks.range(session, KeyRange::ALL) {
+                let (key, mark) = item?;
+                let is_of_a_sound_one = Mark::read(&mark).targets().iter().any(|id| !replaced.contains(id));
+                if is_of_a_sound_one && keys.get(session, &key)?.is_some() {
+                    marked.push(Ok(Edit::put(key, "")));
+                }
+            }
+            found = found.apply(session, marked)?;
+        }
+        Ok(found)
+    };
+    Ok(unless_damaged(read())?.unwrap_or(keys))
 }
 
 fn gaps_in(session: &Session, Change { before, after }: Change) -> Result<Vec<Gap>> {

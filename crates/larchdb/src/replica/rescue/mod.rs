@@ -10,7 +10,8 @@ mod ranges;
 pub(crate) mod salvage;
 pub(crate) mod set_aside;
 mod spare;
-pub(super) mod stand_ins;
+pub(crate) mod stand_ins;
+mod untold;
 mod within;
 
 use std::ops::Bound;
@@ -18,13 +19,14 @@ use std::ops::Bound;
 use commits::{keys_of, pending_on_others, sort_commits};
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::KeyRange;
+use larch_tree::{KeyRange, Tree};
 pub(super) use ranges::unreadable;
 use ranges::{Gap, around};
 use set_aside::Origin;
 
 pub(crate) use self::commits::{Replaced, Unread};
 pub(crate) use self::spare::UnreadRecord;
+pub(crate) use self::untold::Untold;
 use super::{HeadEdit, Replica, undo};
 use crate::history::{BranchHead, Change, HeldCommit, Update, Version, plain_record, tables};
 use crate::tables::{COMMITS_ASIDE, LOST, REPLACED, UNASKED, UNREAD_COMMITS};
@@ -123,9 +125,11 @@ impl Replica {
         }
         let (mut named, saves) = (gaps.clone(), Change { before: old.sealed, after: old.working });
         let originals = if edit.is_home() { stand_ins::originals_of(&session, &spoilt)? } else { Vec::new() };
+        let changes = spoilt.iter().map(|held| held.change).chain([saves, work]).collect_vec();
+        let mut withdrawn = Tree::EMPTY;
         if !originals.is_empty() {
-            let changes = spoilt.iter().map(|held| held.change).chain([work, saves]);
-            let replaced = Replaced { keys: keys_of(&session, changes, &gaps)? };
+            let replaced = Replaced { keys: keys_of(&session, changes.iter().copied(), &gaps)? };
+            withdrawn = commits::withdrawn_for_good(&session, &spoilt, replaced.keys)?;
             spoilt.iter().for_each(|held| REPLACED.set(&mut edit.batch, &held.id, &replaced));
             // Their changes tell what the stand-in only repeats, if they can be read or fetched by then.
             for held in &spoilt {
@@ -159,6 +163,7 @@ impl Replica {
             if edit.head.working == working {
                 edit.seal_stand_in(&originals)?;
             }
+            edit.join_put_backs(Change { after: working, ..work }, work.before, &changes, withdrawn)?;
             edit.finish()?;
         }
         Ok(())

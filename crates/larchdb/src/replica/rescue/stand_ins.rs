@@ -4,7 +4,9 @@
 //! each key: the original, unless others have reverted or replaced it. Only the author chooses, so no key loses both.
 //!
 //! That may be days later, or never. So a stand-in's message names its originals, and a depot that merges a revert of
-//! one withdraws the same writes of the stand-in.
+//! one withdraws the same writes of the stand-in, and the other way round.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -27,8 +29,23 @@ fn named(summary: &Summary) -> impl Iterator<Item = &str> {
     summary.message.strip_prefix(MESSAGE).into_iter().flat_map(str::split_whitespace)
 }
 
+fn heights_named(summary: &Summary) -> impl Iterator<Item = u32> {
+    named(summary).filter_map(|id| id.split_once('-')?.0.parse().ok())
+}
+
 fn names(summary: &Summary, id: CommitId) -> bool {
     named(summary).contains(id.short().as_str())
+}
+
+/// Whether one of `commits`, or one in `ledger`, stands in for `id`. Its author has then made other commits of that height.
+pub fn has_a_stand_in(
+    session: &Session,
+    ledger: Ledger,
+    commits: &[HeldCommit],
+    id: CommitId,
+) -> Result<bool> {
+    Ok(commits.iter().any(|held| names(&held.commit.summary, id))
+        || concerning(session, ledger, id.height)?.iter().any(|(_, summary)| names(summary, id)))
 }
 
 /// The `spoilt` commits, and those that they stood in for.
@@ -74,10 +91,11 @@ impl Arrived {
 }
 
 impl HeadEdit<'_> {
-    /// Commits the branch's saves, which are nothing but the edits of `originals` and the saves after those.
+    /// Commits the branch's saves, which are nothing but the edits of `originals` and the saves after those. It
+    /// does so even if there are none, since the commit also tells depots that its author is no disk image.
     pub(super) fn seal_stand_in(&mut self, originals: &[CommitId]) -> Result<()> {
         let names = originals.iter().take(MOST_NAMED).map(CommitId::short).join(" ");
-        self.seal(&format!("{MESSAGE} {names}")).map(drop)
+        self.commit(&format!("{MESSAGE} {names}"), Vec::new()).map(drop)
     }
 
     /// The keys on which each stand-in gives way, because it only repeats an original that others have reverted or
@@ -121,8 +139,8 @@ impl HeadEdit<'_> {
     }
 }
 
-/// For a depot that has merged `step` into `ledger`. Where that has brought a stand-in and a revert of its original
-/// together, it notes the writes that the stand-in repeats, for [`withdraw_replaced`](HeadEdit::withdraw_replaced).
+/// For a depot that has merged `step` into `ledger`. Where that has brought a stand-in, its original and a revert of either
+/// together, it notes the writes that the other repeats, for [`withdraw_replaced`](HeadEdit::withdraw_replaced).
 pub fn carry_reverts_over(
     session: &Session,
     batch: &mut Batch,
@@ -131,14 +149,30 @@ pub fn carry_reverts_over(
 ) -> Result<()> {
     let mut heights = Vec::new();
     for held in step {
-        heights
-            .extend(named(&held.commit.summary).filter_map(|id| id.split_once('-')?.0.parse::<u32>().ok()));
+        heights.extend(heights_named(&held.commit.summary));
         heights.extend(target_of(session, held)?.map(|id| id.height));
     }
     let Some(lowest) = heights.into_iter().min() else { return Ok(()) };
     let merged = concerning(session, ledger, lowest)?;
+    let mut due = BTreeMap::new();
+    let mut add = |id: CommitId, keys: Tree| {
+        let stored = REPLACED.get(session, &id)?.map(|it| it.keys);
+        let keys = union(session, due.get(&id).copied().or(stored).unwrap_or(Tree::EMPTY), keys)?;
+        REPLACED.set(batch, &id, &Replaced { keys });
+        due.insert(id, keys);
+        Ok::<_, crate::Error>(())
+    };
     let is_new = |id: &CommitId| step.iter().any(|held| held.id == *id);
     for (id, summary) in merged.iter().filter(|(_, it)| named(it).next().is_some()) {
+        for revert in step {
+            if target_of(session, revert)? == Some(*id) {
+                let keys = revert.marks.range(session, KeyRange::ALL).map_ok(|(key, _)| Edit::put(key, ""));
+                let keys = Tree::EMPTY.apply(session, keys)?;
+                for original in merged_originals(session, ledger, summary)? {
+                    add(original, keys)?;
+                }
+            }
+        }
         let mut originals = Vec::new();
         for (revert, _) in merged.iter().filter(|(other, it)| is_revert(it) && (is_new(id) || is_new(other)))
         {
@@ -164,11 +198,18 @@ pub fn carry_reverts_over(
             }
             Ok(None)
         };
-        let keys = keys_where(session, &held(session, *id)?, &mut repeated)?;
-        let earlier = REPLACED.get(session, id)?.map_or(Tree::EMPTY, |it| it.keys);
-        REPLACED.set(batch, id, &Replaced { keys: union(session, keys, earlier)? });
+        add(*id, keys_where(session, &held(session, *id)?, &mut repeated)?)?;
     }
     Ok(())
+}
+
+fn merged_originals(session: &Session, ledger: Ledger, stand_in: &Summary) -> Result<Vec<CommitId>> {
+    let of_its_heights =
+        heights_named(stand_in).dedup().flat_map(|height| ledger.commits(session, &height.to_be_bytes()));
+    of_its_heights
+        .filter_ok(|(id, it)| names(stand_in, *id) && it.author == stand_in.author)
+        .map_ok(|(id, _)| id)
+        .collect()
 }
 
 /// The update's new state, without the sides that a join has only kept.

@@ -33,6 +33,8 @@ pub struct Salvaged {
     pub rebuilt_head: bool,
     /// Whether commits were lost. The store then holds the state from before the first of them.
     pub lost_commits: bool,
+    /// Whether nodes were lost with a part of the log. [`Store::verify`] names those that are still needed.
+    pub lost_nodes: bool,
     /// Whether nodes of the catalog were mended afterwards, by [`Store::mend_catalog`]. That loses nothing.
     pub mended_catalog: bool,
     /// The damaged log as it was found, if it had to be replaced.
@@ -49,6 +51,25 @@ impl Store {
     pub fn salvage(
         disk: Arc<dyn Disk>,
         dir: &Path,
+        on_loss: impl FnOnce(Later) -> Batch,
+    ) -> Result<Salvaged> {
+        Store::salvage_doubting(disk, dir, false, on_loss)
+    }
+
+    /// [`salvage`](Store::salvage), for when the nodes that one has found lost are needed and nothing can mend them.
+    /// The commits that came after the first of them count as those after a lost commit.
+    pub fn salvage_from_lost_nodes(
+        disk: Arc<dyn Disk>,
+        dir: &Path,
+        on_loss: impl FnOnce(Later) -> Batch,
+    ) -> Result<Salvaged> {
+        Store::salvage_doubting(disk, dir, true, on_loss)
+    }
+
+    fn salvage_doubting(
+        disk: Arc<dyn Disk>,
+        dir: &Path,
+        doubts_blanks: bool,
         on_loss: impl FnOnce(Later) -> Batch,
     ) -> Result<Salvaged> {
         let directory = &Directory::new(disk, dir);
@@ -70,7 +91,7 @@ impl Store {
                 _ => newest_log(directory, acknowledged)?,
             };
             let durable = acknowledged.max(named).map_or(start, |latest| latest.max(start));
-            salvaged = mend_log(directory, start, durable, on_loss)?;
+            salvaged = mend_log(directory, start, durable, doubts_blanks, on_loss)?;
             salvaged.rebuilt_head = named != Some(start);
             // Until `acknowledged` goes, the store may still report the loss.
             replace(directory, HEAD, |draft| directory.overwrite(draft, Access::CreateNew, &start))?;
@@ -99,6 +120,7 @@ fn mend_log(
     directory: &Directory,
     start: Position,
     acknowledged: Position,
+    doubts_blanks: bool,
     on_loss: impl FnOnce(Later) -> Batch,
 ) -> Result<Salvaged> {
     let name = start.log.name();
@@ -113,7 +135,7 @@ fn mend_log(
     let needed_copy = restore_first_frame(directory, start, &mut found);
     let marked = start.at(Survey::of_bytes(&found, start).durable);
     let durable = if acknowledged.log == start.log { acknowledged.max(marked) } else { marked };
-    let mut remains = Remains::of(&found, durable)?
+    let mut remains = Remains::of(&found, durable, doubts_blanks)?
         .ok_or_else(|| directory.corrupt(&name, "its first frame is unreadable"))?;
 
     let is_short = start.at(remains.reached) < durable;
@@ -122,12 +144,13 @@ fn mend_log(
     let damage = remains.first_damage.or((is_short || has_gaps || needed_copy).then_some(remains.reached));
     let keep = |offset| keep_log(directory, start.at(offset), whole.as_deref());
     let damaged_log = damage.map(keep).transpose()?;
+    let lost_nodes = remains.has_blanks || remains.has_skipped();
     if lost_commits || damage.is_some() {
         let batch = lost_commits.then(|| on_loss(remains.later.take().unwrap_or_default()));
         let bytes = remains.finish(batch.unwrap_or_default())?;
         replace(directory, &name, |draft| write_new(directory, draft, &bytes))?;
     }
-    Ok(Salvaged { lost_commits, damaged_log, ..Salvaged::default() })
+    Ok(Salvaged { lost_commits, lost_nodes, damaged_log, ..Salvaged::default() })
 }
 
 /// Puts the copy of the log's first frame in place of an unsound one, and says whether it did.

@@ -33,13 +33,17 @@ pub(super) struct Remains {
     pub first_damage: Option<u32>,
     /// Whether something was passed over, and no later commit has shown by its number that none was in it.
     pub may_lack_commit: bool,
+    /// Whether a node was lost with its frame.
+    pub has_blanks: bool,
+    /// Whether a commit after such a node counts as one after a lost commit.
+    doubts_blanks: bool,
     /// What the commits after a lost one say.
     pub later: Option<Later>,
 }
 
 impl Remains {
     /// What lies past `durable` may be torn, so it counts only as far as it is sound. `None` without a first frame.
-    pub fn of(found: &[u8], durable: Position) -> Result<Option<Remains>> {
+    pub fn of(found: &[u8], durable: Position, doubts_blanks: bool) -> Result<Option<Remains>> {
         let mut remains = Remains {
             bytes: Vec::new(),
             cursor: Cursor::start(durable.log),
@@ -51,6 +55,8 @@ impl Remains {
             reached: 0,
             first_damage: None,
             may_lack_commit: false,
+            has_blanks: false,
+            doubts_blanks,
             later: None,
         };
         let (mut at, mut chain) = (0, Some(0));
@@ -78,6 +84,11 @@ impl Remains {
         Ok((remains.reached > 0).then_some(remains))
     }
 
+    /// Whether a stretch was passed over after the last node, so that nothing tells if it held any.
+    pub fn has_skipped(&self) -> bool {
+        self.skipped > 0
+    }
+
     fn take(&mut self, kind: Kind, body: &[u8]) -> Result<bool> {
         match kind {
             Kind::Node => Ok(self.take_node(body).is_some()),
@@ -103,7 +114,9 @@ impl Remains {
         self.named_nodes = self.nodes + self.skipped / HEADER;
         let follows = update.sequence <= self.sequence + 1
             && update.fold.is_none_or(|fold| fold.sequence <= self.sequence);
-        if self.bytes.is_empty() || follows && self.later.is_none() {
+        if self.bytes.is_empty()
+            || follows && self.later.is_none() && !(self.doubts_blanks && self.has_blanks)
+        {
             self.may_lack_commit &= update.sequence == 0;
             self.sequence = self.sequence.max(update.sequence);
             self.bytes.extend(commit_frame(&mut self.cursor, 0, next_segment, update)?);
@@ -117,6 +130,7 @@ impl Remains {
     fn write_node(&mut self, body: &[u8]) {
         self.cursor.write(&mut self.bytes, Kind::Node, 0, |out| out.extend(body));
         self.nodes += 1;
+        self.has_blanks |= body == BLANK;
     }
 
     fn fill_to(&mut self, nodes: usize) {

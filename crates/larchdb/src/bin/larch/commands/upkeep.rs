@@ -162,19 +162,24 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
 }
 
 pub fn salvage(context: &mut Context) -> Result<()> {
-    let Salvaged { rebuilt_head, lost_commits, mended_catalog, damaged_log } =
+    let Salvaged { rebuilt_head, lost_commits, lost_nodes, mended_catalog, damaged_log } =
         Replica::salvage(context.dir())?;
     let copy = damaged_log.map(|path| path.display().to_string());
     let row = || {
         Row::new()
             .with("rebuilt_head", rebuilt_head)
             .with("lost_saves", lost_commits)
+            .with("lost_nodes", lost_nodes)
             .with("damaged_log", copy.clone())
     };
     context.out.emit(row, || match (lost_commits, rebuilt_head) {
         (true, _) => {
             "The replica opens again, but may lack saves that were in the lost part of its log. Run \
             `larch verify`, and then sync: whatever a peer had taken comes back"
+        }
+        (false, _) if lost_nodes => {
+            "The replica opens again with all its records, but data may have been in the lost part of its log. Run \
+            `larch verify`, and mend any damage from a peer"
         }
         (false, true) => "Made the file `head` again; no save is known to be lost",
         (false, false) if mended_catalog || copy.is_some() => "Mended the replica's records; no save is lost",

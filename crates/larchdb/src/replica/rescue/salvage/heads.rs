@@ -118,7 +118,8 @@ impl Replica {
         for (name, put_backs) in unfinished {
             let finish = || {
                 let mut edit = HeadEdit::begin(self, &name)?;
-                unless_damaged(edit.join_put_backs(&put_backs))?;
+                let PutBacks { later, shown, changes, touched, .. } = &put_backs;
+                unless_damaged(edit.join_put_backs(*later, *shown, changes, *touched))?;
                 unless_damaged(edit.note_joined(&put_backs))?;
                 HEADS_ASIDE.remove(&mut edit.batch, &name);
                 edit.finish()
@@ -252,21 +253,19 @@ impl HeadEdit<'_> {
         }
         let done = origin.done.range(&session, KeyRange::ALL).map_ok(|(key, _)| Edit::delete(key));
         let touched = keys_of(&session, changes.iter().copied(), &[])?.apply(&session, done)?;
-        let _holding = session.clone();
-        self.join_put_backs(&PutBacks {
-            later: part,
-            shown,
-            changes,
-            touched,
-            originals: Vec::new(),
-            _holding,
-        })?;
+        self.join_put_backs(part, shown, &changes, touched)?;
         union(&session, origin.done, touched)
     }
 
     /// A key that was put back, to what mainline has or the branch had `shown`, is in no net change. So where one
     /// of `changes` had another value for a `touched` key, the value that `later` ended with is committed as a join.
-    fn join_put_backs(&mut self, PutBacks { later, shown, changes, touched, .. }: &PutBacks) -> Result<()> {
+    pub(in super::super) fn join_put_backs(
+        &mut self,
+        later: Change,
+        shown: Version,
+        changes: &[Change],
+        touched: Tree,
+    ) -> Result<()> {
         let session = self.session.clone();
         let (mut joins, mut marks) = (Change::default(), Tree::EMPTY);
         let keys = touched.range(&session, KeyRange::ALL).map_ok(|(key, _)| key);
@@ -295,12 +294,7 @@ impl HeadEdit<'_> {
         if !marks.is_empty() {
             self.seal("")?;
             let joins = Measured { change: joins, counts: joins.counts(&session)?, bulk: false };
-            self.commit_measured(
-                "Keys that were put back before a part of the log was lost",
-                Vec::new(),
-                joins,
-                marks,
-            )?;
+            self.commit_measured("Keys that were put back before damage", Vec::new(), joins, marks)?;
         }
         Ok(())
     }

@@ -1,0 +1,15 @@
+# D39. After a lost sector, `salvage` said that no save was lost, and a lone depot never synced again
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One sector of a lone depot's log was zeroed. `salvage` said "no save is lost", `verify` exited with 8, and every van's `sync` with 7.
+
+**Cause.** The sector held only nodes, of the newest mainline or of a merged commit. No commit of the log was lost, so all its records were believed.
+A mend needs a peer, and no van had those nodes yet.
+
+**Fix.** Where nodes were lost, a lone depot's salvage verifies it. If a record that it cannot do without is damaged, the log is cut at the first lost node
+as at a lost commit, and what came after is merged again. Otherwise the damaged records are set aside. Any other replica is told to verify and mend.
+
+**Test.** `a_lone_depot_makes_again_the_nodes_that_a_sector_took` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`. The tester's sweep failed at such sectors before the fix.
+
+**Cost.** That salvage reads the whole replica, and the depot is then like a restored copy. A node that is ruined while its log still opens needs a peer or a backup, as before.

@@ -1,0 +1,13 @@
+# D42. A depot took a rescue's stand-in for a disk image's commit
+
+**Found by** the author of another fix, whose run of D30's tests failed, and by a tester. The fix of S41 brought it in.
+
+**How it showed.** A rescue came in the same second as the first save of the commit that it dropped. Every key of the stand-in became a conflict.
+
+**Cause.** Two commits of one height whose saves began together were taken as proof of an image. A rescue also makes a second commit of that height.
+
+**Fix.** A commit that a stand-in names is no such proof. A rescue makes its stand-in even if that is empty, so that the crew's next commit is covered too.
+
+**Tests.** Those of D30 and D36 in `crates/larchdb/tests/no_damage/saved_again.rs` failed without it.
+
+**Cost.** An empty commit, where a rescue can read nothing.
