@@ -207,6 +207,29 @@ mod full_for_a_while {
     }
 
     #[test]
+    fn saves_that_cannot_be_sealed_cost_a_download_only_if_the_disk_stays_full() {
+        const SAVED: usize = 12;
+        for (stays_full, event) in [(false, "the download goes on"), (true, "downloads give way")] {
+            rehearse(plan, 0..2, event, async |world, _| {
+                fill_in_mid_step(world).await;
+                // More than the reserve has room to copy.
+                world.borrow_mut().leave_room(VAN, None);
+                world.borrow_mut().save_photos(VAN, SAVED, MEGABYTE).unwrap();
+                world.borrow_mut().work(VAN, Task::Collect);
+                world.borrow_mut().leave_room(VAN, Some(0));
+                if stays_full {
+                    until(world, "the saves have not left", |it| it.has_work_of(0, VAN)).await;
+                } else {
+                    sleep(Duration::from_secs(4)).await;
+                    assert_eq!(trace::count("path: downloads give way"), 0);
+                    assert_eq!(trace::count("path: saves are sealed as whole versions"), 0);
+                }
+                world.borrow_mut().leave_room(VAN, None);
+            });
+        }
+    }
+
+    #[test]
     fn a_server_frees_its_download_when_the_disk_stays_full() {
         rehearse(plan, 0..6, "downloads give way", async |world, _| {
             fill_in_mid_step(world).await;

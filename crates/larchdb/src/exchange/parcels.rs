@@ -165,6 +165,13 @@ pub fn is_too_full_for_downloads(replica: &Replica) -> Result<bool> {
     Ok(is_full(&replica.store().usage()?, downloaded))
 }
 
+/// Whether the disk is full, and a server or a sync is waiting to see if it stays so before its downloads give way.
+pub fn is_sparing_downloads(replica: &Replica) -> Result<bool> {
+    Ok(is_too_full_for_downloads(replica)?
+        && !downloads(replica, &open_shelf(replica)?)?.is_empty()
+        && Lock::Downloads.try_take(replica.store())?.is_none())
+}
+
 /// Frees the room of all unfinished downloads, if the disk is full.
 pub fn give_way_if_full(replica: &Replica) -> Result<()> {
     if is_too_full_for_downloads(replica)? && replica.despite_full_disk(|| give_up_downloads(replica))? {

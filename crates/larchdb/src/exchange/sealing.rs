@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use larch_store::{BorrowedRoom, Session};
 
-use super::parcels::give_way_if_full;
+use super::parcels::{give_way_if_full, is_sparing_downloads};
 use crate::history::{Change, tables};
 use crate::replica::{HeadEdit, Locked, held};
 use crate::{Replica, Result};
@@ -51,6 +51,10 @@ impl Replica {
         }
         if let Some(room) = Some(self.with_reserve(copy_bytes)?).filter(|room| room.may_copy) {
             return Ok(room);
+        }
+        // Within seconds the room is back or the downloads have given way, and whole versions would be kept for good.
+        if is_sparing_downloads(self)? {
+            return Err(larch_store::Error::Full.into());
         }
         _ = give_way_if_full(self).map_err(note);
         self.with_reserve(copy_bytes)
