@@ -83,6 +83,20 @@ impl World {
 }
 
 impl Driver {
+    /// Whether the van has heard that an operator wrote the commit off, has nothing of it to send, and has tagged its values.
+    /// The branch then shows it only until it next follows mainline.
+    fn has_given_up(&self, world: &World, index: usize, id: CommitId) -> Checked<bool> {
+        let mut is_tagged = false;
+        for tag in self.replica.tags()?.iter().filter(|tag| tag.starts_with("before-write-off-")) {
+            for entry in self.replica.snapshot(tag)?.log()? {
+                is_tagged |= entry?.id == id;
+            }
+        }
+        let has_heard =
+            world.history.written_off.contains(&id) && !world.machines[index].known.commits.contains(&id);
+        Ok(has_heard && is_tagged && !holds(&self.replica, id))
+    }
+
     /// Says whether the wait is over.
     fn look(&mut self, world: &World, index: usize) -> Checked<bool> {
         let van = &world.machines[index];
@@ -108,7 +122,10 @@ impl Driver {
             let depot = &world.machines[*at];
             depot.is_ailing || depot.replica.as_ref().is_none_or(|replica| holds(replica, id))
         };
-        let only_here = self.owed.0.intersection(&own).find(|id| !depots.iter().any(|at| is_at(at, **id)));
+        let mut only_here = None;
+        for &id in self.owed.0.intersection(&own).filter(|id| !depots.iter().any(|at| is_at(at, **id))) {
+            only_here = only_here.or((!self.has_given_up(world, index, id)?).then_some(id));
+        }
         Check::WaitsAreTrue.require(only_here.is_none(), || format!("no depot has {only_here:?}"))?;
         let has_all_of = |(.., commits): &(_, _, Commits)| {
             commits.difference(&branch.sealed.commits).all(|id| world.history.written_off.contains(id))
