@@ -486,3 +486,63 @@ fn a_lost_day_comes_back_from_a_van_that_only_swaps_bundles_with_another_van() {
         assert_eq!((meet(), mainline(&far)), ([0, 0], mainline(&restored)));
     }
 }
+
+#[test]
+fn a_round_that_a_depot_begins_brings_the_van_mainline_or_says_that_the_next_will() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    home(&fleet.depot).put("small", "work").unwrap();
+    assert_eq!(stuck(round(&fleet.depot, &van)), [0, 0]);
+    assert_eq!(text(&home(&van).snapshot().unwrap(), "small").unwrap(), "work");
+
+    // A van that has not been left behind adds nothing to the bundles that go to other depots.
+    home(&fleet.depot).put("large", noise(0, 100_000)).unwrap();
+    assert!(bundle(&fleet.depot, Scope::Commits).len() < 10_000);
+    assert_eq!(stuck(round(&fleet.depot, &van)), [0, 1]);
+    assert_eq!(stuck(round(&fleet.depot, &van)), [0, 0]);
+    assert_eq!(mainline(&van), mainline(&fleet.depot));
+
+    home(&fleet.depot).put("large", noise(1, 100_000)).unwrap();
+    assert_eq!(stuck(round(&fleet.depot, &van)), [0, 0]);
+    assert_eq!(mainline(&van), mainline(&fleet.depot));
+}
+
+#[test]
+fn a_restored_van_takes_its_own_merged_commits_back_to_keep() {
+    for is_linked in [true, false] {
+        let fleet = Fleet::with_keys(3);
+        let (van, restored_depot) = (fleet.van("van"), backup_of(&fleet));
+        let restored_van = van.back_up(fleet.dir.path().join("van-backup")).unwrap();
+        home(&van).put("day", "work").unwrap();
+        fleet.sync(&van);
+
+        if is_linked {
+            fleet.sync(&restored_van);
+        } else {
+            round(&restored_van, &fleet.depot);
+            assert_eq!(restored_van.status().unwrap().missing_copies.awaited, 1);
+            round(&restored_van, &fleet.depot);
+        }
+        assert_eq!(restored_van.status().unwrap().missing_copies, MissingCopies::default());
+        restored_van.sync(&serve(&restored_depot, &[]).address).unwrap();
+        assert_eq!(text(&main_of(&restored_depot), "day").unwrap(), "work");
+    }
+}
+
+#[test]
+fn a_van_that_is_short_of_room_still_takes_a_copy_of_a_small_commit() {
+    let (fleet, disk) = (Fleet::with_keys(0), larch_store::MemoryDisk::new());
+    home(&fleet.depot).save((0..256).map(|n| Edit::put(key(n), noise(n, 40_000)))).unwrap();
+    let (van, neighbour) = (fleet.van_on("van", &disk), fleet.van("neighbour"));
+    let small = commit_edit(&home(&fleet.depot), Edit::put("office", "work"));
+    home(&fleet.depot).save((0..100).map(|n| Edit::put(format!("large {n}"), "work"))).unwrap();
+    round(&neighbour, &fleet.depot);
+    round(&van, &neighbour);
+    van.gc().unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + van.status().unwrap().usage.disk_bytes / 5));
+
+    round(&van, &fleet.depot);
+    van.gc().unwrap();
+    assert!(van.show(&small.to_string()).unwrap().updates(KeyRange::ALL).is_ok());
+    assert_eq!(van.status().unwrap().missing_copies, MissingCopies { awaited: 1, given_up: 0 });
+}

@@ -1,4 +1,4 @@
-//! The mainline of a van that begins a round, for a van that may be behind it.
+//! The mainline of a replica that begins a round, for a van that may be behind it.
 //!
 //! That bundle is for any recipient, and most go to a depot. So it offers only the ways that are tiny, and those for
 //! vans that have lately answered it. If none fits, the reply says so, and the next round has one that does.
@@ -10,7 +10,7 @@ use std::io::{Read, Write};
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_trust::{Role, Roster};
+use larch_trust::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::header::{Bundle, Header, Leg};
@@ -46,10 +46,7 @@ pub struct Neighbour {
 /// Whatever is wrong with mainline or the disk, the crew's commits must still go out.
 pub fn choose(exchange: &Exchange, session: &Session) -> Vec<Leg> {
     let choose = || -> Result<_> {
-        let van = &exchange.replica;
-        let Some(head) = van.vouched_head(session)?.filter(|_| !van.is_depot()) else {
-            return Ok(Vec::new());
-        };
+        let Some(head) = exchange.replica.vouched_head(session)? else { return Ok(Vec::new()) };
         let legs = for_neighbours(exchange, session)?.into_iter().chain(unasked(exchange, session, head)?);
         Ok(legs.unique_by(|leg| (leg.from.0, leg.step.claim.to.0)).collect())
     };
@@ -182,9 +179,9 @@ impl Taken {
     }
 }
 
-/// How many commits `replica` is behind the van that made `request`, if that bundle has no way for it.
+/// How many commits `replica` is behind the maker of `request`, if that bundle has no way for it.
 pub fn left_behind_by(replica: &Replica, session: &Session, request: &Bundle) -> Result<u64> {
-    if replica.is_depot() || request.role == Role::Depot {
+    if replica.is_depot() {
         return Ok(0);
     }
     let starts = request.outlook.offered.iter().map(|leg| leg.from);
@@ -198,22 +195,24 @@ pub fn left_behind_by(replica: &Replica, session: &Session, request: &Bundle) ->
 }
 
 impl Replica {
-    /// A depot's word for this van's mainline, if it has one that another van would take.
+    /// A depot's word for this replica's mainline, if it has one that a van would take.
     pub(super) fn vouched_head(&self, session: &Session) -> Result<Option<Step>> {
         let (own, roster) = (current(session)?.mainline.id(), self.roster(session)?);
         Ok(HEAD.get(session, &())?.filter(|head| head.claim.to == own && head.still_counts(&roster)))
     }
 
-    /// Remembers where the van that made a bundle stands, if it has ever answered one of this van's.
+    /// Remembers where the van that made a bundle stands, if it has ever answered one of this replica's. A depot has
+    /// too many vans to offer each a way, so it remembers only those that a round has left behind.
     pub(super) fn note_neighbour(&self, header: &Header, name: &str) -> Result<()> {
         let (session, mut batch, name) = (self.session()?, Batch::default(), name.to_owned());
         let is_answer = header.outlook.answers.as_ref().is_some_and(|(asker, _)| asker == self.name());
-        if is_answer || NEIGHBOURS.has(&session, &name)? {
+        let is_left_behind = is_answer && header.outlook.left_behind_by > 0;
+        if is_left_behind || is_answer && !self.is_depot() || NEIGHBOURS.has(&session, &name)? {
             let van = Neighbour {
                 mainlines: header.mainlines.clone(),
                 commits: header.mainline_commits,
                 heard: self.now(),
-                is_left_behind: is_answer && header.outlook.left_behind_by > 0,
+                is_left_behind,
             };
             NEIGHBOURS.set(&mut batch, &name, &van);
         }

@@ -15,7 +15,7 @@ use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::custody::{Hops, InCommon, Mirrored};
 use crate::replica::{current, inbox, retained};
 use crate::sync::message::tagged::tagged;
-use crate::tables::{DEPOTS_AT, UNKEPT};
+use crate::tables::DEPOTS_AT;
 use crate::{Replica, Result};
 
 tagged! {
@@ -28,7 +28,7 @@ tagged! {
         3 => mirrored: Option<Mirrored>,
         /// In a reply: whose bundle it answers, and the mainline that that replica had.
         4 => answers: Option<(String, MainlineId)>,
-        /// From a van: the depots' own commits that it has yet to take a second copy of.
+        /// From a van: the commits that it has yet to take a second copy of.
         5 => unkept: Vec<CommitId>,
         /// The mainlines that the commits to keep safe refer to. With none, those are the ends of the only leg.
         40 => copies_refer_to: Option<Around>,
@@ -36,9 +36,9 @@ tagged! {
         41 => carries_since: Vec<Hash>,
         /// In a reply: the same, of the bundle that it answers.
         42 => was_carried_since: Vec<Hash>,
-        /// From a van that begins a round: [ways to its mainline](super::offers).
+        /// From a replica that begins a round: [ways to its mainline](super::offers).
         43 => offered: Vec<Leg>,
-        /// In a van's reply to a van: by how many commits the round leaves it behind.
+        /// In a van's reply: by how many commits the round leaves it behind.
         44 => left_behind_by: u64,
     }
 }
@@ -56,13 +56,12 @@ impl Outlook {
                 lacking.remove(&id);
             }
         }
-        let wants_copies = !maker.is_depot() && maker.has_room_for_copies()?;
         Ok(Outlook {
             ledgers: landmarks(session)?,
             sought: lacking,
             mirrored: Mirrored::read(session, &*maker.roster(session)?)?,
             answers: request.and_then(|it| Some((it.maker.clone(), *it.makers_mainlines.first()?))),
-            unkept: if wants_copies { UNKEPT.keys(session)? } else { Vec::new() },
+            unkept: maker.copies_with_room(session)?,
             copies_refer_to: contents.safekept.named_ends(),
             carries_since: contents.carries_since.clone(),
             was_carried_since: request.map(|it| it.outlook.carries_since.clone()).unwrap_or_default(),
@@ -108,7 +107,7 @@ fn is_fork(session: &Session, own: Ledger, theirs: MainlineId) -> Result<bool> {
 impl Replica {
     /// How many commits of the mainline that a reply answers are lacking at its maker, and were not in the answered
     /// bundle. A depot's starts from what the two last had in common, which is too late if the other has since been
-    /// restored. A van's may offer no way that fits.
+    /// restored. For a van, it may offer no way that fits.
     pub(super) fn count_unreceived(
         &self,
         reply: &Header,
@@ -116,11 +115,12 @@ impl Replica {
         carried: &BTreeSet<CommitId>,
     ) -> Result<u64> {
         let Some((asker, asked)) = &reply.outlook.answers else { return Ok(0) };
-        if maker.role() != self.role() || asker != self.name() {
+        let is_from_van = maker.role() == Role::Van;
+        if asker != self.name() || !is_from_van && !self.is_depot() {
             return Ok(0);
         }
         let session = self.session()?;
-        if !self.is_depot() {
+        if is_from_van {
             let can_be_sent = self.vouched_head(&session)?.is_some();
             return Ok(if can_be_sent { reply.outlook.left_behind_by } else { 0 });
         }
@@ -151,13 +151,13 @@ impl Replica {
         let (session, outlook) = (self.session()?, &header.outlook);
         let common = InCommon::among(&session, &header.mainlines, &outlook.ledgers)?;
         let is_from_depot = maker.role() == Role::Depot;
+        if !is_from_depot {
+            self.note_neighbour(header, maker.name())?;
+        }
         if self.is_depot() {
             return is_from_depot.then(|| self.note_in_common(maker, common)).transpose().map(|_| false);
         }
         outlook.mirrored.map(|word| self.note_mirrored(word)).transpose()?;
-        if !is_from_depot {
-            self.note_neighbour(header, maker.name())?;
-        }
         let own = current(&session)?.mainline;
         let is_stranded = if is_from_depot {
             outlook.answers == Some((self.name().into(), own.id()))

@@ -5,7 +5,6 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
-use larch_trust::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::Exchange;
@@ -15,7 +14,7 @@ use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, MainlineId,
 use crate::limits::limits;
 use crate::replica::{commit_if_any, current, on_two_depots, retained};
 use crate::tables::UNKEPT;
-use crate::{Error, Result};
+use crate::{Error, Replica, Result};
 
 /// A mainline that lacks a commit, and a later one that has it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,10 +53,11 @@ impl Around {
 /// Which of `depots` to ask, for which commit.
 pub type Wanted = (usize, CommitId, Option<Around>);
 
-/// The next commits to ask `depots` for, oldest first. Each is asked of its author, or of any depot once its author
-/// has left the fleet. The rest stay on the list, unless they are here already or on two depots.
-pub fn to_ask_for(session: &Session, roster: &Roster, depots: &[String]) -> Result<Vec<Wanted>> {
-    let unkept = UNKEPT.keys(session)?;
+/// The next commits to ask `depots` for, oldest first. Each is asked of its author if that is a depot of the fleet, and
+/// otherwise of any. The rest stay on the list, unless they are here already or on two depots.
+pub fn to_ask_for(van: &Replica, depots: &[String]) -> Result<Vec<Wanted>> {
+    let session = &van.session()?;
+    let (unkept, roster) = (van.copies_with_room(session)?, &*van.roster(session)?);
     if unkept.is_empty() {
         return Ok(Vec::new());
     }

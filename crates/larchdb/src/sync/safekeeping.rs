@@ -47,12 +47,8 @@ impl Node {
         loop {
             let names = depots.iter().map(|depot| depot.name().to_owned()).collect_vec();
             let asking = self.work(move |node| -> Result<_> {
-                let session = node.replica.session()?;
                 // The next step of mainline needs the room more.
-                if node.lacks_room_for(0)? || !node.replica.has_room_for_copies()? {
-                    return Ok(Vec::new());
-                }
-                to_ask_for(&session, &*node.replica.roster(&session)?, &names)
+                if node.lacks_room_for(0)? { Ok(Vec::new()) } else { to_ask_for(&node.replica, &names) }
             });
             let mut wanted = asking.await?;
             wanted.retain(|(_, id, _)| Some(*id) <= newest);

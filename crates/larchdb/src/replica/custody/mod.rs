@@ -32,7 +32,7 @@ pub struct GivenUp {
 /// Commits of a van's mainline that it should keep in case a depot loses its disk, and does not have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MissingCopies {
-    /// Those that were made on a depot, and that the van has yet to get from it.
+    /// Those that the van has yet to get from a depot: a depot's, and its own that it lost in a restore.
     pub awaited: u64,
     /// Those that it dropped, for want of room or because its settings keep no changes, or that the depot would not send.
     pub given_up: u64,
@@ -46,8 +46,8 @@ impl MissingCopies {
 }
 
 impl Replica {
-    /// Lists the depots' own commits that a van's mainline gains, for it to fetch. Those of a clone's first copy
-    /// are left out, or every new van would take the fleet's whole history.
+    /// Lists the commits that a van's mainline gains and that it should fetch: the depots', and its own that are not here.
+    /// Those of a clone's first copy are left out, or every new van would take the fleet's whole history.
     pub(super) fn note_unkept(
         &self,
         session: &Session,
@@ -67,7 +67,8 @@ impl Replica {
         let depots = Vec::from_iter(depots.map(|it| it.name()));
         for gained in new.gained_since(session, asked.unwrap_or(old)) {
             let (id, summary) = gained?;
-            if summary.branch == crate::names::MAIN || depots.contains(&&summary.author[..]) {
+            let is_a_depots = summary.branch == crate::names::MAIN || depots.contains(&&summary.author[..]);
+            if is_a_depots || summary.author == self.name() && !COMMITS.has(session, &id)? {
                 UNKEPT.set(batch, &id, &());
             }
         }

@@ -9,12 +9,15 @@ use super::dropping::Reason;
 use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
-use crate::replica::Replica;
+use crate::replica::{Replica, current};
+use crate::tables::UNKEPT;
 
 /// A disk is short of room when less is free than one part in so many of the store.
 const FREE_SHARE: u64 = 4;
 /// Copies that take less than one part in so many of the store would free too little to help.
 const NEGLIGIBLE_SHARE: u64 = 64;
+/// With less free than one part in so many of the store, a van takes no copy at all.
+const NEARLY_FULL_SHARE: u64 = 16;
 const SAMPLES: u64 = 16;
 
 /// The free bytes below which copies give way.
@@ -26,6 +29,26 @@ impl Replica {
     pub(crate) fn has_room_for_copies(&self) -> Result<bool> {
         let usage = self.store().usage()?;
         Ok(usage.free_bytes >= least_free(&usage))
+    }
+
+    /// The copies that a van lacks and has room for. One that is short of room would keep a small one, so it takes that too.
+    pub(crate) fn copies_with_room(&self, session: &Session) -> Result<Vec<CommitId>> {
+        let lacking = UNKEPT.keys(session)?;
+        if lacking.is_empty() {
+            return Ok(lacking);
+        }
+        let usage = self.store().usage()?;
+        if usage.free_bytes >= least_free(&usage) {
+            return Ok(lacking);
+        } else if usage.free_bytes < usage.disk_bytes / NEARLY_FULL_SHARE {
+            return Ok(Vec::new());
+        }
+        let (mainline, mut small) = (current(session)?.mainline, Vec::new());
+        for id in lacking {
+            let edits = mainline.ledger.summary(session, id)?.map_or(0, |it| it.edits);
+            small.extend((edits <= mainline.version.contents.len() / NEGLIGIBLE_SHARE).then_some(id));
+        }
+        Ok(small)
     }
 
     /// Drops as few copies as will leave the disk its usual room, and `wanted_free` bytes if they can. Call it when

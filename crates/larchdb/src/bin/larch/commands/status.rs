@@ -80,7 +80,7 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
     if awaited > 0 {
         let commits = show::count(awaited, "commit");
         lines.push(format!(
-            "No second copy here yet of {commits} made on a depot; a sync with it takes one, given room"
+            "No second copy here yet of {commits}; a sync with the depot takes one, given room"
         ));
     }
     if given_up > 0 {
