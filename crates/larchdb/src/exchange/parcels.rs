@@ -20,6 +20,8 @@ plain_record!(Packed);
 /// A transfer on a thin link must outlast any setting, in seconds.
 const LEAST_LIFETIME: u64 = 6 * 3600;
 const STRAY_DAYS: u32 = 3;
+/// Beside a server or a sync, a download that has not grown for fewer seconds than this may only be waiting for room.
+const IDLE_AFTER: u64 = 60;
 /// A disk with less than this share of the replica free is full, and every download gives way.
 const FULL_SHARE: u64 = 64;
 const NEVER_FULL: u64 = 128 << 20;
@@ -115,13 +117,15 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     let downloaded: u64 = downloads.as_slice().iter().map(|(_, bytes)| bytes).sum();
     let is_full = is_full(usage, downloaded);
     // One look cannot tell whether the disk will stay full, but a process that is downloading can.
-    let is_spared = is_full && Lock::Downloads.try_take(replica.store())?.is_none();
+    let is_minded = (is_full || downloaded > room) && Lock::Downloads.try_take(replica.store())?.is_none();
+    let is_spared = is_full && is_minded;
     let applying = APPLYING.get(&session, &())?.and_then(|step| step.claim.parcel);
     let (mut strays, mut used) = (BTreeSet::new(), 0);
     for (id, bytes) in downloads {
         let has_grown = STRAY_BYTES.get(&session, &id)? != Some(bytes);
         let idle_since = STRAYS.get(&session, &id)?.filter(|_| !has_grown);
-        let is_under_way = has_grown || applying.is_some_and(|parcel| parcel.id == id);
+        let is_waiting = is_minded && idle_since.is_some_and(|since| since.abs_diff(now) < IDLE_AFTER);
+        let is_under_way = has_grown || is_waiting || applying.is_some_and(|parcel| parcel.id == id);
         used += if is_under_way { 0 } else { bytes };
         let is_stale = idle_since.is_some_and(|since| since.abs_diff(now) > days(STRAY_DAYS));
         let gives_way = !is_spared && (is_full || !is_under_way && used > room);
