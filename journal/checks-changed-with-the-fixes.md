@@ -16,6 +16,7 @@ The replacements in the first table have had no second reader.
 | Crew model: an edit of a guessed record could write any field that a withdrawn write wrote | A needless dispute | Only a field that mainline has otherwise, or for which the writes in hand may leave another value. Where the oracle has not read that mainline, as in the joins of a copy's merge, any field |
 | Crew model: three scripted histories gained `merge main` | What they end with when the branch waits | Each is played both ways, with an exact end for each |
 | Histories of marked commits could differ between depots | Any wrong value in such a row | They may not differ: the product changed ([S31](bugs/S31-depots-tell-different-histories.md)) |
+| Simulator, `--custody`: after a bundle, as many commits could be missing as were reported stuck | Any commit that a bundle dropped, while another waited | Only a bulk load may be missing, only if the recipient did not have the mainline that it needs, and it must be reported |
 | A replica that had ever been restored could replace its token any number of times | A token that lapses with no cause | One change for each restore, counted from the token on the restored disk |
 | An unreadable parcel was excused in any run with a failed read | Damage before the fault | Only after the first such fault |
 | The harness took a restored replica's new token, and did not ask that the old one was void | An old token that works again | After any restore but an image, a request with the old token must get 401 |

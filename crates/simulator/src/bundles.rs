@@ -21,6 +21,8 @@ pub struct Carried {
     maker: usize,
     /// The maker's own commits that no depot had merged.
     unmerged: Vec<CommitId>,
+    /// Those of them that are bulk loads.
+    bulk: Vec<CommitId>,
 }
 
 impl World {
@@ -64,8 +66,8 @@ impl World {
         self.judge(near, Check::BundlesDeliver.require(!(is_due && is_behind), detail))?;
 
         // A mainline goes no further once the key that signed it is gone.
-        let are_vans = [near_machine, far_machine].iter().all(|it| it.role == Role::Van);
-        let is_due = is_plain && are_vans && !self.has_changed_keys && self.history.written_off.is_empty();
+        let is_for_van = far_machine.role == Role::Van;
+        let is_due = is_plain && is_for_van && !self.has_changed_keys && self.history.written_off.is_empty();
         let is_ahead = theirs.is_subset(&had) && *theirs != had;
         let detail = || format!("a round left it at {theirs:?}, behind {had:?}, and did not say so");
         self.judge(far, Check::BundlesDeliver.require(!(is_due && is_ahead && stuck == 0), detail))
@@ -91,17 +93,23 @@ impl World {
             self.history.commits[id].author == machine.name && !self.history.merged_at.contains_key(id)
         };
         let is_sender = !is_whole && machine.role == Role::Van;
-        let unmerged =
+        let unmerged: Vec<_> =
             branch.sealed.commits.iter().filter(|_| is_sender).filter(is_unmerged).copied().collect();
-        self.bundles.push(Rc::new(Carried { bytes, bundle, is_whole, maker, unmerged }));
+        let replica = machine.replica.as_ref()?;
+        let is_bulk = |id: &&CommitId| replica.show(&id.to_string()).is_ok_and(|it| it.is_bulk());
+        let bulk = unmerged.iter().filter(|_| self.plan.follows_copies).filter(is_bulk).copied().collect();
+        self.bundles.push(Rc::new(Carried { bytes, bundle, is_whole, maker, unmerged, bulk }));
         self.bundles.last().cloned()
     }
 
     /// Gives how many commits were said to be stuck.
     fn apply(&mut self, index: usize, carried: &Carried, must_fit: bool) -> Option<u64> {
         let before = self.standing(index);
-        let applied =
-            self.command(index, "applying a bundle", |replica| replica.apply_bundle(&carried.bytes[..]))?;
+        let base = carried.bundle.bulk_base.filter(|_| !carried.bulk.is_empty());
+        let (lacks_base, applied) = self.command(index, "applying a bundle", |replica| {
+            let lacks_base = base.is_some_and(|base| replica.snapshot(&base.to_string()).is_err());
+            (lacks_base, replica.apply_bundle(&carried.bytes[..]))
+        })?;
         let kind = match &applied {
             Err(Error::Invalid(_)) if !must_fit => "bundle: does not fit",
             Err(Error::Refused(_)) if self.may_refuse_members() => "bundle: is refused",
@@ -112,7 +120,7 @@ impl World {
                     format_args!("{:?}", applied.as_ref().map(|it| it.mainline)),
                 );
                 let stuck = self.judge(index, applied.map_err(Problem::from))?.commits_stuck;
-                return self.check_taken(index, carried, stuck).map(|()| stuck);
+                return self.check_taken(index, carried, lacks_base, stuck).map(|()| stuck);
             }
         };
         let error = applied.err()?;
@@ -144,18 +152,19 @@ impl World {
         })
     }
 
-    fn check_taken(&self, index: usize, carried: &Carried, stuck: u64) -> Option<()> {
+    /// Only a bulk load may be left for the next round, if the mainline that it needs was not there. That must be reported.
+    fn check_taken(&self, index: usize, carried: &Carried, lacks_base: bool, stuck: u64) -> Option<()> {
         let machine = &self.machines[index];
         let Some(replica) = machine.replica.as_ref().filter(|_| !machine.is_ailing) else { return Some(()) };
         let is_here = |id: &&CommitId| machine.known.commits.contains(id) || holds(replica, **id);
-        let mut lacking =
+        let lacking =
             carried.unmerged.iter().filter(|id| !is_here(id) && !self.machines[carried.maker].has_left);
-        // A bulk commit may be left for the next round, if that is reported. Only scaled limits make any.
-        let lacking = lacking.nth(if self.plan.follows_copies { stuck as usize } else { 0 });
-        self.judge(
-            index,
-            Check::BundlesDeliver.require(lacking.is_none(), || format!("it lacks {lacking:?}")),
-        )
+        let (left, lacking): (Vec<&CommitId>, Vec<_>) =
+            lacking.partition(|id| lacks_base && carried.bulk.contains(id));
+        left.iter().for_each(|id| trace::note("bundle: leaves a bulk load for the next round", id));
+        let is_right = lacking.is_empty() && left.len() as u64 <= stuck;
+        let detail = || format!("it lacks {lacking:?}, has left {left:?} for later, and reports {stuck}");
+        self.judge(index, Check::BundlesDeliver.require(is_right, detail))
     }
 
     fn check_unmoved(

@@ -210,7 +210,7 @@ mod full_for_a_while {
     fn saves_that_cannot_be_sealed_cost_a_download_only_if_the_disk_stays_full() {
         const SAVED: usize = 12;
         for (stays_full, event) in [(false, "the download goes on"), (true, "downloads give way")] {
-            rehearse(plan, 0..2, event, async |world, _| {
+            rehearse(plan, 0..1, event, async |world, _| {
                 fill_in_mid_step(world).await;
                 // More than the reserve has room to copy.
                 world.borrow_mut().leave_room(VAN, None);

@@ -117,6 +117,8 @@ pub struct Bundle {
     pub mainline: Option<MainlineId>,
     /// The mainline that a van needs for that. `None` if it needs none, and the bundle can seed a new replica.
     pub base: Option<MainlineId>,
+    /// The mainline that a replica needs to take its [bulk](crate::CommitView::is_bulk) commits, if it needs one.
+    pub bulk_base: Option<MainlineId>,
     pub(super) certificate: Certificate,
     /// One may show that its maker is no heir to a revoked name.
     pub(super) vouchers: Vec<Fact>,
@@ -142,6 +144,7 @@ impl Bundle {
             commits: header.commits,
             mainline: header.legs.last().map(|leg| leg.step.claim.to),
             base: header.legs.first().map(|leg| leg.from).filter(|from| *from != Mainline::default().id()),
+            bulk_base: Some(header.bulk_base).filter(|base| *base != Mainline::default().id()),
             certificate: maker.clone(),
             vouchers: header.facts.iter().filter(|fact| fact.is_voucher()).cloned().collect(),
             makers_mainlines: header.mainlines.clone(),

@@ -69,6 +69,11 @@ impl CommitView {
         self.held.as_ref().map(|held| (held.commit.mainline, &held.commit.parents[..]))
     }
 
+    /// Whether its change is here and is kept as two whole versions, as that of a bulk load is.
+    pub fn is_bulk(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| held.commit.bulk)
+    }
+
     /// What it did to the keys in `range`, ascending. For a [marked](CommitView::marks) key, a depot that has merged
     /// the commit gives what that does after all the writes that had not seen it.
     pub fn updates(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Update>> + Send> {
