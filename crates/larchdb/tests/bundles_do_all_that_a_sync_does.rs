@@ -546,3 +546,26 @@ fn a_van_that_is_short_of_room_still_takes_a_copy_of_a_small_commit() {
     assert!(van.show(&small.to_string()).unwrap().updates(KeyRange::ALL).is_ok());
     assert_eq!(van.status().unwrap().missing_copies, MissingCopies { awaited: 1, given_up: 0 });
 }
+
+#[test]
+fn a_restored_depot_hears_from_a_van_how_the_fleet_merges() {
+    for (is_linked, merges_fields) in [(true, true), (false, true), (true, false), (false, false)] {
+        let fleet = Fleet::with_keys(3);
+        let [van, stale] = ["van", "stale"].map(|name| fleet.van(name));
+        let meet = |van: &Replica, depot: &Replica| match is_linked {
+            true => drop(van.sync(&serve(depot, &[]).address).unwrap()),
+            false => drop(round(van, depot)),
+        };
+        let Fleet { depot, served, dir } = fleet;
+        drop(served);
+        depot.set_merges_fields(!merges_fields).unwrap();
+        meet(&stale, &depot);
+        let restored = depot.back_up(dir.path().join("backup")).unwrap();
+        depot.set_merges_fields(merges_fields).unwrap();
+        meet(&van, &depot);
+
+        meet(&van, &restored);
+        meet(&stale, &restored);
+        assert_eq!([&van, &stale, &restored].map(|it| it.merges_fields().unwrap()), [merges_fields; 3]);
+    }
+}

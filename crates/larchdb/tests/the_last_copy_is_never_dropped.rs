@@ -377,3 +377,36 @@ fn a_sync_does_not_call_a_commit_stuck_that_the_other_side_of_a_split_has_merged
         assert_eq!((synced.commits_stuck, synced.is_same_mainline), (waiting, false));
     }
 }
+
+#[test]
+fn second_copies_give_way_only_to_a_disk_that_stays_short_of_room() {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    let (fleet, disk) = (Fleet::with_keys(3), larch_store::MemoryDisk::new());
+    let van = fleet.van_on("van", &disk);
+    let day = commit_edit(&home(&van), Edit::put("photo", noise(0, 6_000_000)));
+    fleet.sync(&van);
+    let now = Arc::new(AtomicU64::new((larchdb::Environment::default().clock)()));
+    let clock = now.clone();
+    let environment = larchdb::Environment {
+        disk: Arc::new(disk.clone()),
+        clock: Arc::new(move || clock.load(Relaxed)),
+        ..Default::default()
+    };
+    drop(van);
+    let van = Replica::open_in(environment, "/van".as_ref()).unwrap();
+    let is_kept_after = |minutes: u64, is_full: bool| {
+        now.fetch_add(minutes * 60, Relaxed);
+        for _ in 0..3 {
+            disk.set_capacity(is_full.then(|| disk.used_bytes()));
+            van.gc().unwrap();
+        }
+        holds(&van, day)
+    };
+
+    assert!(is_kept_after(0, true) && is_kept_after(1, false));
+    assert!(is_kept_after(120, true) && is_kept_after(59, true));
+    assert!(!is_kept_after(1, true));
+    assert_eq!(van.status().unwrap().missing_copies.given_up, 1);
+}

@@ -47,6 +47,7 @@ pub async fn play(seed: u64) {
         van_mainlines: random.pick(&[0, 1, 3]),
         spare_commits: random.pick(&[0, 1, 3]),
         negligible_copies: 0,
+        brief_shortage: if seed.is_multiple_of(2) { Limits::REAL.brief_shortage } else { 0 },
         edits_in_a_seed: random.pick(&[0, 2]),
         unasked_bytes: random.pick(&[0, 600]),
         copies_in_a_round: random.pick(&[1, 2]),
@@ -61,6 +62,7 @@ pub async fn play(seed: u64) {
     let faults = faults.flat_map(|&(fault, weight)| std::iter::repeat_n(fault, weight)).collect();
     let plan = Plan {
         follows_copies: true,
+        drops_copies_at_once: limits.brief_shortage == 0,
         depots: random.pick(&[1, 1, 2, 3]),
         carries_bundles: random.below(3) > 0,
         tasks: [usual.tasks.clone(), vec![Task::Collect; 8]].concat(),
@@ -120,8 +122,8 @@ impl World {
     /// How many depots must have had a commit before this replica drops it. Whoever made it, only a second depot lets a
     /// copy go, unless the operator has asked to keep no changes, or the disk needs the room.
     pub fn depots_needed(&self, index: usize, replica: &Replica) -> larchdb::Result<usize> {
-        // No simulated disk holds enough copies to give any up under the real limits.
-        if self.plan.follows_copies && self.machines[index].known.copies.has_lacked_room {
+        // No simulated disk stays full for long enough to give any up under the real limits.
+        if self.plan.drops_copies_at_once && self.machines[index].known.copies.has_lacked_room {
             return Ok(0);
         }
         let may_be_alone = self.has_lost_a_depot || self.plan.depots < 2;

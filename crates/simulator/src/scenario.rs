@@ -78,6 +78,8 @@ pub struct Plan {
     pub carries_bundles: bool,
     /// Whether every disk is held to the [standing rule of custody](crate::custody).
     pub follows_copies: bool,
+    /// Whether a full disk may give copies up without waiting to see if it stays so.
+    pub drops_copies_at_once: bool,
     pub slow_jobs_in_sixteen: u64,
     pub episode: Option<Episode>,
     /// Whether its megabytes may meet the thinnest links, which earns the fleet more time.
@@ -110,6 +112,7 @@ impl Plan {
             switches_fields: merges_fields && random.below(3) == 0,
             carries_bundles: random.below(3) == 0,
             follows_copies: false,
+            drops_copies_at_once: false,
             slow_jobs_in_sixteen: random.pick(&[0, 1, 2, 6]),
             episode: None,
             is_episode_slow: false,

@@ -13,7 +13,7 @@ use super::offers::left_behind_by;
 use crate::exchange::safekeeping::Around;
 use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::custody::{Hops, InCommon, Mirrored};
-use crate::replica::{current, inbox, retained};
+use crate::replica::{PolicyWord, current, inbox, retained};
 use crate::sync::message::tagged::tagged;
 use crate::tables::DEPOTS_AT;
 use crate::{Replica, Result};
@@ -40,6 +40,7 @@ tagged! {
         43 => offered: Vec<Leg>,
         /// In a van's reply: by how many commits the round leaves it behind.
         44 => left_behind_by: u64,
+        45 => policy_word: Option<PolicyWord>,
     }
 }
 
@@ -66,6 +67,7 @@ impl Outlook {
             carries_since: contents.carries_since.clone(),
             was_carried_since: request.map(|it| it.outlook.carries_since.clone()).unwrap_or_default(),
             offered: contents.offered.clone(),
+            policy_word: PolicyWord::of(maker, session)?,
             left_behind_by: request.map_or(Ok(0), |it| left_behind_by(maker, session, it))?,
         })
     }
@@ -151,6 +153,7 @@ impl Replica {
         let (session, outlook) = (self.session()?, &header.outlook);
         let common = InCommon::among(&session, &header.mainlines, &outlook.ledgers)?;
         let is_from_depot = maker.role() == Role::Depot;
+        outlook.policy_word.map(|word| self.hear_policy(word)).transpose()?;
         if !is_from_depot {
             self.note_neighbour(header, maker.name())?;
         }

@@ -81,6 +81,9 @@ impl Node {
         news.policy = Some(view.policy).filter(|&policy| {
             self.replica.is_depot() && std::mem::replace(&mut told.policy, policy) != policy
         });
+        news.policy_word = view.policy_word.filter(|&word| {
+            self.replica.is_depot() != peer.is_depot() && told.policy_word.replace(word) != Some(word)
+        });
 
         let is_behind = !peer.is_depot() && self.is_behind.load(Relaxed);
         news.is_behind =

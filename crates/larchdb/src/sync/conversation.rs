@@ -117,6 +117,7 @@ impl Node {
             mirrored_word,
             twin,
             policy,
+            policy_word,
             sought,
             is_behind,
             intents,
@@ -139,6 +140,9 @@ impl Node {
         if peer.state().news_heard == 0 {
             let by = peer.certificate.clone();
             self.work(move |node| node.replica.note_admission(&by)).await?;
+        }
+        if let Some(word) = policy_word.filter(|&word| Some(word) != self.view().policy_word) {
+            self.write(move |node| node.replica.hear_policy(word)).await?;
         }
         if let Some(policy) = policy.filter(|&policy| peer.is_depot() && policy > self.view().policy) {
             self.write(move |node| node.replica.update_policy(|old| old.max(policy))).await?;

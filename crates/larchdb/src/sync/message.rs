@@ -27,7 +27,7 @@ use crate::exchange::route::OwnWork;
 use crate::exchange::safekeeping::Around;
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::custody::Mirrored;
-use crate::replica::{CopyCheck, Policy, Recovery};
+use crate::replica::{CopyCheck, Policy, PolicyWord, Recovery};
 use crate::{Error, Result};
 
 pub const PROTOCOL: u32 = 2;
@@ -136,6 +136,8 @@ tagged! {
         20 => addresses: Addresses,
         /// To a van, from any replica.
         40 => mirrored_word: Option<Mirrored>,
+        /// Between a van and a depot, in either direction.
+        41 => policy_word: Option<PolicyWord>,
     }
 }
 

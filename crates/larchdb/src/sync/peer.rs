@@ -113,6 +113,7 @@ pub struct Told {
     pub distance: Option<u8>,
     pub mirrored: Option<(Mirrored, Instant)>,
     pub policy: crate::replica::Policy,
+    pub policy_word: Option<crate::replica::PolicyWord>,
     pub twin: Option<CommitId>,
     pub sought: BTreeSet<CommitId>,
     /// Those that the peer seeks and has been offered.

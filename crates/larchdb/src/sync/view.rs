@@ -12,7 +12,7 @@ use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::custody::Mirrored;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::undo::merges::Unsent;
-use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, Tickets, current, held};
+use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, PolicyWord, Tickets, current, held};
 use crate::tables::HEAD;
 use crate::{Replica, Result};
 
@@ -40,6 +40,7 @@ pub struct View {
     pub sought: BTreeSet<CommitId>,
     pub roster: Arc<Roster>,
     pub policy: Policy,
+    pub policy_word: Option<PolicyWord>,
     pub links: LinkSettings,
     pub tickets: Tickets,
     pub depots: KnownDepots,
@@ -124,6 +125,7 @@ impl View {
             accepted: barred.iter().filter(|it| it.is_accepted && !it.is_here).map(|it| it.id).collect(),
             roster,
             policy: Policy::read(&session)?,
+            policy_word: PolicyWord::of(replica, &session)?,
             links: LinkSettings::read(&session)?,
             tickets: Tickets::read(&session)?,
             depots: KnownDepots::read(&session)?,

@@ -24,8 +24,8 @@ use crate::history::{
 };
 use crate::replica::members::{authors, invitations, membership, recovery, revocation_record};
 use crate::replica::{
-    KnownDepots, LinkSettings, Policy, Settings, Tickets, Underway, arrivals, copies, custody, overnight,
-    rescue, save_times, undo,
+    KnownDepots, LinkSettings, Policy, PolicyWord, Settings, Tickets, Underway, arrivals, copies, custody,
+    overnight, rescue, save_times, undo,
 };
 
 /// What becomes of a record with a damaged tree, once no peer has mended it. Tables that hold no trees need no
@@ -175,6 +175,8 @@ schema! {
     SETTINGS = "settings", () => Settings;
     /// The settings that depots make for the whole fleet.
     POLICY = "policy", () => Policy;
+    /// On a van: a depot's word for those.
+    POLICY_WORD = "word-for-policy", () => PolicyWord;
     /// How far the search for damage has got.
     SCRUB = "scrub", () => Scrub;
     /// The key of a clone that is under way.
@@ -249,7 +251,7 @@ schema! {
     DEPOTS_AT = "depot-at/", String => custody::InCommon, Drop;
     /// On a van: the commits that each replica has last said that depots lack.
     SOUGHT = "sought/", String => custody::Sought;
-    /// On a van: the depots' own commits that its mainline has, and that it has yet to take a second copy of.
+    /// On a van: the commits of its mainline that it has yet to take a second copy of.
     UNKEPT = "unkept/", CommitId => ();
     /// The ledger up to which Larch 0.2 had asked for those. [`UNKEPT`] goes on from there.
     ASKED_UP_TO = "safekept", () => KeptLedger, Drop;
@@ -257,6 +259,8 @@ schema! {
     NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour;
     /// The second copies that a van has had to drop.
     GIVEN_UP = "given-up", () => custody::GivenUp;
+    /// Since when every collection has left the disk short of room.
+    SHORT_SINCE = "short-since", () => u64;
 
     // Links.
 

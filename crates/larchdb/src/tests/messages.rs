@@ -68,6 +68,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         distance: Some(2),
         mirrored: Some(from),
         mirrored_word: None,
+        policy_word: None,
         twin: Some(id),
         policy: Policy::read(&session).ok(),
         sought: Some([id].into()),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larch_store::{Session, Usage};
+use larch_store::{Batch, Session, Usage};
 use larch_tree::Tree;
 
 use super::dropping::Reason;
@@ -10,7 +10,7 @@ use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
 use crate::replica::{Replica, current};
-use crate::tables::UNKEPT;
+use crate::tables::{SHORT_SINCE, UNKEPT};
 
 /// A disk is short of room when less is free than one part in so many of the store.
 const FREE_SHARE: u64 = 4;
@@ -57,7 +57,7 @@ impl Replica {
         let usage = self.store().usage()?;
         let [usual, wanted] =
             [least_free(&usage), wanted_free].map(|free| free.saturating_sub(usage.free_bytes));
-        if usual.max(wanted) == 0 {
+        if self.is_only_briefly_short(usual > 0)? || usual.max(wanted) == 0 {
             return Ok(false);
         }
         let droppable = self.drop_commits(&BTreeSet::new())?;
@@ -76,6 +76,29 @@ impl Replica {
             self.drop_commits(&chosen)?;
         }
         Ok(!chosen.is_empty())
+    }
+
+    /// Notes whether the disk `is_short` of its usual room, and says whether that has only lately begun.
+    fn is_only_briefly_short(&self, is_short: bool) -> Result<bool> {
+        let (session, now) = (self.session()?, self.now());
+        let noted = SHORT_SINCE.get(&session, &())?;
+        let since = is_short.then(|| noted.unwrap_or(now));
+        let note = || {
+            let mut batch = Batch::default();
+            match since {
+                Some(since) => SHORT_SINCE.set(&mut batch, &(), &since),
+                None => SHORT_SINCE.remove(&mut batch, &()),
+            }
+            Ok(self.session()?.commit(batch)?)
+        };
+        // A disk that cannot take this could not record that a copy is dropped either.
+        if since != noted
+            && let Err(error) = self.despite_full_disk(note)
+            && !error.is_full_disk()
+        {
+            return Err(error);
+        }
+        Ok(since.is_some_and(|since| since.abs_diff(now) < limits().brief_shortage))
     }
 }
 

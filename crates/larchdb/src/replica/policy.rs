@@ -1,0 +1,100 @@
+//! What the fleet as a whole has chosen, and the signed word by which vans bring that back to a restored depot.
+
+use larch_store::{Batch, Session};
+use larch_trust::{PublicKey, Signature};
+use serde::{Deserialize, Serialize};
+
+use super::{Lock, Replica, commit_if_any};
+use crate::Result;
+use crate::encoding::encode;
+use crate::exchange::step::check_depots_word;
+use crate::history::plain_record;
+use crate::tables::{POLICY, POLICY_WORD};
+
+plain_record!(Policy, PolicyWord);
+
+const SIGNED_AS: &str = "larch policy";
+/// However wrong a clock is, it leaves editions to count on with.
+const LATEST_TIME: u32 = u32::MAX - (1 << 24);
+
+/// What the fleet as a whole has chosen. The highest edition wins. A van passes it on only as a [`PolicyWord`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Policy {
+    edition: u32,
+    // Off by default. With it, edits to different fields of one JSON record merge with no conflict; how many conflicts
+    // that saves has not been measured. It is off because Larch cannot know that a record's fields are independent. Turn
+    // it on where they are. Merging a key that 800 crews wrote took 53 ms, against 56 ms without:
+    // journal/what-a-write-replaces.md.
+    pub merges_fields: bool,
+}
+
+impl Policy {
+    pub fn read(session: &Session) -> Result<Policy> {
+        Ok(POLICY.get(session, &())?.unwrap_or_default())
+    }
+}
+
+/// A depot's word for a policy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PolicyWord {
+    policy: Policy,
+    signer: PublicKey,
+    signature: Signature,
+}
+
+impl PolicyWord {
+    /// A depot's own, or the last that a van has had. `None` in a fleet that has never chosen.
+    pub fn of(replica: &Replica, session: &Session) -> Result<Option<PolicyWord>> {
+        let policy = Policy::read(session)?;
+        if policy == Policy::default() {
+            return Ok(None);
+        } else if !replica.is_depot() {
+            return POLICY_WORD.get(session, &());
+        }
+        let own = replica.identity(session)?;
+        let signature = own.sign(SIGNED_AS, &encode(&policy));
+        Ok(Some(PolicyWord { policy, signer: own.certificate.key(), signature }))
+    }
+}
+
+impl Replica {
+    /// Whether this replica's new commits allow JSON objects to merge field by field.
+    pub fn merges_fields(&self) -> Result<bool> {
+        Ok(Policy::read(&self.session()?)?.merges_fields)
+    }
+
+    /// On a depot, opts the fleet in or out of merging JSON objects field by field. Each commit records
+    /// the choice that its author knew, so replicas that hear of it at different times still agree.
+    pub fn set_merges_fields(&self, merges_fields: bool) -> Result<()> {
+        self.require_depot()?;
+        // A depot that is cut off or restored may not know the last edition, so the clock says which is later.
+        let now = self.now().min(LATEST_TIME.into()) as u32;
+        self.update_policy(|old| Policy { edition: old.edition.saturating_add(1).max(now), merges_fields })
+    }
+
+    pub(crate) fn update_policy(&self, update: impl FnOnce(Policy) -> Policy) -> Result<()> {
+        let _turn = self.lock(Lock::Policy)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        POLICY.set(&mut batch, &(), &update(Policy::read(&session)?));
+        Ok(session.commit(batch)?)
+    }
+
+    /// Takes the policy of `word`, if a depot in good standing gave it and no later one is known. A van keeps the word too.
+    pub(crate) fn hear_policy(&self, word: PolicyWord) -> Result<()> {
+        let _turn = self.lock(Lock::Policy)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let (known, roster) = (Policy::read(&session)?, self.roster(&session)?);
+        let is_signed =
+            check_depots_word(&roster, word.signer, SIGNED_AS, &encode(&word.policy), &word.signature);
+        if word.policy < known || is_signed.is_err() {
+            return Ok(());
+        }
+        if word.policy > known {
+            POLICY.set(&mut batch, &(), &word.policy);
+        }
+        if !self.is_depot() && POLICY_WORD.get(&session, &())? != Some(word) {
+            POLICY_WORD.set(&mut batch, &(), &word);
+        }
+        commit_if_any(&session, batch)
+    }
+}
