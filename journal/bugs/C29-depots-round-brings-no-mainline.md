@@ -13,3 +13,6 @@ It failed without the fix.
 
 **Cost.** A bundle between depots grows by up to 32 KiB, and by the ways for vans that such a round has left behind, for seven days after each last answered.
 A van remembers every van that answers it. A depot does not, since its bundles could then carry a way for each of 800.
+
+**What failed.** The first version reported nothing if the reply moved the depot's mainline, since that was then not yet signed. `--custody` seeds 46 and 103 showed it, once
+the simulator checked such rounds. The test is `a_depot_reports_a_van_left_behind_although_the_reply_has_moved_its_mainline`.

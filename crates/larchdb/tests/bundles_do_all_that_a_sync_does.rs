@@ -569,3 +569,16 @@ fn a_restored_depot_hears_from_a_van_how_the_fleet_merges() {
         assert_eq!([&van, &stale, &restored].map(|it| it.merges_fields().unwrap()), [merges_fields; 3]);
     }
 }
+
+#[test]
+fn a_depot_reports_a_van_left_behind_although_the_reply_has_moved_its_mainline() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    let Fleet { depot, served, dir: _dir } = fleet;
+    drop(served);
+    home(&depot).put("large", noise(0, 100_000)).unwrap();
+    home(&van).put("day", "work").unwrap();
+    assert_eq!(stuck(round(&depot, &van)), [0, 1]);
+    assert_eq!(stuck(round(&depot, &van)), [0, 0]);
+    assert_eq!(mainline(&van), mainline(&depot));
+}

@@ -123,7 +123,7 @@ impl Replica {
         }
         let session = self.session()?;
         if is_from_van {
-            let can_be_sent = self.vouched_head(&session)?.is_some();
+            let can_be_sent = self.is_depot() || self.vouched_head(&session)?.is_some();
             return Ok(if can_be_sent { reply.outlook.left_behind_by } else { 0 });
         }
         let asked = retained(&session, *asked)?.unwrap_or(current(&session)?.mainline).ledger;
