@@ -46,6 +46,7 @@ the image's joins taken out, those scripts fail.
 | Simulator `collect`, barred commits named at a depot, settling by bundles alone, `check_taken`, `NightsEnd` | Stricter |
 | A write-off saw mainline alone, and is judged after the saves' commit | As strict. Its change must be empty |
 | `WaitsAreTrue` does not ask for a commit that the van no longer holds, once its own mainline has written it off and a tag has its values | The old check was wrong. In `--custody` seed 1801 it failed a wait because the branch had not yet followed that mainline, and it passed the same wait a moment later. Nobody could ever send that commit. One that the van holds is still owed. It has had no second reader |
+| A van that is linked to a lone depot is unsettled while it awaits second copies | Stricter: they must come within the limits of `Converges`, and the fleet must then go quiet. Seed 143 failed `GoesQuiet` while megabytes of copies crossed a link of 20 kB/s. It has had no second reader |
 | `waits.rs` reads the replica before each look | As strict. The old reading was stale |
 | `GoesQuiet` fails only a settled fleet | As strict. An unsettled one must settle within the same limit, and then go quiet |
 | `updates_as_made`, and salvage through `Replica` | The same checks through new calls |

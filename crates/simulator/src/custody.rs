@@ -7,11 +7,12 @@
 use std::collections::BTreeSet;
 
 use larch_workload::Random;
-use larchdb::{Barred, CommitId, Limits, Replica, Role};
+use larchdb::{Barred, CommitId, Limits, Replica, Role, Status};
 
 use crate::audit::holds;
 use crate::crew::Task;
 use crate::faults::Fault;
+use crate::machine::Machine;
 use crate::scenario::{Plan, play_out};
 use crate::violation::Checked;
 use crate::world::World;
@@ -110,6 +111,14 @@ impl World {
             van.known.commits.intersection(new).filter(is_only_there).find(|id| !holds(replica, **id));
         let detail = || format!("it has been given no copy of {lacking:?}");
         self.judge(near, Check::ChangesAreKept.require(lacking.is_none(), detail))
+    }
+
+    /// A van that is linked to the fleet's only depot must get every copy that it awaits. On a thin link that takes minutes.
+    pub fn is_taking_copies(&self, van: &Machine, status: &Status) -> bool {
+        let depots = self.all(|it| it.role == Role::Depot && !it.has_left);
+        let mut peers = van.node.iter().flat_map(|node| node.peer_statuses());
+        status.missing_copies.awaited > 0
+            && matches!(depots[..], [depot] if peers.any(|it| it.name == self.machines[depot].name))
     }
 
     /// What a van has dropped matters most just before a depot is lost.

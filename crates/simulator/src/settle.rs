@@ -136,6 +136,7 @@ impl World {
                 (origin.has_saves, "has saves that are not shared"),
                 (Some(origin.mainline) != mainline || is_ahead, "has its branch elsewhere"),
                 (machine.syncing_since.is_some(), "is still syncing"),
+                (self.is_taking_copies(machine, &status), "is still taking second copies"),
             ];
             let reason = reasons.iter().find(|(applies, _)| *applies);
             unsettled = unsettled.or(reason.map(|(_, reason)| format!("{} {reason}", machine.name)));
