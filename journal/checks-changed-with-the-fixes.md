@@ -21,7 +21,7 @@ The replacements in the first table have had no second reader.
 | An unreadable parcel was excused in any run with a failed read | Damage before the fault | Only after the first such fault |
 | The harness took a restored replica's new token, and did not ask that the old one was void | An old token that works again | After any restore but an image, a request with the old token must get 401 |
 | Simulator: any depot that had lost a disk could hold peers off, and its operator confirmed whatever reported `unconfirmed` | A needless hold | Only a depot that was restored from copied files may, and the operator confirms only that one, as the manual's last step. The crew model takes the same step |
-| Model of thefts: on a new disk a stolen depot, or a van when no honest one was awaited, could get in; the operator confirmed whatever asked | A break-in after a restore | No thief is excused. Each hold is predicted, and every link must agree with that |
+| Model of thefts: on a new disk a stolen depot, or a van when no honest one was awaited, could get in; the operator confirmed whatever asked | A break-in after a restore | No thief is excused. Each hold is predicted, one kind from the records' own files, and every link must agree with that |
 | Simulator: a revoked maker's bundle could change a depot's mainline and inbox, and promise 106 said so | A refused bundle that merges | It may not, and the promise has its old words: the product changed ([T24](bugs/T24-a-revoked-carrier-drops-others-commits.md)) |
 
 Seeds seldom reach the first two (19 and 4 times in 3,000), so each has a script. With restating taken out of the product, and with

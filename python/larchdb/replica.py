@@ -150,7 +150,7 @@ class Replica:
         self._writer().revoke(name)
 
     def confirm_members(self) -> None:
-        """On a restored depot, says that every stolen replica is revoked, so that vans need not wait."""
+        """On a restored depot, says that every stolen replica is revoked, so that it may serve peers."""
         self._writer().confirm_members()
 
     def rekey(self, address: str | None = None, invitation: str | None = None) -> None:

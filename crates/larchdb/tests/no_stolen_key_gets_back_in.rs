@@ -33,6 +33,8 @@ struct Machine {
     /// Lost with its disk, so that it tells nobody what it knew. The operator retires it only in the end.
     is_destroyed: bool,
     was_restored: bool,
+    /// The records of revocations beside the directories that it was in before.
+    old_records: Vec<PathBuf>,
     /// While it has to wait for the operator after a restore: the lost machines that it had heard of before.
     held: Option<BTreeSet<usize>>,
     /// The lost machines whose revocation has reached it.
@@ -46,6 +48,13 @@ struct Backup {
     dir: PathBuf,
     has_heard: BTreeSet<usize>,
     is_held: bool,
+    old_records: Vec<Option<Vec<u8>>>,
+}
+
+impl Machine {
+    fn read_old_records(&self) -> Vec<Option<Vec<u8>>> {
+        self.old_records.iter().map(|path| std::fs::read(path).ok()).collect()
+    }
 }
 
 struct World {
@@ -109,6 +118,7 @@ impl World {
             is_lost,
             is_destroyed: false,
             was_restored: false,
+            old_records: Vec::new(),
             held: None,
             has_heard,
             invited: None,
@@ -298,8 +308,12 @@ impl World {
         let dir = if self.random.random() { made.with_extension("carried-off") } else { made.clone() };
         std::fs::rename(made, &dir).unwrap();
         let told = format!("{depot} is backed up in {:?}", dir.file_name()?);
-        machine.backup =
-            Some(Backup { dir, has_heard: machine.has_heard.clone(), is_held: machine.held.is_some() });
+        machine.backup = Some(Backup {
+            dir,
+            has_heard: machine.has_heard.clone(),
+            is_held: machine.held.is_some(),
+            old_records: machine.read_old_records(),
+        });
         Some(told)
     }
 
@@ -310,9 +324,13 @@ impl World {
             self.thieves_out_at(depot).into_iter().filter(|&it| self.must_refuse(depot, it)).collect_vec();
         let machine = &mut self.machines[depot];
         let had_heard = &machine.has_heard | &machine.held.take().unwrap_or_default();
-        machine.held = (is_new_disk || backup.is_held).then_some(had_heard);
+        // Nothing shows which copy has marked an old record as out of date.
+        let is_marked = backup.old_records != machine.read_old_records();
+        machine.held = (is_new_disk || backup.is_held || is_marked).then_some(had_heard);
+        let record = PathBuf::from(format!("{}-{:.8}.revocations", old.dir().display(), old.fleet()));
+        machine.old_records.push(record.clone());
         if is_new_disk {
-            std::fs::remove_file(format!("{}-{:.8}.revocations", old.dir().display(), old.fleet())).ok();
+            std::fs::remove_file(record).ok();
             machine.has_heard = backup.has_heard;
         }
         (self.machines[depot].replica, self.machines[depot].was_restored) = (self.open(&backup.dir), true);
