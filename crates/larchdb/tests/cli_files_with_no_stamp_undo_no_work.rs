@@ -96,6 +96,18 @@ fn but_other_work_between_two_imports_of_a_filled_in_export_stays() {
 }
 
 #[test]
+fn a_second_clerks_copy_of_an_empty_export_deletes_none_of_the_firsts_rows() {
+    for export in ["export", "export --prefix n"] {
+        let larch = parcels();
+        larch.ok(export);
+        larch.write("first.jsonl", rows(&[("n1", "Ines")]));
+        larch.write("second.jsonl", rows(&[("n2", "Wen")]));
+        larch.ok("import first.jsonl --replace --prefix n");
+        larch.fails(4, "import second.jsonl --replace --prefix n", "last change of \"n1\"\n");
+    }
+}
+
+#[test]
 fn a_programs_rows_are_not_booked_as_edits_of_an_export() {
     for option in ["", " --keep-mine"] {
         let larch = parcels();

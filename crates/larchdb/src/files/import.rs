@@ -111,11 +111,11 @@ impl Branch {
                 Ok(())
             })?;
         } else if !has_stamps && needs_proof {
-            let mut search = Search::new(session, self.name(), is_list, replaced.is_some(), file.rows)?;
+            let mut search = Search::new(session, self.name(), is_list, replaced, file.rows)?;
             if search.needs_rows() {
                 edits = self.go_over(edits, |row| search.add(session, contents, row))?;
             }
-            lookalikes = search.finish(session, self.name(), replaced)?;
+            lookalikes = search.finish(session, self.name())?;
         }
 
         // A deletion that other work has made too is still one of the file's edits.

@@ -22,7 +22,8 @@ pub struct Lookalike {
     pub shown: Shown,
     /// Those of the files that had its stamps.
     stamped_receipts: Receipts,
-    /// What plain rows have left since in the range that the file replaces, if it has none of the export's keys.
+    /// What plain rows have left since in the range that the file replaces, if it has a key of theirs and none of the
+    /// export's.
     own_rows: Option<Shown>,
 }
 
@@ -63,10 +64,21 @@ pub struct Search {
     is_list: bool,
     replaces: bool,
     rows: u64,
+    /// What plain rows last left in the range that is replaced.
+    last_run: Option<Shown>,
+    /// Whether the file has a key of those. If not, it may be a second clerk's copy of an empty export.
+    shares_a_key: bool,
 }
 
 impl Search {
-    pub fn new(session: &Session, branch: &str, is_list: bool, replaces: bool, rows: u64) -> Result<Search> {
+    pub fn new(
+        session: &Session,
+        branch: &str,
+        is_list: bool,
+        replaced: Option<&KeyRange>,
+        rows: u64,
+    ) -> Result<Search> {
+        let replaces = replaced.is_some();
         let candidate =
             |id, shown, unstamped_keys| Candidate { id, shown, unstamped_keys, shared: 0, idle: 0 };
         let mut candidates = Vec::new();
@@ -81,7 +93,15 @@ impl Search {
             candidates.extend(baseline.shown().map(|shown| candidate(id, shown, Some(baseline.keys))));
         }
         candidates.retain(|it| it.shown.is_for(branch) && (it.id.format == Format::JsonLines) == is_list);
-        Ok(Search { candidates, is_list, replaces, rows })
+        let last_run = replaced.filter(|_| is_list).map(|range| Shown::left_by_rows(session, branch, range));
+        Ok(Search {
+            candidates,
+            is_list,
+            replaces,
+            rows,
+            last_run: last_run.transpose()?.flatten(),
+            shares_a_key: false,
+        })
     }
 
     pub fn needs_rows(&self) -> bool {
@@ -90,6 +110,10 @@ impl Search {
 
     pub fn add(&mut self, session: &Session, contents: Tree, Row { edit, .. }: &Row) -> Result<()> {
         let is_idle = edit.value.is_some() && contents.get(session, &edit.key)? == edit.value;
+        if let Some(left) = self.last_run.as_ref().filter(|it| !self.shares_a_key && it.covers_key(&edit.key))
+        {
+            self.shares_a_key = left.get(session, &edit.key)?.is_some();
+        }
         let (rows, replaces) = (self.rows, self.replaces);
         for it in self.candidates.iter_mut().filter(|it| it.shown.covers_key(&edit.key)) {
             let is_open = match it.unstamped_keys {
@@ -104,15 +128,9 @@ impl Search {
         Ok(())
     }
 
-    pub fn finish(
-        self,
-        session: &Session,
-        branch: &str,
-        replaced: Option<&KeyRange>,
-    ) -> Result<Vec<Lookalike>> {
-        let Search { candidates, is_list, replaces, rows } = self;
-        let left = replaced.filter(|_| is_list).map(|range| Shown::left_by_rows(session, branch, range));
-        let left = left.transpose()?.flatten();
+    pub fn finish(self, session: &Session, branch: &str) -> Result<Vec<Lookalike>> {
+        let Search { candidates, is_list, replaces, rows, last_run, shares_a_key } = self;
+        let left = last_run.filter(|_| shares_a_key);
         let lookalike = |Candidate { id, shown, shared, .. }| {
             let own_rows = left.clone().filter(|left| shared == 0 && left.is_later_than(&shown));
             let (stamped_receipts, id) = (Receipts::find(session, id, branch)?, apart(id));
