@@ -27,6 +27,11 @@ The replacements in the first table have had no second reader.
 Seeds seldom reach the first two (19 and 4 times in 3,000), so each has a script. With restating taken out of the product, and with
 the image's joins taken out, those scripts fail.
 
+The floor of `wherever_rot_strikes_every_key_that_it_costs_is_named`, a loss in several ranges, had been dropped for single wrong bytes, which are now corrected. It applies to every run again.
+Those runs gained 30 rounds of three unreadable bytes, and a round with only single wrong bytes may now lose nothing.
+
+Five tests of the store count syncs. A commit now takes two ([D32](bugs/D32-rot-after-a-power-cut-looked-torn.md)), so four expect exactly twice as many, and a save that ends a log may take six in place of four.
+
 ## Still looser
 
 | Check | What it allows | Why it stays |
