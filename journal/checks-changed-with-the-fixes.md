@@ -37,6 +37,13 @@ Five tests of the store count syncs. A commit now takes two ([D32](bugs/D32-rot-
 | Check | What it allows | Why it stays |
 |---|---|---|
 | A twin's original may seal joins, once the twin has merged a commit that both had only on a local branch | A needless side, and no loss | The original cannot tell which of the two is the copy. Until that merge it is held to plain saves |
+| Crew model: the same, in the one step in which that commit arrives | Saves that are sealed plainly or as joins. The commit's message says which, and they are then judged as that | The order of sealing and arrival within a sync is not fixed. Undo is not required of a branch that has sealed joins, as on any copy |
+| Crew model: an edit of a guess may write a field that a withdrawn write wrote, if the writes in hand may leave another value there, or none of its object | A needless dispute in that field | The oracle has bounds and works out no merge. `e7d3cb9` wrote no such field, and lost the save |
+| Crew model: a reverted creation that is also written off need not stay for the edit on top of it | A field that it had replaced comes back until it turns up | The depot does not have it. The same was always allowed where it is not reverted |
+| Crew model: a field that a written-off creation merely lacked is no side against a removal that was shown so | A missing conflict in which the creation has no value left | There is nothing to choose. Two histories pin the ends |
+| Crew model: beside a side that lacks `site`, the other sides may have any value in its fields | A replaced field in such a side | The edit's side needs the rest of its object. `e7d3cb9` had no such records, and did not judge disputed fields at all |
+| Crew model: an unedited row of JSON Lines, in a file with no stamp, may join the guess that it repeats | A needless side if the guess was wrong | Such rows are plain saves, and the oracle requires each as one |
+| Crew model: a van may refuse a save of a guess if it lacks a withdrawn write to that key | A wrong refusal, which must change nothing | The manual allows it |
 | `own_writes_show` reads no tag for a disk that is lost before the checkpoint | A write hidden until the checkpoint, which is strict | The tags are lost with the disk |
 | `no_stale_reads` allows a replaced value as a side after any write-off | A needless side between checkpoints | It is documented, but the rule does not ask which keys the lost commit wrote |
 | An unreadable parcel after a failed read, on any replica | A parcel damaged by something else | It is fetched again, and `verify` stays strict |

@@ -432,3 +432,63 @@ fn a_full_image_with_no_room_for_the_proof_delivers_joins() {
     fleet.sync(&image);
     assert_eq!(sides(&image, "crew/van-1", "typo"), ["-", "x"]);
 }
+
+#[test]
+fn a_raw_copy_joins_a_merged_value_that_another_crew_had_written_too() {
+    let fleet = Fleet::with_keys(1);
+    let (van, neighbour) = (fleet.van("van-1"), fleet.van("van-2"));
+    van.create_branch("trial", "main").unwrap().put(key(0), "same").unwrap();
+    save_and_sync(&fleet, &neighbour, &key(0), Some("same"));
+    fleet.sync(&van);
+    home(&van).merge("trial").unwrap();
+    fleet.sync(&raw_copy(&van));
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["same"]);
+    save_and_sync(&fleet, &neighbour, &key(0), Some("other"));
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["other", "same"]);
+}
+
+#[test]
+fn a_depot_keeps_no_value_that_is_a_side_against_the_image_anyway() {
+    let fleet = Fleet::with_keys(1);
+    let (original, take_image) = imaged(&fleet, Role::Van);
+    home(&original).put(key(0), "typo").unwrap();
+    let image = take_image();
+    let wrong = commit_edit(&home(&original), Edit::put(key(0), "wrong"));
+    fleet.sync(&original);
+    let typo = home(&image).commit("").unwrap().unwrap();
+    send_bundle(&fleet, &image);
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["typo", "wrong"]);
+    for commit in [typo, wrong] {
+        home(&fleet.depot).revert(&commit.short()).unwrap();
+    }
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["value 0"]);
+}
+
+#[test]
+fn but_it_does_keep_a_record_in_which_another_field_has_changed() {
+    let fleet = Fleet::with_keys(1);
+    fleet.depot.set_merges_fields(true).unwrap();
+    home(&fleet.depot).put("record", "{}").unwrap();
+    let (original, take_image) = imaged(&fleet, Role::Van);
+    fleet.sync(&original);
+    home(&original).put("record", r#"{"typo":1}"#).unwrap();
+    let image = take_image();
+    save_and_sync(&fleet, &original, "record", Some(r#"{"use":1}"#));
+    send_bundle(&fleet, &image);
+    assert_eq!(sides(&fleet.depot, "main", "record").len(), 2);
+}
+
+#[test]
+fn and_its_values_beside_an_images_old_saves_on_a_local_branch() {
+    let fleet = Fleet::with_keys(1);
+    let (original, take_image) = imaged(&fleet, Role::Van);
+    let trial = original.create_branch("trial", "main").unwrap();
+    trial.put("typo", "x").unwrap();
+    let image = take_image();
+    trial.save([Edit::put("later", "L"), Edit::delete("typo")]).unwrap();
+    for van in [original, image] {
+        home(&van).merge("trial").unwrap();
+        send_bundle(&fleet, &van);
+    }
+    assert_eq!(sides(&fleet.depot, "main", "typo"), ["-", "x"]);
+}

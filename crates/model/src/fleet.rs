@@ -104,7 +104,9 @@ impl Fleet {
     pub fn take(&mut self, step: &Step) -> Checked<bool> {
         self.clock.tick(1);
         let Some(mut scene) = Scene::new(self, step)? else { return Ok(false) };
-        let outcome = (step.action.run)(&mut scene).and_then(|has_acted| scene.observe().map(|()| has_acted));
+        let outcome = (step.action.run)(&mut scene)
+            .or_else(|refusal| if scene.cannot_restate(&refusal) { Ok(false) } else { Err(refusal) })
+            .and_then(|has_acted| scene.observe().map(|()| has_acted));
         let (name, branch) = (scene.name, scene.branch);
         if self.is_verbose {
             let shown = self.machines[name].notebooks.get(&branch).map(|it| show(&it.contents()));

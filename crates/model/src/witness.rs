@@ -14,6 +14,9 @@ use crate::oracle::{Commits, Deed, Grain, Imported, Intent, Occasion, Oracle, Si
 use crate::violation::Checked;
 use crate::{Fault, Sides, Value};
 
+const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
+const JOINING_REPEATS: &str = "Values that a merge on a copy of the replica had repeated";
+
 /// Everything that has been seen anywhere in the fleet.
 #[derive(Clone, Default)]
 pub struct Witness {
@@ -78,7 +81,7 @@ impl Witness {
     fn has_sealed_plainly(&self, replica: &Replica, name: &str) -> Checked<bool> {
         let own = sight_of(&replica.snapshot(name)?, replica.name(), name)?.1;
         let Some(first) = own.into_iter().find(|id| !self.commits.contains(id)) else { return Ok(false) };
-        Ok(!replica.show(&first.to_string())?.entry.summary.message.contains("found on a copy"))
+        Ok(!replica.show(&first.to_string())?.entry.summary.message.contains("on a copy of the replica"))
     }
 
     fn read_branch(&mut self, replica: &Replica, name: &str, notebook: &mut Notebook) -> Checked {
@@ -173,7 +176,7 @@ impl Witness {
     }
 
     /// A copy takes off its default branch the merged commits that its original may have undone, and joins their values
-    /// in the first commit that it `made`. Notes that, if it has.
+    /// in the first commits that it `made`. Notes that, if it has.
     fn read_joined_merges(
         &mut self,
         replica: &Replica,
@@ -181,26 +184,37 @@ impl Witness {
         (sight, made): (&Sight, &mut Vec<CommitId>),
         grain: Grain,
     ) -> Checked<bool> {
-        let first = made.first().map(|id| replica.show(&id.to_string())).transpose()?;
-        let joins =
-            first.filter(|it| it.entry.summary.message.starts_with("A merge that was found on a copy"));
+        let mut joins = Vec::new();
+        while let Some(next) = made.first().map(|id| replica.show(&id.to_string())).transpose()?
+            && [JOINING_MERGES, JOINING_REPEATS].contains(&next.entry.summary.message.as_str())
+        {
+            joins.push((made.remove(0), next));
+        }
         let mut merged = &notebook.sight.pending - &notebook.made;
         // If the original has sent them, they may have come back since.
-        merged.retain(|id| joins.is_some() && !sight.pending.contains(id) || !sight.holds(id));
+        merged.retain(|id| !joins.is_empty() && !sight.pending.contains(id) || !sight.holds(id));
         notebook.sight.pending.retain(|id| !merged.contains(id));
-        let Some(joins) = joins else { return Ok(!merged.is_empty()) };
-        let commit = made.remove(0);
-        for update in joins.updates_as_made(KeyRange::ALL)? {
-            let Update { key, old, .. } = update?;
-            let (shown, mut written) = (Sides::from(&old), notebook.sealed[known_key(&key)].clone());
-            if written.is_conflict() {
-                written.0.retain(|side| !shown.0.contains(side));
+        for (commit, view) in &joins {
+            for update in view.updates_as_made(KeyRange::ALL)? {
+                let Update { key, old, new } = update?;
+                let (mut shown, mut written) = (Sides::from(&old), notebook.sealed[known_key(&key)].clone());
+                if view.entry.summary.message == JOINING_REPEATS {
+                    (shown, written) = (written, Sides::from(&new));
+                    let mut writes = merged.iter().flat_map(|&id| self.oracle.writes_of(id));
+                    let is_due = writes.any(|it| it.key == key && it.written.0.is_superset(&written.0));
+                    Fault::FalseConflict.unless(is_due && shown.0.is_superset(&written.0), || {
+                        format!("a copy joined {written} of its own accord")
+                    })?;
+                } else if written.is_conflict() {
+                    written.0.retain(|side| !shown.0.contains(side));
+                }
+                let occasion =
+                    Occasion { commit: *commit, author: replica.name(), sight: &notebook.sight, grain };
+                self.oracle.record(occasion, Deed { key, intent: Intent::Join, shown, written }, None);
             }
-            let occasion = Occasion { commit, author: replica.name(), sight: &notebook.sight, grain };
-            self.oracle.record(occasion, Deed { key, intent: Intent::Join, shown, written }, None);
+            notebook.sight.pending.insert(*commit);
         }
-        notebook.sight.pending.insert(commit);
-        Ok(true)
+        Ok(!joins.is_empty() || !merged.is_empty())
     }
 
     /// Whether a branch of this replica may let go of the commit. Writing off another member's barred commit takes

@@ -2,6 +2,7 @@
 
 mod support;
 
+use larch_model::play;
 use support::ends;
 
 const TWO_WRITES: &str = "d1 put k -; v1 set k B; v1 sync d3; v1 set k C";
@@ -11,6 +12,10 @@ const WRITTEN_OFF: &str = "v1 send d1; d1 write-off; v1 load d1";
 /// depot's deletion. A write replaces the one that it was shown, and the other is a side.
 #[track_caller]
 fn leaves_the_hidden_write(taken_back: &str) {
+    // A save of the value that the branch shows does nothing.
+    let probe = format!("{TWO_WRITES}; {taken_back}; {WRITTEN_OFF}; v1 set k B");
+    let played = play(&probe.parse().expect("it is well formed"), true);
+    assert_eq!((played.violation, played.steps.last()), (None, Some(&("set", false))));
     ends("k=-|D", &format!("{TWO_WRITES}; {taken_back}; {WRITTEN_OFF}; v1 set k D"));
     ends("k=B|D", &format!("{TWO_WRITES}; {taken_back}; {WRITTEN_OFF}; v1 merge main; v1 set k D"));
 }

@@ -233,3 +233,33 @@ fn an_undo_that_reopens_a_conflict_keeps_its_deletion_past_an_edit_of_a_text() {
     let undone = "v1 set k .y.; d2 set k T; v1 send d2+; v1 undo; d2+ write-off; v1 load d2";
     ends("k=-|Ayp|Cxp|Cyp", &format!("{remade}; {undone}; d2+ set k .y.; v1 set k .y."));
 }
+
+#[test]
+fn nor_does_a_late_nested_object_dispute_its_removal() {
+    let edited = "fields; v1 set j .~~; v1 sync d1; v1 set j .x.; v1 sync d2; v1 set j .y.; v1 send d1";
+    ends("j=A~~", &format!("{edited}; d1 write-off; d1 set j .~~"));
+}
+
+#[test]
+fn a_row_that_is_edited_back_to_its_export_is_a_save_of_the_guess_that_it_repeats() {
+    let imported = "v1 set j B; v1 commit; v1 export; v1 reimport j A; v1 sync d1";
+    ends("j=-|B", &format!("{imported}; v1 revert 1; v1 sync d1; v1 revert 0; v1 reimport j B"));
+}
+
+#[test]
+fn a_table_that_has_lost_its_stamps_does_not_bring_back_a_deleted_row() {
+    let exported = "records; d1 set k -; v2 set j C..; v2 sync d1; v1 load d1; v1 tabulate";
+    let unstamped = "v1 reimport k .y.; v1 reimport j -; v1 reimport k .x.; v1 reimport j .x.";
+    ends("j=-", &format!("{exported}; {unstamped}; v1 set j -; v1 reimport k .x."));
+}
+
+#[test]
+fn a_van_that_lacks_the_reverted_write_refuses_a_save_of_its_guess() {
+    let reverted = "v2 backup; d3 set k -; d3 integrate; d3 set k B; v2 sync d3; v2 revert 1; v2 send v3";
+    ends("k=B", &format!("{reverted}; v2 restore; v3 send v2; v2 set k B"));
+}
+
+#[test]
+fn a_raw_copy_joins_a_merged_value_that_its_branch_showed_already() {
+    ends("k=B|C", "v1/t set k B; d1 set k B; v1 sync d1; v1 merge t; v1 image; v1 restore; d1 set k C");
+}

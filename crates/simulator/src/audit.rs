@@ -17,6 +17,7 @@ use crate::{Check, trace};
 
 const REPORT: &str = "Report a mainline that no depot in reach has";
 const WRITE_OFF: &str = "Write off lost commits";
+const JOINING_REPEATS: &str = "Values that a merge on a copy of the replica had repeated";
 const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
 const KEEPING: &str = "Values kept beside ";
 const RESTATING: &str = "Provisional values that were saved as they stood";
@@ -205,6 +206,7 @@ fn read_made(replica: &Replica, id: CommitId, is_copy: bool) -> Checked<Made> {
                 _ => Purpose::Withdraws(stale),
             }
         }
+        _ if is_copy && message == JOINING_REPEATS => Purpose::Repeats(written()?),
         _ if is_copy && message == JOINING_MERGES => Purpose::JoinsMerges(written()?),
         _ if message.starts_with(KEEPING) && replica.role() == Role::Depot => Purpose::Keeps(written()?),
         _ if message == RESTATING => Purpose::Restates(written()?),

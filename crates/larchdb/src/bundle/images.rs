@@ -89,7 +89,7 @@ fn is_local_work(held: &HeldCommit, author: &str) -> bool {
 /// Whether a commit that is here had sealed the same saves before `new` did.
 fn repeats_saves(session: &Session, new: &HeldCommit, carried: &[HeldCommit]) -> Result<bool> {
     let (commit, made) = (&new.commit, &new.commit.summary);
-    if commit.is_format_1() || !is_shared(&made.branch) {
+    if commit.is_format_1() {
         return Ok(false);
     }
     let was_rescued = |id| has_a_stand_in(session, current(session)?.mainline.ledger, carried, id);

@@ -422,7 +422,8 @@ impl Judge<'_> {
         outcome.is_stale = if writes { value.as_ref() } else { current } != edited.as_ref();
         outcome.write = writes.then_some(value);
         outcome.made_from = (writes && !state.is_conflict() && clashes).then(|| base.clone());
-        if edited != base && sifted.receipt != received && !sifted.is_doubtful {
+        // A row that is edited back to what the export showed is meant too.
+        if sifted.receipt != received && !sifted.is_doubtful {
             self.restate(key, state, outcome)?;
         }
         Ok(())

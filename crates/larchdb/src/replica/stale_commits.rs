@@ -5,6 +5,7 @@
 //! finds such a commit in a bundle does not wait for that.
 
 use itertools::Itertools;
+use larch_formats::fit::merge;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
@@ -71,19 +72,31 @@ impl HeadEdit<'_> {
         self.commit_marked(&message, Vec::new(), withdrawals).map(drop)
     }
 
-    /// Joins the values that the branch shows, wherever `doubted`, which it has yet to take, writes another.
+    /// Joins the values that the branch shows, wherever `doubted`, which it has yet to take, would change one with no conflict.
     /// That commit has not seen the joins, and so does not replace them.
     pub(crate) fn keep_sides_against(&mut self, doubted: &HeldCommit) -> Result<()> {
         self.seal("")?;
         let (session, shown) = (self.session.clone(), self.head.sealed);
-        // A join replaces nothing, so any other value will do as its old state.
-        let kept = |Update { key, new: old, .. }| {
-            let new = shown.state(&session, &key)?;
-            Ok((!new.reads_like(&old)).then_some(Update { key, old, new }))
+        let kept = |Update { key, old, new }| {
+            let state = shown.state(&session, &key)?;
+            let merged = merge(old.value(), new.value(), state.value(), doubted.commit.merges_fields);
+            let is_unopposed =
+                state.reads_like(&old) || (!merged.clashes && merged.value.as_ref() != state.value());
+            // A join replaces nothing, so any other value will do as its old state.
+            Ok((is_unopposed && !state.reads_like(&new)).then_some(Update { key, old: new, new: state }))
         };
         let kept = ordinary_writes(&session, doubted).map(|update| update.and_then(kept)).flatten_ok();
-        let (mut change, mut joins) = (Change::default(), Tree::EMPTY);
-        for batch in batches(kept, Update::weight) {
+        self.commit_joins(&kept_beside(doubted.id), kept)
+    }
+
+    /// Commits the new states of `updates` as joins, if there are any. The branch has no saves, and the keys ascend.
+    pub(super) fn commit_joins(
+        &mut self,
+        message: &str,
+        updates: impl Iterator<Item = Result<Update>>,
+    ) -> Result<()> {
+        let (session, mut change, mut joins) = (self.session.clone(), Change::default(), Tree::EMPTY);
+        for batch in batches(updates, Update::weight) {
             let batch = batch?;
             change = change.with(&session, &batch)?;
             joins = Mark::add(&session, joins, batch.into_iter().map(|update| (update.key, Mark::Join)))?;
@@ -92,7 +105,7 @@ impl HeadEdit<'_> {
             return Ok(());
         }
         let change = Measured { change, counts: change.counts(&session)?, bulk: false };
-        self.commit_measured(&kept_beside(doubted.id), Vec::new(), change, joins).map(drop)
+        self.commit_measured(message, Vec::new(), change, joins).map(drop)
     }
 }
 

@@ -102,7 +102,10 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         let (shown, found) = (&before[key], &after[key]);
         // A table with no stamp at all is no export. It may add a key, and never deletes a value that is no record.
         let is_bare = file.is_table && !file.stamps.keys().any(|key| file.rows[key].is_record());
-        let is_plain = file.is_table && file.stamps.is_empty() && *shown == Value::Absent.into();
+        let is_plain = file.is_table
+            && file.stamps.is_empty()
+            && *shown == Value::Absent.into()
+            && !doubted.contains(&key);
         if is_bare && file.rows[key] == Value::Absent && !fits_a_table(shown.last()) && found == shown {
             continue;
         }

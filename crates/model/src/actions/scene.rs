@@ -3,13 +3,13 @@
 use larchdb::{Branch, CommitId, ErrorKind, Replica};
 
 use super::Slot;
-use crate::Value;
 use crate::fleet::Fleet;
 use crate::history::Step;
 use crate::machine::Machine;
 use crate::notebook::{KEYS, Notebook};
 use crate::oracle::Deed;
 use crate::violation::Checked;
+use crate::{Fault, Value, Violation};
 
 pub struct Scene<'f, 's> {
     pub fleet: &'f mut Fleet,
@@ -104,6 +104,19 @@ impl<'f, 's> Scene<'f, 's> {
         self.notebook().errand = deeds;
         self.handle()?.commit("")?;
         self.observe()
+    }
+
+    /// Whether this is the refusal of a save of a guess, on a van that lacks a withdrawn write to that key. It then
+    /// need not know any other value of the key, and cannot record the save.
+    pub fn cannot_restate(&self, Violation { fault, detail }: &Violation) -> bool {
+        let (machine, oracle) = (&self.fleet.machines[self.name], &self.fleet.witness.oracle);
+        let lacks_a_write = |key: &str| {
+            let pending = &machine.notebooks[&self.branch].sight.pending;
+            oracle.withdrawn_by(pending, key.as_bytes()).iter().any(|id| !machine.holds(id))
+        };
+        let mut named =
+            KEYS.into_iter().filter(|key| detail.contains(&format!("{key:?} is provisional until")));
+        *fault == Fault::Failed && !machine.is_depot() && named.any(lacks_a_write)
     }
 
     /// Reads both machines, and judges them.

@@ -269,9 +269,9 @@ impl Entry {
                 replaces.may.extend(write.replaces.may.iter().cloned());
                 is_hidden = true;
             }
-            // A field that a new record merely lacked is nothing to keep, once a crew that was shown so has removed the record.
+            // A field that a new object merely lacked is nothing to keep, once a crew that was shown so has removed the object.
             if earlier[at].creation_around(field).is_some()
-                && !self.deed.written.0.iter().any(Value::is_record)
+                && !self.deed.written.0.iter().any(|it| it.has_room_for(field))
             {
                 let lacks = write.values.0.intersection(&shown.0).filter(|it| it.lacks_its_field());
                 replaces.may.extend(lacks.map(|it| (at, it.clone())));

@@ -170,6 +170,13 @@ impl Oracle {
         entries.any(|it| it.commit == Some(commit) && !it.takes_back.must.is_empty())
     }
 
+    /// The commits whose writes to the key one of `commits` may take back.
+    pub fn withdrawn_by(&self, commits: &Commits, key: &[u8]) -> Commits {
+        let entries = self.entries.get(key).map_or(&[][..], Vec::as_slice);
+        let gone = entry::taken_back(entries, &entry::among(entries, |id| commits.contains(id))).may;
+        gone.into_iter().filter_map(|at| entries[at].commit).collect()
+    }
+
     /// Whether undoing the commit's write must be a write afresh: it is a put-back, or one that its crew has made
     /// since took back what lay under it. `None` if a save among those can be meant either way.
     pub fn is_undone_afresh(&self, commit: CommitId, key: &[u8], pending: &Commits) -> Option<bool> {

@@ -64,10 +64,7 @@ pub fn open_to_doubt(entries: &[Entry], sight: &Sight, shown: &Sides) -> [bool; 
     let possible: [Sides; WHOLE] = std::array::from_fn(|field| values_of(&case.claims(field).may));
     std::array::from_fn(|field| {
         let may_be_gone = possible.iter().flat_map(|it| &it.0).any(|value| !value.has_room_for(field));
-        case.has_holes
-            || may_be_gone
-            || possible[field].is_conflict()
-            || possible[field] != shown.field(field)
+        may_be_gone || possible[field].is_conflict() || possible[field] != shown.field(field)
     })
 }
 

@@ -55,6 +55,8 @@ pub enum Purpose {
     Withdraws(CommitId),
     /// A depot joins these values of its own, before it takes a disk image's commit from a bundle.
     Keeps(Contents),
+    /// A copy joins these values of the merged commits that it has dropped, though it shows them without those.
+    Repeats(Contents),
 }
 
 #[derive(Clone)]
@@ -275,6 +277,15 @@ impl BranchModel {
                         history.commits.keys().filter(|id| !saw.contains(id) && is_forked(history, id));
                     let writes = coming.flat_map(|&id| history.oracle.writes_of(id)).collect_vec();
                     joins(values, &shown, |key, _| writes.iter().any(|it| it.key == key))?
+                }
+                Purpose::Repeats(values) => {
+                    trace::note("work: a copy joins the values that a merge had repeated", "");
+                    let dropped =
+                        history.commits.iter().filter(|(id, it)| it.author == author && !now.contains(id));
+                    let writes = dropped.flat_map(|(&id, _)| history.oracle.writes_of(id)).collect_vec();
+                    joins(values, &shown, |key, value| {
+                        writes.iter().any(|it| it.key == key && it.written.0.contains(value))
+                    })?
                 }
                 Purpose::Withdraws(stale) => {
                     let withdraw = |key: Bytes| {
