@@ -8,9 +8,10 @@ and asked for 73 MiB where it otherwise asks for 58.
 **Cause.** A fetch of trees keeps several jobs running on threads, each with the fetch's session. When a write fails, the fetch ends and those jobs run on.
 The collection came at once, and could free nothing that their session had seen or written. The segments left in the failed run fit that, and a snapshot that is held on purpose has the same effect.
 
-**Fix.** The van still collects at once. If this process had any session open then, it waits for those to end, for at most ten seconds, and collects again.
+**Fix.** The van still collects at once. If any process had a session open then, it waits for those to end, for at most ten seconds, and collects again.
 
 **Why not wait for the fetch's own jobs.** Any reader that began before the try was given up has the same effect, such as the node's own look at the replica.
+The first fix waited only for its own process, and a tester showed that an idle `larch watch` then kept the room. The test's reader is now another process.
 
 **Test.** `its_room_comes_back_although_a_reader_outlives_the_try`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`. It fails without the fix. The first test and its bound are unchanged.
 

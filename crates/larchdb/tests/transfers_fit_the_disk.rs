@@ -291,7 +291,9 @@ fn an_edition_that_fits_in_no_form_is_tried_once_and_comes_when_there_is_room() 
 fn its_room_comes_back_although_a_reader_outlives_the_try() {
     let (fleet, disk, van, witness) = fleet_with_records(20);
     publish(&fleet, &witness, records((0..RECORDS).step_by(4), 1));
-    let (before, (send, readers), reading) = (disk.used_bytes(), mpsc::sync_channel(1), van.clone());
+    let other_process = larchdb::Environment { disk: Arc::new(disk.process()), ..Default::default() };
+    let reading = Replica::open_in(other_process, van.dir()).unwrap();
+    let (before, (send, readers)) = (disk.used_bytes(), mpsc::sync_channel(1));
     let once = std::sync::Once::new();
     let observer = Arc::new(move |event| {
         if matches!(event, Event::Copying { .. }) {

@@ -177,18 +177,22 @@ impl Node {
             // Old versions give way only while the disk is full, so they go first.
             replica.despite_full_disk(|| replica.drop_old_history(false))?;
             replica.despite_full_disk(|| give_up_downloads(replica))?;
-            let in_the_way = replica.store().open_sessions();
+            let in_the_way = replica.store().open_sessions()?;
             replica.gc().map(|_| (used_when_full, in_the_way))
         });
         let (used_when_full, in_the_way) = giving_up.await?;
-        // A job runs on after its try has failed, and its session keeps all that the try had brought.
+        // A job runs on after its try has failed, and its session keeps all that the try had brought. So does any reader's.
         if let Some(sessions) = in_the_way {
             let ending = async {
-                while !sessions.have_ended() {
+                loop {
+                    let sessions = sessions.clone();
+                    if self.work(move |_| sessions.have_ended()).await? {
+                        return Ok::<_, Error>(());
+                    }
                     sleep(LOOK_AT_SESSIONS_EVERY).await;
                 }
             };
-            timeout(SESSIONS_END_WITHIN, ending).await.ok();
+            timeout(SESSIONS_END_WITHIN, ending).await.ok().transpose()?;
             self.write(|node| node.replica.gc()).await?;
         }
         self.write(move |node| node.note_shortage(tried, before, used_when_full)).await

@@ -5,12 +5,11 @@ mod mark;
 mod sweep;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 pub(crate) use copy::{Haste, copy_live};
 
 use crate::log::Position;
-use crate::processes::Pins;
+use crate::processes::Word;
 use crate::reserve::{Released, Reserve};
 use crate::segment::REWRITE;
 use crate::{Error, OnProgress, Result, Stage, Store};
@@ -30,24 +29,26 @@ pub struct Collected {
     pub damaged_segments: u64,
 }
 
-/// The sessions that this process had at one moment. Until they end, no collection frees what they have seen or written.
+/// The sessions that all processes had at one moment. Until they end, no collection frees what they have seen or written.
+#[derive(Clone)]
 pub struct OpenSessions {
-    pins: Arc<Pins>,
-    newest: Position,
+    store: Store,
+    begun_by: Position,
 }
 
 impl OpenSessions {
     /// A later session counts as one of them if nothing was committed in between.
-    pub fn have_ended(&self) -> bool {
-        self.pins.positions().is_none_or(|[oldest, _]| oldest > self.newest)
+    pub fn have_ended(&self) -> Result<bool> {
+        Ok(self.store.core.log.pinned()?.oldest > self.begun_by)
     }
 }
 
 impl Store {
-    /// `None` if this process has no session.
-    pub fn open_sessions(&self) -> Option<OpenSessions> {
-        let pins = self.core.log.pins.clone();
-        pins.positions().map(|[_, newest]| OpenSessions { pins, newest })
+    /// `None` if no process has a session.
+    pub fn open_sessions(&self) -> Result<Option<OpenSessions>> {
+        let open =
+            OpenSessions { store: self.clone(), begun_by: self.core.log.shared.position(Word::Durable) };
+        Ok((!open.have_ended()?).then_some(open))
     }
 
     /// Frees the room of nodes that no record and no session of any process can reach.

@@ -87,12 +87,6 @@ impl Pins {
         self.pin(position.log, Some(position))
     }
 
-    /// The first and last positions that this process's sessions read, if it has any.
-    pub fn positions(&self) -> Option<[Position; 2]> {
-        let positions = &self.counts.lock().positions;
-        Some([*positions.first_key_value()?.0, *positions.last_key_value()?.0])
-    }
-
     fn pin(self: &Arc<Self>, segment: SegmentId, position: Option<Position>) -> Result<Pin> {
         let (bit, mut counts) = (bit_of(segment), self.counts.lock());
         let written = position
