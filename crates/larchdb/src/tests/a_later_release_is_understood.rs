@@ -6,7 +6,8 @@ use super::support::frozen::thaw;
 use super::support::serve;
 use crate::Bytes;
 use crate::encoding::{decode, encode};
-use crate::sync::message::{COMMITS, CONTROL, News, Notice, PROTOCOL, Request, Settled, ask, tell};
+use crate::sync::message::{COMMITS, CONTROL, Hello, News, Notice, PROTOCOL, Request, Settled, ask, tell};
+use crate::sync::{Link, Node};
 
 const UNUSED_CHANNEL: u8 = larch_net::CHANNELS - 1;
 
@@ -55,4 +56,25 @@ fn unknown_things_are_skipped_or_refused_and_the_link_lives() {
 fn a_field_that_an_earlier_release_lacks_reads_as_nothing() {
     assert!(decode::<News>(&[0]).unwrap() == News::default());
     assert_eq!(encode(&News { distance: Some(2), ..News::default() })[..], [1, 6, 2, 1, 2]);
+}
+
+#[test]
+fn a_full_van_does_not_take_an_earlier_depots_silence_for_delivery() {
+    let fleet = thaw();
+    let fate = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let mut depot = Link::over(far, fleet.van.key());
+        let greeting = Hello { facts: Default::default(), copy_check: None, ..hello(&fleet.depot) };
+        tell(&depot.caller, &Notice::Hello(PROTOCOL, encode(&greeting)));
+        tell(&depot.caller, &Notice::News(Box::default()));
+        tokio::spawn(async move {
+            let settled = Ok::<_, larch_trust::Refusal>(Settled { news_sent: 1, commits_stuck: 0 });
+            while let Some(incoming) = depot.incoming.recv().await {
+                incoming.reply.into_iter().for_each(|reply| reply.send(Ok(encode(&settled))));
+            }
+        });
+        let van = Node::brief(&fleet.van, std::sync::Arc::new(drop)).unwrap();
+        van.deliver(Link::over(near, fleet.depot.key())).await.unwrap()
+    });
+    assert!(fate.contains("does not say whether it could merge"), "{fate}");
 }

@@ -8,7 +8,7 @@ use larch_net::Link;
 use larch_trust::Refusal;
 
 use crate::replica::rescue::Losses;
-use crate::sync::message::{Request, Settled, ask};
+use crate::sync::message::{COMMITS_AS_TREES, Request, Settled, ask};
 use crate::sync::peer::{Failure, Peer};
 use crate::sync::{Node, Observer, Synced};
 use crate::{Error, Replica, Result};
@@ -121,7 +121,7 @@ impl Node {
     }
 
     /// Hands the van's work over, and takes no mainline. Says what has become of that work.
-    async fn deliver(&self, link: Link) -> Result<String> {
+    pub(crate) async fn deliver(&self, link: Link) -> Result<String> {
         let borrow = || self.work(|node| node.replica.store().borrow_reserve());
         let room = borrow().await?;
         self.visit(link, async |peer| {
@@ -148,6 +148,10 @@ impl Node {
             let name = peer.name();
             sealed.map(|()| match settled.commits_stuck {
                 _ if !peer.is_depot() => format!("was handed to {name}, which is no depot"),
+                // The count came in the same release as that ability.
+                0 if !peer.can(COMMITS_AS_TREES) => format!(
+                    "has reached {name}, whose older Larch does not say whether it could merge; `larch status` there does"
+                ),
                 0 => "was delivered".into(),
                 _ => format!(
                     "has reached {name} but cannot merge yet; `larch status` there says what it waits for"
