@@ -187,3 +187,27 @@ fn nothing_chases_a_depot_that_keeps_committing() {
         },
     );
 }
+
+/// Small commits overtake the large ones that they need, so at most moments some commit waits.
+#[test]
+fn a_depot_does_not_call_a_busy_depots_commits_stuck() {
+    rehearse(
+        || fleet(2, 0, 0),
+        0..3,
+        "sync: succeeds",
+        async |world, _| {
+            then(world, 5.0, |_| ()).await;
+            then(world, 0.0, |it| (it.machines[1].serves = false, it.kill(1), it.boot(1))).await;
+            let mut random = larch_workload::Random::new(0);
+            for tick in 0..60 {
+                let length = if tick % 3 == 0 { 40_000 } else { 4 };
+                let value = Vec::from_iter((0..length).map(|_| random.bits() as u8));
+                world.borrow_mut().save(0, "main", vec![Edit::put("office", value)]).unwrap();
+                then(world, 0.3, |it| (it.work(0, Task::Commit), it.sync(1, 0))).await;
+            }
+            then(world, 30.0, |_| ()).await;
+            assert_eq!(trace::count("sync: says that commits are stuck"), 0);
+            then(world, 0.0, |it| (it.machines[1].serves = true, it.kill(1), it.boot(1))).await;
+        },
+    );
+}

@@ -143,11 +143,20 @@ impl Node {
             let waiting = own.commits.into_keys().filter(|id| offered.inbox.contains_key(id));
             return self.count_unmerged_at(depot, waiting.collect()).await;
         }
-        self.work(|node| {
-            let session = node.replica.session()?;
-            Ok(inbox(&session)?.waiting.len())
-        })
-        .await
+        let waiting = || {
+            self.work(|node| {
+                let waiting = inbox(&node.replica.session()?)?.waiting;
+                Ok::<_, Error>(BTreeSet::from_iter(waiting.iter().map(|(held, _)| held.id)))
+            })
+        };
+        let earlier = waiting().await?;
+        if earlier.is_empty() {
+            return Ok(0);
+        }
+        // A busy peer's commit may only have overtaken one that it needs. Another round brings all that it had by now.
+        self.round(depot, false).await?;
+        self.update_branch(true).await?;
+        Ok(waiting().await?.intersection(&earlier).count())
     }
 
     async fn round(&self, peer: &Peer, follows: bool) -> Result<()> {
