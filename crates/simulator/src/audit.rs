@@ -20,6 +20,7 @@ const WRITE_OFF: &str = "Write off lost commits";
 const JOINING_REPEATS: &str = "Values that a merge on a copy of the replica had repeated";
 const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
 const KEEPING: &str = "Values kept beside ";
+const CANCELLED: &str = "Saves that cancelled out";
 const RESTATING: &str = "Provisional values that were saved as they stood";
 
 /// What a disk is known to hold. A copy of the disk takes a copy of this with it.
@@ -35,6 +36,8 @@ pub struct Known {
     pub is_unused_copy: bool,
     /// Whether it is a depot's that was restored from copied files, and its members have not been confirmed since.
     pub is_unconfirmed: bool,
+    /// The commits that a copy has taken off its default branch, each with the commit that joined its values, if any.
+    pub taken_off: BTreeMap<CommitId, Option<CommitId>>,
     pub copies: Copies,
     /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
     pub last_read: BTreeMap<String, (Origin, Hash)>,
@@ -108,12 +111,15 @@ impl Known {
             made.sort_by_key(|it| (it.purpose == Purpose::WritesOff, it.id));
             if self.is_copy && name == replica.default_branch() {
                 let joins = made.extract_if(.., |it| matches!(it.purpose, Purpose::JoinsMerges(_))).next();
-                branch.check_doubted_merges(
+                let in_their_place = joins.as_ref().map(|it| it.id);
+                let dropped = branch.check_doubted_merges(
                     history,
                     replica.name(),
                     joins,
                     (&origin, &commits, &contents),
                 )?;
+                self.taken_off.retain(|id, _| !commits.contains(id));
+                self.taken_off.extend(dropped.into_iter().map(|id| (id, in_their_place)));
             }
             if !branch.may_shrink {
                 history.check_covers(&branch.sealed.commits, &commits)?;
@@ -210,6 +216,7 @@ fn read_made(replica: &Replica, id: CommitId, is_copy: bool) -> Checked<Made> {
         _ if is_copy && message == JOINING_MERGES => Purpose::JoinsMerges(written()?),
         _ if message.starts_with(KEEPING) && replica.role() == Role::Depot => Purpose::Keeps(written()?),
         _ if message == RESTATING => Purpose::Restates(written()?),
+        _ if message == CANCELLED => Purpose::CancelsOut,
         _ if message == WRITE_OFF => Purpose::WritesOff,
         _ => Purpose::Seals,
     };

@@ -58,3 +58,28 @@ fn a_depot_doubts_the_old_saves_that_an_image_sends_in_a_bundle() {
         },
     );
 }
+
+/// In half of the variations the copy syncs at once. In the others the operator first sees the merge in its inbox.
+#[test]
+fn a_copy_delivers_a_join_in_place_of_a_merge_that_it_had_not_sent() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..12,
+        "a copy joins the values of a merge",
+        async |world, variation| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 0.0, |it| {
+                let van = it.machines[1].replica.clone().unwrap();
+                van.create_branch("trial", "crew/van-1").unwrap();
+                it.audit(1);
+                it.save(1, "trial", vec![Edit::put("key", "a")]).unwrap();
+                van.branch("crew/van-1").unwrap().merge("trial").unwrap();
+                it.back_up(1);
+                it.restore(1);
+                it.boot(1);
+                (variation % 2 == 0).then(|| it.sync(1, 0));
+            })
+            .await;
+        },
+    );
+}

@@ -131,11 +131,49 @@ fn repeat_all(changes: &[Deed], before: &Contents, after: &Contents, by_field: b
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use larchdb::Edit;
 
     use crate::crew::Task;
     use crate::lessons::{fleet, rehearse, then};
     use crate::world::World;
+
+    /// The revert first moves the branch to a later mainline, which makes an empty commit of its own.
+    #[test]
+    fn a_revert_may_follow_saves_that_cancelled_out() {
+        let revert = |it: &mut World| {
+            let main = it.machines[0].replica.as_ref().unwrap().branch("main").unwrap();
+            let commit = *it.machines[0].known.branches["main"].sealed.commits.last().unwrap();
+            it.save(0, "main", vec![Edit::put("other", "a")]).unwrap();
+            it.undo(0, &main).unwrap();
+            let before = it.history.commits.len();
+            it.revert(0, &main, commit).unwrap();
+            it.audit(0);
+            assert_eq!(
+                (it.history.commits.len(), main.snapshot().unwrap().get("key").unwrap()),
+                (before + 2, None)
+            );
+        };
+        rehearse(
+            || fleet(1, 1, 4),
+            0..1,
+            "a commit is made",
+            async |world, _| {
+                then(world, 10.0, |it| it.commit(0, "key", "a")).await;
+                then(world, 0.0, |it| (it.slow_down(0, Duration::from_secs(60)), it.commit(1, "field", "a")))
+                    .await;
+                for _ in 0..6000 {
+                    let known = world.borrow().machines[0].known.clone();
+                    if known.mainline != Some(known.branches["main"].sealed.origin.mainline) {
+                        break;
+                    }
+                    then(world, 0.01, |_| ()).await;
+                }
+                then(world, 10.0, revert).await;
+            },
+        );
+    }
 
     /// The undo withdraws `new` in a commit, and saves the earlier value of `twice`.
     #[test]

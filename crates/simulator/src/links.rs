@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larch_trust::PublicKey;
 use larchdb::sync::{Event, Link, Node, Observer, Synced};
-use larchdb::{Replica, Role};
+use larchdb::{CommitId, Replica, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::holds;
@@ -114,6 +114,17 @@ impl World {
 
     /// Starts a `sync` in a process of its own, unless one is under way.
     pub fn sync(&mut self, index: usize, to: usize) {
+        self.start_sync(index, to, false);
+    }
+
+    /// A refused bundle gets no reply, so only a link tells its van that it is shut out. That link must be refused
+    /// too. It can then neither hide a wrong refusal nor do the work of bundles.
+    pub fn sync_to_hear_refusal(&mut self, index: usize, to: usize) {
+        trace::note("operator: links a van whose bundle was refused", &self.machines[index].name);
+        self.start_sync(index, to, true);
+    }
+
+    fn start_sync(&mut self, index: usize, to: usize, must_be_refused: bool) {
         if !self.machines[index].is_running() || self.machines[index].syncing_since.is_some() {
             return;
         }
@@ -126,6 +137,7 @@ impl World {
         let Some(link) = self.dial(index, self.machines[index].key, to) else { return };
         let ends = [(index, self.machines[to].key), (to, self.machines[index].key)];
         let barred = Vec::from_iter(ends.into_iter().filter(|&(at, key)| self.has_shut_out(at, key)));
+        let revoked = self.machines[to].known.revoked.clone();
         let (world, machine) = (self.shared(), &mut self.machines[index]);
         machine.syncing_since = Some(Instant::now());
         let sealed = machine.known.branches.get(node.replica().default_branch());
@@ -144,6 +156,10 @@ impl World {
                 index,
                 Check::RevokedStayOut.require(is_refused, || "a revoked key has synced".into()),
             );
+            let is_unexplained =
+                must_be_refused && synced.is_ok() && revoked.is_subset(&world.machines[to].known.revoked);
+            let detail = || "it refused the bundle of a key that may sync".into();
+            world.judge(to, Check::BundlesDeliver.require(!is_unexplained, detail));
             match synced {
                 Ok(_) if wire.is_some_and(|wire| wire.is_altered() || wire.is_broken()) => {}
                 Ok(synced) => {
@@ -161,17 +177,19 @@ impl World {
     /// The peer has every commit of the machine's own that was sealed before the sync and not yet merged.
     fn check_delivery(&self, index: usize, to: usize, sealed: &Commits, synced: &Synced) {
         trace::note("sync: succeeds", format_args!("{synced:?}"));
+        if synced.commits_stuck > 0 {
+            trace::note("sync: says that commits are stuck", "");
+        }
         let (machine, peer) = (&self.machines[index], &self.machines[to]);
         let takes_commits = machine.role == Role::Van || peer.role == Role::Depot;
         let Some(replica) = peer.replica.as_ref().filter(|_| !machine.has_left && takes_commits) else {
             return;
         };
-        // A copy may have joined a merge's values in place of its commits, which the audit has judged.
-        let home = machine.known.branches.get(&format!("crew/{}", machine.name));
-        let is_joined = |id| machine.known.is_copy && home.is_some_and(|it| !it.sealed.commits.contains(id));
+        // Where a copy has joined a merge's values in place of its commits, that join is due.
+        let due = |&id: &CommitId| machine.known.taken_off.get(&id).copied().unwrap_or(Some(id));
         let mut own =
-            sealed.iter().filter(|id| self.history.commits[id].author == machine.name && !is_joined(*id));
-        let lacking = own.find(|id| !self.history.merged_at.contains_key(id) && !holds(replica, **id));
+            sealed.iter().filter(|id| self.history.commits[id].author == machine.name).filter_map(due);
+        let lacking = own.find(|id| !self.history.merged_at.contains_key(id) && !holds(replica, *id));
         self.judge(to, Check::SyncDelivers.require(lacking.is_none(), || format!("it lacks {lacking:?}")));
     }
 }

@@ -1,10 +1,11 @@
 //! Commands that give a provisional key the very value that it shows. Some commit must hold that write.
 
-use larch_model::Value;
-use larchdb::{Branch, Bytes, CommitId, Result};
+use larch_model::{Sides, Value};
+use larchdb::{Branch, Bytes, CommitId, KeyRange, Mark, Replica, Result, Update};
 
 use crate::Check;
-use crate::model::sides;
+use crate::audit::holds;
+use crate::model::{Seen, sides};
 use crate::world::World;
 
 type Writes = Vec<(Bytes, Value)>;
@@ -41,19 +42,44 @@ impl World {
         Ok(restated)
     }
 
-    /// A van may refuse to restate a key, if it has dropped a change to that key and so may know no other value.
+    /// A van refuses to restate a value if it knows of no other that the key has had.
     pub fn cannot_restate(&self, index: usize, name: &str, error: &larchdb::Error) -> bool {
         let machine = &self.machines[index];
         let (Some(replica), Some(model)) = (&machine.replica, machine.known.branches.get(name)) else {
             return false;
         };
-        model.restated.iter().any(|(key, _)| {
-            let is_dropped = |&id: &CommitId| {
-                self.history.oracle.writes_of(id).any(|it| it.key == key) && !crate::audit::holds(replica, id)
-            };
+        model.restated.iter().any(|(key, value)| {
             error.to_string().contains(&format!("\"{}\" is provisional", key.escape_ascii()))
-                && model.sealed.commits.iter().any(is_dropped)
+                && self
+                    .values_known(replica, &model.sealed, key)
+                    .is_ok_and(|known| known == value.clone().into())
         })
+    }
+
+    /// The key's values on the branch and its mainline, and on both sides of the changes that the replica has:
+    /// those of pending commits, and of the commits that they take back.
+    fn values_known(&self, replica: &Replica, branch: &Seen, key: &Bytes) -> Result<Sides> {
+        let mut known = sides(&branch.contents, key).clone();
+        known.0.extend(self.history.sides_on(branch.origin.mainline, key).0.iter().cloned());
+        let mut commits = branch.sight.pending.clone();
+        for id in &branch.sight.pending {
+            for marked in replica.show(&id.to_string())?.marks(KeyRange::ALL)? {
+                if let (marked, Mark::Withdraw(targets) | Mark::PutBack(targets)) = marked?
+                    && marked == key
+                {
+                    commits.extend(targets.into_iter().filter(|id| holds(replica, *id)));
+                }
+            }
+        }
+        for id in commits {
+            for update in replica.show(&id.to_string())?.updates_as_made(KeyRange::ALL)? {
+                let Update { key: changed, old, new } = update?;
+                if changed == key && old != new {
+                    known.0.extend([old, new].iter().flat_map(|state| Sides::from(state).0));
+                }
+            }
+        }
+        Ok(known)
     }
 
     /// After the command has succeeded, each value is among the saves, or is written by a pending commit.
@@ -120,4 +146,41 @@ fn a_wrong_guess_that_is_saved_imported_or_picked_becomes_a_side() {
             },
         );
     }
+}
+
+/// A van reverts a write that the office has replaced, and then saves the office's value.
+#[test]
+fn a_van_refuses_to_restate_only_once_it_has_dropped_the_reverted_change() {
+    use larchdb::{Edit, Error, Settings};
+
+    use crate::lessons::{fleet, rehearse, then};
+
+    let restate = |it: &mut World, has_dropped: bool| {
+        let van = it.machines[1].replica.clone().unwrap();
+        let own = *it.history.commits.iter().find(|(_, commit)| commit.author == "van-1").unwrap().0;
+        it.revert(1, &van.branch("crew/van-1").unwrap(), own).unwrap();
+        it.audit(1);
+        if has_dropped {
+            van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+            van.gc().unwrap();
+        }
+        let (key, value) = (Bytes::from("key"), Value::read(Some(&"office".into())));
+        it.with_branch(1, "crew/van-1", |model| model.restated.push((key, value)));
+        let refusal = Error::Invalid("\"key\" is provisional".into());
+        assert_eq!(it.cannot_restate(1, "crew/van-1", &refusal), has_dropped);
+        assert_eq!(it.save(1, "crew/van-1", vec![Edit::put("key", "office")]).is_err(), has_dropped);
+        it.with_branch(1, "crew/van-1", |model| model.doubts.clear());
+    };
+    rehearse(
+        || fleet(1, 1, 0),
+        0..2,
+        "a provisional value is restated",
+        async |world, variation| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 10.0, |it| (it.commit(1, "key", "crew"), it.sync(1, 0))).await;
+            then(world, 10.0, |it| it.commit(0, "key", "office")).await;
+            then(world, 10.0, |it| it.sync(1, 0)).await;
+            then(world, 1.0, |it| restate(it, variation == 1)).await;
+        },
+    );
 }

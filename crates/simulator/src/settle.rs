@@ -167,9 +167,8 @@ impl World {
                 if self.plan.carries_bundles && index % 2 == 0 && self.machines[index].role == Role::Van {
                     self.machines[index].is_told_to_rekey = false;
                     self.exchange_bundles(index, peer);
-                    // A refused bundle gets no reply, and the remedy needs a link.
                     if self.machines[index].is_told_to_rekey {
-                        self.sync(index, peer);
+                        self.sync_to_hear_refusal(index, peer);
                     }
                 } else {
                     self.sync(index, peer);
@@ -225,6 +224,12 @@ impl World {
     }
 
     fn check_end(&mut self, owed: &BTreeSet<CommitId>) {
+        // Where a copy has joined a merge's values in place of its commits, that join is owed.
+        let due = |&id: &CommitId| {
+            let join = self.machines.iter().find_map(|it| it.known.taken_off.get(&id).copied());
+            join.filter(|_| !self.history.merged_at.contains_key(&id)).unwrap_or(Some(id))
+        };
+        let owed = owed.iter().filter_map(due).collect_vec();
         for index in self.all(|it| !it.has_left) {
             let merged = &self.machines[index].known.commits;
             let missing =

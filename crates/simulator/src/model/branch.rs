@@ -45,6 +45,8 @@ pub struct Made {
 pub enum Purpose {
     Seals,
     WritesOff,
+    /// It says that the saves before it cancelled out, and has no writes.
+    CancelsOut,
     /// It joins these values, which a command gave to provisional keys that showed them already.
     Restates(Contents),
     /// A copy joins these values, in place of merged commits that its original may have undone.
@@ -149,19 +151,20 @@ impl BranchModel {
     }
 
     /// A copy may take its own unsent commits off the default branch, if it `joins` the values that they left there.
+    /// Gives those that have left it.
     pub fn check_doubted_merges(
         &mut self,
         history: &mut History,
         author: &str,
         joins: Option<Made>,
         (origin, now, found): (&Origin, &Commits, &Contents),
-    ) -> Checked {
+    ) -> Checked<BTreeSet<CommitId>> {
         let is_dropped = |id: &CommitId| {
             !now.contains(id) && history.commits[id].author == author && !history.written_off.contains(id)
         };
         let dropped = BTreeSet::from_iter(self.sealed.sight.pending.iter().copied().filter(is_dropped));
         if self.may_shrink && joins.is_none() {
-            return Ok(());
+            return Ok(dropped);
         }
         let is_comparable = origin.mainline == self.sealed.origin.mainline
             && self.doubts.is_empty()
@@ -173,7 +176,18 @@ impl BranchModel {
         }
         self.sealed.sight.pending.retain(|id| !dropped.contains(id));
         Rc::make_mut(&mut self.sealed.commits).retain(|id| !dropped.contains(id));
-        let Some(Made { id, change, purpose: Purpose::JoinsMerges(values) }) = joins else { return Ok(()) };
+        // Whatever is not joined must read the same without them.
+        let is_joined = |key: &Bytes| joins.as_ref().is_some_and(|it| it.change.contains_key(key));
+        for deed in
+            dropped.iter().flat_map(|&id| history.oracle.writes_of(id)).filter(|it| !is_joined(&it.key))
+        {
+            let (key, Seen { origin, sight, contents, .. }) = (&deed.key, &self.sealed);
+            let held = history.sides_on(origin.mainline, key);
+            history.oracle.judge_branch(sight, key, sides(contents, key), Some(held))?;
+        }
+        let Some(Made { id, change, purpose: Purpose::JoinsMerges(values) }) = joins else {
+            return Ok(dropped);
+        };
 
         trace::note("work: a copy joins the values of a merge", "");
         for (key, (shown, new)) in change {
@@ -208,7 +222,7 @@ impl BranchModel {
         history.commits.insert(id, Commit { author: author.into(), saw, follows });
         Rc::make_mut(&mut self.sealed.commits).insert(id);
         self.sealed.sight.pending.insert(id);
-        Ok(())
+        Ok(dropped)
     }
 
     /// A branch that moved has first sealed its saves, unless `under_saves` has found that it rightly keeps them.

@@ -73,6 +73,10 @@ impl History {
         Ok(())
     }
 
+    pub fn sides_on(&self, mainline: MainlineId, key: &[u8]) -> &Sides {
+        sides(&self.mainlines[&mainline].contents, key)
+    }
+
     /// Every key that was ever written, or is there though it never was.
     fn keys<'a>(&'a self, contents: &'a Contents) -> impl Iterator<Item = &'a Bytes> {
         self.oracle.keys().merge(contents.keys()).dedup()
