@@ -11,6 +11,9 @@ and a stolen van if only later vans had heard. The list of awaited vans also nev
 **Fix.** Only the operator ends a hold, and it holds depots off as well as vans. The lists of vans that had called or been invited are gone, and so is a field of the greeting.
 [What survives a restore](../what-survives-a-restore.md) has the argument and the cost.
 
+A tester then found two faults in the manual's steps, which are rewritten. Letting the fleet call first lets a stolen depot tell of its thief's vans, as in [T27](T27-a-thiefs-known-admissions-stay-in.md).
+And `rekey` does not shut out a forgotten van that another depot admitted. `status` also now names the hold on a copy that nothing has written to.
+
 **Our wrong guess** was that listing the case under the manual's limits would do.
 
 **Tests.** In `a_restored_depot_forgets_no_revocation.rs`, `nor_does_another_depot_since_it_may_be_stolen_or_not_have_heard` and `nor_a_van_that_joined_after_a_backup_which_lists_none`, which fail without the fix.

@@ -303,6 +303,37 @@ fn a_ruling_comes_back_with_the_revocation_that_it_undid() {
 }
 
 #[test]
+fn and_so_does_one_that_ended_a_stolen_depots_shield() {
+    for is_revoked_before_the_backup in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let [honest, stolen] = ["honest", "stolen"].map(|name| fleet.join(name, Role::Depot));
+        let (van, key) = (fleet.van("v1"), recovery_key(&fleet.depot));
+        fleet.sync(&honest);
+        stolen.revoke("honest").unwrap();
+        stolen.recover(&key, &[]).unwrap();
+        fleet.sync(&stolen);
+        honest.revoke("stolen").unwrap();
+        if is_revoked_before_the_backup {
+            van.sync(&serve(&honest, &[]).address).unwrap();
+            fleet.sync(&van);
+        }
+        let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap();
+        fleet.depot.recover(&key, &["honest"]).unwrap();
+        fleet.sync(&honest);
+        assert_eq!([out(&fleet.depot), out(&backup)], [["stolen"]; 2]);
+    }
+}
+
+#[test]
+fn status_tells_of_the_hold_before_anything_has_written_to_the_copy() {
+    let theft = theft(|_| ());
+    let warnings = || Replica::open(&theft.backup).unwrap().membership().unwrap().warnings.concat();
+    assert!(!warnings().contains("members --confirm"));
+    fs::remove_file(record_beside(&theft.place)).unwrap();
+    assert!(warnings().contains("members --confirm"));
+}
+
+#[test]
 fn a_backup_of_a_backup_still_reads_the_depots_record() {
     let theft = theft(|_| ());
     let second = Replica::open(&theft.backup).unwrap().back_up(theft.dir.path().join("second")).unwrap();

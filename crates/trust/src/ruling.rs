@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::certificate::Mark;
 use crate::keys::{Digest, digest, joined, shorten};
-use crate::{Certificate, FleetId, PublicKey, RecoveryKey, Refusal, Revocation, Role, Signature};
+use crate::{Certificate, FleetId, PublicKey, RecoveryKey, Refusal, Role, Signature};
 
 /// Settles a dispute between depots. Only the latest counts, so each repeats what still holds of the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,10 +96,9 @@ impl Ruling {
         self.decision.shuts_out(member)
     }
 
-    /// Whether it keeps the revocation from counting.
-    pub fn undoes(&self, revocation: &Revocation) -> bool {
-        self.decision.quashed.contains(&shorten(revocation.id()))
-            || self.decision.shields(revocation.who(), revocation.by())
+    /// The keys that it has out by name.
+    pub fn revoked(&self) -> impl Iterator<Item = &PublicKey> {
+        self.decision.revoked.iter()
     }
 
     /// Whether it was made without hearing of `other`. Then only two clocks say which of them is the later.

@@ -472,6 +472,24 @@ fn the_next_ruling_upholds_a_revocation_that_a_shield_had_only_held_off() {
 }
 
 #[test]
+fn nor_does_it_keep_the_keys_that_the_thief_granted_behind_the_shield() {
+    let mut fleet = Fleet::new();
+    let facts = theft_after_a_ruling(&mut fleet);
+    let (heard, d4) = (fleet.hear([&facts[0], &facts[2]]), &fleet.get("d4").certificate);
+    let outranked = heard.rule(&fleet.recovery, d4, &BTreeSet::new(), NOW - 1).unwrap();
+    let thiefs = [("d2", Role::Depot), ("puppet", Role::Van)].map(|(name, role)| {
+        fleet.get("d2").issue(name, role, key(&format!("{name}'s")).public(), NOW).unwrap()
+    });
+    for rival in [None, Some(&outranked)] {
+        let mut roster = fleet.hear(facts.iter().chain(rival));
+        thiefs.iter().for_each(|it| _ = roster.learn(Fact::Admitted(it.clone())).unwrap());
+        roster.learn(fleet.ruling("d1", &roster, &["d4"])).unwrap();
+        assert!(thiefs.iter().all(|it| roster.standing(it).is_err()));
+        assert_eq!(fleet.out(&roster), ["d2", "d3"].into());
+    }
+}
+
+#[test]
 fn a_ruling_that_had_heard_of_another_overrules_it_though_not_of_its_revocations() {
     let fleet = Fleet::new();
     let (mistake, of_thief) = (fleet.revocation("d1", "d2"), fleet.revocation("d2", "d1"));

@@ -119,6 +119,11 @@ impl Roster {
         let grants = |so_far: &Decision| {
             Verdicts::under(Some(so_far.clone().sign(recovery).into()), &[], &upheld, &known).grants(&known)
         };
+        // The earlier shield must not make sound what its member has granted since it was revoked.
+        let is_shielded =
+            |it: &&Marked| before.speakers(&it.1).iter().any(|by| decision.shields(it.1.who(), by));
+        let held_off = Vec::from_iter(upheld.iter().filter(is_shielded).map(|it| it.0));
+        decision.kept.extend(held_off);
         // What an earlier ruling kept may have fallen since, so only grants that are known to be sound stay.
         decision.kept =
             grants(&decision).into_iter().filter(|(_, is_sound)| *is_sound).map(|(mark, _)| mark).collect();

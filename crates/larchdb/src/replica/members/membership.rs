@@ -69,7 +69,7 @@ impl Replica {
                     .into(),
             );
         }
-        if self.is_held(&session)? {
+        if self.is_held(&session)? || self.is_about_to_be_held(&session)? {
             warnings.push(
                 "This depot was restored or moved without its record of revocations, so it serves nobody yet. Repeat \
                  any `larch revoke` that `larch members` lacks, and run `larch members --confirm`"

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use itertools::Itertools;
-use larch_store::{Access, Batch};
-use larch_trust::{Certificate, Fact, Revocation, Roster};
+use larch_store::{Access, Batch, Session};
+use larch_trust::{Certificate, Fact, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_start, encode};
@@ -67,17 +67,17 @@ pub(super) fn is_recorded(fact: &Fact) -> bool {
 
 /// A backup that was tried out in the depot's place has written to the same record, and its new key and its ruling would
 /// shut out all that it had not heard of. So the record has no say on the depot's own changes of key, and gives back a
-/// ruling only with a revocation that it undid.
-fn to_take_back(mut facts: Vec<Fact>, own: &Certificate) -> Vec<Fact> {
+/// ruling only where that may decide whether a revocation counts.
+fn to_take_back(mut facts: Vec<Fact>, own: &Certificate, roster: &Roster) -> Vec<Fact> {
     facts.retain(
         |fact| !matches!(fact, Fact::Revoked(it) if it.is_retirement() && it.who().name() == own.name()),
     );
-    let revocations: Vec<Revocation> = facts
-        .iter()
-        .filter_map(|fact| if let Fact::Revoked(it) = fact { Some(it.clone()) } else { None })
-        .collect();
+    let lacks_revocations = facts.iter().any(|fact| matches!(fact, Fact::Revoked(_)));
     facts.retain(|fact| match fact {
-        Fact::Ruled(ruling) => !ruling.shuts_out(own) && revocations.iter().any(|it| ruling.undoes(it)),
+        Fact::Ruled(ruling) => {
+            !ruling.shuts_out(own)
+                && (lacks_revocations || ruling.revoked().any(|key| !roster.is_revoked(key)))
+        }
         _ => true,
     });
     facts
@@ -128,7 +128,13 @@ impl Replica {
             }
             facts.extend(contents.facts.into_iter().filter(|fact| !roster.has(fact)));
         }
-        Ok((to_take_back(facts, &self.identity(&session)?.certificate), is_complete))
+        Ok((to_take_back(facts, &self.identity(&session)?.certificate, &roster), is_complete))
+    }
+
+    /// Whether this is a copy that will start a hold as soon as it is used. It changes nothing.
+    pub(super) fn is_about_to_be_held(&self, session: &Session) -> Result<bool> {
+        let Some(kept) = REVOCATION_RECORD.get(session, &())? else { return Ok(false) };
+        Ok((kept.life != life(session)? || self.is_fresh_copy(session)?) && !self.read_records()?.1)
     }
 
     /// The roster, with what a restored depot has yet to take back from its records. It changes nothing.
