@@ -53,7 +53,7 @@ Their origin cannot be proved, so a remembered export is never merged against. I
 
 An edit that is taken back in the file, and imported on a replica that has no receipt, looks unedited: the stored value stays, with a
 note. Refusing it would stop every second clerk too, with no option that keeps both clerks' edits. A replica that has not yet heard of an import
-takes the same file for new, and a depot [makes a conflict](bugs/F45-second-import-misses-a-put-back.md) if the edit was put back meanwhile.
+takes the same file for new.
 
 ## What was weighed
 

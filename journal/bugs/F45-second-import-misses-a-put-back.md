@@ -1,26 +1,26 @@
-# F45. A van that had not heard of an import saved its edit again, after it was put back
+# F45. A van that has not heard of an import saves its edit again, after it was put back
 
-**Found by** the author of F44's fix.
+**Open.** Found by the author of F44's fix.
 
-**How it showed.** One van imported an edit and put the old value back. A second van imported the same file before word of that reached it.
-Mainline ended with the edit, and no conflict.
+**How it shows.** One van imports an edit and puts the old value back. A second van imports the same file before word of that reaches it.
+Mainline ends with the edit, and no conflict.
 
 **Cause.** To the second van this is the file's first import. A put-back withdraws only its own crew's write, so that it conflicts with nobody. And an import
-and its correction between two commits left no write at all.
+and its correction between two commits leave no write at all. A correction by any other replica is an ordinary write, and does make a conflict.
 
-**Fix.** Only a depot sees both imports, and each commit already tells which export it brought back, for which keys. Under rule 4, a put-back of an imported edit is a side
-against a write from the same export, if neither had seen the other. A save that would cancel an unsealed import, in a whole value or one field, seals the import first.
-`undo` and `revert` do not name the rule, so an import on the wrong van can be undone and made on the right one.
+**Test.** `checks/open_bugs/second-import-misses-a-put-back.sh` is expected to fail.
 
-**Tests.** In `crates/larchdb/tests/imports_meet_other_work_truly.rs`: `an_edit_that_was_put_back_is_disputed_when_another_van_imports_it_unawares` and
-`by_field_that_holds_for_each_cell`. Two more there guard against needless conflicts.
-The first two fail without the fix, and so does the crew model, whose oracle has the rule.
+**What failed.** Only a depot sees both imports, so 338595e6 added a rule of merging: a put-back of an imported edit was a side against a write from the same export. It told which
+writes were imported by their commits' notices, and a save that cancelled an unsealed import sealed that first. The script passed, and so did 2,500 histories of the crew model
+that were full of imports. But notices are not exact, as a tester showed:
 
-**Cost.**
-- A depot with `e7d3cb9` holds back a commit that puts back an imported edit, until it is upgraded.
-- A second clerk's different edit of that key, from a copy of the same export, is a conflict too. A replica that had heard would have refused it.
-- After such a correction, the next `commit -m` holds only the saves from the correction on.
-- Until the next commit, saves to the keys of an imported export share no sync with other threads' saves. After an import of over 64 keys, that holds for all keys.
+- One of over 64 keys covers every key. A typed mistake that was put back after a large import then conflicted with another crew.
+- A cherry-pick carries no notice, and a long message pushes it into the next commit. The bug remained there.
+
+A rule cannot be changed once it is released, and this one also made older depots hold commits back. So it was undone, and its number was never released.
+
+**What is left to try.** The first van knows from its receipts exactly which keys it imported. It could give their put-backs a mark of their own, which counts against any unaware write
+of the same value. That needs no notices, but conflicts with a crew that typed that very value.
 
 **What was weighed.** Making such a correction an ordinary write needs no rule, but it would conflict with every other crew's write to the key. Sealing each import at once
-would take the message from the `commit` that follows it. Comparing the two imports' values misses an edit that was changed once more before it was put back.
+would take the message from the `commit` that follows it.

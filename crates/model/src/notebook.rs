@@ -1,12 +1,12 @@
 //! What the crew of one branch has done and been shown.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use larchdb::{CommitId, Origin};
 
-use crate::oracle::{Commits, Deed, Imported, Intent, Sight};
+use crate::oracle::{Commits, Deed, Intent, Sight};
 use crate::{Sides, Value};
 
 pub const KEYS: [&str; 2] = ["j", "k"];
@@ -39,8 +39,6 @@ pub struct Notebook {
     pub made: Commits,
     /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
     pub file: Option<File>,
-    /// What has been imported from exports since the last commit.
-    pub imported: Vec<Imported>,
 }
 
 pub type Rows = BTreeMap<&'static str, Value>;
@@ -53,8 +51,6 @@ pub struct File {
     /// As it was exported, or last imported.
     pub saved: Rows,
     pub rows: Rows,
-    /// The keys for which it has brought an edit.
-    pub edited: BTreeSet<&'static str>,
 }
 
 #[derive(Clone)]
@@ -109,7 +105,6 @@ impl Notebook {
             moves: Vec::new(),
             made: Commits::new(),
             file: None,
-            imported: Vec::new(),
         }
     }
 
@@ -152,7 +147,6 @@ impl Notebook {
 
     /// Once an import is undone, all its edits are unsaved again, even those that the branch had already.
     pub fn forget_last_move(&mut self) {
-        self.imported.iter_mut().for_each(|it| it.is_certain = false);
         if let (Some(Move::Save { file_had: Some(rows), .. }), Some(file)) =
             (self.moves.pop(), &mut self.file)
         {

@@ -10,7 +10,7 @@ use crate::actions::known_key;
 use crate::keys::Keys;
 use crate::machine::Machine;
 use crate::notebook::{Contents, KEYS, Notebook};
-use crate::oracle::{Commits, Deed, Grain, Imported, Intent, Occasion, Oracle, Sight};
+use crate::oracle::{Commits, Deed, Grain, Intent, Occasion, Oracle, Sight};
 use crate::violation::Checked;
 use crate::{Fault, Sides, Value};
 
@@ -161,14 +161,6 @@ impl Witness {
                 self.oracle.record(occasion, deed, held);
             }
             notebook.sight.pending.insert(commit);
-        }
-        if !made.is_empty() {
-            for (imported, commit) in
-                std::mem::take(&mut notebook.imported).into_iter().cartesian_product(&made)
-            {
-                let is_certain = imported.is_certain && Some(commit) == sealing;
-                self.oracle.note_import(*commit, Imported { is_certain, ..imported });
-            }
         }
         Fault::WrongView.unless(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
         (notebook.origin, notebook.sight, notebook.sealed) = (origin, sight, found);

@@ -36,11 +36,3 @@ fn removing_an_added_row_is_not_passed_over_once_its_key_holds_a_text() {
     let removed = "records; v1 tabulate; v1 reimport j .y.; d1 set j C..; v1 sync d1; v1 reimport j -";
     ends("j=T", &format!("{removed}; v1 set j T; v1 reimport k B.."));
 }
-
-#[test]
-fn an_edit_that_was_put_back_is_disputed_by_a_second_import_and_by_nothing_else() {
-    let corrected = "v1 export; v2 export; v1 reimport k B; v1 set k A";
-    ends("k=A|B", &format!("{corrected}; v2 reimport k B"));
-    ends("k=B", &format!("{corrected}; v2 set k B"));
-    ends("k=B", "v1 export; v2 export; v1 reimport k B; v1 commit; v1 undo; v2 reimport k B");
-}

@@ -74,14 +74,7 @@ impl Exchange {
             ..Summary::default()
         };
         let nothing = (head.saves(session)?, Tree::EMPTY);
-        let held = head.seal(
-            session,
-            &replica.identity(session)?,
-            summary,
-            Vec::new(),
-            Default::default(),
-            nothing,
-        )?;
+        let held = head.seal(session, &replica.identity(session)?, summary, Vec::new(), false, nothing)?;
         HeadEdit::store_commit(&mut batch, &held, true);
         Ok(session.commit(batch)?)
     }

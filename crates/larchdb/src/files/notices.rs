@@ -60,26 +60,6 @@ impl Notice {
     }
 }
 
-/// The exports from which a commit says that `key` was imported. A [rule of merging](crate::history::Corrections)
-/// depends on this, so what it gives for a commit must never change.
-pub fn exports_of(summary: &Summary, key: &[u8]) -> Vec<String> {
-    Notice::all_in(summary).filter(|notice| notice.covers(key)).map(|notice| notice.export).collect()
-}
-
-impl Waiting {
-    pub fn of(session: &Session, branch: &str) -> Result<Waiting> {
-        Ok(NOTICES.get(session, &branch.into())?.unwrap_or_default())
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn cover(&self, key: &[u8]) -> bool {
-        self.0.iter().any(|(_, notice)| notice.covers(key))
-    }
-}
-
 /// Leaves notices for the branch's next commit.
 pub fn post(
     session: &Session,
@@ -128,7 +108,7 @@ fn change(
     change: impl FnOnce(&mut Vec<(Option<u64>, Notice)>),
 ) -> Result<()> {
     let branch = branch.to_owned();
-    let Waiting(mut waiting) = Waiting::of(session, &branch)?;
+    let Waiting(mut waiting) = NOTICES.get(session, &branch)?.unwrap_or_default();
     let had_any = !waiting.is_empty();
     change(&mut waiting);
     if !waiting.is_empty() {

@@ -8,7 +8,7 @@ use larch_trust::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::change::Measured;
-use super::rules::{OwnBases, SoundRecords};
+use super::rules::OwnBases;
 use super::settle::Act;
 use super::sight::Sight;
 use super::version::write_near;
@@ -70,18 +70,17 @@ impl BranchHead {
         Change::between(nodes, self.sealed, self.working)
     }
 
-    /// Folds the saves into a commit, which the caller must store along with the head. It names `rules`, and any
-    /// that its change needs.
+    /// Folds the saves into a commit, which the caller must store along with the head.
     pub fn seal(
         &mut self,
         session: &Session,
         identity: &Identity,
         summary: Summary,
         writes_off: Vec<CommitId>,
-        rules: Rules,
+        merges_fields: bool,
         (Measured { change, counts, bulk }, marks): (Measured, Tree),
     ) -> Result<HeldCommit> {
-        let ledger = self.mainline.ledger;
+        let (ledger, rules) = (self.mainline.ledger, Rules::usual(merges_fields));
         let commit = Commit {
             height: ledger.next_height(session, &self.tips)?,
             mainline: self.mainline.id(),
@@ -89,7 +88,7 @@ impl BranchHead {
             parents: self.tips.clone(),
             change: Change::digest(&change.roots()),
             bulk,
-            merges_fields: rules.has::<SoundRecords>(),
+            merges_fields,
             writes_off,
             certificate: identity.certificate.clone(),
             summary: Summary { edits: counts.edits.max(marks.len()), tally: Some(counts.tally), ..summary },

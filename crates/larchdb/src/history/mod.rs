@@ -47,8 +47,7 @@ pub use records::{held, is_on_a_depot};
 pub use rewind::rewind;
 #[cfg(test)]
 pub use rules::Rule;
-pub use rules::{Corrections, Rules};
-pub use settle::guessed_fields;
+pub use rules::Rules;
 pub use sight::Sight;
 pub use slim_joins::SlimJoins;
 pub use state::{Side, Sides, State};

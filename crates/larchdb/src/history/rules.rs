@@ -11,8 +11,7 @@ use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 /// Every rule that this release can merge by. A tag is never used for another rule.
-const KNOWN: &[Known] =
-    &[known::<SoundRecords>(), known::<CurrentSides>(), known::<OwnBases>(), known::<Corrections>()];
+const KNOWN: &[Known] = &[known::<SoundRecords>(), known::<CurrentSides>(), known::<OwnBases>()];
 
 /// A commit travels in one message. A rule that has more to say puts it in the commit's marks.
 pub const MOST_RULE_BYTES: usize = 32 << 10;
@@ -55,15 +54,6 @@ pub struct OwnBases;
 
 impl Rule for OwnBases {
     const TAG: u32 = 3;
-}
-
-/// Rule 4: a put-back of an imported edit is a side against another import of that export, made without word of it.
-/// Only a commit with such a put-back names it.
-#[derive(Serialize, Deserialize)]
-pub struct Corrections;
-
-impl Rule for Corrections {
-    const TAG: u32 = 4;
 }
 
 struct Known {

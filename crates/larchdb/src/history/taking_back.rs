@@ -15,7 +15,6 @@ use super::{
     BranchHead, Change, CommitId, FormerStates, HeldCommit, Mark, Sight, State, Update, Version, Writers,
     view,
 };
-use crate::files::notices::exports_of;
 use crate::streams::{batches, join};
 use crate::{Error, Result};
 
@@ -75,19 +74,6 @@ impl<'a> Draft<'a> {
             },
         )?;
         Ok((saves, marks, former))
-    }
-
-    /// Whether one of the `marks` withdraws a write whose commit tells of that key's import.
-    pub fn withdraws_an_import(&self, marks: Tree) -> Result<bool> {
-        for entry in marks.range(self.sight.session, KeyRange::ALL) {
-            let (key, mark) = entry?;
-            for &target in Mark::read(&mark).targets() {
-                if !exports_of(&self.sight.commit(target)?.commit.summary, &key).is_empty() {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Whether the saves leave `key` as one of its `writers` found it. No large value is read.

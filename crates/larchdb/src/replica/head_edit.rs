@@ -12,8 +12,8 @@ use super::save_times::SaveTimes;
 use super::watch::passed::Leaving;
 use super::{Lock, Locked, Policy, Replica, Snapshot, current, undo};
 use crate::history::{
-    BranchHead, Change, CommitId, Corrections, Draft, Guesses, HeldCommit, KeptLedger, MAX_MESSAGE,
-    MOST_PARENTS, Mainline, Measured, Rules, Sight, State, Summary, Version, Withdrawals, held, tables,
+    BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, KeptLedger, MAX_MESSAGE, MOST_PARENTS,
+    Mainline, Measured, Sight, State, Summary, Version, Withdrawals, held, tables,
 };
 use crate::tables::{FORMER_STATES, SAVE_TIMES, UNDID_A_MERGE, WITHDRAWALS};
 use crate::{Error, Result};
@@ -33,8 +33,6 @@ pub struct HeadEdit<'a> {
     pub may_copy_saves: bool,
     /// On a full disk, a stored version that is much like the one which a join will make.
     pub near: Option<Version>,
-    /// Whether the commit that is being made puts back an imported edit. An undo does not count.
-    corrects_an_import: bool,
     /// Commits sealed by this edit, which the session does not hold.
     fresh: Vec<HeldCommit>,
     original: BranchHead,
@@ -116,7 +114,6 @@ impl<'a> HeadEdit<'a> {
             expects_root: false,
             may_copy_saves: true,
             near: None,
-            corrects_an_import: false,
             fresh,
             original,
             leaving: Leaving::default(),
@@ -176,7 +173,7 @@ impl<'a> HeadEdit<'a> {
             &identity,
             Summary::default(),
             Vec::new(),
-            Rules::usual(merges_fields),
+            merges_fields,
             (nothing, marks),
         )?;
         let tip = [trial.id];
@@ -223,7 +220,6 @@ impl<'a> HeadEdit<'a> {
         if put_backs.is_empty() {
             return self.commit_as_saved(message, writes_off, saves, marks);
         }
-        self.corrects_an_import = self.draft().withdraws_an_import(put_backs)?;
         self.commit_measured(message, writes_off, saves, marks)
     }
 
@@ -277,10 +273,7 @@ impl<'a> HeadEdit<'a> {
             life: super::copies::life(&self.session)?,
             ..times.dates(&self.session, &self.head.tips, &self.fresh, now)?
         };
-        let mut rules = Rules::usual(Policy::read(&self.session)?.merges_fields);
-        if std::mem::take(&mut self.corrects_an_import) {
-            rules = rules.with(&Corrections);
-        }
+        let merges_fields = Policy::read(&self.session)?.merges_fields;
         let (identity, ledger) =
             (self.replica.identity(&self.session)?, current(&self.session)?.mainline.ledger);
         // An edit's first commit has all the saves.
@@ -299,7 +292,7 @@ impl<'a> HeadEdit<'a> {
                 &identity,
                 summary.clone(),
                 writes_off.clone(),
-                rules.clone(),
+                merges_fields,
                 saves,
             )?;
             // The same work, done again within a second, must not pass for a commit that may have been withdrawn.
@@ -322,14 +315,7 @@ impl<'a> HeadEdit<'a> {
         let mut part = BranchHead { working: self.head.sealed, ..self.head.clone() };
         let summary = Summary { message: "Gather merged commits".into(), ..summary.clone() };
         let (identity, nothing) = (self.replica.identity(&self.session)?, part.saves(&self.session)?);
-        let held = part.seal(
-            &self.session,
-            &identity,
-            summary,
-            Vec::new(),
-            Rules::default(),
-            (nothing, Tree::EMPTY),
-        )?;
+        let held = part.seal(&self.session, &identity, summary, Vec::new(), false, (nothing, Tree::EMPTY))?;
         self.head.tips = rest.into_iter().merge([self.keep_own(held)?]).collect();
         Ok(())
     }

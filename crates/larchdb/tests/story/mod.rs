@@ -78,9 +78,6 @@ impl Story {
                         branch.commit("").unwrap();
                     }
                 }
-                ["save", word] => {
-                    drop(branch.save([Edit { key: KEY.into(), value: value(word).map(Into::into) }]).unwrap())
-                }
                 ["commit"] => drop(branch.commit("").unwrap()),
                 // Mainline moves, and the key stays as it is.
                 ["other"] => drop(commit_edit(&branch, Edit::put("other", "work"))),

@@ -11,14 +11,11 @@ use super::scene::unless_refused;
 use super::writing::{note_repeated, note_repeats, note_restated};
 use super::{Scene, Slot};
 use crate::notebook::{File, KEYS};
-use crate::oracle::{Deed, Imported, Intent, repeat};
+use crate::oracle::{Deed, Intent, repeat};
 use crate::value::IN_SITE;
 use crate::violation::Checked;
 use crate::witness::contents_of;
 use crate::{Fault, Sides, Value};
-
-/// So much of a stamp names its export.
-const EXPORT_LETTERS: usize = 17;
 
 /// Exports the whole branch as JSON Lines, in place of the crew's last file.
 pub fn export(scene: &mut Scene) -> Checked<bool> {
@@ -48,13 +45,7 @@ fn export_as(scene: &mut Scene, wants_table: bool) -> Checked<bool> {
     let exported = KEYS.into_iter().filter(|key| rows[key] != Value::Absent);
     let stamps =
         exported.zip(String::from_utf8_lossy(&text).lines().skip(is_table.into()).map(stamp)).collect();
-    scene.notebook().replace_file(File {
-        is_table,
-        stamps,
-        saved: rows.clone(),
-        rows,
-        edited: Default::default(),
-    });
+    scene.notebook().replace_file(File { is_table, stamps, saved: rows.clone(), rows });
     Ok(true)
 }
 
@@ -133,18 +124,6 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     }
     let notebook = scene.notebook();
     let has_sealed = imported.saved.origin().commits != notebook.origin.commits;
-    file.edited.extend(KEYS.into_iter().filter(|key| file.rows[key] != file.saved[key]));
-    if let Some(stamp) = file.stamps.values().next() {
-        let is_certain = |key: &str| {
-            !has_sealed && matches!(&deeds[..], [it] if it.intent == Intent::Put && it.key == key)
-        };
-        let export = || stamp[..EXPORT_LETTERS].to_owned();
-        notebook.imported.extend(file.edited.iter().map(|&key| Imported {
-            key,
-            export: export(),
-            is_certain: is_certain(key),
-        }));
-    }
     notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
     match &deeds[..] {
         [] if file.saved == file.rows && !has_sealed => {}

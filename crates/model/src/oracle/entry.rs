@@ -54,8 +54,6 @@ pub struct Entry {
     /// The pending commits through which it knew them, whatever keys those wrote.
     pub chain: Commits,
     pub takes_back: Bounds<usize>,
-    /// The exports from which the key was imported.
-    pub exports: Bounds<String>,
     pub fields: [FieldWrite; FIELDS + 1],
 }
 
@@ -79,7 +77,6 @@ impl Entry {
             pending: Positions::new(),
             chain: Commits::new(),
             takes_back: Bounds::default(),
-            exports: Bounds::default(),
             fields: Default::default(),
         }
     }

@@ -74,17 +74,6 @@ pub struct Deed {
     pub written: Sides,
 }
 
-/// An edit of a key that came back in an exported file.
-#[derive(Clone)]
-pub struct Imported {
-    /// The key.
-    pub key: &'static str,
-    /// What the file's stamps call their export.
-    pub export: String,
-    /// False unless the branch's saves hold that edit: it may have been imported earlier, or undone.
-    pub is_certain: bool,
-}
-
 /// Whether the fleet merged by field, as far as a commit's author knew.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Grain {
@@ -122,15 +111,6 @@ impl Oracle {
     pub fn record(&mut self, occasion: Occasion, deed: Deed, on_mainline: Option<&Sides>) {
         let entries = self.entries.entry(deed.key.clone()).or_insert_with(|| vec![Entry::absence()]);
         entries.push(Entry::new(entries, occasion, deed, on_mainline));
-    }
-
-    /// Notes that what `commit` did to a key came after an import of that key.
-    pub fn note_import(&mut self, commit: CommitId, Imported { key, export, is_certain }: Imported) {
-        let entries = self.entries.get_mut(key.as_bytes()).into_iter().flatten();
-        for entry in entries.filter(|entry| entry.commit == Some(commit)) {
-            entry.exports.must.extend(is_certain.then(|| export.clone()));
-            entry.exports.may.insert(export.clone());
-        }
     }
 
     /// Every key that anybody has written.

@@ -233,38 +233,6 @@ impl<'a> Case<'a> {
         kept
     }
 
-    /// The writes to the field that came from the same export as one that the save `at` put back, where neither they
-    /// nor that save had seen the other.
-    fn imported_again(&self, at: usize, field: usize) -> Bounds<usize> {
-        let (entry, mut again) = (&self.entries[at], Bounds::default());
-        if !matches!(entry.deed.intent, Intent::Put | Intent::Unknown(_)) {
-            return again;
-        }
-        let may_write = |it: &Entry| !it.fields[field].values.0.is_empty();
-        let writes = |it: &Entry| it.fields[field].is_certain && it.deed.intent == Intent::Put;
-        for (position, other) in self.entries.iter().enumerate() {
-            if other.knew.contains(&at) || entry.knew.contains(&position) {
-                continue;
-            }
-            for &target in &entry.takes_back.may {
-                let first = &self.entries[target];
-                if may_write(first) && may_write(other) && !first.exports.may.is_disjoint(&other.exports.may)
-                {
-                    again.may.insert(position);
-                }
-                let is_put_back = entry.takes_back.must.contains(&target) && first.takes_back.may.is_empty();
-                if is_put_back
-                    && writes(first)
-                    && writes(other)
-                    && !first.exports.must.is_disjoint(&other.exports.must)
-                {
-                    again.must.insert(position);
-                }
-            }
-        }
-        again
-    }
-
     /// The values that the field may show, and those that it must.
     fn claims(&self, field: usize) -> Bounds<Claim> {
         let standing = Bounds {
@@ -287,8 +255,7 @@ impl<'a> Case<'a> {
         let mut claims = Bounds::default();
         for &at in self.present.union(&self.missing) {
             let (entry, write) = (&self.entries[at], &self.entries[at].fields[field]);
-            // A put-back is a side only if somebody replaced what it took back without having seen it, or
-            // imported that again.
+            // A put-back is a side only if somebody replaced what it took back without having seen it.
             let Bounds { may: may_take, must: takes } = &entry.takes_back;
             let is_aware = |other: &usize| self.entries[*other].knew.contains(&at);
             let may_build_on_it = |other: &usize| {
@@ -308,17 +275,13 @@ impl<'a> Case<'a> {
                 let is_target = |at: usize| takes.contains(&at) && self.entries[at].takes_back.may.is_empty();
                 !is_aware(other) && built_on.any(|claim| is_target(claim.0) && !is_inherited(claim))
             };
-            let again = self.imported_again(at, field);
             let must_count = write.is_certain
                 && self.present.contains(&at)
                 && !self.gone.may.contains(&at)
-                && (may_take.is_empty()
-                    || (!self.has_holes
-                        && standing.must.iter().any(|it| builds_on_it(it) || again.must.contains(it))));
+                && (may_take.is_empty() || (!self.has_holes && standing.must.iter().any(builds_on_it)));
             let may_count = kept.may.contains(&at)
                 || (!self.gone.must.contains(&at)
-                    && (takes.is_empty()
-                        || standing.may.iter().any(|it| may_build_on_it(it) || again.may.contains(it))));
+                    && (takes.is_empty() || standing.may.iter().any(may_build_on_it)));
             for claim in write.values.0.iter().map(|value| (at, value.clone())) {
                 if must_count && !may_be_replaced.contains(&claim) {
                     claims.must.insert(claim.clone());

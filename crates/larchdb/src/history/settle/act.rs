@@ -4,8 +4,7 @@ use bytes::Bytes;
 use larch_tree::Hash;
 
 use super::fields::may_be_object;
-use crate::files::notices::exports_of;
-use crate::history::rules::{Corrections, CurrentSides, OwnBases, SoundRecords};
+use crate::history::rules::{CurrentSides, OwnBases, SoundRecords};
 use crate::history::{CommitId, HeldCommit, Mark, Side, State, Update};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,10 +40,6 @@ pub struct Act {
     pub keeps_sides_current: bool,
     /// Whether it names [`OwnBases`].
     pub may_give_a_base: bool,
-    /// Whether it names [`Corrections`].
-    pub may_correct_an_import: bool,
-    /// The exports from which its commit says that the key was imported.
-    pub exports: Vec<String>,
     /// Whether the fields that it leaves alone may hold the values of commits that are written off.
     pub may_carry_lost_work: bool,
     /// Such a write replaces all that it had seen.
@@ -65,13 +60,10 @@ impl Act {
             Some(Mark::Restate(paths)) => (None, paths),
             mark => (mark, Vec::new()),
         };
-        let exports = update.as_ref().map(|it| exports_of(&held.commit.summary, &it.key)).unwrap_or_default();
-        let mut act =
-            Act { keeps_records_sound, restated, exports, ..Act::draft(held.author(), update, mark) };
+        let mut act = Act { keeps_records_sound, restated, ..Act::draft(held.author(), update, mark) };
         act.id = held.id;
         act.keeps_sides_current = held.commit.rules.has::<CurrentSides>();
         act.may_give_a_base = held.commit.rules.has::<OwnBases>();
-        act.may_correct_an_import = held.commit.rules.has::<Corrections>();
         act.is_format_1 = held.commit.is_format_1();
         act.cuts_fields = held.commit.merges_fields && !act.is_format_1;
         act.is_by_field = held.commit.merges_fields
@@ -109,8 +101,6 @@ impl Act {
             keeps_records_sound: false,
             keeps_sides_current: false,
             may_give_a_base: false,
-            may_correct_an_import: false,
-            exports: Vec::new(),
             may_carry_lost_work: false,
             is_format_1: false,
         }

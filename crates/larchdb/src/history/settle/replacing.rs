@@ -77,8 +77,7 @@ impl<'a> Judge<'a> {
         Ok(latest)
     }
 
-    /// A put-back says nothing of its own, unless somebody built on the edit without knowing that it was put back,
-    /// or imported it again.
+    /// A put-back says nothing of its own, unless somebody built on the edit without knowing that it was put back.
     /// `parts` are those of one of its claims, and `writers` are the standing writes to `field`.
     fn counts(&self, act: usize, parts: &Parts, field: usize, writers: &[usize]) -> Result<bool> {
         if self.is_void(act, field, None)? {
@@ -90,11 +89,6 @@ impl<'a> Judge<'a> {
         // An earlier put-back among its targets has all the fields of a record, but wrote none to build on.
         let targets = targets_of(self.case, act).filter(|&it| self.case.acts[it].kind != Kind::PutBack);
         let targets = targets.sorted().collect_vec();
-        if self.case.acts[act].may_correct_an_import
-            && self.is_imported_again(act, &targets, field, writers)?
-        {
-            return Ok(true);
-        }
         // Taking an object away is at odds with an edit to any field inside it. Under rule 2 that goes for each side.
         let own = &self.case.claims[self.case.claims_of(Some(act))];
         let keeps_object = match self.case.acts[act].keeps_sides_current {
@@ -105,29 +99,6 @@ impl<'a> Judge<'a> {
         let Some(&oldest) = targets.first() else { return Ok(false) };
         let later = after(if fields.len() == 1 { writers } else { &self.standing }, oldest);
         self.is_built_on(&targets, fields, later, |other| Ok(!self.case.saw(other, act)?))
-    }
-
-    /// Whether one of `writers` came from the same export as one of the `targets` of `put_back`, and neither it nor
-    /// the put-back had seen the other.
-    fn is_imported_again(
-        &self,
-        put_back: usize,
-        targets: &[usize],
-        field: usize,
-        writers: &[usize],
-    ) -> Result<bool> {
-        let case = self.case;
-        let imports = targets.iter().filter(|&&it| case.covers(it, field));
-        let exports: HashSet<_> = imports.flat_map(|&it| &case.acts[it].exports).collect();
-        for &other in writers.iter().filter(|_| !exports.is_empty()) {
-            if case.acts[other].exports.iter().any(|export| exports.contains(export))
-                && !case.saw(other, put_back)?
-                && !case.saw(put_back, other)?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Whether a builder among `later` replaces one of `targets` at one of `fields`. Both lists ascend.

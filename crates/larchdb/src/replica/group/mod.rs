@@ -70,14 +70,10 @@ impl SaveQueues {
         let is_guarded = saves.iter().any(|save| !save.branch.terms.are_plain());
         let begin = if is_guarded { HeadEdit::begin } else { HeadEdit::begin_ahead };
         let appended = begin(&branch.replica, &branch.name).and_then(|mut edit| {
-            let (guesses, imports) = (edit.guesses()?, edit.unsealed_imports()?);
-            for at in (0..saves.len()).rev().filter(|_| !guesses.is_empty() || !imports.is_empty()) {
-                let keys = || saves[at].sorted.iter().map(|edit| &edit.key);
-                if keys().any(|key| imports.cover(key))
-                    || keys()
-                        .map(|key| guesses.contains(key))
-                        .process_results(|mut all| all.contains(&true))?
-                {
+            let guesses = edit.guesses()?;
+            for at in (0..saves.len()).rev().filter(|_| !guesses.is_empty()) {
+                let guessed = saves[at].sorted.iter().map(|edit| guesses.contains(&edit.key));
+                if guessed.process_results(|mut all| all.contains(&true))? {
                     callers.remove(at).send(Word::SaveAlone(saves.remove(at))).ok();
                 }
             }

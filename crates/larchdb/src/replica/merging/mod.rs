@@ -1,6 +1,5 @@
 //! Bringing other work into a branch, and taking it out again.
 
-mod correcting;
 mod joining;
 mod restating;
 mod taking_back;

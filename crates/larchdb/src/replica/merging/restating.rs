@@ -42,7 +42,6 @@ impl HeadEdit<'_> {
     }
 
     /// Saves `after`, and first commits those of the `restated` values that a commit of the saves would not hold.
-    /// An import that the save would [cancel](HeadEdit::cancels_an_import) is committed first too.
     pub(in crate::replica) fn save_restating(&mut self, after: Version, restated: Restated) -> Result<()> {
         let Restated { session, sealed, found, .. } = restated;
         let mut unrecorded = Vec::new();
@@ -51,7 +50,7 @@ impl HeadEdit<'_> {
                 sealed.state(&session, &key)?.is_conflict() && !after.state(&session, &key)?.is_conflict();
             unrecorded.extend((!settles).then_some((key, side)));
         }
-        if unrecorded.is_empty() && !self.cancels_an_import(after)? {
+        if unrecorded.is_empty() {
             self.save(after);
             return Ok(());
         }
