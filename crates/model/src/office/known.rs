@@ -181,3 +181,23 @@ fn a_take_back_that_looked_unedited_does_not_make_a_repeat_new() {
         [first, second, vec![import(0, false, answer)]].concat()
     });
 }
+
+/// The model's own fault: it took the removal for saved on a depot that had never had the lot.
+#[test]
+fn a_removal_that_one_machine_could_not_see_counts_on_the_next() {
+    passes(|answer| {
+        let on =
+            |at| Errand::Import { at: Some(at), desk: 0, replaces: true, answer, manner: Manner::Committed };
+        let added = Errand::Set { at: 1, lots: &["b9"], field: 0, value: Some('B'), is_listed: false };
+        let removed = Errand::Edit { desk: 0, edit: Edit::Remove { lot: "b9" } };
+        vec![
+            added,
+            export(1, 0, "", "work.csv"),
+            typed(0, &["c9"], 0, 'A'),
+            removed,
+            on(0),
+            Errand::Sync { van: 1 },
+            on(1),
+        ]
+    });
+}

@@ -38,6 +38,8 @@ struct Office {
     written: BTreeSet<(Lot, usize, Option<char>)>,
     /// The van of each sync, in order.
     syncs: Vec<usize>,
+    /// The lots that each machine has ever had.
+    held: BTreeSet<(usize, Lot)>,
 }
 
 /// Runs the errands, and gives the first wrong result, or else how many imports were saved and how many refused.
@@ -48,13 +50,15 @@ pub fn play_errands(errands: &[Errand]) -> Result<[u64; 2], Violation> {
     let images = TEMPLATE.with(Rc::clone);
     let machines = images.iter().map(open).try_collect()?;
     let (desks, written, syncs) = Default::default();
-    let mut office = Office { machines, clock, desks, written, syncs };
+    let held = (0..MACHINES.len()).cartesian_product(errand::FIRST_LOTS.iter().copied()).collect();
+    let mut office = Office { machines, clock, desks, written, syncs, held };
     for errand in errands {
         office.clock.tick(1);
         let located = |Violation { fault, detail }| fault.with(format_args!("{detail} (at {errand:?})"));
         if let Some(is_refused) = office.run(errand).map_err(located)? {
             counts[usize::from(is_refused)] += 1;
         }
+        office.note_held()?;
     }
     Ok(counts)
 }
@@ -176,6 +180,16 @@ impl Office {
         Ok(())
     }
 
+    fn note_held(&mut self) -> Checked {
+        for (at, machine) in self.machines.iter().enumerate() {
+            let snapshot = home(&machine.replica)?.snapshot()?;
+            for &lot in &errand::LOTS[errand::FIRST_LOTS.len()..] {
+                self.held.extend(snapshot.get(lot)?.map(|_| (at, lot)));
+            }
+        }
+        Ok(())
+    }
+
     fn note_writes(&mut self, before: &Lots, after: &Lots) {
         for (lot, sides) in after.iter().filter(|(lot, sides)| before[*lot] != **sides) {
             let cells = sides.iter().cartesian_product(0..FIELDS.len());
@@ -255,7 +269,8 @@ impl Office {
         };
         let after = lots_of(&branch.snapshot()?)?;
         let (notes, syncs) = (done.map(|done| done.notes), self.syncs.clone());
-        let import = Import { at, replaces, refusal, named, answer, notes, before, after, syncs };
+        let never_held = errand::LOTS.into_iter().filter(|&lot| !self.held.contains(&(at, lot))).collect();
+        let import = Import { never_held, at, replaces, refusal, named, answer, notes, before, after, syncs };
         import.judge(file, &self.written)?;
         if is_undone || (import.notes.is_some() && manner != Manner::OnRemadeBranch) {
             import.note_offers(file);

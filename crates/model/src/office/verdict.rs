@@ -21,6 +21,8 @@ pub struct Import {
     pub after: Lots,
     /// The van of each sync so far.
     pub syncs: Vec<usize>,
+    /// The lots that this machine has never had.
+    pub never_held: BTreeSet<Lot>,
 }
 
 type Written = BTreeSet<(Lot, usize, Option<char>)>;
@@ -209,7 +211,9 @@ impl Import {
             let is_made =
                 is_committed && self.refusal.is_none() && is(&self.before, shown) && is(&self.after, value);
             let committed = is_made.then_some(self.syncs_of(self.at));
-            let saved = (self.before != self.after).then_some(self.syncs.len());
+            // A machine that has never had a lot cannot see that its row was removed, and so sends no word of that.
+            let is_seen = value.is_some() || !self.never_held.contains(lot);
+            let saved = (is_seen && self.before != self.after).then_some(self.syncs.len());
             let delivery = Delivery { at: self.at, value, committed, saved };
             let mut by_any = file.delivered_by_any.borrow_mut();
             let earlier = by_any.entry(cell).or_default();
