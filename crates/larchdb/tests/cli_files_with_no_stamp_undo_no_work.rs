@@ -108,6 +108,36 @@ fn a_second_clerks_copy_of_an_empty_export_deletes_none_of_the_firsts_rows() {
 }
 
 #[test]
+fn a_correction_back_to_an_earlier_run_is_other_work() {
+    for second in ["--prefix n --keep-newer", "--from n --to n5 --keep-mine"] {
+        let larch = parcels();
+        larch.ok("export --prefix n");
+        larch.write("first.jsonl", rows(&[("n1", "orchard"), ("n2", "wood")]));
+        larch.write("work.jsonl", rows(&[("n1", "pond"), ("n2", "wood"), ("n3", "lake")]));
+        let second = format!("import work.jsonl --replace {second}");
+        for line in
+            ["import first.jsonl --replace --prefix n", "put n9 crew", &second, "put n1 orchard", "delete n3"]
+        {
+            larch.ok(line);
+        }
+        larch.fails(4, "import work.jsonl --replace --prefix n", "last change of \"n1\", \"n3\", \"n9\"\n");
+    }
+}
+
+#[test]
+fn two_programs_replace_a_range_each() {
+    let larch = parcels();
+    larch.ok("export");
+    for night in ["1", "2", "3"] {
+        for prefix in ["m", "n"] {
+            larch.write("feed.jsonl", rows(&[(prefix, night)]));
+            larch.ok(&format!("import feed.jsonl --replace --prefix {prefix}"));
+            assert_eq!(larch.ok(&format!("get {prefix}")), night);
+        }
+    }
+}
+
+#[test]
 fn a_programs_rows_are_not_booked_as_edits_of_an_export() {
     for option in ["", " --keep-mine"] {
         let larch = parcels();

@@ -179,9 +179,12 @@ impl Branch {
         if options.dry_run {
             return Ok(());
         }
-        let has_left_doubts = options.if_stale == IfStale::Merge && tally.counts.doubted > 0;
-        if let Some(range) = replaced.filter(|_| is_list && !has_stamps && !has_left_doubts) {
-            Shown::note_rows(edit, self.name(), range)?;
+        if let Some(range) = replaced.filter(|_| is_list && !has_stamps) {
+            Shown::forget_rows(edit, self.name(), range)?;
+            // Other work that was left in place must not pass for the file's own next time.
+            if options.if_stale != IfStale::Merge || tally.counts.doubted == 0 {
+                Shown::note_rows(edit, self.name(), range)?;
+            }
         }
         // An edit that the branch had already gets a receipt too, and so does not count again once other work replaces it.
         let newer = std::mem::take(&mut tally.receipts).into_iter();

@@ -140,6 +140,17 @@ impl Shown {
         left.keep(session, &mut edit.batch, &name_of_rows(branch, range))
     }
 
+    /// Once other rows have replaced a part of its range, a key that is as such a note has it may have been changed back.
+    pub fn forget_rows(edit: &mut HeadEdit, branch: &str, range: &KeyRange) -> Result<()> {
+        for (name, left) in newest_first(&edit.session)? {
+            let is_apart = comes_before(&left.range(), range) || comes_before(range, &left.range());
+            if is_of_rows(&name) && left.is_for(branch) && !is_apart {
+                EXPORTS.remove(&mut edit.batch, &name);
+            }
+        }
+        Ok(())
+    }
+
     /// The oldest of its own kind make way.
     fn keep(&self, session: &Session, batch: &mut Batch, name: &String) -> Result<()> {
         let others = newest_first(session)?.into_iter().map(|(other, _)| other);
@@ -234,6 +245,10 @@ impl Shown {
             self.overrides.apply(session, differences.filter_map(|edit| edit.transpose()).take(room))?;
         Ok((overrides.len() <= allowance).then_some(Shown { version, overrides, ..self }))
     }
+}
+
+fn comes_before(low: &KeyRange, high: &KeyRange) -> bool {
+    matches!(&high.start, Bound::Included(key) | Bound::Excluded(key) if low.ends_before(key))
 }
 
 fn name_of_rows(branch: &str, range: &KeyRange) -> String {
