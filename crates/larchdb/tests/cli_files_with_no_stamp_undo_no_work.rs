@@ -125,6 +125,19 @@ fn a_correction_back_to_an_earlier_run_is_other_work() {
 }
 
 #[test]
+fn a_run_that_was_undone_vouches_for_no_key() {
+    let larch = parcels();
+    larch.ok("export --prefix n");
+    let import = "import work.jsonl --replace --prefix n";
+    larch.write("work.jsonl", rows(&[("n1", "orchard"), ("n2", "wood")]));
+    for line in [import, "undo", "put n1 orchard"] {
+        larch.ok(line);
+    }
+    larch.drop_row("work.jsonl", r#"{"key":"n1""#);
+    larch.fails(4, import, "last change of \"n1\"\n");
+}
+
+#[test]
 fn two_programs_replace_a_range_each() {
     let larch = parcels();
     larch.ok("export");

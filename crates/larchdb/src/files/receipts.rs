@@ -10,6 +10,7 @@ use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::notices::{self, Notice};
+use super::shown::Shown;
 use crate::Result;
 use crate::encoding::decode;
 use crate::history::{Stored, tables};
@@ -126,6 +127,7 @@ pub fn forget_move(session: &Session, batch: &mut Batch, branch: &str, move_numb
             IMPORTS.set(batch, &place, &Returned { is_undone: true, ..returned });
         }
     }
+    Shown::forget_last_rows(session, batch, branch)?;
     notices::forget_move(session, batch, branch, move_number)
 }
 

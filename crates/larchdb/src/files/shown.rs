@@ -151,6 +151,17 @@ impl Shown {
         Ok(())
     }
 
+    /// For a branch whose last move is being undone. That may have been the import which left its present contents.
+    pub fn forget_last_rows(session: &Session, batch: &mut Batch, branch: &str) -> Result<()> {
+        let contents = tables::BRANCHES.get(session, &branch.into())?.map(|head| head.working.contents);
+        for (name, left) in EXPORTS.starting_with(session, ROWS.as_bytes()).collect::<Result<Vec<_>>>()? {
+            if left.is_for(branch) && Some(left.version) == contents {
+                EXPORTS.remove(batch, &name);
+            }
+        }
+        Ok(())
+    }
+
     /// The oldest of its own kind make way.
     fn keep(&self, session: &Session, batch: &mut Batch, name: &String) -> Result<()> {
         let others = newest_first(session)?.into_iter().map(|(other, _)| other);
