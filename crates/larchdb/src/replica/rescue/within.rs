@@ -27,14 +27,16 @@ impl Nodes for Noting<'_> {
 }
 
 impl Replica {
-    /// A mended node may show others below it, so this goes round until it meets no new one.
+    /// A mended node may show others below it, and a round that makes a footer again mends nothing else. So this goes
+    /// round until the same damage is left twice.
     pub(super) fn mend_unsent_from_within(&self) -> Result<()> {
         let (record, mut tried) = (tables::BRANCHES.name(&self.default_branch().into()), HashSet::new());
         loop {
             let mut links = self.unreadable_in_unsent()?;
-            links.retain(|link| {
-                self.store().check_node(link).is_err_and(|it| it.is_damage()) && tried.insert(*link)
-            });
+            links.retain(|link| self.store().check_node(link).is_err_and(|it| it.is_damage()));
+            if !tried.insert(links.clone()) {
+                return Ok(());
+            }
             let damage = |link| Damage {
                 link,
                 root: Tree::from_root(link),
