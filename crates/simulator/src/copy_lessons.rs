@@ -52,6 +52,7 @@ fn a_depot_doubts_the_old_saves_that_an_image_sends_in_a_bundle() {
             then(world, 10.0, |_| ()).await;
             let edits = vec![Edit::put("key", "a"), Edit::put("other", "a")];
             then(world, 5.0, |it| (it.save(1, "crew/van-1", edits).unwrap(), it.back_up(1))).await;
+            then(world, 0.0, |it| it.save(1, "crew/van-1", vec![Edit::delete("other")]).unwrap()).await;
             then(world, 10.0, |it| (it.commit(1, "key", "b"), it.sync(1, 0))).await;
             then(world, 30.0, |it| it.restore(1)).await;
             then(world, 10.0, |it| it.exchange_bundles(1, 0)).await;
@@ -78,6 +79,37 @@ fn a_copy_delivers_a_join_in_place_of_a_merge_that_it_had_not_sent() {
                 it.restore(1);
                 it.boot(1);
                 (variation % 2 == 0).then(|| it.sync(1, 0));
+            })
+            .await;
+        },
+    );
+}
+
+#[test]
+fn a_copy_joins_a_merged_value_that_the_depot_had_written_too() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..12,
+        "a merge had repeated",
+        async |world, _| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 5.0, |it| {
+                let van = it.machines[1].replica.clone().unwrap();
+                van.create_branch("trial", "crew/van-1").unwrap();
+                it.audit(1);
+                it.save(1, "trial", vec![Edit::put("key", "a")]).unwrap();
+                it.commit(0, "key", "a");
+            })
+            .await;
+            then(world, 10.0, |it| it.sync(1, 0)).await;
+            then(world, 10.0, |it| {
+                let van = it.machines[1].replica.clone().unwrap();
+                van.branch("crew/van-1").unwrap().merge("trial").unwrap();
+                it.back_up(1);
+                it.restore(1);
+                it.boot(1);
+                it.commit(0, "key", "b");
+                it.sync(1, 0);
             })
             .await;
         },
