@@ -23,6 +23,7 @@ The replacements in the first table have had no second reader.
 | Simulator: any depot that had lost a disk could hold peers off, and its operator confirmed whatever reported `unconfirmed` | A needless hold | Only a depot that was restored from copied files may, and the operator confirms only that one, as the manual's last step. The crew model takes the same step |
 | Model of thefts: on a new disk a stolen depot, or a van when no honest one was awaited, could get in; the operator confirmed whatever asked | A break-in after a restore | No thief is excused. Each hold is predicted, one kind from the records' own files, and every link must agree with that |
 | Simulator: a revoked maker's bundle could change a depot's mainline and inbox, and promise 106 said so | A refused bundle that merges | It may not, and the promise has its old words: the product changed ([T24](bugs/T24-a-revoked-carrier-drops-others-commits.md)) |
+| `a_lost_stamp_costs_no_square` delivered by bundle alone, and no test resumed crews' stamps while a commit waited | A cost that grows with a link's steps; a stamp that expires early | It delivers both ways and allows no rebuild at all, and the check is back: the product changed ([A48](bugs/A48-a-lost-stamp-is-slow-after-a-sync.md)) |
 
 Seeds seldom reach the first two (19 and 4 times in 3,000), so each has a script. With restating taken out of the product, and with
 the image's joins taken out, those scripts fail.
@@ -69,6 +70,8 @@ Five tests of the store count syncs. A commit now takes two ([D32](bugs/D32-rot-
 | The script for joined sides passes `keep_mine=True` | The same measure |
 | `declined` is an ordinary outcome | As strict. Only turmoils record it, and `tolerating` judges each refusal |
 | A server that exits with 0 on the harness's own signal has not crashed; the rest of `checks/harness` | As strict, or only additions |
+| The page's tests of *tonight* name a time zone, and its tests of *Healthy* first take the recovery key away | As strict, by their author: they predict each case of [A45](bugs/A45-an-office-save-marks-every-van-absent.md)'s rule, which replaced the 18 hours |
+| `a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair` expects `verify` to pass if the damaged save was undone | As strict, by its author: it must still fail otherwise ([A44](bugs/A44-a-deleted-tag-stops-backups.md)) |
 
 Not read: the retries of `rekey` and `clone` in turmoils, `cases/files.py`, and the reworded promises.
 

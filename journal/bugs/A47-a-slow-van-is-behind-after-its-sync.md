@@ -11,3 +11,5 @@
 **Test.** `a_van_under_a_link_rate_is_up_to_date_after_its_sync`, in `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`. It fails without the fix.
 
 **Cost.** Under a rate, a sync ends later by the time of about one record: two seconds at 64 kbit/s, by calculation.
+
+**What failed.** The test's first form, at 128 kbit/s, passed without the fix. It now uses the lowest rate, where the fault showed in every run.

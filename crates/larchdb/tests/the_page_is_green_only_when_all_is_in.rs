@@ -62,8 +62,8 @@ fn a_van_under_a_link_rate_is_up_to_date_after_its_sync() {
     let scratch = Scratch::with_depot();
     let (_server, address) = scratch.serve("depot");
     scratch.add_van("van", &address);
-    scratch.write("day", noise(1, 30_000));
-    for line in ["settings --link-rate 128kbit", "put day --file day", &format!("sync {address}")] {
+    scratch.write("day", noise(1, 20_000));
+    for line in ["settings --link-rate 64kbit", "put day --file day", &format!("sync {address}")] {
         scratch.ok(&format!("-C van {line}"));
     }
     let depot = Replica::open(scratch.path("depot")).unwrap();
