@@ -272,6 +272,43 @@ fn damage_that_only_a_deleted_tag_reached_fails_no_check_and_no_backup() {
 }
 
 #[test]
+fn a_deleted_branchs_commit_is_back_once_a_fault_has_passed() {
+    for check in ["verify", "backup copy"] {
+        let larch = Scratch::with_depot();
+        larch.write("scan", support::noise(1, 3 << 20));
+        for line in ["branch side", "-b side put scan --file scan"] {
+            larch.ok(line);
+        }
+        let commit = larch.ok("-b side commit");
+        for line in ["branch -d side", "gc"] {
+            larch.ok(line);
+        }
+        let segments = larch.path("depot/segments").read_dir().unwrap().map(|it| it.unwrap().path());
+        let largest = segments.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+        let sound = std::fs::read(&largest).unwrap();
+        support::damage::damage_nodes(&larch.path("depot"));
+        assert!(larch.exits(0, "verify").1.contains(&commit[..10]));
+        std::fs::write(largest, sound).unwrap();
+        larch.ok(check);
+        larch.ok(&format!("merge {commit}"));
+    }
+}
+
+#[test]
+fn reading_a_crews_branch_changes_no_backup() {
+    let fleet = Fleet::with_keys(3);
+    let (van, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
+    home(&van).put("a", "1").unwrap();
+    van.sync(&serve(&carrier, &[]).address).unwrap();
+    let dir = fleet.dir.path().join("backup");
+    let backup = carrier.back_up_anywhere(&dir).unwrap();
+    let store = larch_store::Store::open(larchdb::Environment::default().disk, &dir).unwrap();
+    let before = store.sequence().unwrap();
+    assert_eq!(support::text(&backup.snapshot("crew/van-1").unwrap(), "a").unwrap(), "1");
+    assert_eq!(store.sequence().unwrap(), before);
+}
+
+#[test]
 fn a_cursor_in_the_middle_of_a_commit_outlasts_a_revert() {
     let replica = support::in_memory(&larch_store::MemoryDisk::new());
     let main = home(&replica);

@@ -30,6 +30,7 @@ impl Replica {
 
     /// [`verify`](Replica::verify), telling how far it has come.
     pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
+        self.take_back_readable_commits();
         let mut verified = self.store().verify_observed(on_progress)?;
         if self.gets_round(&verified.damaged) {
             verified = self.store().verify_observed(on_progress)?;
@@ -40,6 +41,7 @@ impl Replica {
 
     /// Copies the store as of a moment that suits a backup.
     pub(super) fn copy_store(&self, dir: &Path) -> Result<Store> {
+        self.take_back_readable_commits();
         let copy = || {
             let mut unfinished = Batch::default();
             UNFINISHED_BACKUP.set(&mut unfinished, &(), &());
@@ -47,6 +49,15 @@ impl Replica {
         };
         let can_do_without = || self.store().verify().is_ok_and(|it| self.gets_round(&it.damaged));
         copy().or_else(|error| if error.is_on_this_disk() && can_do_without() { copy() } else { Err(error) })
+    }
+
+    /// A fault may have passed since they were set aside, and a lone replica has no sync to notice that.
+    fn take_back_readable_commits(&self) {
+        let take_back = || match crate::tables::COMMITS_ASIDE.keys(&self.session()?)?.is_empty() {
+            true => Ok(()),
+            false => self.take_back_set_aside(),
+        };
+        _ = take_back().inspect_err(|error| tracing::debug!(%error, "commits stay set aside"));
     }
 
     /// Whether some of `damaged` lay only in what was deleted, which is now out of the way. If that fails, as on

@@ -89,7 +89,12 @@ impl Replica {
             if latest.get(&name)?.as_ref() != Some(&record) {
                 continue;
             }
-            tracing::warn!(record = %name.escape_ascii(), "going on without a damaged record that the replica can do without");
+            match kept_commit(&name) {
+                Some(id) => {
+                    tracing::warn!(commit = %id.short(), "a damaged commit is set aside until it can be read")
+                }
+                None => tracing::warn!(record = %name.escape_ascii(), "going on without a damaged record"),
+            }
             batch.expect(&name, Some(record.clone()));
             let is_wrong = |node| self.store().check_node(node).is_err_and(|error| error.is_damage());
             match (kept_commit(&name), if_damaged(&name)) {

@@ -119,8 +119,11 @@ pub fn find(session: &Session, is_it: impl Fn(&Version) -> bool) -> Result<Optio
 pub fn note_crew(replica: &Replica, version: &Snapshot) {
     let note = || {
         let (stamp, mut batch) = (version.stamp(), Batch::default());
-        // With no commits it is mainline, which is retained.
-        if !version.head.tips.is_empty() && cursor_of_crew(&version.session, stamp)?.is_none() {
+        // With no commits it is mainline, which is retained. A backup that is only read must stay as it is.
+        if !version.head.tips.is_empty()
+            && cursor_of_crew(&version.session, stamp)?.is_none()
+            && !replica.is_fresh_copy(&version.session)?
+        {
             CREW_CURSORS.set(&mut batch, &stamp, &CrewCursor(version.watch_cursor()));
         }
         commit_if_any(&replica.session()?, batch)
