@@ -1,8 +1,24 @@
 # The checks that changed with the fixes
 
-An oracle is never loosened to pass, so a model that had not seen these changes judged each against e7d3cb9. The turmoil rules are new
-to `checks/`, and were judged against the outside check that they came from. Verdicts are by reading, unless a run is named.
-The replacements in the first table have had no second reader.
+An oracle is never loosened to pass, so each change is judged by a model that did not write it. The verdicts are a model's, and by reading,
+unless a run is named. One model judged the changes up to `27f49c3`, and another those since, with no test run.
+
+A check is compared with `e7d3cb9` if it existed then, and otherwise with `27f49c3`. The turmoil rules are new to `checks/`, and were compared
+with the outside check that they came from. The checks that were made strict again before `27f49c3` have had no second reader since.
+
+## Looser, and not justified
+
+Each of these allows more than its reason calls for, or was changed when the product should have been.
+
+| Check | What it could hide | What would make it strict |
+|---|---|---|
+| The test of junk no longer reverts the junk and syncs an honest day. That part failed at random on a real bug, [N41](bugs/N41-a-sync-fails-when-its-delta-is-dropped.md), and N18's script has left `checks/open_bugs` | [N18](bugs/N18-one-van-fills-a-depot.md) itself: a depot with no room for a day once junk is reverted. The bound of 12 MiB that remains was never run on the old rule | Fix N41, and put that part back |
+| `a_large_import_leaves_its_author_a_share_for_other_work` has 100 MiB free for its second commit. It had 80 until the same change, which gives no reason | A wrong refusal between those sizes. The test is newer than `27f49c3` | Go back to 80, after a collection |
+| `a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair` expects `verify` to pass if the damaged save was undone ([A44](bugs/A44-a-deleted-tag-stops-backups.md)) | A disk that spoils data while `verify` exits with 0, though promise 123 says 8. `verify` also drops that version first, so the repair no longer meets it | Repair a copy that was not verified, and let `verify` keep promise 123 |
+| Crew model: a van may refuse a save of a guess if it lacks any write to that key that may be withdrawn | A wrong refusal by a van that knows another value. The refusal must change nothing | Work out the values that the van knows, as the simulator does |
+| `Converges` and `SyncDelivers` ask for a copy's join in place of the commits that it took off its branch, and for nothing if it made no join | `Converges` excuses such a commit on every machine, so a carrier or depot could lose one that the original had sent. After an undo, the values of commits that go with no join are not compared | Excuse only a commit that no other machine holds |
+| Simulator: a depot may join its own value of any key that an unseen commit of a forked author writes. A copy may join any value of its name's commits that its branch lacks | A needless side, and no loss. The first does not ask that a bundle brought the commit, nor the second that the copy has just dropped it | Tie each to that event |
+| A van that is linked to a lone depot is unsettled while it says that it awaits second copies | Copies that are slow or fetched again and again, on any link: they have the 900 s of `Converges`, and had the 168 s of `GoesQuiet`. It was changed after seed 143 failed on a link of 20 kB/s. It is stricter in that the copies must come | Give the extra time to thin links alone |
 
 ## Looser, and made strict again
 
@@ -15,6 +31,9 @@ The replacements in the first table have had no second reader.
 | Crew model: on a key that had ever been written whole, a side could have any value in a disputed field | A replaced or invented field in a side | Only the field that the side's own whole write had, and only if no edit of fields is party to a dispute. Whole writes name no rule, so the product cannot do better |
 | Crew model: an edit of a guessed record could write any field that a withdrawn write wrote | A needless dispute | Only a field that mainline has otherwise, or for which the writes in hand may leave another value. Where the oracle has not read that mainline, as in the joins of a copy's merge, any field |
 | Crew model: three scripted histories gained `merge main` | What they end with when the branch waits | Each is played both ways, with an exact end for each |
+| Simulator: a van could refuse to restate a provisional key if it had dropped any change to that key | A wrong refusal | Only if every value that it still knows of the key is that one. A script plays both cases |
+| Simulator: a van whose bundle was refused got a link, which could succeed | A wrong refusal, or a link that did the bundles' work | That link must be refused too, unless the depot has let somebody back in |
+| `a_lost_stamp_costs_no_square` delivered by bundle alone, and no test resumed crews' stamps while a commit waited | A cost that grows with a link's steps; a stamp that expires early | It delivers both ways and allows no rebuild, and the other check is back: the product changed ([A48](bugs/A48-a-lost-stamp-is-slow-after-a-sync.md)) |
 | Histories of marked commits could differ between depots | Any wrong value in such a row | They may not differ: the product changed ([S31](bugs/S31-depots-tell-different-histories.md)) |
 | Simulator, `--custody`: after a bundle, as many commits could be missing as were reported stuck | Any commit that a bundle dropped, while another waited | Only a bulk load may be missing, only if the recipient did not have the mainline that it needs, and it must be reported |
 | A replica that had ever been restored could replace its token any number of times | A token that lapses with no cause | One change for each restore, counted from the token on the restored disk |
@@ -23,7 +42,6 @@ The replacements in the first table have had no second reader.
 | Simulator: any depot that had lost a disk could hold peers off, and its operator confirmed whatever reported `unconfirmed` | A needless hold | Only a depot that was restored from copied files may, and the operator confirms only that one, as the manual's last step. The crew model takes the same step |
 | Model of thefts: on a new disk a stolen depot, or a van when no honest one was awaited, could get in; the operator confirmed whatever asked | A break-in after a restore | No thief is excused. Each hold is predicted, one kind from the records' own files, and every link must agree with that |
 | Simulator: a revoked maker's bundle could change a depot's mainline and inbox, and promise 106 said so | A refused bundle that merges | It may not, and the promise has its old words: the product changed ([T24](bugs/T24-a-revoked-carrier-drops-others-commits.md)) |
-| `a_lost_stamp_costs_no_square` delivered by bundle alone, and no test resumed crews' stamps while a commit waited | A cost that grows with a link's steps; a stamp that expires early | It delivers both ways and allows no rebuild at all, and the check is back: the product changed ([A48](bugs/A48-a-lost-stamp-is-slow-after-a-sync.md)) |
 
 Seeds seldom reach the first two (19 and 4 times in 3,000), so each has a script. With restating taken out of the product, and with
 the image's joins taken out, those scripts fail.
@@ -31,9 +49,7 @@ the image's joins taken out, those scripts fail.
 The floor of `wherever_rot_strikes_every_key_that_it_costs_is_named`, a loss in several ranges, had been dropped for single wrong bytes, which are now corrected. It applies to every run again.
 Those runs gained 30 rounds of three unreadable bytes, and a round with only single wrong bytes may now lose nothing.
 
-Five tests of the store count syncs. A commit now takes two ([D32](bugs/D32-rot-after-a-power-cut-looked-torn.md)), so four expect exactly twice as many, and a save that ends a log may take six in place of four.
-
-## Still looser
+## Still looser, for a reason that holds
 
 | Check | What it allows | Why it stays |
 |---|---|---|
@@ -44,13 +60,17 @@ Five tests of the store count syncs. A commit now takes two ([D32](bugs/D32-rot-
 | Crew model: a field that a written-off creation merely lacked is no side against a removal that was shown so | A missing conflict in which the creation has no value left | There is nothing to choose. Two histories pin the ends |
 | Crew model: beside a side that lacks `site`, the other sides may have any value in its fields | A replaced field in such a side | The edit's side needs the rest of its object. `e7d3cb9` had no such records, and did not judge disputed fields at all |
 | Crew model: an unedited row of JSON Lines, in a file with no stamp, may join the guess that it repeats | A needless side if the guess was wrong | Such rows are plain saves, and the oracle requires each as one |
-| Crew model: a van may refuse a save of a guess if it lacks a withdrawn write to that key | A wrong refusal, which must change nothing | The manual allows it |
+| Crew model: a row that the import doubts, in a table with no stamp, is judged against the file as it was last saved | A row that is wrongly doubted, and then left out on the crew's answer | The import named it first. This model allows any refusal of an import, and the files model judges those |
 | `own_writes_show` reads no tag for a disk that is lost before the checkpoint | A write hidden until the checkpoint, which is strict | The tags are lost with the disk |
 | `no_stale_reads` allows a replaced value as a side after any write-off | A needless side between checkpoints | It is documented, but the rule does not ask which keys the lost commit wrote |
 | An unreadable parcel after a failed read, on any replica | A parcel damaged by something else | It is fetched again, and `verify` stays strict |
 | One seed in 32 has an episode on 20 kB/s links, with 400 s more for each limit | A stall of under 530 s in those seeds | 4 MB take 200 s on such a link. These episodes are additional, and the others keep their limits |
-| A van may refuse to restate a provisional key, if it has dropped a change to that key | A wrong refusal of such a save, which must then change nothing | The manual allows it. Seed 11011674 at 6bfb7f1 met it, and passes with this. It has had no second reader |
-| `SyncDelivers` does not ask for a commit that a copy has taken off its branch | A lost merge, where the audit of the joins cannot compare the values | A copy sends a merge's values as joins. Seed 11012167 at 6bfb7f1 met it, and passes with this. It has had no second reader |
+| Simulator: a van may refuse to restate a provisional key, if it knows no other value of it | That refusal, which must change nothing | The manual allows it, and the case is predicted exactly |
+| `WaitsAreTrue` does not ask for a commit that is written off, that the van no longer holds, and whose values a tag has | A wait that ends without that commit | Nobody could send it. In `--custody` seed 1801 the old check failed a wait that it passed a moment later. One that the van holds is still owed |
+| Five tests of the store count two syncs for a commit, and six in place of four for a save that ends a log | That cost, and no more: four of the counts are exact | With one sync, a confirmed save could be dropped ([D32](bugs/D32-rot-after-a-power-cut-looked-torn.md)) |
+| The page's tests of *tonight* name a time zone. In UTC, a morning's call counts for 12 hours | A van that is called up to date in the evening, on a depot in UTC | The rule that `27f49c3` tested called a whole fleet absent ([A45](bugs/A45-an-office-save-marks-every-van-absent.md)). `e7d3cb9` had the 12 hours. Other zones are predicted exactly |
+| Promise 147 gives a van a disk of 2.5 times its data, and gave it twice | A van that needs the extra half | A new edition needs both versions and more ([N21](bugs/N21-step-never-fits-the-advised-disk.md)). The README said so already. It is a weaker promise, and the check that it names covers only memory |
+| Two scripts that asked for a restored depot's hold to end by itself are deleted | A depot that serves nobody until `members --confirm` | A peer that could end the hold could be the thief ([T34](bugs/T34-unaware-depot-ends-the-hold.md)). Tests now require the hold |
 
 ## As strict, or stricter
 
@@ -58,8 +78,6 @@ Five tests of the store count syncs. A commit now takes two ([D32](bugs/D32-rot-
 |---|---|
 | Simulator `collect`, barred commits named at a depot, settling by bundles alone, `check_taken`, `NightsEnd` | Stricter |
 | A write-off saw mainline alone, and is judged after the saves' commit | As strict. Its change must be empty |
-| `WaitsAreTrue` does not ask for a commit that the van no longer holds, once its own mainline has written it off and a tag has its values | The old check was wrong. In `--custody` seed 1801 it failed a wait because the branch had not yet followed that mainline, and it passed the same wait a moment later. Nobody could ever send that commit. One that the van holds is still owed. It has had no second reader |
-| A van that is linked to a lone depot is unsettled while it awaits second copies | Stricter: they must come within the limits of `Converges`, and the fleet must then go quiet. Seed 143 failed `GoesQuiet` while megabytes of copies crossed a link of 20 kB/s. It has had no second reader |
 | `waits.rs` reads the replica before each look | As strict. The old reading was stale |
 | `GoesQuiet` fails only a settled fleet | As strict. An unsettled one must settle within the same limit, and then go quiet |
 | `updates_as_made`, and salvage through `Replica` | The same checks through new calls |
@@ -67,13 +85,41 @@ Five tests of the store count syncs. A commit now takes two ([D32](bugs/D32-rot-
 | The oracle's last save, end of a line and written-off field; no put-back over a guess; no second or stray revert | Stricter |
 | `a_save_over_an_earlier_put_back_arrives`, the two tests of reverting a pick, and the undo after a backup | As strict. Each pins the new outcome exactly |
 | The full-disk test holds the `serve` lock | As strict. A new test covers the replica that nothing serves |
+| Simulator: rounds of bundles that a depot begins must bring a van its mainline; even `--custody` seeds excuse no copy dropped on a full disk | Stricter |
+| Simulator: the commit of saves that cancelled out is known by its message | As strict. It must be empty, and leave no save unsealed |
+| Simulator: an image makes an empty save before each write | As strict. Seeds no longer seal and save in one step, and a script does |
+| `a_renamed_file_takes_an_edit_back` was dropped from the files model's known histories | It is back unchanged |
+| Files model: a take-back on a replica that never had the edit is no import of the cell | As strict. The old check was wrong: that file has the bytes of an unedited one (seed 8015342). A known history pins it |
+| Files model: a replica that has never had a lot sends no word of its removal | As strict. The old check was wrong: it called the removal's first real import a repeat (seed 9014464). A known history pins it |
+| `repeating_a_revocation_covers_a_replacement_until_it_takes_a_new_key` replaces the test that spared a replacement | As strict, for the opposite rule ([T35](bugs/T35-a-repeated-revoke-misses-a-stolen-replacement.md)). It names the refusal, and requires that the work arrives after a new key |
+| Tests in which peers ended a hold, or a backup was told of a revocation | Stricter about thieves. Those rules are gone, and the new tests require that nobody gets in before the operator confirms |
+| A revoked carrier's bundle merges nothing | Stricter, as promise 106 was. The carrier's own commit is still set aside as barred, which that promise does not say |
+| The test of a slow van's last news runs at 64 kbit/s, in place of 128 | Stricter: its author says that only the lower rate shows the fault |
+| The page's tests of *Healthy* first take the recovery key away | As strict. A new test requires every warning on the page |
+| `a_commit_that_left_little_room_does_not_shut_its_author_out` collects first | As strict. No later collection can give it more than its 30 MiB |
+| The floor of `wherever_rot_strikes_every_key_that_it_costs_is_named` | As strict. The added rounds do not count towards the number of losses |
+| The open bugs' scripts for an image's bundle and for a rescue that undoes a revert | Each now shows the case that is still open |
+| Promises 103 and 133 name a check | Stricter |
 | The script for joined sides passes `keep_mine=True` | The same measure |
 | `declined` is an ordinary outcome | As strict. Only turmoils record it, and `tolerating` judges each refusal |
 | A server that exits with 0 on the harness's own signal has not crashed; the rest of `checks/harness` | As strict, or only additions |
-| The page's tests of *tonight* name a time zone, and its tests of *Healthy* first take the recovery key away | As strict, by their author: they predict each case of [A45](bugs/A45-an-office-save-marks-every-van-absent.md)'s rule, which replaced the 18 hours |
-| `a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair` expects `verify` to pass if the damaged save was undone | As strict, by its author: it must still fail otherwise ([A44](bugs/A44-a-deleted-tag-stops-backups.md)) |
 
-Not read: the retries of `rekey` and `clone` in turmoils, `cases/files.py`, and the reworded promises.
+Not read: the retries of `rekey` and `clone` in turmoils, `cases/files.py`, and the promises as they were reworded before `27f49c3`. Tests that were only added
+were not all read, and the scripts of fixed bugs were not traced to the tests that replace them.
+
+## Tests of `e7d3cb9` that are gone or changed
+
+Four have left `disputes.rs` and `revoked_keys_stay_out.rs`. They pinned a rule under which the order of revocations mattered ([T5](bugs/T5-a-late-revocation-is-not-heeded.md)).
+
+| Then | Now | Verdict |
+|---|---|---|
+| `no_revocations_in_any_order_let_anybody_back_in_or_lose_their_order_in_passing` | `no_revocations_let_anybody_back_in_and_their_order_changes_nothing` | Stricter: every order of the same facts must give one verdict. It no longer replays `facts()` into a new roster, which was there to keep the order |
+| `a_revocation_outlives_its_depot_though_the_revoker_had_not_heard_of_it` | `a_revocation_outlives_its_depot_though_neither_revoker_nor_ruling_had_heard_of_it` | Stricter: the member is out in both orders, and after a ruling |
+| `replicas_that_may_disagree_all_say_so_until_either_remedy_makes_them_agree` | `a_revocation_that_may_be_a_thiefs_is_reported_until_either_remedy_settles_it` | The same assertions |
+| `depots_that_disagree_about_a_van_both_say_so_and_share_its_work_until_one_revokes_it_again` | `a_van_that_a_retired_depot_revoked_is_out_wherever_that_is_heard_and_is_reported_until_revoked_again` | Stricter: the van is out at both depots, and its earlier work still merges |
+
+Before `27f49c3`, two of the crew model's histories came to expect that an import is refused, each with an exact end. The second history of
+`a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work` ends with `set` in place of `put`, and has another end. Its old form is no longer played, and why was not traced.
 
 ## The crew model's excuse for heirs
 
@@ -95,9 +141,8 @@ Seeds 9,300,000 to 9,301,499 passed, just before the rule on an image's other co
 - **The earlier `SavesSurvive` failures after a write-off: the checker.** It took the write-off for the commit of the saves when that
   came first in the log. Those seeds no longer lead to a write-off. `a_write_off_keeps_a_depots_unsealed_saves` does, and gives the
   same message with the old ordering.
-- **11020209 and 11020607 at 6bfb7f1, `SavesSurvive`: not settled.** In the first, a depot saves, undoes that, and reverts. The revert makes an empty commit and then
-  its own, which the checker does not explain. In the second, a restored van learns that it is a copy, and its next save first seals the older saves as joins. The checker
-  expects the new save in that commit too. Both look like the checker's, by their traces alone. Nobody has checked that the new save stayed on the branch.
+- **11020209 and 11020607 at 6bfb7f1, and 12008578 at 27f49c3: the checker.** [N40](bugs/N40-three-simulator-seeds.md) has each, and its script.
+- **12300113, 12300419 and 12300698 near 54e5a17, `Converges`: not settled.** A van was still taking second copies. They were three of about 700 seeds.
 - **Seed 1001 did not replay exactly.** Its events were the same, and the bytes on its wires differed unless rayon had one thread. A seed
   now runs in a pool of one. Which bytes differed was not traced.
 
