@@ -19,12 +19,11 @@ and `edits_of_a_local_branch_come_back_for_its_merge_or_after_its_deletion`. The
 
 **Cost.** A served van with a bad sector sends its day half a minute later. While edits are aside, each opening tries to read them.
 
-**Reads.** A server's rescue or a salvage tells nobody at once, so programs read the earlier values as their own last saves. Until the loss has been reported, reading a key
-or range of that branch that meets a lost range now fails, as it did before the rescue: `a_key_whose_save_may_be_lost_cannot_be_read_until_that_has_been_reported`.
-That costs each snapshot one more look-up, and a van that nobody attends its reads of those ranges until the next `sync`, `wait` or `verify`.
+**What is left.** While they cannot be read, such keys read as their earlier values. `checks/open_bugs/lost-edit-reads-as-the-earlier-value.py` is expected to fail.
+Which keys were edited is part of what is lost, so Larch can only refuse a whole range, which may be every key.
 
-**What is left.** Once the loss has been reported, such a key reads as its earlier value. Which keys were edited is part of what is lost, so Larch could only go on refusing
-the whole range, which may be every key. The crew must read that range to enter its edits again. `checks/open_bugs/lost-edit-reads-as-the-earlier-value.py` is expected to fail.
+That was built for as long as the loss had not been reported, and undone. A tester showed that a van which only serves then refused for good the keys that its crew had entered
+again, and every count and export. Sparing the keys saved since would leave those scans refused, and the crew must read the range to enter its edits.
 
 **What failed.** The simplest rule is that a failed read never changes a head. But a bad sector fails in the same way for ever, and
 would then keep a whole day on the van.

@@ -12,4 +12,7 @@ as at a lost commit, and what came after is merged again. Otherwise the damaged 
 
 **Test.** `a_lone_depot_makes_again_the_nodes_that_a_sector_took` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`. The tester's sweep failed at such sectors before the fix.
 
-**Cost.** That salvage reads the whole replica, and the depot is then like a restored copy. A node that is ruined while its log still opens needs a peer or a backup, as before.
+**Cost.** That salvage reads the whole replica, and the depot is then like a restored copy.
+
+**What is left.** A sector that lies wholly inside a node leaves a log that opens, so salvage finds nothing lost. That node needs a peer or a backup, as before.
+`checks/open_bugs/sector-inside-a-node-stops-a-lone-depot.sh` is expected to fail.

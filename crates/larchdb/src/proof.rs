@@ -51,7 +51,6 @@ impl Snapshot {
     /// ```
     pub fn prove(&self, key: impl AsRef<[u8]>) -> Result<Proof> {
         let (version, key) = (self.version(), key.as_ref());
-        self.untold.check_key(key)?;
         let conflicts = Some((version.roots(), version.conflicts.prove(self.nodes(), key)?));
         Ok(Proof { value: version.contents.prove(self.nodes(), key)?, conflicts })
     }

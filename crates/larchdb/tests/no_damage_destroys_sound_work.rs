@@ -804,43 +804,6 @@ fn a_full_disk_keeps_edits_that_can_be_read_again() {
 }
 
 #[test]
-fn a_key_whose_save_may_be_lost_cannot_be_read_until_that_has_been_reported() {
-    let (sound, mut losses) = (Disks::new(), 0);
-    let van = open(&sound.van);
-    // With no undo log, the branch has the only copy of its saves.
-    van.set_settings(&larchdb::Settings { change_days: 0, ..van.settings().unwrap() }).unwrap();
-    let start = frames(&sound.van).len();
-    home(&van).put(key(150), "later").unwrap();
-    for (path, offset, _) in frames(&sound.van).into_iter().skip(start).filter(|(.., is_node)| *is_node) {
-        let disks = sound.copy();
-        frames(&sound.van)
-            .into_iter()
-            .skip(start)
-            .filter(|it| it.2 && it.1 <= offset)
-            .for_each(|it| scribble(&disks.van, &path, it.1));
-        let (depot, van) = (open(&disks.depot), open(&disks.van));
-        bundle(&van, &depot).unwrap();
-        let crew = home(&van).snapshot().unwrap();
-        let (key, all) = (key(150), larchdb::KeyRange::ALL);
-        let errors = [
-            crew.get(&key).err(),
-            crew.state(&key).err(),
-            crew.range(all.clone()).find_map(Result::err),
-            crew.cursor(all, true).advance().err(),
-            home(&van).transaction(|it| it.get(&key).map(drop)).err(),
-        ];
-        let Err(Error::EditsLost(named)) = van.report_lost_edits() else { panic!("the save is not named") };
-        assert!(errors.iter().all(|error| matches!(error, Some(Error::EditsLost(_)))), "{errors:?}");
-        if !is_named(&named, "parcel/0000000") {
-            assert_eq!(text(&crew, "parcel/0000000").unwrap(), "surveyed");
-            losses += 1;
-        }
-        assert_eq!(text(&home(&van).snapshot().unwrap(), &key), Some(noise(150, 64)));
-    }
-    assert!(losses > 0);
-}
-
-#[test]
 fn a_lone_depot_makes_again_the_nodes_that_a_sector_took() {
     let disk = MemoryDisk::new();
     let depot = Replica::init_in(on(&disk), Path::new(DIR), "depot-1").unwrap();

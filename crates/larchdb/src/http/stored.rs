@@ -14,7 +14,6 @@ pub struct StoredKey {
 
 impl Snapshot {
     pub(super) fn stored(&self, key: &[u8]) -> Result<Option<StoredKey>> {
-        self.untold.check_key(key)?;
         let version = self.version();
         let conflict = version.conflicts.get_unloaded(self.nodes(), key)?;
         Ok(version.contents.get_unloaded(self.nodes(), key)?.map(|value| StoredKey { value, conflict }))

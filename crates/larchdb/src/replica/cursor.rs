@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use larch_tree::{KeyRange, Nodes, Range};
 
+use crate::Result;
 use crate::history::Version;
-use crate::{Error, Result};
 
 /// An entry that a [`Cursor`] lends until its next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,34 +24,18 @@ pub struct Cursor<'a> {
     conflicts: Option<Range<'a>>,
     next_conflict: Option<Bytes>,
     reverse: bool,
-    refusal: Option<Error>,
 }
 
 impl<'a> Cursor<'a> {
-    pub(super) fn new(
-        nodes: &'a dyn Nodes,
-        version: Version,
-        range: KeyRange,
-        reverse: bool,
-        refusal: Option<Error>,
-    ) -> Cursor<'a> {
+    pub(super) fn new(nodes: &'a dyn Nodes, version: Version, range: KeyRange, reverse: bool) -> Cursor<'a> {
         let conflicts =
             (!version.conflicts.is_empty()).then(|| version.conflicts.range(nodes, range.clone()));
-        Cursor {
-            entries: version.contents.range(nodes, range),
-            conflicts,
-            next_conflict: None,
-            reverse,
-            refusal,
-        }
+        Cursor { entries: version.contents.range(nodes, range), conflicts, next_conflict: None, reverse }
     }
 
     /// Moves to the next entry, if there is one. Stop at the first error.
     #[inline]
     pub fn advance(&mut self) -> Result<Option<Lent<'_>>> {
-        if let Some(refusal) = self.refusal.take() {
-            return Err(refusal);
-        }
         if let (Some(conflicts), None) = (&mut self.conflicts, &self.next_conflict) {
             match if self.reverse { conflicts.next_back() } else { conflicts.next() }.transpose()? {
                 Some((key, _)) => self.next_conflict = Some(key),

@@ -4,12 +4,11 @@ use std::fmt;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::{Hash, KeyRange, Tree};
 
 use super::Cursor;
-use super::rescue::Untold;
 use crate::history::{BranchHead, CommitId, Guesses, MainlineId, Sides, Sight, State, Update, Version};
 use crate::{Branch, Result, tables};
 
@@ -19,7 +18,6 @@ use crate::{Branch, Result, tables};
 pub struct Snapshot {
     pub(super) session: Session,
     pub(super) head: BranchHead,
-    pub(crate) untold: Untold,
 }
 
 /// A key whose latest writes disagree.
@@ -51,12 +49,7 @@ impl fmt::Display for Origin {
 
 impl Snapshot {
     pub(super) fn new(session: Session, head: BranchHead) -> Snapshot {
-        Snapshot { session, head, untold: Untold::default() }
-    }
-
-    /// For a reader of the branch `name`, if that is one.
-    pub(super) fn for_reading(session: Session, head: BranchHead, name: &str) -> Result<Snapshot> {
-        Ok(Snapshot { untold: Untold::on(&session, name)?, session, head })
+        Snapshot { session, head }
     }
 
     pub(crate) fn nodes(&self) -> &Session {
@@ -105,7 +98,6 @@ impl Snapshot {
 
     /// The key's value. For a key in conflict that is provisional; [`state`](Snapshot::state) tells.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.untold.check_key(key.as_ref())?;
         Ok(self.contents().get(&self.session, key.as_ref())?)
     }
 
@@ -122,19 +114,16 @@ impl Snapshot {
     /// ```
     #[inline]
     pub fn get_into<'a>(&self, key: impl AsRef<[u8]>, buffer: &'a mut Vec<u8>) -> Result<Option<&'a [u8]>> {
-        self.untold.check_key(key.as_ref())?;
         Ok(self.contents().get_into(&self.session, key.as_ref(), buffer)?)
     }
 
     /// Whether the key has a value. A large value is not read.
     pub fn contains(&self, key: impl AsRef<[u8]>) -> Result<bool> {
-        self.untold.check_key(key.as_ref())?;
         Ok(self.contents().get_unloaded(&self.session, key.as_ref())?.is_some())
     }
 
     /// The key's value, or the sides of its conflict.
     pub fn state(&self, key: impl AsRef<[u8]>) -> Result<State> {
-        self.untold.check_key(key.as_ref())?;
         self.head.working.state(&self.session, key.as_ref())
     }
 
@@ -177,7 +166,7 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn at_once(&self) -> Snapshot {
-        Snapshot { session: self.session.at_once(), head: self.head.clone(), untold: self.untold.clone() }
+        Snapshot::new(self.session.at_once(), self.head.clone())
     }
 
     /// The entries in `range`, ascending. Reverse the iterator to descend.
@@ -196,10 +185,7 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn range(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<(Bytes, Bytes)>> + Send {
-        if let Err(untold) = self.untold.check_range(&range) {
-            return Either::Left(std::iter::once(Err(untold)));
-        }
-        Either::Right(self.contents().range(&self.session, range).map(|entry| Ok(entry?)))
+        self.contents().range(&self.session, range).map(|entry| Ok(entry?))
     }
 
     /// Lends the entries in `range` one at a time, either way, each with whether its key is in conflict.
@@ -217,13 +203,11 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn cursor(&self, range: KeyRange, reverse: bool) -> Cursor<'_> {
-        let refusal = self.untold.check_range(&range).err();
-        Cursor::new(&self.session, self.head.working, range, reverse, refusal)
+        Cursor::new(&self.session, self.head.working, range, reverse)
     }
 
     /// Lends each entry in `range` to `visit`, ascending. This is quicker than [`range`](Snapshot::range).
     pub fn for_each(&self, range: KeyRange, visit: impl FnMut(&[u8], &[u8])) -> Result<()> {
-        self.untold.check_range(&range)?;
         Ok(self.contents().range(&self.session, range).lend_each(visit)?)
     }
 
@@ -241,7 +225,6 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn count(&self, range: KeyRange) -> Result<u64> {
-        self.untold.check_range(&range)?;
         Ok(self.contents().count(&self.session, range)?)
     }
 
@@ -308,7 +291,7 @@ impl Branch {
     pub fn snapshot_at_once(&self) -> Option<Snapshot> {
         let session = self.replica.store().session_at_once()?;
         let head = tables::BRANCHES.get(&session, &self.name().into()).ok()??;
-        Snapshot::for_reading(session, head, self.name()).ok()
+        Some(Snapshot::new(session, head))
     }
 }
 

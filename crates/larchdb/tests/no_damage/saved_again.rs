@@ -158,6 +158,24 @@ fn a_value_that_was_saved_after_a_revert_outlives_the_rescue_of_that_revert() {
     }
 }
 
+#[test]
+fn one_sync_leaves_the_van_showing_the_values_that_it_saved_again() {
+    let sound = Disks::new();
+    let (van, start) = (open(&sound.van), frames(&sound.van).len());
+    commit_edit(&home(&van), Edit::put(key(7), "first"));
+    let nodes = nodes_since(&sound.van, start);
+    commit_edit(&home(&van), Edit::put(key(290), "second"));
+    let mut sent = Vec::new();
+    van.write_bundle(&Scope::Commits, &mut sent).unwrap();
+    let disks = sound.copy();
+    let (depot, van) = (open(&disks.depot), open(&disks.van));
+    bundle_without(&disks.van, &van, &nodes);
+    depot.apply_bundle(&sent[..]).unwrap();
+    van.sync(&serve(&depot, &[]).address).unwrap();
+    let crew = home(&van).snapshot().unwrap();
+    assert_eq!((text(&crew, &key(7)).unwrap(), crew.origin().commits), ("first".into(), Vec::new()));
+}
+
 /// The van takes a mainline, and does some `work` on it. Then each part of the log that holds that mainline is lost in turn.
 fn after_losing_a_mainline(work: impl Fn(&Replica), check: impl Fn(&Replica, &Replica)) {
     let disks = Disks::new();

@@ -11,7 +11,6 @@ pub(crate) mod salvage;
 pub(crate) mod set_aside;
 mod spare;
 pub(crate) mod stand_ins;
-mod untold;
 mod within;
 
 use std::ops::Bound;
@@ -26,7 +25,6 @@ use set_aside::Origin;
 
 pub(crate) use self::commits::{Replaced, Unread};
 pub(crate) use self::spare::UnreadRecord;
-pub(crate) use self::untold::Untold;
 use super::{HeadEdit, Replica, undo};
 use crate::history::{BranchHead, Change, HeldCommit, Update, Version, plain_record, tables};
 use crate::tables::{COMMITS_ASIDE, LOST, REPLACED, UNASKED, UNREAD_COMMITS};

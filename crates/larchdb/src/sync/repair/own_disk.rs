@@ -11,6 +11,7 @@ use crate::replica::rescue::Losses;
 use crate::sync::message::{COMMITS_AS_TREES, Request, Settled, ask};
 use crate::sync::peer::{Failure, Peer};
 use crate::sync::{Node, Observer, Synced};
+use crate::tables::REPLACED;
 use crate::{Error, Replica, Result};
 
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
@@ -72,13 +73,18 @@ impl Replica {
             Err(error) if error.is_full_disk() => {}
             taken => taken?,
         }
-        let mut outcome = exchange();
+        let replaced = || REPLACED.keys(&self.session()?);
+        let (standing, mut outcome) = (replaced()?, exchange());
         // A rescue reads only the unsent work. A repair reads the whole replica, but comes before anything is given up.
         if is_damaged(&outcome) {
             outcome = self.rescue_with(Losses::None).and_then(|()| exchange());
         }
         if is_damaged(&outcome) {
             outcome = self.repair(address).and_then(|_| exchange());
+        }
+        // The last mainline has brought a commit that was saved again. Until a depot has its withdrawal, the van only guesses.
+        if outcome.is_ok() && !standing.is_empty() && replaced()? != standing {
+            outcome = exchange();
         }
         match outcome {
             Err(error) if error.is_full_disk() && !self.is_depot() => {
