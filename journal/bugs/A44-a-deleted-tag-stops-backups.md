@@ -14,7 +14,7 @@ A depot's repair now sets such a commit aside too.
 **Test.** `damage_that_only_a_deleted_tag_reached_fails_no_check_and_no_backup`, in `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`. It fails without the fix.
 
 **Cost.** `verify` reads the replica twice in that case, and then exits with 0 although the disk has spoilt something: only its note
-says so. A backup that meets damage runs a `verify` before it gives up. A cursor of the damaged version expires.
+says so. That is weaker than promise 123 was. A backup that meets damage runs a `verify` before it gives up. A cursor of the damaged version expires.
 
 **What failed.** The first account blamed the kept version alone, and said that a collection ends the fault. Dropping that version
 did not pass the script, and nor did a collection, since the commit stays. The first fix left a lone replica's commit aside after a fault had passed, as a tester found:

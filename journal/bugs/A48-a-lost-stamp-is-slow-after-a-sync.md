@@ -14,7 +14,7 @@ A stamp then costs one lookup, and one rebuild if it is found.
 delivery or ten, and a stamp 400 commits back resumes. Both fail without the fix. `watches_and_proofs_cover_conflicts.rs` again resumes stamps while a commit waits.
 
 **Cost.** The first read of each version of a crew's branch that has unmerged commits makes one small durable write, and so waits for
-the log. Under `ulimit -f 0` that write ends the program, as a tester found. On a full or read-only disk, or a backup that is only read, the read succeeds and
+the log. Under `ulimit -f 0` that write ends the program, as a tester found. That is open: `checks/open_bugs/crew-read-dies-under-a-file-limit.sh` is expected to fail. On a full or read-only disk, or a backup that is only read, the read succeeds and
 only its cursor resumes. So does a stamp that only another replica has shown.
 
 **What failed.** A43 capped the search, which weakened the promise, and moved its test to a bundle, which hid the steps. No search can
