@@ -492,3 +492,23 @@ fn and_its_values_beside_an_images_old_saves_on_a_local_branch() {
     }
     assert_eq!(sides(&fleet.depot, "main", "typo"), ["-", "x"]);
 }
+
+/// Expected to fail.
+#[test]
+#[should_panic(expected = "the merged value is gone")]
+fn a_raw_copy_on_a_full_disk_joins_a_merged_value_that_another_crew_had_written_too() {
+    let (fleet, disk) = (Fleet::with_keys(1), MemoryDisk::new());
+    let (van, neighbour) = (fleet.van_on("van-1", &disk), fleet.van("van-2"));
+    let photos = (0..24).map(|n| Edit::put(format!("photo/{n:02}"), noise(n, 1 << 20)));
+    van.create_branch("trial", "main").unwrap().save(photos.chain([Edit::put(key(0), "same")])).unwrap();
+    save_and_sync(&fleet, &neighbour, &key(0), Some("same"));
+    fleet.sync(&van);
+    home(&van).merge("trial").unwrap();
+    van.gc().unwrap();
+    let small = disk.raw_copy();
+    small.set_capacity(Some(small.used_bytes()));
+    let environment = Environment { disk: Arc::new(small), ..Environment::default() };
+    send_bundle(&fleet, &Replica::open_in(environment, van.dir()).unwrap());
+    save_and_sync(&fleet, &neighbour, &key(0), Some("other"));
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["other", "same"], "the merged value is gone");
+}

@@ -263,3 +263,32 @@ fn a_van_that_lacks_the_reverted_write_refuses_a_save_of_its_guess() {
 fn a_raw_copy_joins_a_merged_value_that_its_branch_showed_already() {
     ends("k=B|C", "v1/t set k B; d1 set k B; v1 sync d1; v1 merge t; v1 image; v1 restore; d1 set k C");
 }
+
+/// Expected to fail. The oracle wants the reverted creation to stay for the last edit, which rests on it only by way
+/// of a commit that is written off.
+#[test]
+#[should_panic(expected = "k=Cxp, where only A.. can stand")]
+fn a_reverted_creation_stays_under_an_edit_that_follows_a_written_off_one() {
+    let resolved = "fields; v1 save T C..; v2 set k -; v2 sync d1; v1 load d1; v1 set k A..; v1 send v2";
+    let reverted = "v1 set j Byp; v1 send d2; d2 write-off; v2 send d1; d2 revert 1";
+    let edited = "d1 set k .y.; v1 sync d1; v1 set k Axp; v1 send d2; d2 write-off";
+    ends("k=Axp", &format!("{resolved}; {reverted}; {edited}"));
+}
+
+/// Expected to fail, since such an undo does not name rule 2.
+#[test]
+#[should_panic(expected = "k=Ayp|A~~, which lacks -")]
+fn an_undo_keeps_its_deletion_though_merging_by_field_was_off_at_the_time() {
+    let remade = "fields; v1 set k .y.; d2 set k -; d2 integrate; d2 set k A..; v1 sync d2; v1 revert 1";
+    let resolved = "v1 set k .~~; d2 set k T; v1 send d1; d1 write-off";
+    let undone = "d2 fields off; v1 load d2; v1 undo; d2 fields on; v1 load d2";
+    ends("k=-|Ayp|A~~", &format!("{remade}; {resolved}; {undone}; v1 set k .y.; d1 set k .~~"));
+}
+
+/// Expected to fail. The revert changed no value, so the copy drops it and joins nothing.
+#[test]
+#[should_panic(expected = "left: \"k=B\"")]
+fn a_raw_copy_does_not_lose_a_merged_revert_under_a_later_write() {
+    let merged = "v1 set k B; v1 commit; v1 set k C; v1 sync d1; v1/t revert 1; v1 merge t";
+    ends("k=A|B", &format!("{merged}; v1 image; v1 restore; v1 sync d1; d1 revert 0"));
+}
