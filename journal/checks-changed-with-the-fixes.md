@@ -12,8 +12,6 @@ Each of these allows more than its reason calls for, or was changed when the pro
 
 | Check | What it could hide | What would make it strict |
 |---|---|---|
-| The test of junk no longer reverts the junk and syncs an honest day. That part failed at random on a real bug, [N41](bugs/N41-a-sync-fails-when-its-delta-is-dropped.md), and N18's script has left `checks/open_bugs` | [N18](bugs/N18-one-van-fills-a-depot.md) itself: a depot with no room for a day once junk is reverted. The bound of 12 MiB that remains was never run on the old rule | Fix N41, and put that part back |
-| `a_large_import_leaves_its_author_a_share_for_other_work` has 100 MiB free for its second commit. It had 80 until the same change, which gives no reason | A wrong refusal between those sizes. The test is newer than `27f49c3` | Go back to 80, after a collection |
 | `a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair` expects `verify` to pass if the damaged save was undone ([A44](bugs/A44-a-deleted-tag-stops-backups.md)) | A disk that spoils data while `verify` exits with 0, though promise 123 says 8. `verify` also drops that version first, so the repair no longer meets it | Repair a copy that was not verified, and let `verify` keep promise 123 |
 | Crew model: a van may refuse a save of a guess if it lacks any write to that key that may be withdrawn | A wrong refusal by a van that knows another value. The refusal must change nothing | Work out the values that the van knows, as the simulator does |
 | `Converges` and `SyncDelivers` ask for a copy's join in place of the commits that it took off its branch, and for nothing if it made no join | `Converges` excuses such a commit on every machine, so a carrier or depot could lose one that the original had sent. After an undo, the values of commits that go with no join are not compared | Excuse only a commit that no other machine holds |

@@ -25,6 +25,7 @@ The sixteenth was not the cause. The share itself was half of the room, and reve
 The share was that large only so that one import could use the whole room. Now the day's largest commit is judged apart: it must fit, and the rest of the day must
 leave three times what it takes. That also replaces N26's rule that nobody is barred while half of the room is left, which did not count commits that were arriving side by side.
 
-`junk_of_ever_smaller_sizes_is_refused_before_it_takes_an_eighth_of_the_room` bounds the junk. Its first version went on to revert that and to sync an honest day, and failed without this fix.
-It also met [N41](N41-a-sync-fails-when-its-delta-is-dropped.md) at random, so that part is left to the bug's script, and the bound was not run on the old rule. `a_large_import_leaves_its_author_a_share_for_other_work` passed before too, and guards N26.
+`junk_of_ever_smaller_sizes_leaves_room_for_a_large_day_once_it_is_reverted` shows it. Its first version failed without this fix, but also met [N41](N41-a-sync-fails-when-its-delta-is-dropped.md) at random.
+The depot now stops serving before the reverts, and the honest day is 8 MiB where it was 10 in that run. This version was not run on the old rule.
+`a_large_import_leaves_its_author_a_share_for_other_work` passed before too, and guards N26.
 One commit that just fits can still take nearly all of a depot's room, since it cannot be told from a first import.

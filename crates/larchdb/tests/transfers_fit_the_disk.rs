@@ -374,18 +374,18 @@ fn one_van_cannot_fill_a_depot() {
 }
 
 #[test]
-fn junk_of_ever_smaller_sizes_is_refused_before_it_takes_an_eighth_of_the_room() {
+fn junk_of_ever_smaller_sizes_leaves_room_for_a_large_day_once_it_is_reverted() {
     let (fleet, disk) = fleet_in_memory();
-    let (mut faulty, mut junk) = (fleet.van("van-1"), Vec::new());
+    let (honest, mut faulty, mut junk) = (fleet.van("van-1"), fleet.van("van-2"), Vec::new());
     leave_free(&disk, 100 * MIB);
     for (round, size) in [4 << 20, 512 << 10, 50 << 10].into_iter().enumerate() {
         // A refused commit holds up those after it, so each size goes on from a copy without it.
         faulty = loop {
             let copy = fleet.dir.path().join(format!("{round}-{}", junk.len()));
             faulty.back_up(&copy).unwrap();
-            home(&faulty).put(key(junk.len()), noise(junk.len(), size)).unwrap();
+            let commit = commit_edit(&home(&faulty), Edit::put(key(junk.len()), noise(junk.len(), size)));
             match faulty.sync(&fleet.served.address) {
-                Ok(_) => junk.push(size as u64),
+                Ok(_) => junk.push((commit, size as u64)),
                 Err(error) if error.to_string().contains("has no room") => {
                     break Replica::open(copy).unwrap();
                 }
@@ -394,16 +394,31 @@ fn junk_of_ever_smaller_sizes_is_refused_before_it_takes_an_eighth_of_the_room()
         };
     }
     // Once it is reverted it is stored five times. The rule lets in at most 11.5 MiB, whenever the depot collects.
-    assert!((4 * MIB..12 * MIB).contains(&junk.iter().sum()), "{junk:?}");
+    assert!((4 * MIB..12 * MIB).contains(&junk.iter().map(|(_, size)| size).sum()), "{junk:?}");
+
+    // From here the depot does not serve, so it collects only when it is told to.
+    let Fleet { depot, served, dir: _dir } = fleet;
+    drop(served);
+    junk.iter().for_each(|(commit, _)| drop(home(&depot).revert(&commit.to_string()).unwrap()));
+    depot.integrate().unwrap();
+    depot.gc().unwrap();
+    let (left, served) = (depot.status().unwrap().usage.free_bytes, serve(&honest, &[]));
+    // The honest van catches up first, so that only its own day has to fit.
+    disk.set_capacity(None);
+    depot.sync(&served.address).unwrap();
+    leave_free(&disk, left);
+    home(&honest).save(photos(0..8)).unwrap();
+    depot.sync(&served.address).unwrap();
+    assert_eq!(depot.integrate().unwrap().main.len(), 8);
 }
 
 #[test]
 fn a_large_import_leaves_its_author_a_share_for_other_work() {
     let (fleet, disk) = fleet_in_memory();
     let van = fleet.van("van-1");
-    for numbers in [0..20, 20..24] {
+    for (numbers, free) in [(0..20, 100), (20..24, 80)] {
         home(&van).save(photos(numbers)).unwrap();
-        leave_free(&disk, 100 * MIB);
+        leave_free(&disk, free * MIB);
         fleet.sync(&van);
     }
     assert_eq!(photos_at(&fleet.depot), 24);
