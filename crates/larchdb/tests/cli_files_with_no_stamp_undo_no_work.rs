@@ -138,6 +138,18 @@ fn a_run_that_was_undone_vouches_for_no_key() {
 }
 
 #[test]
+fn also_after_rows_that_replaced_no_range() {
+    let larch = parcels();
+    larch.ok("export --prefix n");
+    larch.write("first.jsonl", rows(&[("n1", "orchard")]));
+    larch.write("work.jsonl", rows(&[("n1", "pond")]));
+    for line in ["import first.jsonl --replace --prefix n", "import work.jsonl", "put n1 orchard"] {
+        larch.ok(line);
+    }
+    larch.fails(4, "import work.jsonl --replace --prefix n", "last change of \"n1\"\n");
+}
+
+#[test]
 fn two_programs_replace_a_range_each() {
     let larch = parcels();
     larch.ok("export");

@@ -179,10 +179,11 @@ impl Branch {
         if options.dry_run {
             return Ok(());
         }
-        if let Some(range) = replaced.filter(|_| is_list && !has_stamps) {
-            Shown::forget_rows(edit, self.name(), range)?;
+        if is_list && !has_stamps {
+            Shown::forget_rows(edit, self.name(), replaced.unwrap_or(&KeyRange::ALL))?;
             // Other work that was left in place must not pass for the file's own next time.
-            if options.if_stale != IfStale::Merge || tally.counts.doubted == 0 {
+            let is_all_its_own = options.if_stale != IfStale::Merge || tally.counts.doubted == 0;
+            if let Some(range) = replaced.filter(|_| is_all_its_own) {
                 Shown::note_rows(edit, self.name(), range)?;
             }
         }
