@@ -9,7 +9,7 @@ conflict. It became one with the van's next bundle after a reply, and never if t
 
 **Fix.** The depot that applies the bundle checks (`bundle/images.rs`). A new commit is doubted if one that is there already sealed the same saves no later. So is a commit of
 a local branch, if mainline has a commit of the maker's life that the maker does not list as its own. Before it takes such a commit, the depot joins the values that it shows for
-the keys that would change with no conflict. The image's commit has not seen those joins, so no mainline has its values unmarked. An image that finds that commit makes no correction of its own,
+the keys that would change. The image's commit has not seen those joins, so no mainline has its values unmarked. An image that finds that commit makes no correction of its own,
 which would reopen what the office had settled.
 
 **Tests.** In `copies_drop_nothing_on_a_guess.rs`: `a_depot_keeps_its_values_beside_the_old_saves_in_an_images_bundle` and the three after it. The simulator has
@@ -20,7 +20,9 @@ so it stays as a side if the value's first author replaces it unawares, and only
 A bundle with a merge has 36 bytes for each of its maker's unmerged commits. Earlier builds skip that list.
 
 **What the first fix got wrong,** as testers found. It joined every value that differed, also one that was a side against the image anyway. That value then outlived its own revert.
-The test is `a_depot_keeps_no_value_that_is_a_side_against_the_image_anyway`. It also passed over old saves on a local branch, and
+That is still open, and `a_depot_keeps_no_value_that_is_a_side_against_the_image_anyway` is expected to fail. Joining only where the values do not clash was tried and undone:
+a merge goes by what a commit had seen, so the image then replaced a reverted key, a side or a field in silence. The tests of that are
+`an_images_bundle_does_not_replace_a_value_that_a_revert_has_brought_back` and the two after it. The first fix also passed over old saves on a local branch, and
 `and_its_values_beside_an_images_old_saves_on_a_local_branch` failed until that was mended.
 
 **Still open.** The commit may come over a link from a van that took the bundle, or before the original's commit. A depot's own undone merge is not covered either.

@@ -5,7 +5,6 @@
 //! finds such a commit in a bundle does not wait for that.
 
 use itertools::Itertools;
-use larch_formats::fit::merge;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
@@ -72,18 +71,15 @@ impl HeadEdit<'_> {
         self.commit_marked(&message, Vec::new(), withdrawals).map(drop)
     }
 
-    /// Joins the values that the branch shows, wherever `doubted`, which it has yet to take, would change one with no conflict.
+    /// Joins the values that the branch shows, wherever `doubted`, which it has yet to take, writes another.
     /// That commit has not seen the joins, and so does not replace them.
     pub(crate) fn keep_sides_against(&mut self, doubted: &HeldCommit) -> Result<()> {
         self.seal("")?;
         let (session, shown) = (self.session.clone(), self.head.sealed);
-        let kept = |Update { key, old, new }| {
-            let state = shown.state(&session, &key)?;
-            let merged = merge(old.value(), new.value(), state.value(), doubted.commit.merges_fields);
-            let is_unopposed =
-                state.reads_like(&old) || (!merged.clashes && merged.value.as_ref() != state.value());
-            // A join replaces nothing, so any other value will do as its old state.
-            Ok((is_unopposed && !state.reads_like(&new)).then_some(Update { key, old: new, new: state }))
+        // A join replaces nothing, so any other value will do as its old state.
+        let kept = |Update { key, new: old, .. }| {
+            let new = shown.state(&session, &key)?;
+            Ok((!new.reads_like(&old)).then_some(Update { key, old, new }))
         };
         let kept = ordinary_writes(&session, doubted).map(|update| update.and_then(kept)).flatten_ok();
         self.commit_joins(&kept_beside(doubted.id), kept)
