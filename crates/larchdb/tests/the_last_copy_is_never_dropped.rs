@@ -5,6 +5,9 @@ mod support;
 
 use std::time::Duration;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use larchdb::bundle::Scope;
 use larchdb::{Edit, Error, Goal, KeyRange, MissingCopies, Refusal, Replica, Role, Settings, Whereabouts};
 use support::*;
@@ -378,35 +381,63 @@ fn a_sync_does_not_call_a_commit_stuck_that_the_other_side_of_a_split_has_merged
     }
 }
 
+/// A van that holds the second copy of a large commit, with a disk and a clock that the test sets.
+struct Keeper {
+    van: Replica,
+    day: larchdb::CommitId,
+    disk: larch_store::MemoryDisk,
+    now: Arc<AtomicU64>,
+}
+
+impl Keeper {
+    fn new() -> Keeper {
+        let (fleet, disk) = (Fleet::with_keys(3), larch_store::MemoryDisk::new());
+        let van = fleet.van_on("van", &disk);
+        let day = commit_edit(&home(&van), Edit::put("photo", noise(0, 6_000_000)));
+        fleet.sync(&van);
+        let now = Arc::new(AtomicU64::new((larchdb::Environment::default().clock)()));
+        let clock = now.clone();
+        let environment = larchdb::Environment {
+            disk: Arc::new(disk.clone()),
+            clock: Arc::new(move || clock.load(Relaxed)),
+            ..Default::default()
+        };
+        drop(van);
+        Keeper { van: Replica::open_in(environment, "/van".as_ref()).unwrap(), day, disk, now }
+    }
+
+    fn keeps_it_after(&self, minutes: i64, is_full: bool) -> bool {
+        self.now.store(self.now.load(Relaxed).saturating_add_signed(minutes * 60), Relaxed);
+        for _ in 0..3 {
+            self.disk.set_capacity(is_full.then(|| self.disk.used_bytes()));
+            self.van.gc().unwrap();
+        }
+        holds(&self.van, self.day)
+    }
+}
+
 #[test]
 fn second_copies_give_way_only_to_a_disk_that_stays_short_of_room() {
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    let keeper = Keeper::new();
+    assert!(keeper.keeps_it_after(0, true) && keeper.keeps_it_after(1, false));
+    assert!(keeper.keeps_it_after(120, true) && keeper.keeps_it_after(59, true));
+    assert!(!keeper.keeps_it_after(1, true));
+    assert_eq!(keeper.van.status().unwrap().missing_copies.given_up, 1);
+}
 
-    let (fleet, disk) = (Fleet::with_keys(3), larch_store::MemoryDisk::new());
-    let van = fleet.van_on("van", &disk);
-    let day = commit_edit(&home(&van), Edit::put("photo", noise(0, 6_000_000)));
-    fleet.sync(&van);
-    let now = Arc::new(AtomicU64::new((larchdb::Environment::default().clock)()));
-    let clock = now.clone();
-    let environment = larchdb::Environment {
-        disk: Arc::new(disk.clone()),
-        clock: Arc::new(move || clock.load(Relaxed)),
-        ..Default::default()
-    };
-    drop(van);
-    let van = Replica::open_in(environment, "/van".as_ref()).unwrap();
-    let is_kept_after = |minutes: u64, is_full: bool| {
-        now.fetch_add(minutes * 60, Relaxed);
-        for _ in 0..3 {
-            disk.set_capacity(is_full.then(|| disk.used_bytes()));
-            van.gc().unwrap();
-        }
-        holds(&van, day)
-    };
+#[test]
+fn a_clock_that_is_set_back_starts_that_hour_again() {
+    let keeper = Keeper::new();
+    assert!([0, -120, 59].into_iter().all(|minutes| keeper.keeps_it_after(minutes, true)));
+    assert!(!keeper.keeps_it_after(1, true));
+}
 
-    assert!(is_kept_after(0, true) && is_kept_after(1, false));
-    assert!(is_kept_after(120, true) && is_kept_after(59, true));
-    assert!(!is_kept_after(1, true));
-    assert_eq!(van.status().unwrap().missing_copies.given_up, 1);
+#[test]
+#[should_panic = "known issue: two brief shortages"]
+fn two_brief_shortages_with_no_collection_between_cost_no_copy() {
+    let keeper = Keeper::new();
+    assert!(keeper.keeps_it_after(0, true));
+    keeper.disk.set_capacity(None);
+    home(&keeper.van).put("room", "again").unwrap();
+    assert!(keeper.keeps_it_after(120, true), "known issue: two brief shortages");
 }

@@ -82,7 +82,8 @@ impl Replica {
     fn is_only_briefly_short(&self, is_short: bool) -> Result<bool> {
         let (session, now) = (self.session()?, self.now());
         let noted = SHORT_SINCE.get(&session, &())?;
-        let since = is_short.then(|| noted.unwrap_or(now));
+        // A clock that was set back starts the wait again.
+        let since = is_short.then(|| noted.unwrap_or(now).min(now));
         let note = || {
             let mut batch = Batch::default();
             match since {
@@ -98,7 +99,7 @@ impl Replica {
         {
             return Err(error);
         }
-        Ok(since.is_some_and(|since| since.abs_diff(now) < limits().brief_shortage))
+        Ok(since.is_some_and(|since| now - since < limits().brief_shortage))
     }
 }
 
