@@ -16,7 +16,7 @@ Each of these allows more than its reason calls for, or was changed when the pro
 | Crew model: a van may refuse a save of a guess if it lacks any write to that key that may be withdrawn | A wrong refusal by a van that knows another value. The refusal must change nothing | Work out the values that the van knows, as the simulator does |
 | `Converges` and `SyncDelivers` ask for a copy's join in place of the commits that it took off its branch, and for nothing if it made no join | `Converges` excuses such a commit on every machine, so a carrier or depot could lose one that the original had sent. After an undo, the values of commits that go with no join are not compared | Excuse only a commit that no other machine holds |
 | Simulator: a depot may join its own value of any key that an unseen commit of a forked author writes. A copy may join any value of its name's commits that its branch lacks | A needless side, and no loss. The first does not ask that a bundle brought the commit, nor the second that the copy has just dropped it | Tie each to that event |
-| A van that is linked to a lone depot is unsettled while it says that it awaits second copies | Copies that are slow or fetched again and again, on any link: they have the 900 s of `Converges`, and had the 168 s of `GoesQuiet`. It was changed after seed 143 failed on a link of 20 kB/s. It is stricter in that the copies must come. As first written it also asked them of a van with no room, which failed `a_van_with_little_room_collects_between_steps`. It now leaves out a van that is short of room, as the manual does, and that has had no second reader | Give the extra time to thin links alone |
+| A van that is linked to a lone depot is unsettled while it says that it awaits second copies | Copies that are slow or fetched again and again, on any link: they have the 900 s of `Converges`, and had the 168 s of `GoesQuiet`. It was changed after seed 143 failed on a link of 20 kB/s. It is stricter in that the copies must come. It found [C36](bugs/C36-room-returns-and-no-copy-is-taken.md) | Give the extra time to thin links alone |
 
 ## Looser, and made strict again
 

@@ -113,13 +113,11 @@ impl World {
         self.judge(near, Check::ChangesAreKept.require(lacking.is_none(), detail))
     }
 
-    /// A van that is linked to the fleet's only depot must get every copy that it awaits, unless it is short of room.
-    /// On a thin link that takes minutes.
+    /// A van that is linked to the fleet's only depot must get every copy that it awaits. On a thin link that takes minutes.
     pub fn is_taking_copies(&self, van: &Machine, status: &Status) -> bool {
         let depots = self.all(|it| it.role == Role::Depot && !it.has_left);
         let mut peers = van.node.iter().flat_map(|node| node.peer_statuses());
         status.missing_copies.awaited > 0
-            && status.usage.free_bytes >= status.usage.disk_bytes / 4
             && matches!(depots[..], [depot] if peers.any(|it| it.name == self.machines[depot].name))
     }
 

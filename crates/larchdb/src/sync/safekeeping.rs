@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Node;
 use super::message::{Package, SAFEKEEPING};
@@ -23,6 +23,8 @@ use crate::{Error, Result};
 const AT_ONCE: usize = 64;
 /// Steps come in bursts, and each round ends with a write to the disk.
 const REST: Duration = Duration::from_secs(1);
+/// Nothing tells a van that its disk has room again.
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(30);
 
 impl Node {
     pub(super) async fn keep_depots_commits(&self) -> Result<()> {
@@ -35,7 +37,13 @@ impl Node {
             let depots = self.depots();
             self.take_for_safekeeping(&depots.iter().map(|depot| &**depot).collect_vec()).await?;
             sleep(REST).await;
-            self.until(None, |view| (standing(view) != before).then_some(())).await;
+            let left = self.work(|node| UNKEPT.keys(&node.replica.session()?)).await?;
+            let moved = self.until(None, |view| (standing(view) != before).then_some(()));
+            if left.is_empty() {
+                moved.await;
+            } else {
+                _ = timeout(LOOK_FOR_ROOM_EVERY, moved).await;
+            }
         }
     }
 
