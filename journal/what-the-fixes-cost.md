@@ -19,3 +19,12 @@ The data is a CSV of a million rows with four short fields, on a depot. The edit
 
 Stamps account for the larger export. Each run of the program takes about 8 ms longer. The likely cause is that opening a replica now starts its
 threads at once, as the fix of A36 needs; that was not measured apart.
+
+## The second sync
+
+a26c1a89 also syncs twice for each save (D32). It took turns with e7d3cb9 in the same way, on ext4.
+
+| | e7d3cb9 | a26c1a89 |
+|---|---|---|
+| 5,000 saves by one HTTP client, ms | 2,665, 3,018, 2,920 | **3,498, 3,972, 4,295** |
+| 200 runs of `larch put`, ms | 1,141, 1,071, 1,491 | **2,746, 2,768, 2,644** |

@@ -6,6 +6,6 @@
 
 **Cause.** The age of the note of a shortage was an absolute difference, so a note in the future was old.
 
-**Fix.** Such a note starts the hour again. It costs nothing. A step forwards cannot be told from an hour that passed: see C35.
+**Fix.** Such a note starts the hour again. A step forwards still ends it, and so does correcting a step back: see C37.
 
 **Test.** `a_clock_that_is_set_back_starts_that_hour_again`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.

@@ -433,6 +433,14 @@ fn a_clock_that_is_set_back_starts_that_hour_again() {
 }
 
 #[test]
+#[should_panic = "known issue: a step of the clock"]
+fn a_clock_that_is_set_back_and_then_right_costs_no_copy() {
+    let keeper = Keeper::new();
+    assert!(keeper.keeps_it_after(0, true) && keeper.keeps_it_after(-55, true));
+    assert!(keeper.keeps_it_after(61, true), "known issue: a step of the clock");
+}
+
+#[test]
 #[should_panic = "known issue: two brief shortages"]
 fn two_brief_shortages_with_no_collection_between_cost_no_copy() {
     let keeper = Keeper::new();
