@@ -13,6 +13,8 @@ pub fn damage_nodes(replica: &Path) {
     let mut bytes = std::fs::read(&largest).unwrap();
     let step = bytes.len() / 32;
     (1..24).for_each(|part| bytes[part * step] ^= 1);
+    // A replica corrects one wrong byte by itself, and the run below may fall on dead nodes alone.
+    (1..24).step_by(2).for_each(|part| bytes[part * step + 1] ^= 1);
     // A run of bytes also takes out the boundaries between nodes.
     bytes[100_000..103_000].fill(0x55);
     std::fs::write(largest, bytes).unwrap();
