@@ -21,7 +21,8 @@ On the same disk, by the manual's steps, none of 20 vans was turned away, in one
 
 **On a new disk nobody is served until `larch members --confirm`,** even beside a sound depot. The same goes for a depot that was only moved to another disk, and for every restore or lossy `salvage` of one that
 cannot write beside its directory. An operator is at the machine in each of those cases. Without one, a depot on a file system that renumbers its inodes, as FAT does, waits after each mount. No work is lost meanwhile.
-A peer of an earlier build sees only a closed link. A backup that an earlier build made knows of no record, so it reads one if it is there, and makes nobody wait.
+A peer of an earlier build sees only a closed link. A backup that e7d3cb9 made knows of no record, so it [waits on any disk](bugs/T41-a-backup-from-before-the-upgrade-lets-a-thief-in.md).
+So does a depot that finds [another copy's ruling](bugs/T43-a-trials-ruling-counts-at-the-real-depot.md) in its record.
 
 The record takes 20 bytes, and 393 more for the revocation of a van by the founder. Each revocation costs one more sync.
 

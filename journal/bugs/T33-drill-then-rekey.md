@@ -16,6 +16,6 @@ and it kept neither that key nor the later vans. By reading, a trial's `recover`
 **Rejected:** marking each fact with the life that wrote it. A depot that is put back after a real restore must still take that restore's revocations.
 
 **What it costs.** A restored depot gets any other ruling back from its peers, as it did before there was a record. A `revoke` in a trial at the depot's own path still counts for the real depot,
-which cannot tell a trial from a restore that was served. Likewise a trial's `recover --reinstate` counts after a later restore.
+which cannot tell a trial from a restore that was served. A trial's `recover` did too, until [T43](T43-a-trials-ruling-counts-at-the-real-depot.md) was fixed, which also changed which rulings come back.
 
 **Tests.** `nor_its_later_keys_nor_the_vans_that_the_trial_had_not_heard_of` in `a_restored_depot_forgets_no_revocation.rs`, which fails without the fix. `a_ruling_comes_back_with_the_revocation_that_it_undid` guards the other side.

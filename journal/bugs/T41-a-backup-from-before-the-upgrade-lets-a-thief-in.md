@@ -1,13 +1,18 @@
 # T41. A backup from before the upgrade restores with no hold
 
-**Open.** Found by a tester of restores. e7d3cb9 has it too.
+**Fixed for a backup that e7d3cb9 made. Open for copies that look like an upgrade.** Found by a tester of restores. e7d3cb9 has it too.
 
-**How it shows.** A depot is backed up by an earlier release, and upgraded. It revokes a van, and loses its disk. The backup is restored on a new one, and the revoked van syncs at once.
+**How it showed.** A depot was backed up by an earlier release, and upgraded. It revoked a van, and lost its disk. The backup was restored on a new one, and the revoked van synced at once.
 
-**Cause.** The hold starts when a record that the copy remembers is gone, and an earlier release kept none.
+**Cause.** The hold started when a record that the copy remembered was gone, and an earlier release kept none.
 
-**Why it is open.** A copy that 0.1 made has the same bytes as a depot that is being upgraded for the first time, so no fix is possible for it. A backup by e7d3cb9 can be told, and could be held.
-But it cannot tell whether its original ever ran this release, so every such restore would wait for the operator, also on the same disk and where nothing was ever revoked. We chose to let those
-backups restore as their own manual says. The steps for upgrading now end with a new backup.
+**Fix.** A depot that `backup` or a lossy `salvage` made, and that knows of no record, is held when it is first used. A depot that is upgraded where it stands is neither, so no night waits for that.
 
-**Test.** `a_copy_from_before_the_upgrade_forgets_no_revocation_on_a_new_disk` in `an_upgrade_keeps_the_members.rs` is expected to fail.
+**What it costs.** Such a backup needs `members --confirm` on the same disk too, and where nothing was ever revoked. A record beside it proves nothing: an earlier attempt at the same restore may have begun it.
+
+**What is left.** A copy that 0.1 made has the same bytes as a depot that is being upgraded for the first time, since 0.1 noted neither a place nor a backup. Any rule that holds it holds every upgrade.
+A copy of e7d3cb9's files that was made by hand knows that it is a copy, but has the same bytes as a depot that is upgraded by copying its directory, as the stored fleet of format 2 is.
+Holding it is possible, by `is_fresh_copy` in place of `is_unused_backup`, and would stop the first night of those upgrades. We chose not to. The steps for upgrading end with a new backup.
+
+**Tests.** In `an_upgrade_keeps_the_members.rs`, `an_earlier_releases_backup_serves_nobody_until_its_members_are_confirmed`, on a backup that e7d3cb9 made.
+`a_copy_from_before_the_upgrade_forgets_no_revocation_on_a_new_disk` is expected to fail.

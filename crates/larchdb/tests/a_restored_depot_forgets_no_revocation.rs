@@ -268,26 +268,77 @@ fn nor_its_later_keys_nor_the_vans_that_the_trial_had_not_heard_of() {
         let far = Replica::clone_from(&serve(&other, &[]).address, far, &invitation, Default::default());
         fleet.sync(&other);
         fleet.depot.revoke("d2").unwrap();
-        let Fleet { depot, served, dir } = fleet;
-        let (place, aside) = (depot.dir().to_owned(), dir.path().join("aside"));
+        let Fleet { depot, served, dir: _dir } = fleet;
+        let place = depot.dir().to_owned();
         drop(served);
         drop(if rekeys_first { depot.rekey().unwrap() } else { depot.clone() });
         drop(depot);
 
-        fs::rename(&place, &aside).unwrap();
-        copy_dir(&backup, &place);
-        let trial = Replica::open(&place).unwrap();
-        let trial = if trial_rekeys { trial.rekey().unwrap() } else { trial };
-        trial.recover(&key, &[]).unwrap();
-        drop(trial);
-        fs::remove_dir_all(&place).unwrap();
-        fs::rename(&aside, &place).unwrap();
+        try_out(&backup, &place, |trial| {
+            let trial = if trial_rekeys { trial.rekey().unwrap() } else { trial.clone() };
+            trial.recover(&key, &[]).unwrap();
+        });
 
         let served = serve(&Replica::open(&place).unwrap().rekey().unwrap(), &[]);
         for van in [late, far.unwrap()] {
             van.sync(&served.address).unwrap();
         }
     }
+}
+
+/// Puts a copy of the `backup` in the depot's `place` for as long as `rehearse` runs.
+fn try_out(backup: &Path, place: &Path, rehearse: impl FnOnce(&Replica)) {
+    let aside = place.with_file_name("aside");
+    fs::rename(place, &aside).unwrap();
+    copy_dir(backup, place);
+    rehearse(&Replica::open(place).unwrap());
+    fs::remove_dir_all(place).unwrap();
+    fs::rename(&aside, place).unwrap();
+}
+
+#[test]
+fn a_trials_ruling_lets_no_thief_in_at_the_real_depot_nor_after_a_later_restore() {
+    for is_restored in [false, true] {
+        let theft = theft(|fleet| drop(fleet.van("spare")));
+        let key = recovery_key(&Replica::open(&theft.place).unwrap());
+        try_out(&theft.backup, &theft.place, |trial| {
+            trial.revoke("spare").unwrap();
+            trial.recover(&key, &["stolen"]).unwrap();
+        });
+        if is_restored {
+            fs::remove_dir_all(&theft.place).unwrap();
+            copy_dir(&theft.backup, &theft.place);
+        }
+        let depot = Replica::open(&theft.place).unwrap();
+        assert_eq!(out(&depot), ["spare", "stolen"]);
+        assert!(depot.membership().unwrap().warnings.concat().contains("members --confirm"));
+        assert!(is_held_off(theft.unaware.sync(&serve(&depot, &[]).address)));
+        depot.confirm_members().unwrap();
+
+        let depot = Replica::open(&theft.place).unwrap();
+        let served = serve(&depot, &[]);
+        theft.unaware.sync(&served.address).unwrap();
+        theft.assert_thief_is_out(&depot, &served);
+        assert!(!is_unconfirmed(&depot));
+    }
+}
+
+#[test]
+fn a_ruling_by_a_restore_that_was_served_is_not_passed_over_either() {
+    let theft = theft(|_| ());
+    let key = recovery_key(&Replica::open(&theft.place).unwrap());
+    {
+        let (depot, served) = theft.restore_to(&theft.place);
+        depot.revoke("unaware").unwrap();
+        depot.recover(&key, &["unaware"]).unwrap();
+        theft.witness.sync(&served.address).unwrap();
+    }
+    let (depot, served) = theft.restore_to(&theft.place);
+    assert_eq!(out(&depot), ["stolen", "unaware"]);
+    assert!(is_held_off(theft.witness.sync(&served.address)));
+    depot.confirm_members().unwrap();
+    theft.unaware.sync(&served.address).unwrap();
+    theft.assert_thief_is_out(&depot, &served);
 }
 
 #[test]

@@ -100,7 +100,40 @@ fn a_late_commit_of_the_van_that_it_replaced_shows_no_restore() {
     assert_eq!(Token::load(&van).unwrap().full(), token, "it takes itself for a copy");
 }
 
-/// An open bug: a copy that an earlier release made knows of no record of revocations.
+#[test]
+fn an_earlier_releases_backup_serves_nobody_until_its_members_are_confirmed() {
+    for is_new_disk in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let fleet = dir.path().join("fleet");
+        copy_dir(&frozen::fixture("..").join("backup-of-format-2"), &fleet);
+        let [original, stolen, honest] = ["d1", "stolen", "honest"].map(|name| open(&fleet.join(name)));
+        // The upgrade itself makes nobody wait.
+        honest.sync(&serve(&original, &[]).address).unwrap();
+        original.revoke("stolen").unwrap();
+        drop(original);
+        let place = fleet.join("d1");
+        if is_new_disk {
+            std::fs::remove_file(record_beside(&place)).unwrap();
+        }
+        // The second restore finds the record that the first began.
+        for _ in 0..2 {
+            std::fs::remove_dir_all(&place).unwrap();
+            copy_dir(&fleet.join("backup"), &place);
+            let restored = open(&place);
+            assert!(restored.membership().unwrap().warnings.concat().contains("members --confirm"));
+            assert!(stolen.sync(&serve(&restored, &[]).address).is_err());
+        }
+        let restored = open(&place);
+        let served = serve(&restored, &[]);
+        assert!(honest.sync(&served.address).is_err_and(|it| it.to_string().contains("members --confirm")));
+        restored.revoke("stolen").unwrap();
+        restored.confirm_members().unwrap();
+        honest.sync(&served.address).unwrap();
+        assert!(stolen.sync(&served.address).is_err());
+    }
+}
+
+/// An open bug: such a copy has the same bytes as a depot that is being upgraded.
 #[test]
 #[should_panic(expected = "the revoked van gets in")]
 fn a_copy_from_before_the_upgrade_forgets_no_revocation_on_a_new_disk() {

@@ -30,7 +30,7 @@ pub struct Life {
 }
 
 /// The inode and birth time of the directory, and of one inside it in case only the contents are replaced.
-type Place = [(u64, Option<(i64, u32)>); 2];
+pub(super) type Place = [(u64, Option<(i64, u32)>); 2];
 
 /// Asks a peer whether it knows a commit of this life that is at least this high. The asker has made none.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +74,11 @@ pub fn life(session: &Session) -> Result<u32> {
     Ok(LIFE.get(session, &())?.map_or(0, |life| life.id))
 }
 
+/// Whether `backup` or a salvage made this replica, and it has not been used since.
+pub(super) fn is_unused_backup(session: &Session) -> Result<bool> {
+    Ok(LIFE.get(session, &())?.is_some_and(|life| life.place.is_none()))
+}
+
 /// Whether the saves of two commits of one height began together, so that one of them is a disk image's.
 pub fn have_same_start(one: &Summary, other: &Summary) -> bool {
     (&one.author, one.life, &one.branch, one.first_saved())
@@ -110,7 +115,7 @@ impl Replica {
         }
     }
 
-    fn place(&self) -> Result<Place> {
+    pub(super) fn place(&self) -> Result<Place> {
         self.store().check_in_place()?;
         let id = |path: &Path| {
             let found = self.environment().disk.identity(path).map_err(larch_store::Error::from)?;

@@ -210,7 +210,9 @@ schema! {
     WENT_BACK = "went-back", () => u64;
     /// Where a depot keeps its revocations outside its directory. Earlier builds keep none.
     REVOCATION_RECORD = "revocation-record", () => revocation_record::KeptRecord;
-    /// On a depot that was restored without that record, until an operator confirms its members.
+    /// What the depot makes of the rulings in that record.
+    RECORDED_RULINGS = "recorded-rulings", () => revocation_record::RecordedRulings;
+    /// On a depot that cannot rely on that record, until an operator confirms its members.
     HOLD = "hold", () => ();
     /// The facts by which revoked depots struck back, and which this replica was ignoring under Larch 0.1.
     VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>;

@@ -12,8 +12,8 @@ use crate::{Error, Replica, Result};
 /// Vans try again after this kind of error, and go on to their next depot.
 pub fn held_off_by(depot: &str) -> Error {
     Error::Peer(format!(
-        "{depot} was restored or moved without its record of revocations, so it serves nobody yet; there, repeat any \
-         `larch revoke` that `larch members` lacks, and run `larch members --confirm`"
+        "{depot} was restored or moved and cannot rely on its record of revocations, so it serves nobody yet; there, \
+         repeat any `larch revoke` or `larch recover` that `larch members` lacks, and run `larch members --confirm`"
     ))
 }
 

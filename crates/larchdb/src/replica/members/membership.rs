@@ -71,8 +71,9 @@ impl Replica {
         }
         if self.is_held(&session)? || self.is_about_to_be_held(&session)? {
             warnings.push(
-                "This depot was restored or moved without its record of revocations, so it serves nobody yet. Repeat \
-                 any `larch revoke` that `larch members` lacks, and run `larch members --confirm`"
+                "This depot was restored or moved and cannot rely on its record of revocations, so it serves nobody \
+                 yet. Repeat any `larch revoke` or `larch recover` that `larch members` lacks, and run \
+                 `larch members --confirm`"
                     .into(),
             );
         }

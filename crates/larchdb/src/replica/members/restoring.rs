@@ -10,10 +10,11 @@ use larch_store::{Batch, Session};
 use larch_trust::{Fact, Roster};
 
 use super::invitations;
+use super::revocation_record::is_backup_with_no_record;
 use crate::exchange::step::Step;
 use crate::replica::arrivals::Order;
 use crate::replica::{Lock, commit_if_any, current, days};
-use crate::tables::{RESTORED, WENT_BACK};
+use crate::tables::{HOLD, RESTORED, WENT_BACK};
 use crate::{Replica, Result};
 
 /// The file in a replica's directory that has its HTTP token.
@@ -33,6 +34,9 @@ impl Replica {
         if self.is_depot() {
             invitations::lapse_unused(session, batch, |_| true)?;
             RESTORED.set(batch, &(), &self.now());
+            if is_backup_with_no_record(session)? {
+                HOLD.set(batch, &(), &());
+            }
         }
         Ok(())
     }

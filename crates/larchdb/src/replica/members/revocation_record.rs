@@ -12,21 +12,22 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use itertools::Itertools;
 use larch_store::{Access, Batch, Session};
-use larch_trust::{Certificate, Fact, Roster};
+use larch_trust::{Certificate, Fact, FactId, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode_start, encode};
+use crate::encoding::{decode_start, digest, encode};
 use crate::history::plain_record;
-use crate::replica::copies::life;
+use crate::replica::copies::{is_unused_backup, life};
 use crate::replica::rescue::unless_damaged;
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::{HOLD, IDENTITY, REVOCATION_RECORD};
+use crate::tables::{HOLD, IDENTITY, RECORDED_RULINGS, REVOCATION_RECORD};
 use crate::{Replica, Result};
 
-plain_record!(KeptRecord);
+plain_record!(KeptRecord, RecordedRulings);
 /// Signed facts follow it, one after another.
 const FIRST_LINE: &[u8] = b"larch revocations 1\n";
-/// No fact begins with this.
+/// A [`Writer`] follows it, and then a ruling. No fact begins with this, or with the next.
+const WRITTEN_BY: &[u8] = &[0x7e];
 const OUT_OF_DATE: &[u8] = &[0x7f];
 const LONGEST: u64 = 1 << 30;
 
@@ -41,23 +42,40 @@ pub struct KeptRecord {
 
 type InodeAndBirth = (u64, Option<(i64, u32)>);
 
+/// Tells a depot from a copy that was tried out in its place, which writes to the same file.
+type Writer = [u8; 8];
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RecordedRulings {
+    /// Who this depot was when it last read its record. A backup keeps its original's.
+    own: Option<Writer>,
+    /// Other writers' rulings that have started a hold already.
+    doubted: BTreeSet<FactId>,
+}
+
 #[derive(Default)]
 struct Contents {
-    facts: Vec<Fact>,
+    /// Only a ruling names its writer.
+    facts: Vec<(Fact, Option<Writer>)>,
     /// Where it ends, if all of it could be read.
     end: Option<u64>,
 }
 
 impl Contents {
-    /// The bytes of the facts that it should have, and has not.
-    fn lacking(&self, roster: &Roster) -> Vec<u8> {
-        let written = BTreeSet::from_iter(self.facts.iter().map(Fact::id));
-        roster
-            .facts()
-            .filter(|fact| is_recorded(fact) && !written.contains(&fact.id()))
-            .flat_map(encode)
-            .collect()
+    /// The facts that it should have, and has not.
+    fn lacking<'a>(&self, roster: &'a Roster) -> Vec<&'a Fact> {
+        let written = BTreeSet::from_iter(self.facts.iter().map(|(fact, _)| fact.id()));
+        roster.facts().filter(|fact| is_recorded(fact) && !written.contains(&fact.id())).collect()
     }
+}
+
+/// What a depot's records have, and its roster lacks.
+#[derive(Default)]
+struct Recalled {
+    facts: Vec<Fact>,
+    /// Rulings that only the operator can judge, and that he has not been asked about.
+    doubted: Vec<FactId>,
+    has_lost_a_file: bool,
 }
 
 /// Rulings and vouchers say which revocations count, and for whom.
@@ -65,33 +83,56 @@ pub(super) fn is_recorded(fact: &Fact) -> bool {
     matches!(fact, Fact::Revoked(_) | Fact::Ruled(_)) || fact.is_voucher()
 }
 
-/// A backup that was tried out in the depot's place has written to the same record, and its new key and its ruling would
-/// shut out all that it had not heard of. So the record has no say on the depot's own changes of key, and gives back a
-/// ruling only where that may decide whether a revocation counts.
-fn to_take_back(mut facts: Vec<Fact>, own: &Certificate, roster: &Roster) -> Vec<Fact> {
-    facts.retain(
-        |fact| !matches!(fact, Fact::Revoked(it) if it.is_retirement() && it.who().name() == own.name()),
-    );
-    let lacks_revocations = facts.iter().any(|fact| matches!(fact, Fact::Revoked(_)));
-    facts.retain(|fact| match fact {
-        Fact::Ruled(ruling) => {
-            !ruling.shuts_out(own)
-                && (lacks_revocations || ruling.revoked().any(|key| !roster.is_revoked(key)))
+/// An earlier release kept no record, so nothing shows that a file beside its backup lacks nothing.
+pub(super) fn is_backup_with_no_record(session: &Session) -> Result<bool> {
+    Ok(is_unused_backup(session)? && !REVOCATION_RECORD.has(session, &())?)
+}
+
+impl Recalled {
+    /// A backup that was tried out in the depot's place has written to the same record. So the record has no say on the
+    /// depot's own changes of key. And another writer's ruling may be a trial's that lets a thief in, or a real one that
+    /// keeps him out, so it is never taken, and is doubted if it may decide whether a revocation counts.
+    fn sort(
+        mut found: Vec<(Fact, Option<Writer>)>,
+        own: &Certificate,
+        roster: &Roster,
+        rulings: &RecordedRulings,
+    ) -> Recalled {
+        found.retain(|(fact, _)| match fact {
+            Fact::Revoked(it) => !(it.is_retirement() && it.who().name() == own.name()),
+            Fact::Ruled(ruling) => !ruling.shuts_out(own),
+            _ => true,
+        });
+        let lacks_revocations = found.iter().any(|(fact, _)| matches!(fact, Fact::Revoked(_)));
+        let mut recalled = Recalled::default();
+        for (fact, writer) in found {
+            match &fact {
+                Fact::Ruled(ruling) if writer.is_none() || writer != rulings.own => {
+                    let may_decide = lacks_revocations || ruling.revoked().any(|key| !roster.is_revoked(key));
+                    if may_decide && !rulings.doubted.contains(&fact.id()) {
+                        recalled.doubted.push(fact.id());
+                    }
+                }
+                _ => recalled.facts.push(fact),
+            }
         }
-        _ => true,
-    });
-    facts
+        recalled
+    }
 }
 
 impl Replica {
-    /// Brings a depot and its record level, and starts a hold if the depot was restored and the record is gone.
+    /// Brings a depot and its record level, and starts a hold if the depot cannot rely on the record.
     /// It comes before any peer is judged.
     pub(crate) fn recall_revocations(&self) -> Result<()> {
         if !self.is_depot() || self.store().is_read_only() || !IDENTITY.has(&self.session()?, &())? {
             return Ok(());
         }
         unless_damaged(self.notice_copy_once())?;
-        let (facts, is_complete) = self.read_records()?;
+        let Recalled { facts, doubted, has_lost_a_file } = self.read_records()?;
+        // First, since the facts may be all that gives cause for the doubt.
+        if !doubted.is_empty() {
+            self.despite_full_disk(|| self.hold_for_rulings(&doubted))?;
+        }
         self.despite_full_disk(|| self.learn(facts.clone()))?;
         self.0.has_recalled.store(true, Release);
 
@@ -99,7 +140,7 @@ impl Replica {
         self.despite_full_disk(|| {
             let (session, mut batch) = (self.session()?, Batch::default());
             let (old, life) = (REVOCATION_RECORD.get(&session, &())?, life(&session)?);
-            let holds = !is_complete && old.as_ref().is_some_and(|old| old.life != life);
+            let holds = has_lost_a_file && old.as_ref().is_some_and(|old| old.life != life);
             if holds {
                 HOLD.set(&mut batch, &(), &());
             }
@@ -110,31 +151,60 @@ impl Replica {
             if old != Some(new.clone()) {
                 REVOCATION_RECORD.set(&mut batch, &(), &new);
             }
+            let (rulings, own) = (recorded_rulings(&session)?, self.writer().ok());
+            if own.is_some() && rulings.own != own {
+                RECORDED_RULINGS.set(&mut batch, &(), &RecordedRulings { own, ..rulings });
+            }
             commit_if_any(&session, batch)
         })
     }
 
-    /// The recorded facts that the roster lacks, and whether every file that this depot knew is whole.
-    fn read_records(&self) -> Result<(Vec<Fact>, bool)> {
+    fn hold_for_rulings(&self, doubted: &[FactId]) -> Result<()> {
+        let _turn = self.lock(Lock::Members)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let mut rulings = recorded_rulings(&session)?;
+        if doubted.iter().any(|id| !rulings.doubted.contains(id)) {
+            rulings.doubted.extend(doubted);
+            RECORDED_RULINGS.set(&mut batch, &(), &rulings);
+            HOLD.set(&mut batch, &(), &());
+        }
+        commit_if_any(&session, batch)
+    }
+
+    /// The place counts too, since a copy of a replica of 0.1 has its original's life.
+    fn writer(&self) -> Result<Writer> {
+        let digest = digest("larch record writer", &(life(&self.session()?)?, self.place()?));
+        Ok(digest.0.first_chunk().copied().unwrap_or_default())
+    }
+
+    fn read_records(&self) -> Result<Recalled> {
         let (session, own) = (self.session()?, self.record_path());
         let (kept, roster) = (REVOCATION_RECORD.get(&session, &())?, self.roster(&session)?);
         let known = kept.map(|it| it.files).unwrap_or_default();
-        let (mut facts, mut is_complete) = (Vec::new(), true);
+        let (mut found, mut has_lost_a_file) = (Vec::new(), false);
         let paths = known.iter().map(|(path, _)| PathBuf::from(path));
         for path in paths.chain([own]).unique() {
             let contents = self.read_record(&path, &roster);
             if let Some((_, file)) = known.iter().find(|(it, _)| it == path.as_os_str()) {
-                is_complete &= contents.end.is_some() && *file == self.file_at(&path);
+                has_lost_a_file |= contents.end.is_none() || *file != self.file_at(&path);
             }
-            facts.extend(contents.facts.into_iter().filter(|fact| !roster.has(fact)));
+            found.extend(contents.facts.into_iter().filter(|(fact, _)| !roster.has(fact)));
         }
-        Ok((to_take_back(facts, &self.identity(&session)?.certificate, &roster), is_complete))
+        let (own, rulings) = (self.identity(&session)?.certificate, recorded_rulings(&session)?);
+        Ok(Recalled { has_lost_a_file, ..Recalled::sort(found, &own, &roster, &rulings) })
     }
 
-    /// Whether this is a copy that will start a hold as soon as it is used. It changes nothing.
+    /// Whether this replica will start a hold as soon as it is used. It changes nothing.
     pub(super) fn is_about_to_be_held(&self, session: &Session) -> Result<bool> {
-        let Some(kept) = REVOCATION_RECORD.get(session, &())? else { return Ok(false) };
-        Ok((kept.life != life(session)? || self.is_fresh_copy(session)?) && !self.read_records()?.1)
+        let Some(kept) = REVOCATION_RECORD.get(session, &())? else {
+            return Ok(self.is_depot() && is_backup_with_no_record(session)?);
+        };
+        let is_restored = kept.life != life(session)? || self.is_fresh_copy(session)?;
+        if !is_restored && self.0.has_recalled.load(Acquire) {
+            return Ok(false);
+        }
+        let recalled = self.read_records()?;
+        Ok(is_restored && recalled.has_lost_a_file || !recalled.doubted.is_empty())
     }
 
     /// The roster, with what a restored depot has yet to take back from its records. It changes nothing.
@@ -142,7 +212,7 @@ impl Replica {
         let session = self.session()?;
         let mut roster = self.roster(&session)?;
         if !self.0.has_recalled.load(Acquire) && REVOCATION_RECORD.has(&session, &())? {
-            for fact in self.read_records()?.0 {
+            for fact in self.read_records()?.facts {
                 Arc::make_mut(&mut roster).learn(fact)?;
             }
         }
@@ -207,10 +277,10 @@ impl Replica {
         let bytes = self.environment().disk.read(path, LONGEST).unwrap_or_default();
         let Some(mut rest) = bytes.strip_prefix(FIRST_LINE) else { return Contents::default() };
         let mut facts = Vec::new();
-        while let Ok((fact, after)) = decode_start::<Fact>(rest)
+        while let Ok((fact, writer, after)) = next_entry(rest)
             && roster.is_authentic(&fact)
         {
-            facts.push(fact);
+            facts.push((fact, writer));
             rest = after;
         }
         Contents { facts, end: rest.is_empty().then_some(bytes.len() as u64) }
@@ -224,7 +294,13 @@ impl Replica {
     /// A damaged record is replaced by a new file, which no earlier backup takes for the one that it knew.
     fn write_record(&self, path: &Path, roster: &Roster) -> io::Result<()> {
         let (disk, contents) = (&self.environment().disk, self.read_record(path, roster));
-        let bytes = contents.lacking(roster);
+        let mut bytes = Vec::new();
+        for fact in contents.lacking(roster) {
+            if matches!(fact, Fact::Ruled(_)) {
+                bytes.extend([WRITTEN_BY, &self.writer().map_err(io::Error::other)?].concat());
+            }
+            bytes.extend(encode(fact));
+        }
         match contents.end {
             Some(_) if bytes.is_empty() => Ok(()),
             Some(end) => self.append(path, &bytes, end),
@@ -236,4 +312,14 @@ impl Replica {
             }
         }
     }
+}
+
+fn recorded_rulings(session: &Session) -> Result<RecordedRulings> {
+    Ok(RECORDED_RULINGS.get(session, &())?.unwrap_or_default())
+}
+
+fn next_entry(bytes: &[u8]) -> Result<(Fact, Option<Writer>, &[u8])> {
+    let marked = bytes.strip_prefix(WRITTEN_BY).and_then(<[u8]>::split_first_chunk);
+    let (fact, rest) = decode_start(marked.map_or(bytes, |(_, rest)| rest))?;
+    Ok((fact, marked.map(|(writer, _)| *writer), rest))
 }
