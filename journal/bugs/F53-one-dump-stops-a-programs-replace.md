@@ -28,6 +28,9 @@ One of three things has to give:
 | Deleting by plain `--replace` without `--overwrite` | No export matters, and every program of 0.1 that deletes so is refused |
 | Ignoring other exports, in this case alone | A refusal that names the key. This was chosen |
 
+Since the fix of [F59](F59-an-import-on-a-branch-keeps-a-stale-note.md) it is also refused on a replica that lacks a commit made since its last run.
+`checks/open_bugs/one-dump-stops-a-programs-replace.sh` shows the first case, and is expected to fail.
+
 **What failed.** 86d7d1a counted an export only if all of its range was replaced. A tester then showed that one district of a wider export deleted newer keys
 in silence, so that was undone.
 

@@ -150,6 +150,51 @@ fn also_after_rows_that_replaced_no_range() {
 }
 
 #[test]
+fn also_after_an_import_on_another_branch() {
+    for tidying in ["root", "integrate", "gc"] {
+        let larch = parcels();
+        larch.ok("export --prefix n");
+        larch.write("first.jsonl", rows(&[("n1", "orchard"), ("n2", "wood"), ("n4", "yard")]));
+        larch.write("work.jsonl", rows(&[("n1", "pond"), ("n2", "wood"), ("n3", "lake")]));
+        let import = "import work.jsonl --replace --prefix n";
+        for line in ["import first.jsonl --replace --prefix n", "commit", "branch side"] {
+            larch.ok(line);
+        }
+        larch.ok(&format!("{import} --overwrite -b side"));
+        for line in ["merge side", "put n1 orchard", "delete n3", "put n4 yard", "commit", tidying] {
+            larch.ok(line);
+        }
+        larch.edit("work.jsonl", "work.jsonl", &[("wood", "copse")]);
+        larch.fails(4, import, "last change of \"n1\", \"n3\", \"n4\"\n");
+        larch.ok(&format!("{import} --keep-newer"));
+        assert_eq!(larch.ok("scan --prefix n"), "n1\torchard\nn2\tcopse\nn4\tyard");
+    }
+}
+
+#[test]
+fn or_on_another_replica_whose_commits_are_not_here() {
+    for (clerk, office) in [("depot", "van"), ("van", "depot")] {
+        let larch = parcels();
+        let (_server, address) = larch.serve("depot");
+        larch.add_van("van", &address);
+        let sync = format!("-C van sync {address}");
+        let import = format!("-C {clerk} import work.jsonl --replace --prefix n");
+        larch.ok(&format!("-C {clerk} export --prefix n"));
+        larch.write("work.jsonl", rows(&[("n1", "orchard")]));
+        larch.ok(&import);
+        larch.write("work.jsonl", rows(&[("n1", "pond")]));
+        for (replica, line) in [(clerk, "commit"), (office, "import work.jsonl"), (office, "put n1 orchard")]
+        {
+            for line in [&format!("-C {replica} {line}"), &sync, "-C depot integrate", &sync] {
+                larch.ok(line);
+            }
+        }
+        assert_eq!(larch.ok(&format!("-C {clerk} get n1")), "orchard");
+        larch.fails(4, &import, "last change of \"n1\"\n");
+    }
+}
+
+#[test]
 fn two_programs_replace_a_range_each() {
     let larch = parcels();
     larch.ok("export");

@@ -115,7 +115,7 @@ impl Branch {
             if search.needs_rows() {
                 edits = self.go_over(edits, |row| search.add(session, contents, row))?;
             }
-            lookalikes = search.finish(session, self.name())?;
+            lookalikes = search.finish(session, self.name(), head)?;
         }
 
         // A deletion that other work has made too is still one of the file's edits.

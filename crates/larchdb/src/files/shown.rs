@@ -19,11 +19,11 @@ use serde::{Deserialize, Serialize};
 
 use super::past::pending_commits;
 use crate::encoding::encode;
-use crate::history::{BranchHead, CommitId, Ledger, Stored, Summary, Update, tables};
+use crate::history::{BranchHead, Change, CommitId, Ledger, Stored, Summary, Update, tables};
 use crate::replica::{HeadEdit, Replica, commit_if_any};
 use crate::streams::join;
 use crate::tables::{BASELINES, EXPORTS, Key, Table};
-use crate::{Error, Result};
+use crate::{Error, Result, State};
 
 const MOST_EXPORTS: usize = 1000;
 /// A commit that is not noted counts as later than the export, which can only cost a refusal.
@@ -115,13 +115,16 @@ impl Shown {
                 shown.branch = shown.branch.filter(|own| first.branch.as_ref() == Some(own));
                 (shown.ledger, shown.pending) = (first.ledger, first.pending);
             }
-            None => {
-                shown.ledger = head.mainline.ledger.0;
-                shown.pending = head.pending(source, &[])?.into_iter().rev().take(MOST_PENDING).collect();
-            }
+            None => shown.note_commits(source, head)?,
         }
         shown.keep(session, &mut batch, &id)?;
         Ok(source.commit(batch)?)
+    }
+
+    fn note_commits(&mut self, session: &Session, head: &BranchHead) -> Result<()> {
+        self.ledger = head.mainline.ledger.0;
+        self.pending = head.pending(session, &[])?.into_iter().rev().take(MOST_PENDING).collect();
+        Ok(())
     }
 
     /// What the last plain rows that replaced just this range of the branch left there.
@@ -136,7 +139,8 @@ impl Shown {
             return Ok(());
         }
         let left = Shown::of(edit.head.working.contents, range.clone());
-        let left = Shown { number: number.max(1), branch: Some(branch.into()), ..left };
+        let mut left = Shown { number: number.max(1), branch: Some(branch.into()), ..left };
+        left.note_commits(session, &edit.head)?;
         left.keep(session, &mut edit.batch, &name_of_rows(branch, range))
     }
 
@@ -208,6 +212,23 @@ impl Shown {
             }
         }
         Ok(false)
+    }
+
+    /// The changes of `head` that have since given a key of the range another state than this has. `None` if a commit
+    /// is not here to tell.
+    pub fn departures(&self, session: &Session, head: &BranchHead) -> Result<Option<Vec<Change>>> {
+        let mut departures = Vec::new();
+        for commit in self.commits_since(session, head)?.filter_ok(|(_, summary)| summary.edits > 0) {
+            let Some(held) = tables::COMMITS.get(session, &commit?.0)? else { return Ok(None) };
+            for update in held.change.before.diff(session, held.change.after, self.range()) {
+                let Update { key, new, .. } = update?;
+                if new != State::Settled(self.get(session, &key)?) {
+                    departures.push(held.change);
+                    break;
+                }
+            }
+        }
+        Ok(Some(departures))
     }
 
     /// Whether the export had all the commits of `ledger`.

@@ -11,8 +11,9 @@ use larch_tree::{KeyRange, Tree};
 
 use super::receipts::Receipts;
 use super::shown::Shown;
+use crate::history::{BranchHead, Change};
 use crate::tables::BASELINES;
-use crate::{Error, Result};
+use crate::{Result, State};
 
 /// An export that the file may be.
 pub struct Lookalike {
@@ -24,18 +25,43 @@ pub struct Lookalike {
     stamped_receipts: Receipts,
     /// What plain rows have left since in the range that the file replaces, if it has a key of theirs and none of the
     /// export's.
-    own_rows: Option<Shown>,
+    own_rows: Option<LastRun>,
 }
 
 impl Lookalike {
     /// Whether other work has written the key since the export. A program's last run is not other work.
     pub fn is_overtaken(&self, session: &Session, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
-        let has_it =
-            |it: &Shown| Ok::<_, Error>(it.covers_key(key) && it.get(session, key)?.as_ref() == current);
+        let has_it = |it: &Shown| it.get(session, key).map(|value| value.as_ref() == current);
         let is_in = |receipts: &Receipts| receipts.get(session, key).map(|it| !it.is_empty());
-        Ok(self.shown.covers_key(key)
-            && !self.own_rows.as_ref().map_or(Ok(false), has_it)?
-            && (!has_it(&self.shown)? || is_in(&self.receipts)? || is_in(&self.stamped_receipts)?))
+        if !self.shown.covers_key(key) {
+            return Ok(false);
+        }
+        match &self.own_rows {
+            Some(run) if run.left.covers_key(key) && has_it(&run.left)? => {
+                run.was_changed_back(session, key, current)
+            }
+            _ => Ok(!has_it(&self.shown)? || is_in(&self.receipts)? || is_in(&self.stamped_receipts)?),
+        }
+    }
+}
+
+/// What plain rows last left in a range, and the changes that have departed from that since.
+#[derive(Clone)]
+struct LastRun {
+    left: Shown,
+    departures: Vec<Change>,
+}
+
+impl LastRun {
+    /// For a key that is as the run left it: whether it has been otherwise, and so holds somebody's correction.
+    fn was_changed_back(&self, session: &Session, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
+        for change in &self.departures {
+            let new = change.after.state(session, key)?;
+            if new != State::Settled(current.cloned()) && new != change.before.state(session, key)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -128,11 +154,15 @@ impl Search {
         Ok(())
     }
 
-    pub fn finish(self, session: &Session, branch: &str) -> Result<Vec<Lookalike>> {
-        let Search { candidates, is_list, replaces, rows, last_run, shares_a_key } = self;
-        let left = last_run.filter(|_| shares_a_key);
+    pub fn finish(self, session: &Session, branch: &str, head: &BranchHead) -> Result<Vec<Lookalike>> {
+        let Search { mut candidates, is_list, replaces, rows, last_run, shares_a_key } = self;
+        candidates.retain(|it| !is_list || it.is_like(rows, replaces));
+        let last_run = match last_run.filter(|_| shares_a_key && !candidates.is_empty()) {
+            Some(left) => left.departures(session, head)?.map(|departures| LastRun { left, departures }),
+            None => None,
+        };
         let lookalike = |Candidate { id, shown, shared, .. }| {
-            let own_rows = left.clone().filter(|left| shared == 0 && left.is_later_than(&shown));
+            let own_rows = last_run.clone().filter(|run| shared == 0 && run.left.is_later_than(&shown));
             let (stamped_receipts, id) = (Receipts::find(session, id, branch)?, apart(id));
             Ok(Lookalike {
                 id,
@@ -142,11 +172,7 @@ impl Search {
                 own_rows,
             })
         };
-        candidates
-            .into_iter()
-            .filter(|it| !is_list || it.is_like(rows, replaces))
-            .map(lookalike)
-            .try_collect()
+        candidates.into_iter().map(lookalike).try_collect()
     }
 }
 
