@@ -12,7 +12,6 @@ Each of these allows more than its reason calls for, or was changed when the pro
 
 | Check | What it could hide | What would make it strict |
 |---|---|---|
-| `a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair` expects `verify` to pass if the damaged save was undone ([A44](bugs/A44-a-deleted-tag-stops-backups.md)) | A disk that spoils data while `verify` exits with 0, though promise 123 says 8. `verify` also drops that version first, so the repair no longer meets it | Repair a copy that was not verified, and let `verify` keep promise 123 |
 | Crew model: a van may refuse a save of a guess if it lacks any write to that key that may be withdrawn | A wrong refusal by a van that knows another value. The refusal must change nothing | Work out the values that the van knows, as the simulator does |
 | `Converges` and `SyncDelivers` ask for a copy's join in place of the commits that it took off its branch, and for nothing if it made no join | `Converges` excuses such a commit on every machine, so a carrier or depot could lose one that the original had sent. After an undo, the values of commits that go with no join are not compared | Excuse only a commit that no other machine holds |
 | Simulator: a depot may join its own value of any key that an unseen commit of a forked author writes. A copy may join any value of its name's commits that its branch lacks | A needless side, and no loss. The first does not ask that a bundle brought the commit, nor the second that the copy has just dropped it | Tie each to that event |
@@ -22,6 +21,7 @@ Each of these allows more than its reason calls for, or was changed when the pro
 
 | Check | What it could hide | Now |
 |---|---|---|
+| `a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair` and the two tests of [A44](bugs/A44-a-deleted-tag-stops-backups.md) expected `verify` to pass on damage to deleted or undone work | A disk that spoils data while `verify` exits with 0, against promise 123. The repair no longer met that damage | `verify` must report it, and the repair runs on a disk that was not verified |
 | Simulator: a save to a provisional key, and any pick or import on a branch that had one, was unpredicted | A lost or wrong write | They are predicted. A restating commit may join only a value that was asked for and shown, and some pending commit must hold that value |
 | Simulator: an image's correcting commits were unpredicted, on the word of their message | Withdrawing writes and joining none | The joins must be of the stale commit's values, the withdrawal of the same keys, and the author must have another commit of that height |
 | Crew model: a depot could refuse a revert while it had any unsealed save | A wrong refusal | After a refusal the saves are committed, and the commit must then be taken back already |

@@ -8,14 +8,13 @@
 so that it can be merged by id. Both commands took them for needed data.
 
 **Fix.** When either command meets damage that only such remains reach, it does with them what a repair does with spare records, notes
-that, and tries again. The commit is set aside, and the next `verify`, `backup` or sync brings it back if it can be read. The version is dropped, and its sound neighbours stay.
+that, and tries again. `verify` still reports what it met, and exits with 8 that once. The commit is set aside, and the next `verify`, `backup` or sync brings it back if it can be read. The version is dropped, and its sound neighbours stay.
 A depot's repair now sets such a commit aside too.
 
-**Test.** `damage_that_only_a_deleted_tag_reached_fails_no_check_and_no_backup`, in `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`. It fails without the fix.
+**Test.** `damage_that_only_a_deleted_tag_reached_is_reported_once_and_fails_no_backup`, in `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`. It fails without the fix.
 
-**Cost.** `verify` reads the replica twice in that case, and then exits with 0 although the disk has spoilt something: only its note
-says so. That is weaker than promise 123 was. A backup that meets damage runs a `verify` before it gives up. A cursor of the damaged version expires.
+**Cost.** `verify` reads the replica twice in that case. A backup that meets damage runs a `verify` before it gives up. A cursor of the damaged version expires.
 
-**What failed.** The first account blamed the kept version alone, and said that a collection ends the fault. Dropping that version
+**What failed.** At first `verify` then exited with 0, which broke promise 123. The first account blamed the kept version alone, and said that a collection ends the fault. Dropping that version
 did not pass the script, and nor did a collection, since the commit stays. The first fix left a lone replica's commit aside after a fault had passed, as a tester found:
 `a_deleted_branchs_commit_is_back_once_a_fault_has_passed` covers that. Reading a version as it is deleted would take minutes for an old tag.

@@ -1,4 +1,4 @@
-# D30. A rescue put a reverted commit back on mainline (partly open)
+# D30. A rescue put a reverted commit back on mainline
 
 **Found by** a tester.
 
@@ -18,8 +18,10 @@ a stand-in and a revert of its original withdraws the repeated writes, whatever 
 **Cost.** The reverted values show for one step of mainline. On a depot of an earlier release, or where two lost commits wrote one key, they show until the van
 has seen the originals in mainline and has sent again.
 
-**What is left.** By field, a record that the crew edited again before the rescue is one write in the stand-in, which keeps the reverted field.
-`checks/open_bugs/rescue-undoes-a-revert-of-one-field.sh` is expected to fail.
+**By field.** A record that the crew had edited again before the rescue is one write in the stand-in, which kept the reverted field. The van cannot
+split that write, since the version between the two edits is what it cannot read. The depot has both commits, so it joins the record without the reverted
+fields, and the key is a conflict. An ordinary write was not chosen: the crew may have meant that value again since. A depot of an earlier release makes no such conflict.
+`a_reverted_field_that_a_stand_in_repeats_is_disputed` tests it, and the open bug's script failed before and passes now.
 
 **What failed.** Saving the edits again as joins needs no record, but makes a conflict of every key of a commit that was never sent.
 The first fix always withdrew the stand-in. A tester showed that a late original then undid a revert or a correction of the stand-in.

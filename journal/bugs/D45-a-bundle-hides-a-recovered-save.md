@@ -1,14 +1,18 @@
-# D45. A van hides a recovered save when mainline comes by bundle or from a van
+# D45. A van hid a recovered save when mainline came by bundle or from a van
 
-**Open.** Found by a tester of the fix of D44, of which it is another case. The new rule for saving edits again caused both. e7d3cb9 passes.
+**Found by** a tester of the fix of D44, of which it is another case. The rule for saving edits again caused both. e7d3cb9 passes.
 
-**How it shows.** Reads of a sent commit fail during one `bundle create`, so the van saves its edits again. Mainline then comes by bundle, with those saves in it.
-The van shows the state from before them, marked provisional, until its next round. A save to such a key conflicts with the crew's own earlier one. Nothing is lost.
+**How it showed.** Reads of a sent commit failed during one `bundle create`, so the van saved its edits again. Mainline then came by bundle, with those saves in it.
+The van showed the state from before them, marked provisional, until its next round. A save to such a key conflicted with the crew's own earlier one.
 
-**Cause,** by reading. The van withdraws one of the two copies, and guesses that this leaves the old value. D44's fix adds an exchange, which only a `sync` with a depot has.
+**Cause.** The van withdraws one of the two copies. It guessed the result by taking that value out of mainline's state, though the other copy had written it too.
 
-**Why the rule stays.** Without it a rescue undoes reverts and corrections for good.
+**Fix.** For such a withdrawal, the guess first gives mainline's value to the stand-in, which goes on claiming it, and only then takes the original out. A van that
+lacks either change leaves mainline's state as it is. Only the van's guess changes, and no rule of merging.
 
-**The fix left to try.** Guess the stand-in's value, which the van holds.
+**Test.** `a_bundle_leaves_the_van_showing_the_values_that_it_saved_again` in `crates/larchdb/tests/no_damage/saved_again.rs`, whole and by field, with one lost commit
+or two. The open bug's script failed before the fix and passes with it, by bundle and by way of a van.
 
-**Test.** `checks/open_bugs/bundle-hides-a-recovered-save.sh` is expected to fail.
+**Cost.** While that withdrawal is pending, moving the branch reads the newest part of the ledger. The keys are still marked provisional.
+
+**What was rejected.** Leaving mainline's state alone for every such withdrawal is simpler. But a key that the crew had corrected before the rescue would then show as a conflict.

@@ -1,9 +1,13 @@
-# D46. `verify` writes to an unused copy
+# D46. `verify` wrote to an unused copy
 
-**Open.** Found by a tester of the repair to A44, which caused it.
+**Found by** a tester of the repair to A44, which caused it.
 
-**How it shows.** A raw copy has a deleted branch's commit set aside. `verify` on the copy changes its log. No loss or wrong answer was seen.
+**How it showed.** A raw copy had a deleted branch's commit set aside. `verify` on the copy changed its log. No loss or wrong answer was seen.
 
-**Cause,** by reading. `take_back_readable_commits` does not ask `is_fresh_copy`, as `take_back_edits_if_able` does. That is the fix left to try.
+**Cause.** `verify` took back the commits that had become readable, and set damaged ones aside, without asking whether the replica is an unused copy.
 
-**Test.** `checks/open_bugs/verify-writes-to-a-copy.sh` is expected to fail.
+**Fix.** On such a copy it does neither, and only reports.
+
+**Test.** `checking_a_copy_changes_nothing_in_it` in `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`. The open bug's script failed before the fix and passes with it.
+
+**Cost.** An unused copy with damage to deleted work fails every `verify`, until something is saved to it.

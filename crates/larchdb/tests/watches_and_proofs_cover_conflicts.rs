@@ -248,7 +248,7 @@ fn a_cursor_lasts_until_a_collection_through_undo_and_any_number_of_saves() {
 }
 
 #[test]
-fn damage_that_only_a_deleted_tag_reached_fails_no_check_and_no_backup() {
+fn damage_that_only_a_deleted_tag_reached_is_reported_once_and_fails_no_backup() {
     for is_verified_first in [false, true] {
         let scratch = Scratch::new();
         let dir = scratch.path("lone");
@@ -262,7 +262,11 @@ fn damage_that_only_a_deleted_tag_reached_fails_no_check_and_no_backup() {
         let back_up = |name| replica.back_up_anywhere(scratch.path(name));
         assert!(back_up("refused").is_err() && !replica.verify().unwrap().damaged.is_empty());
         replica.delete_tag("nightly").unwrap();
-        assert!(!is_verified_first || replica.verify().unwrap().damaged.is_empty());
+        if is_verified_first {
+            let verified = replica.verify().unwrap();
+            assert!(!verified.damaged.is_empty() && verified.only_in_deleted_work);
+            assert_eq!(replica.verify().unwrap().damaged, []);
+        }
         for replica in [&back_up("copy").unwrap(), &replica] {
             assert_eq!(replica.verify().unwrap().damaged, []);
             assert_eq!(resumed(replica, &doomed).unwrap_err().kind(), ErrorKind::Expired);
@@ -287,11 +291,40 @@ fn a_deleted_branchs_commit_is_back_once_a_fault_has_passed() {
         let largest = segments.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
         let sound = std::fs::read(&largest).unwrap();
         support::damage::damage_nodes(&larch.path("depot"));
-        assert!(larch.exits(0, "verify").1.contains(&commit[..10]));
+        assert!(larch.exits(8, "verify").1.contains(&commit[..10]));
         std::fs::write(largest, sound).unwrap();
         larch.ok(check);
         larch.ok(&format!("merge {commit}"));
     }
+}
+
+#[test]
+fn checking_a_copy_changes_nothing_in_it() {
+    let scratch = Scratch::new();
+    let dir = scratch.path("lone");
+    let replica = Replica::init(&dir, "lone").unwrap();
+    let side = replica.create_branch("side", "main").unwrap();
+    side.put("scan", support::noise(1, 3 << 20)).unwrap();
+    side.commit("").unwrap();
+    replica.delete_branch("side").unwrap();
+    replica.gc().unwrap();
+    let segments = |dir: &std::path::Path| {
+        let paths = dir.join("segments").read_dir().unwrap().map(|it| it.unwrap().path()).sorted();
+        paths.map(|path| (std::fs::read(&path).unwrap(), path)).collect_vec()
+    };
+    let check_a_copy = |name, is_damaged: bool| {
+        let copy = scratch.path(name);
+        assert!(std::process::Command::new("cp").arg("-a").args([&dir, &copy]).status().unwrap().success());
+        let before = segments(&copy);
+        assert_eq!(Replica::open(&copy).unwrap().verify().unwrap().damaged.is_empty(), !is_damaged);
+        assert!(segments(&copy) == before, "{name}");
+    };
+    let (sound, largest) = segments(&dir).into_iter().max_by_key(|(bytes, _)| bytes.len()).unwrap();
+    support::damage::damage_nodes(&dir);
+    check_a_copy("damaged", true);
+    assert!(replica.verify().unwrap().only_in_deleted_work);
+    std::fs::write(largest, sound).unwrap();
+    check_a_copy("with a commit aside", false);
 }
 
 #[test]
@@ -512,10 +545,13 @@ fn a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair() {
             let at = bytes.windows(32).positions(|it| it == &doomed[50_000..50_032]);
             at.flat_map(|at| [at, at + 1]).for_each(|at| disk.flip(&path, at as u64).unwrap());
         }
-        let environment = larchdb::Environment { disk: std::sync::Arc::new(disk), ..Default::default() };
-        let van = Replica::open_in(environment, "/van".as_ref()).unwrap();
-        // After the undo, only a watch could ask for the damaged version.
-        assert_eq!(van.verify().unwrap().damaged.is_empty(), is_undone);
+        let open = |disk| {
+            let environment = larchdb::Environment { disk: std::sync::Arc::new(disk), ..Default::default() };
+            Replica::open_in(environment, "/van".as_ref()).unwrap()
+        };
+        // The repair must meet the damage too, so the check has a disk of its own.
+        assert!(!open(disk.copy()).verify().unwrap().damaged.is_empty());
+        let van = open(disk);
         assert_eq!(van.repair(&fleet.served.address).unwrap().damaged, []);
         home(&van).put("later", "1").unwrap();
         assert_eq!(seen.map(|stamp| resumed(&van, &stamp).unwrap().len()), [2, 1]);

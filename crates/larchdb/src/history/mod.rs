@@ -25,6 +25,7 @@ mod rules;
 mod settle;
 mod sight;
 mod slim_joins;
+pub mod stand_ins;
 mod state;
 mod summary;
 mod taking_back;
@@ -48,6 +49,7 @@ pub use rewind::rewind;
 #[cfg(test)]
 pub use rules::Rule;
 pub use rules::Rules;
+pub use settle::with_edit;
 pub use sight::Sight;
 pub use slim_joins::SlimJoins;
 pub use state::{Side, Sides, State};

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 
 use super::lineage::Lineages;
 use super::rules::SoundRecords;
-use super::{CommitId, HeldCommit, Ledger, tables};
+use super::{CommitId, HeldCommit, Ledger, stand_ins, tables};
 use crate::{Error, Result};
 
 /// Answers questions about ancestry, remembering what it has read. A commit saw the ledger of its
@@ -24,6 +24,7 @@ pub struct Sight<'a> {
     /// Whether each ledger has merged a commit that `within` has written off.
     outlived: Answers<Hash, bool>,
     written_off: Answers<(), Arc<[CommitId]>>,
+    stand_ins: Answers<(Hash, CommitId), Vec<CommitId>>,
 }
 
 /// A ledger that is further behind than this is searched for the commits that are written off, and not compared.
@@ -59,7 +60,8 @@ impl<'a> Sight<'a> {
     pub fn new(session: &'a Session, fresh: &[HeldCommit]) -> Sight<'a> {
         let commits = Answers::new(fresh.iter().map(|held| (held.id, Some(Arc::new(held.clone())))));
         let (listed, outlived, written_off) = (Answers::new([]), Answers::new([]), Answers::new([]));
-        Sight { session, commits, lineages: Lineages::default(), listed, within: None, outlived, written_off }
+        let (lineages, stand_ins) = (Lineages::default(), Answers::new([]));
+        Sight { session, commits, lineages, listed, within: None, outlived, written_off, stand_ins }
     }
 
     /// Does not look through commits that `ledger` has written off. Some replicas hold those and some
@@ -88,6 +90,14 @@ impl<'a> Sight<'a> {
                 Some(entry) if entry.is_empty() => Listing::WrittenOff,
                 Some(_) => Listing::Merged,
             })
+        })
+    }
+
+    /// The commits in `ledger` that hold the edits of `original` again.
+    pub(super) fn stand_ins_for(&self, ledger: Ledger, original: CommitId) -> Result<Vec<CommitId>> {
+        self.stand_ins.get_or((ledger.hash(), original), || {
+            let near = stand_ins::concerning(self.session, ledger, original.height)?.into_iter();
+            Ok(near.filter(|(_, it)| stand_ins::names(it, original)).map(|(id, _)| id).collect())
         })
     }
 

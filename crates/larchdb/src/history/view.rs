@@ -15,6 +15,7 @@ use super::past::{self, Past};
 use super::reader::KeyReader;
 use super::settle::{Act, Case, Kind};
 use super::sight::{Answers, Listing};
+use super::stand_ins::withdraws_a_copy;
 use super::version::WriteContents;
 use super::{
     CommitId, HeldCommit, Ledger, Mainline, Mark, Sight, State, Version, Writers, format_1, is_on_a_depot,
@@ -99,14 +100,22 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
     if pending.iter().all(|act| act.is_format_1) {
         return state_in_format_1(sight, start, pending);
     }
-    let (mut acts, mut merged_targets) = (Vec::new(), BTreeSet::new());
+    let (mut acts, mut merged_targets, mut stand_ins) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     for mut act in pending {
         let mut lacks_a_change = false;
         for &target in &act.targets {
             if sight.listing(mainline.ledger, target)? == Listing::Merged {
-                match sight.find(target)? {
-                    Some(_) => drop(merged_targets.insert(target)),
-                    None => lacks_a_change = true,
+                let others = match sight.find(act.id)?.is_some_and(|it| withdraws_a_copy(&it.commit.summary))
+                {
+                    true => sight.stand_ins_for(mainline.ledger, target)?,
+                    false => Vec::new(),
+                };
+                let changes = others.iter().chain([&target]).map(|&id| sight.find(id));
+                if changes.process_results(|mut all| all.all(|held| held.is_some()))? {
+                    merged_targets.insert(target);
+                    stand_ins.extend(others);
+                } else {
+                    lacks_a_change = true;
                 }
             }
         }
@@ -117,14 +126,18 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
         // Mainline's value does not say which fields are accounted for, so only a depot can dispute those.
         acts.push(Act { may_carry_lost_work: false, ..act });
     }
-    for &target in &merged_targets {
-        acts.push(Act { may_carry_lost_work: false, ..reader.act(target)? });
+    for &merged in merged_targets.union(&stand_ins) {
+        let act = Act { may_carry_lost_work: false, ..reader.act(merged)? };
+        acts.extend((act.kind != Kind::Withdraw || merged_targets.contains(&merged)).then_some(act));
     }
     acts.sort_by_key(|act| act.id);
     let mut case = Case::new(sight, Some(start), &acts);
-    for (position, act) in acts.iter().enumerate().rev() {
-        if merged_targets.contains(&act.id) {
-            case.rewind(position);
+    // A value that an original and its stand-in both wrote is the stand-in's, which then goes on claiming it.
+    for rewound in [&(&stand_ins - &merged_targets), &merged_targets] {
+        for (position, act) in acts.iter().enumerate().rev() {
+            if rewound.contains(&act.id) {
+                case.rewind(position);
+            }
         }
     }
     let first_write = acts.iter().find(|act| act.kind != Kind::Withdraw).filter(|_| !start.is_conflict());

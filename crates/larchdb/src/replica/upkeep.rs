@@ -18,6 +18,8 @@ pub struct Verified {
     pub bytes: u64,
     /// The damaged nodes. What lies below one is checked only once it is mended.
     pub damaged: Vec<Damage>,
+    /// Whether only deleted or undone work reached them. That work is then out of the way, and they count no more.
+    pub only_in_deleted_work: bool,
     /// Stored deltas that were damaged. They have been set aside, and are made or fetched again when needed.
     pub damaged_deltas: Vec<Hash>,
 }
@@ -31,12 +33,14 @@ impl Replica {
     /// [`verify`](Replica::verify), telling how far it has come.
     pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
         self.take_back_readable_commits();
-        let mut verified = self.store().verify_observed(on_progress)?;
-        if self.gets_round(&verified.damaged) {
-            verified = self.store().verify_observed(on_progress)?;
-        }
-        let larch_store::Verified { nodes, bytes, damaged, .. } = verified;
-        Ok(Verified { nodes, bytes, damaged, damaged_deltas: crate::sync::set_aside_damaged_parcels(self)? })
+        let larch_store::Verified { nodes, bytes, damaged, .. } =
+            self.store().verify_observed(on_progress)?;
+        let only_in_deleted_work = !damaged.is_empty()
+            && self.may_tidy()
+            && self.gets_round(&damaged)
+            && self.store().verify_observed(on_progress)?.damaged.is_empty();
+        let damaged_deltas = crate::sync::set_aside_damaged_parcels(self)?;
+        Ok(Verified { nodes, bytes, damaged, only_in_deleted_work, damaged_deltas })
     }
 
     /// Copies the store as of a moment that suits a backup.
@@ -53,11 +57,17 @@ impl Replica {
 
     /// A fault may have passed since they were set aside, and a lone replica has no sync to notice that.
     fn take_back_readable_commits(&self) {
-        let take_back = || match crate::tables::COMMITS_ASIDE.keys(&self.session()?)?.is_empty() {
-            true => Ok(()),
-            false => self.take_back_set_aside(),
-        };
+        let take_back =
+            || match crate::tables::COMMITS_ASIDE.keys(&self.session()?)?.is_empty() || !self.may_tidy() {
+                true => Ok(()),
+                false => self.take_back_set_aside(),
+            };
         _ = take_back().inspect_err(|error| tracing::debug!(%error, "commits stay set aside"));
+    }
+
+    /// Checking a copy must change nothing in it.
+    fn may_tidy(&self) -> bool {
+        self.session().and_then(|session| self.is_fresh_copy(&session)).is_ok_and(|is_copy| !is_copy)
     }
 
     /// Whether some of `damaged` lay only in what was deleted, which is now out of the way. If that fails, as on

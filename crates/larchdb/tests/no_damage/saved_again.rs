@@ -176,6 +176,89 @@ fn one_sync_leaves_the_van_showing_the_values_that_it_saved_again() {
     assert_eq!((text(&crew, &key(7)).unwrap(), crew.origin().commits), ("first".into(), Vec::new()));
 }
 
+#[test]
+fn a_bundle_leaves_the_van_showing_the_values_that_it_saved_again() {
+    for (by_field, is_second_sent) in itertools::iproduct!([false, true], [false, true]) {
+        let sound = with_records(by_field);
+        let (depot, van, start) = (open(&sound.depot), open(&sound.van), frames(&sound.van).len());
+        home(&van).save(KEYS.map(|n| Edit::put(key(n), record("field", "Ines")))).unwrap();
+        commit_edit(&home(&van), Edit::put("new", "first"));
+        let mut nodes = nodes_since(&sound.van, start);
+        bundle(&van, &depot).unwrap();
+        home(&van).save([Edit::put(key(7), record("field", "Omar")), Edit::delete(key(150))]).unwrap();
+        home(&van).save([Edit::put(key(290), record("yard", "Ines")), Edit::put("other", "work")]).unwrap();
+        if is_second_sent {
+            let start = frames(&sound.van).len();
+            home(&van).commit("").unwrap();
+            nodes.extend(nodes_since(&sound.van, start));
+            bundle(&van, &depot).unwrap();
+        }
+        let mut stand_ins = 0;
+        for first in 0..nodes.len() {
+            println!("{by_field}, {is_second_sent}, from node {first}");
+            let disks = sound.copy();
+            let (depot, van, saved) = (open(&disks.depot), open(&disks.van), sound.saved());
+            depot.apply_bundle(&bundle_without(&disks.van, &van, &nodes[first..])[..]).unwrap();
+            bundle(&van, &depot).unwrap();
+            let mut back = Vec::new();
+            depot.write_bundle(&Scope::Since(main_of(&van).origin().mainline), &mut back).unwrap();
+            van.apply_bundle(&back[..]).unwrap();
+            assert_eq!(differences(&saved, &states(&home(&van).snapshot().unwrap())), [""; 0]);
+            home(&van).put("new", "second").unwrap();
+            night(&van, &serve(&depot, &[]).address);
+            assert_eq!(differences(&saved, &states(&main_of(&depot))), ["new"; 2]);
+            assert_eq!(sides(&depot, "new"), settled("second"));
+            stand_ins += usize::from(has_a_stand_in(&depot));
+        }
+        assert!(stand_ins > 0);
+    }
+}
+
+#[test]
+fn a_reverted_field_that_a_stand_in_repeats_is_disputed() {
+    let sound = with_records(true);
+    let (depot, van, start) = (open(&sound.depot), open(&sound.van), frames(&sound.van).len());
+    home(&van).save(KEYS.map(|n| Edit::put(key(n), record("wrong", "Ines")))).unwrap();
+    let wrong = home(&van).commit("").unwrap().unwrap();
+    let nodes = nodes_since(&sound.van, start);
+    bundle(&van, &depot).unwrap();
+    home(&van)
+        .save([(7, "wrong"), (150, "yard")].map(|(n, it)| Edit::put(key(n), record(it, "Omar"))))
+        .unwrap();
+    let mut stand_ins = 0;
+    for (first, is_late) in itertools::iproduct!(0..nodes.len(), [false, true]) {
+        println!("from node {first}, {is_late}");
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        let revert = || drop(home(&depot).revert(&wrong.to_string()).unwrap());
+        (!is_late).then(revert);
+        depot.apply_bundle(&bundle_without(&disks.van, &van, &nodes[first..])[..]).unwrap();
+        bundle(&van, &depot).unwrap();
+        is_late.then(revert);
+        let meant = Some(Bytes::from(record("orchard", "Omar")));
+        assert!(sides(&depot, &key(7)).contains(&meant));
+        night(&van, &serve(&depot, &[]).address);
+        assert!(sides(&depot, &key(7)).contains(&meant));
+        assert_eq!(sides(&depot, &key(150)), settled(record("yard", "Omar")));
+        assert_eq!(sides(&depot, &key(290)), settled(record("orchard", "Ines")));
+        stand_ins += usize::from(has_a_stand_in(&depot));
+    }
+    assert!(stand_ins > 0);
+}
+
+fn record(land_use: &str, owner: &str) -> String {
+    format!(r#"{{"use":"{land_use}","owner":"{owner}"}}"#)
+}
+
+fn with_records(by_field: bool) -> Disks {
+    let disks = Disks::new();
+    let depot = open(&disks.depot);
+    depot.set_merges_fields(by_field).unwrap();
+    home(&depot).save(KEYS.map(|n| Edit::put(key(n), record("orchard", "Ines")))).unwrap();
+    open(&disks.van).sync(&serve(&depot, &[]).address).unwrap();
+    disks.copy()
+}
+
 /// The van takes a mainline, and does some `work` on it. Then each part of the log that holds that mainline is lost in turn.
 fn after_losing_a_mainline(work: impl Fn(&Replica), check: impl Fn(&Replica, &Replica)) {
     let disks = Disks::new();

@@ -71,6 +71,21 @@ pub fn guessed_fields(mainline: &State, save: &Update) -> Vec<Vec<String>> {
     outermost.map(|field| fields.path(field)).collect()
 }
 
+/// `record` with the edit that made `to` of `from`, in each field that it has as `from` had it.
+pub fn with_edit(record: &Option<Bytes>, from: &Option<Bytes>, to: &Option<Bytes>) -> Option<Bytes> {
+    let mut fields = Fields::of([record, from, to].into_iter());
+    let [own, old, new] = [record, from, to].map(|value| fields.split(value));
+    let mut parts = own.clone();
+    let outermost =
+        (0..fields.len()).filter(|&it| fields.around(it).find(|&it| old[it] != new[it]) == Some(it));
+    for span in outermost.map(|field| fields.within(field)) {
+        if own[span.clone()] == old[span.clone()] {
+            parts[span.clone()].copy_from_slice(&new[span]);
+        }
+    }
+    fields.join(&parts, &[(record, &own), (to, &new)])
+}
+
 /// The members of `text`, if it is an object.
 fn members(text: &Bytes) -> Option<Vec<(String, Bytes)>> {
     let Object(members) = may_be_object(text).then(|| Object::parse(text).ok())??;

@@ -15,6 +15,7 @@ use super::ranges::{Gap, around, readable_ledger, unreadable};
 use super::stand_ins::{Arrived, union};
 use super::{Losses, unless_damaged, updates_in, with_updates};
 use crate::encoding::digest;
+use crate::history::stand_ins::saved_twice_message;
 use crate::history::{
     BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, State, Stored, Update, Version, tables,
 };
@@ -208,7 +209,7 @@ impl HeadEdit<'_> {
                 REPLACED.remove(&mut self.batch, &id);
             }
         }
-        let mut rest = due.clone();
+        let (mut rest, ids) = (due.clone(), Vec::from_iter(due.iter().map(|(id, _)| *id)));
         let withdrawn =
             unless_damaged(self.giving_way(&mut rest))?.map_or(due, |found| [found, rest].concat());
         for (id, keys) in withdrawn {
@@ -217,12 +218,11 @@ impl HeadEdit<'_> {
             let marks = marked.process_results(|marked| Mark::add(&session, Tree::EMPTY, marked))??;
             if !marks.is_empty() {
                 self.seal("")?;
-                let message = format!("Withdraw {}, whose edits were saved twice after damage", id.short());
-                self.commit_marked(&message, Vec::new(), marks)?;
+                self.commit_marked(&saved_twice_message(id), Vec::new(), marks)?;
                 undo::forget_after_seal(self)?;
             }
         }
-        Ok(())
+        ids.into_iter().try_for_each(|id| self.dispute_reverted_fields(id))
     }
 }
 

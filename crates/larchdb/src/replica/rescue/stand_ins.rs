@@ -15,26 +15,16 @@ use larch_tree::{Edit, KeyRange, Tree};
 
 use super::{Replaced, unless_damaged};
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, Ledger, Mark, State, Summary, Update, revert_message, tables};
-use crate::replica::{HeadEdit, held};
+use crate::history::stand_ins::{concerning, is_revert, named, names, stand_in_message};
+use crate::history::{
+    Change, CommitId, HeldCommit, Ledger, Mark, State, Summary, Update, revert_message, tables, with_edit,
+};
+use crate::replica::{HeadEdit, held, undo};
 use crate::streams::batches;
 use crate::tables::{COMMITS_ASIDE, REPLACED};
 
-const MESSAGE: &str = "Edits that were saved again after damage to";
-/// As many as fit in a message. The oldest are the likeliest to have been sent.
-const MOST_NAMED: usize = 160;
-
-/// The short ids of a stand-in's originals. Any other commit has none.
-fn named(summary: &Summary) -> impl Iterator<Item = &str> {
-    summary.message.strip_prefix(MESSAGE).into_iter().flat_map(str::split_whitespace)
-}
-
 fn heights_named(summary: &Summary) -> impl Iterator<Item = u32> {
     named(summary).filter_map(|id| id.split_once('-')?.0.parse().ok())
-}
-
-fn names(summary: &Summary, id: CommitId) -> bool {
-    named(summary).contains(id.short().as_str())
 }
 
 /// Whether one of `commits`, or one in `ledger`, stands in for `id`. Its author has then made other commits of that height.
@@ -94,8 +84,7 @@ impl HeadEdit<'_> {
     /// Commits the branch's saves, which are nothing but the edits of `originals` and the saves after those. It
     /// does so even if there are none, since the commit also tells depots that its author is no disk image.
     pub(super) fn seal_stand_in(&mut self, originals: &[CommitId]) -> Result<()> {
-        let names = originals.iter().take(MOST_NAMED).map(CommitId::short).join(" ");
-        self.commit(&format!("{MESSAGE} {names}"), Vec::new()).map(drop)
+        self.commit(&stand_in_message(originals), Vec::new()).map(drop)
     }
 
     /// The keys on which each stand-in gives way, because it only repeats an original that others have reverted or
@@ -137,6 +126,63 @@ impl HeadEdit<'_> {
         }
         Ok(found)
     }
+
+    /// By field, one write of a stand-in can hold a reverted edit and a later one, and so cannot be withdrawn. Where
+    /// a depot's branch still shows such a field, the record without it becomes the other side of a conflict.
+    pub(super) fn dispute_reverted_fields(&mut self, id: CommitId) -> Result<()> {
+        let session = self.session.clone();
+        let is_wanted = |it: &HeldCommit| it.commit.merges_fields && self.replica.is_depot();
+        let Some(stand_in) = tables::COMMITS.get(&session, &id)?.filter(is_wanted) else { return Ok(()) };
+        let Some(lowest) = heights_named(&stand_in.commit.summary).min() else { return Ok(()) };
+        let merged = concerning(&session, self.head.mainline.ledger, lowest)?;
+        let originals = reverted_originals(&session, &stand_in.commit.summary, merged.iter())?;
+        let shown = self.head.working;
+        let other_side = |Update { key, new, .. }| {
+            let (State::Settled(saved), State::Settled(shown)) = (new, shown.state(&session, &key)?) else {
+                return Ok(None);
+            };
+            let mut meant = saved.clone();
+            for Change { before, after } in originals.iter().rev().map(|it| it.change) {
+                match (before.state(&session, &key)?, after.state(&session, &key)?) {
+                    // That write is withdrawn whole.
+                    (old, State::Settled(new)) if new == saved && old != State::Settled(new.clone()) => {
+                        return Ok(None);
+                    }
+                    (State::Settled(old), State::Settled(new)) => meant = with_edit(&meant, &new, &old),
+                    _ => {}
+                }
+            }
+            // With no old value to replace, a pick joins.
+            let side =
+                Some(with_edit(&shown, &saved, &meant)).filter(|side| *side != shown).map(State::Settled);
+            Ok(side.map(|side| Update { key, old: side.clone(), new: side }))
+        };
+        let updates = stand_in.change.updates(&session).take_while(|_| !originals.is_empty());
+        let mut sides = updates.map(|update| update.and_then(other_side)).flatten_ok().peekable();
+        if sides.peek().is_some() {
+            self.seal("")?;
+            self.pick(sides)?;
+            self.seal(&format!("Records without the reverted fields that {} saved again", id.short()))?;
+            undo::forget_after_seal(self)?;
+        }
+        Ok(())
+    }
+}
+
+/// The originals of a stand-in that one of `merged` reverts, ascending.
+fn reverted_originals<'a>(
+    session: &Session,
+    stand_in: &Summary,
+    merged: impl Iterator<Item = &'a (CommitId, Summary)>,
+) -> Result<Vec<HeldCommit>> {
+    let mut originals = Vec::new();
+    for (revert, _) in merged.filter(|(_, it)| is_revert(it)) {
+        let target = target_of(session, &held(session, *revert)?)?.filter(|it| names(stand_in, *it));
+        originals.extend(target.map(|it| tables::COMMITS.get(session, &it)).transpose()?.flatten());
+    }
+    originals.retain(|original| original.author() == stand_in.author);
+    originals.sort_by_key(|original| original.id);
+    Ok(originals)
 }
 
 /// For a depot that has merged `step` into `ledger`. Where that has brought a stand-in, its original and a revert of either
@@ -173,13 +219,8 @@ pub fn carry_reverts_over(
                 }
             }
         }
-        let mut originals = Vec::new();
-        for (revert, _) in merged.iter().filter(|(other, it)| is_revert(it) && (is_new(id) || is_new(other)))
-        {
-            let target = target_of(session, &held(session, *revert)?)?.filter(|it| names(summary, *it));
-            originals.extend(target.map(|it| tables::COMMITS.get(session, &it)).transpose()?.flatten());
-        }
-        originals.retain(|original| original.author() == summary.author);
+        let news = merged.iter().filter(|(other, _)| is_new(id) || is_new(other));
+        let originals = reverted_originals(session, summary, news)?;
         if originals.is_empty() {
             continue;
         }
@@ -218,10 +259,6 @@ fn written(Update { old, new, .. }: &Update) -> State {
     added.filter(|_| new.is_conflict()).map_or_else(|| new.clone(), |value| State::Settled(value.clone()))
 }
 
-fn is_revert(summary: &Summary) -> bool {
-    summary.message.starts_with("Revert ")
-}
-
 /// The commit that `held` reverts.
 fn target_of(session: &Session, held: &HeldCommit) -> Result<Option<CommitId>> {
     let summary = &held.commit.summary;
@@ -231,15 +268,6 @@ fn target_of(session: &Session, held: &HeldCommit) -> Result<Option<CommitId>> {
     let first = held.marks.range(session, KeyRange::ALL).next().transpose()?;
     let target = first.and_then(|(_, mark)| Mark::read(&mark).targets().first().copied());
     Ok(target.filter(|id| summary.message.starts_with(&revert_message(*id))))
-}
-
-/// The stand-ins and the reverts in `ledger` that may concern an original of that `height`, or a higher one.
-fn concerning(session: &Session, ledger: Ledger, height: u32) -> Result<Vec<(CommitId, Summary)>> {
-    // A stand-in is lower than those of its originals that were built on others.
-    let lowest = height.saturating_sub(MOST_NAMED as u32);
-    let commits = ledger.commits(session, &[]).rev();
-    let high = commits.take_while(|item| !matches!(item, Ok((id, _)) if id.height < lowest));
-    high.filter_ok(|(_, it)| is_revert(it) || named(it).next().is_some()).collect()
 }
 
 fn keys_where(

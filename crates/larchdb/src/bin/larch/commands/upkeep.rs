@@ -153,6 +153,9 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
         (0, _) => {
             "stored deltas were damaged. They have been set aside and no data is lost, but check the disk"
         }
+        _ if verified.only_in_deleted_work => {
+            "stored data was damaged, but only in work that had been deleted or undone. That has been set aside, and the rest is sound. Check the disk"
+        }
         _ if repair_from.is_some() => {
             "stored data is damaged, and that peer does not have it, or this disk cannot read it back. Check the disk, try another peer, or restore this replica from a backup"
         }
