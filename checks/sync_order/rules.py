@@ -62,7 +62,7 @@ class Checker:
         self.commits: dict[str, list[tuple[str, File, Write]]] = defaultdict(list)
         for call in sorted(calls, key=lambda call: call.start):
             if call.name.startswith("clone") and "CLONE_THREAD" in call.text:
-                self.process[call.result.split()[0]] = self.process.get(call.thread, call.thread)
+                self.process[call.result] = self.process.get(call.thread, call.thread)
         self.last_seen = {self.process.get(call.thread, call.thread): call.end for call in calls}
         # What a call tells or destroys counts from its start, and what it achieves from its end.
         moments = [(call.start, 0, call) for call in calls] + [(call.end, 1, call) for call in calls]

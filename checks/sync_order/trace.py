@@ -2,6 +2,8 @@
 
 import ast
 import re
+from bisect import bisect
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -11,6 +13,7 @@ CALLS = (
     "write,writev,pwrite64,sendto,recvfrom,copy_file_range,"
     "ftruncate,fsync,fdatasync,syncfs,rename,renameat,renameat2,link,linkat,unlink,unlinkat"
 )
+BIRTHS = ("clone", "clone3", "fork", "vfork")
 STRACE = [
     "strace",
     "-f",
@@ -52,7 +55,26 @@ def parse(path: Path) -> list[Call]:
         whole = re.match(r"(\w+)\((.*)\) += (\d+|\?)(.*)$", text)
         if whole and (whole[3] != "?" or whole[1] == "exit_group"):
             calls.append(Call(thread, whole[1], whole[2], whole[3] + whole[4], start, number))
-    return calls
+    return _with_ids_told_apart(calls)
+
+
+def _with_ids_told_apart(calls: list[Call]) -> list[Call]:
+    """The system uses a thread's id again, so each gains the count of the threads that have had it."""
+    births: dict[str, list[int]] = defaultdict(list)
+    for call in calls:
+        if call.name in BIRTHS:
+            births[call.result].append(call.start)
+
+    def named(thread: str, line: int) -> str:
+        return f"{thread}.{bisect(births[thread], line)}"
+
+    return [
+        call._replace(
+            thread=named(call.thread, call.start),
+            result=named(call.result, call.start) if call.name in BIRTHS else call.result,
+        )
+        for call in calls
+    ]
 
 
 def strings(text: str) -> list[bytes]:
