@@ -3,7 +3,7 @@
 **The problem.** Retention decided by counts: the newest 1,024 commits, one edit for 64 keys, a mark that only moved forward. Each was
 reasonable, and each dropped a day's last copy on a disk that was nearly empty. A lone depot counted as two, and a barred commit as garbage.
 
-**The rule.** A commit goes only when two depots have it, when an operator says so, or when the disk needs the room.
+**The rule.** A commit goes only when an operator says so, or when the disk needs the room. At first it also went when two depots had it, which [lost saves](bugs/C38-every-depot-restored-loses-a-save.md).
 
 | Question | Choice | Why not the other |
 |---|---|---|
@@ -16,6 +16,6 @@ reasonable, and each dropped a day's last copy on a disk that was nearly empty. 
 A commit's size is estimated from 16 entries of each of its trees, before compression. An estimate that is too high frees too little, and the next
 collection goes on.
 
-**What it costs a van.** Nothing more with two depots. With one, a van that made ten days of 2,000 edits to 100,000 values of 200 hexadecimal
+**What it costs a van.** With one depot, a van that made ten days of 2,000 edits to 100,000 values of 200 hexadecimal
 digits had 29.8 MB of segments after a collection, and 24.0 MB with `--change-days 0`. That is 290 bytes an edit, in one run. The old budget
 stopped at a thirtieth of the data; now only the disk does.

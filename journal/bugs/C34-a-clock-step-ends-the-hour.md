@@ -6,6 +6,6 @@
 
 **Cause.** The age of the note of a shortage was an absolute difference, so a note in the future was old.
 
-**Fix.** Such a note starts the hour again. A step forwards still ends it, and so does correcting a step back: see C37.
+**Fix.** Such a note started the hour again. A step forwards still ended it, so since C37 the hour does not go by the clock at all.
 
-**Test.** `a_clock_that_is_set_back_starts_that_hour_again`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+**Test.** `no_step_of_the_clock_shortens_that_hour_or_lengthens_it`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.

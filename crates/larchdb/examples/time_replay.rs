@@ -12,7 +12,12 @@ type Result<T = ()> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 fn depot() -> Result<Replica> {
     let disk = Arc::new(larch_store::MemoryDisk::new());
-    let environment = Environment { disk, clock: Arc::new(|| 1 << 30), random: Arc::new(|| [7; 32]) };
+    let environment = Environment {
+        disk,
+        clock: Arc::new(|| 1 << 30),
+        random: Arc::new(|| [7; 32]),
+        ..Environment::default()
+    };
     Ok(Replica::init_in(environment, Path::new("/depot"), "depot-1")?)
 }
 

@@ -13,8 +13,7 @@ pub struct Limits {
     pub small_depot: u64,
     /// A van needs only its last few mainlines, to rejoin another depot's chain after a failover.
     pub van_mainlines: usize,
-    /// The most commits that a van keeps of those that two depots have, and of those of deleted branches. It is over a
-    /// month for a crew that is linked all day.
+    /// The most commits of deleted branches that a van keeps past their age.
     pub spare_commits: usize,
     /// Copies that take fewer bytes than this would free too little to help a disk that is short of room.
     pub negligible_copies: u64,

@@ -548,6 +548,41 @@ fn a_van_that_is_short_of_room_still_takes_a_copy_of_a_small_commit() {
 }
 
 #[test]
+fn a_reply_brings_mainline_and_the_copies_that_fit_however_large_the_others_are() {
+    // The first van is short of room from the start. The second has its usual room, but not enough for all.
+    for (fifths_free, large_commits, bytes) in [(1, 20, 300_000), (2, 1, 6_000_000)] {
+        let (fleet, disk) = (Fleet::with_keys(0), larch_store::MemoryDisk::new());
+        home(&fleet.depot).save((0..256).map(|n| Edit::put(key(n), noise(n, 40_000)))).unwrap();
+        let (van, neighbour) = (fleet.van_on("van", &disk), fleet.van("neighbour"));
+        let Fleet { depot, served, dir: _dir } = fleet;
+        drop(served);
+        let small = commit_edit(&home(&depot), Edit::put("office", "work"));
+        for n in 0..large_commits {
+            commit_edit(&home(&depot), Edit::put("photo", noise(1000 + n, bytes)));
+        }
+        commit_edit(&home(&depot), Edit::delete("photo"));
+        round(&neighbour, &depot);
+        round(&van, &neighbour);
+        drop_old_mainlines(&van, 45);
+        let store = van.status().unwrap().usage.disk_bytes;
+        disk.set_capacity(Some(disk.used_bytes() + store * fifths_free / 5));
+
+        for day in 0..3 {
+            commit_edit(&home(&depot), Edit::put("news", format!("day {day}")));
+            round(&van, &depot);
+            assert_eq!(mainline(&van), mainline(&depot));
+            assert!(van.status().unwrap().usage.free_bytes > store / 20);
+        }
+        assert!(van.show(&small.to_string()).unwrap().updates(KeyRange::ALL).is_ok());
+        assert!(van.status().unwrap().missing_copies.awaited > 0);
+
+        disk.set_capacity(None);
+        round(&van, &depot);
+        assert_eq!(van.status().unwrap().missing_copies, MissingCopies::default());
+    }
+}
+
+#[test]
 fn a_restored_depot_hears_from_a_van_how_the_fleet_merges() {
     for (is_linked, merges_fields) in [(true, true), (false, true), (true, false), (false, false)] {
         let fleet = Fleet::with_keys(3);

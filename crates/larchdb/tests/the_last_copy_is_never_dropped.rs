@@ -8,8 +8,10 @@ use std::time::Duration;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use larchdb::bundle::Scope;
-use larchdb::{Edit, Error, Goal, KeyRange, MissingCopies, Refusal, Replica, Role, Settings, Whereabouts};
+use larchdb::bundle::{Bundle, Scope};
+use larchdb::{
+    Edit, Error, Goal, KeyRange, Limits, MissingCopies, Refusal, Replica, Role, Settings, Whereabouts,
+};
 use support::*;
 
 fn backup_of(fleet: &Fleet, depot: &Replica) -> Replica {
@@ -28,6 +30,15 @@ fn noise(seed: usize, length: usize) -> Vec<u8> {
 
 fn holds(replica: &Replica, commit: larchdb::CommitId) -> bool {
     replica.show(&commit.to_string()).is_ok_and(|it| it.updates(KeyRange::ALL).is_ok())
+}
+
+/// A bundle, and its reply.
+fn round(near: &Replica, far: &Replica) {
+    let (mut out, mut reply) = (Vec::new(), Vec::new());
+    near.write_bundle(&Scope::Commits, &mut out).unwrap();
+    far.apply_bundle(&out[..]).unwrap();
+    far.write_bundle(&Scope::Reply(Box::new(Bundle::read(&out[..]).unwrap())), &mut reply).unwrap();
+    near.apply_bundle(&reply[..]).unwrap();
 }
 
 /// Asks for long enough that a depot which has the work says so.
@@ -381,12 +392,13 @@ fn a_sync_does_not_call_a_commit_stuck_that_the_other_side_of_a_split_has_merged
     }
 }
 
-/// A van that holds the second copy of a large commit, with a disk and a clock that the test sets.
+/// A van that holds the second copy of a large commit, with a disk and clocks that the test sets.
 struct Keeper {
     van: Replica,
     day: larchdb::CommitId,
     disk: larch_store::MemoryDisk,
     now: Arc<AtomicU64>,
+    uptime: Arc<AtomicU64>,
 }
 
 impl Keeper {
@@ -396,18 +408,26 @@ impl Keeper {
         let day = commit_edit(&home(&van), Edit::put("photo", noise(0, 6_000_000)));
         fleet.sync(&van);
         let now = Arc::new(AtomicU64::new((larchdb::Environment::default().clock)()));
-        let clock = now.clone();
+        let uptime = Arc::new(AtomicU64::new(86_400));
+        let (clock, running) = (now.clone(), uptime.clone());
         let environment = larchdb::Environment {
             disk: Arc::new(disk.clone()),
             clock: Arc::new(move || clock.load(Relaxed)),
+            uptime: Arc::new(move || running.load(Relaxed)),
             ..Default::default()
         };
         drop(van);
-        Keeper { van: Replica::open_in(environment, "/van".as_ref()).unwrap(), day, disk, now }
+        Keeper { van: Replica::open_in(environment, "/van".as_ref()).unwrap(), day, disk, now, uptime }
     }
 
-    fn keeps_it_after(&self, minutes: i64, is_full: bool) -> bool {
+    fn step_clock(&self, minutes: i64) {
         self.now.store(self.now.load(Relaxed).saturating_add_signed(minutes * 60), Relaxed);
+    }
+
+    fn keeps_it_after(&self, minutes: u64, is_full: bool) -> bool {
+        for clock in [&self.now, &self.uptime] {
+            clock.fetch_add(minutes * 60, Relaxed);
+        }
         for _ in 0..3 {
             self.disk.set_capacity(is_full.then(|| self.disk.used_bytes()));
             self.van.gc().unwrap();
@@ -426,26 +446,67 @@ fn second_copies_give_way_only_to_a_disk_that_stays_short_of_room() {
 }
 
 #[test]
-fn a_clock_that_is_set_back_starts_that_hour_again() {
+fn no_step_of_the_clock_shortens_that_hour_or_lengthens_it() {
+    for steps in [[-120, 0], [-55, 55], [600, 600]] {
+        let keeper = Keeper::new();
+        assert!(keeper.keeps_it_after(0, true));
+        for step in steps {
+            keeper.step_clock(step);
+            assert!(keeper.keeps_it_after(3, true));
+        }
+        assert!(keeper.keeps_it_after(53, true));
+        assert!(!keeper.keeps_it_after(1, true));
+    }
+}
+
+#[test]
+fn that_hour_goes_on_when_the_machine_restarts() {
     let keeper = Keeper::new();
-    assert!([0, -120, 59].into_iter().all(|minutes| keeper.keeps_it_after(minutes, true)));
+    assert!(keeper.keeps_it_after(0, true) && keeper.keeps_it_after(40, true));
+    keeper.uptime.store(0, Relaxed);
+    assert!(keeper.keeps_it_after(19, true));
     assert!(!keeper.keeps_it_after(1, true));
 }
 
 #[test]
-#[should_panic = "known issue: a step of the clock"]
-fn a_clock_that_is_set_back_and_then_right_costs_no_copy() {
+fn brief_shortages_with_a_save_and_no_collection_between_cost_no_copy() {
     let keeper = Keeper::new();
-    assert!(keeper.keeps_it_after(0, true) && keeper.keeps_it_after(-55, true));
-    assert!(keeper.keeps_it_after(61, true), "known issue: a step of the clock");
+    for spell in 0..4 {
+        assert!(keeper.keeps_it_after(120, true));
+        keeper.disk.set_capacity(None);
+        home(&keeper.van).put(key(spell), "room again").unwrap();
+    }
 }
 
 #[test]
-#[should_panic = "known issue: two brief shortages"]
-fn two_brief_shortages_with_no_collection_between_cost_no_copy() {
+fn two_brief_shortages_cost_no_copy_though_nothing_saw_the_room_between() {
     let keeper = Keeper::new();
-    assert!(keeper.keeps_it_after(0, true));
-    keeper.disk.set_capacity(None);
-    home(&keeper.van).put("room", "again").unwrap();
-    assert!(keeper.keeps_it_after(120, true), "known issue: two brief shortages");
+    assert!(keeper.keeps_it_after(0, true) && keeper.keeps_it_after(120, true));
+}
+
+#[test]
+fn work_comes_back_from_its_author_or_its_carrier_when_every_depot_is_restored() {
+    // Every store counts as large, for the collections on this thread.
+    Limits { small_van: 0, ..Limits::REAL }.simulate();
+    for is_author_lost in [false, true] {
+        let fleet = Fleet::with_keys(3);
+        let second = fleet.join("depot-2", Role::Depot);
+        let [author, carrier] = ["author", "carrier"].map(|name| fleet.van(name));
+        let restored = backup_of(&fleet, &fleet.depot);
+        let Fleet { depot, served, dir: _dir } = fleet;
+        drop(served);
+        for day in 0..3 {
+            commit_edit(&home(&author), Edit::put(key(day), "work"));
+            round(&author, &carrier);
+        }
+        for (near, far) in [(&carrier, &depot), (&depot, &second), (&carrier, &depot), (&author, &depot)] {
+            round(near, far);
+        }
+
+        let survivor = if is_author_lost { &carrier } else { &author };
+        drop_old_mainlines(survivor, 45);
+        (0..2).for_each(|_| round(survivor, &restored));
+        assert_eq!(main_of(&restored).root(), main_of(&depot).root());
+        assert_eq!(text(&main_of(&restored), &key(0)).unwrap(), "work");
+    }
 }

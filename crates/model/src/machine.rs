@@ -31,13 +31,14 @@ impl Clock {
     }
 
     fn environment(&self, disk: &MemoryDisk) -> Environment {
-        let (time, draws) = (self.0.clone(), self.0.clone());
+        let (time, uptime, draws) = (self.0.clone(), self.0.clone(), self.0.clone());
         let random = move || {
             Hash::of(format!("{:?}", [draws[0].load(Relaxed), draws[1].fetch_add(1, Relaxed)]).as_bytes()).0
         };
         Environment {
             disk: Arc::new(disk.process()),
             clock: Arc::new(move || EPOCH + time[0].load(Relaxed)),
+            uptime: Arc::new(move || uptime[0].load(Relaxed)),
             random: Arc::new(random),
         }
     }

@@ -88,7 +88,7 @@ impl World {
             trace::note(&format!("custody: a copy is dropped that {} depots had", depots.min(2)), id);
             let is_excused = depots >= needed || self.history.written_off.contains(&id);
             Check::ChangesAreKept
-                .require(is_excused, || format!("it has dropped {id:?}, which only {depots} depots had"))?;
+                .require(is_excused, || format!("it has dropped {id:?}, which {depots} depots had"))?;
         }
         let carried = replica.status()?.inbox.into_iter().map(|entry| entry.id);
         let barred = replica.membership()?.barred.into_iter().map(|it| it.id);
@@ -128,15 +128,18 @@ impl World {
         }
     }
 
-    /// How many depots must have had a commit before this replica drops it. Whoever made it, only a second depot lets a
-    /// copy go, unless the operator has asked to keep no changes, or the disk needs the room.
+    /// How many depots must have had a commit before this replica drops it. Whoever made it, no number is enough
+    /// unless the operator has asked to keep no changes, or the disk needs the room.
     pub fn depots_needed(&self, index: usize, replica: &Replica) -> larchdb::Result<usize> {
         // No simulated disk stays full for long enough to give any up under the real limits.
         if self.plan.drops_copies_at_once && self.machines[index].known.copies.has_lacked_room {
             return Ok(0);
         }
+        if replica.settings()?.change_days > 0 {
+            return Ok(usize::MAX);
+        }
         let may_be_alone = self.has_lost_a_depot || self.plan.depots < 2;
-        Ok(if may_be_alone && replica.settings()?.change_days == 0 { 1 } else { 2 })
+        Ok(if may_be_alone { 1 } else { 2 })
     }
 
     pub fn depots_with(&self, id: CommitId) -> usize {

@@ -133,7 +133,12 @@ impl World {
         let clock = move || (EPOCH + started.elapsed().as_secs() as i64 + error.load(Relaxed)).max(0) as u64;
         let random = Mutex::new(self.random.clone().fork(self.random.bits()));
         let random = move || std::array::from_fn(|_| random.lock().bits() as u8);
-        Environment { disk: Arc::new(disk), clock: Arc::new(clock), random: Arc::new(random) }
+        Environment {
+            disk: Arc::new(disk),
+            clock: Arc::new(clock),
+            uptime: Arc::new(move || started.elapsed().as_secs()),
+            random: Arc::new(random),
+        }
     }
 
     /// Opens the replica in a new process.

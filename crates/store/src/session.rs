@@ -22,7 +22,7 @@ use crate::point_read::{Patience, would_wait};
 use crate::processes::Pin;
 use crate::segment::{Entry, SegmentId, Stream};
 use crate::store::Core;
-use crate::{Record, Result};
+use crate::{Error, Record, Result};
 
 /// The most nodes in one append, which bounds both its memory and the time that it holds a lock.
 const WRITE_BATCH: usize = 512;
@@ -34,7 +34,11 @@ const ENCODE_GROUP: usize = 64;
 /// Whatever its records reach, and whatever is written through it, is safe from collection until the last
 /// clone is dropped. So keep a session until every tree that uses its nodes is committed.
 #[derive(Clone)]
-pub struct Session(Arc<State>, Patience);
+pub struct Session(Arc<State>, Patience, Ceiling);
+
+/// The most that may be uncommitted after a write through one handle.
+#[derive(Clone, Copy)]
+struct Ceiling(u64);
 
 struct State {
     core: Arc<Core>,
@@ -78,6 +82,7 @@ impl Session {
         Session(
             Arc::new(State { core, catalog, snapshot, written, uncommitted, is_folding, in_memory: None }),
             patience,
+            Ceiling(u64::MAX),
         )
     }
 
@@ -91,7 +96,18 @@ impl Session {
 
     /// This session, for reads that fail sooner than wait for the disk or read a batch of nodes.
     pub fn at_once(&self) -> Session {
-        Session(self.0.clone(), Patience::GivesUp)
+        Session(self.0.clone(), Patience::GivesUp, self.2)
+    }
+
+    /// This session, for work that must not fill the disk. A write that would take it past so many more `bytes` fails
+    /// with [`Error::Full`], and leaves the session sound. Use it before the next commit.
+    pub fn within(&self, bytes: u64) -> Session {
+        Session(self.0.clone(), self.1, Ceiling(self.uncommitted_bytes().saturating_add(bytes)))
+    }
+
+    /// What the nodes that it has written since its last commit take on the disk.
+    pub fn uncommitted_bytes(&self) -> u64 {
+        self.0.uncommitted.load(Relaxed)
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {
@@ -158,6 +174,9 @@ impl Session {
         let encoded = map_batch(&groups, |group| Entry::encode_all(group));
         let entries: Vec<Entry> = encoded.into_iter().flatten_ok().try_collect()?;
         let size = entries.iter().map(|entry| u64::from(entry.size())).sum();
+        if uncommitted.load(Relaxed) + size > self.2.0 {
+            return Err(Error::Full);
+        }
         let is_large =
             uncommitted.fetch_add(size, Relaxed) + size > core.log.options.bulk_threshold() && !is_folding;
         let children = nodes.iter().flat_map(|node| node.places()).copied();

@@ -135,6 +135,11 @@ impl Replica {
         let unreceived = not_taken + self.count_unreceived(&header, &maker, &named)?;
         let commits_stuck = left_out + unreceived + self.count_stuck(&maker, &carried, is_stranded)?;
         let after = current(&self.session()?)?.mainline;
+        if safekept.has_left_garbage {
+            // It would take the room of the next mainline.
+            drop((session, last, exchange));
+            _ = self.gc().inspect_err(|error| tracing::warn!(%error, "cannot collect after a bundle"));
+        }
         Ok(Applied {
             bundle: Bundle::describe(&header, &maker),
             commits_taken,

@@ -32,6 +32,8 @@ pub struct Safekept {
     ends: (Mainline, Mainline),
     /// Whether the header names the ends. Each commit's ledger is then a delta from the one before.
     names_ends: bool,
+    /// Whether some were read only in part, for want of room.
+    pub has_left_garbage: bool,
 }
 
 impl Safekept {
@@ -83,7 +85,7 @@ impl Safekept {
                 commits.extend(tables::COMMITS.get(session, &id)?);
             }
         }
-        Ok(Safekept { commits, ends, names_ends: true })
+        Ok(Safekept { commits, ends, names_ends: true, has_left_garbage: false })
     }
 
     fn for_any_van(maker: &Replica, session: &Session, (from, to): (Mainline, Mainline)) -> Result<Safekept> {
@@ -97,7 +99,7 @@ impl Safekept {
                 commits.extend(Some(held(session, id)?).filter(|held| !held.commit.bulk));
             }
         }
-        Ok(Safekept { commits, ends: (from, to), names_ends: false })
+        Ok(Safekept { commits, ends: (from, to), ..Safekept::default() })
     }
 
     pub fn named_ends(&self) -> Option<Around> {
@@ -117,6 +119,8 @@ impl Safekept {
     }
 
     /// `brought` is the mainline that the last leg has made in `session`, unless that was skipped.
+    ///
+    /// Mainline needs the room more, so a copy that does not fit is passed over. The van asks for it again.
     pub fn read(
         van: &Replica,
         reader: &mut Reader<impl Read>,
@@ -132,31 +136,35 @@ impl Safekept {
             _ => None,
         };
         let Some(ends) = ends else { return skip(reader).map(|()| Safekept::default()) };
-        let (mut commits, mut base) = (Vec::new(), ends.1.ledger);
-        for _ in 0..count(reader)? {
+        let (mut kept, mut base) = (Safekept { ends, names_ends, ..Safekept::default() }, ends.1.ledger);
+        let ceiling = session.uncommitted_bytes().saturating_add(van.room_for_copies()?);
+        for left in (0..count(reader)?).rev() {
             let (commit, signature): (Commit, _) = decode(&reader.item()?)?;
             commit.check(van.fleet(), &signature)?;
-            let ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, base.0)?);
+            // One that turns out too large must leave room for the others, and for storing them.
+            let session = &session.within(ceiling.saturating_sub(session.uncommitted_bytes()) / 4 * 3);
+            let Some(ledger) = if_it_fits(reader, |mut it| it.apply(session, base.0).map(Ledger))? else {
+                // The other ledgers may be deltas from this one.
+                skip_blocks(reader)?;
+                skip_commits(reader, left)?;
+                break;
+            };
             commit.check_ledger(session, ledger, base)?;
             base = if names_ends { ledger } else { base };
-            // Mainline needs the room more. The van asks again once it has some.
             if commit.bulk && !van.has_room_for_copies()? {
-                reader.blocks().try_for_each(|block| block.map(drop))?;
+                skip_blocks(reader)?;
                 continue;
             }
-            let (change, marks) =
-                resolve_references(sections::Reader::new(reader.blocks()), session, ends, &commit)?;
-            commits.push(HeldCommit {
-                id: commit.id(),
-                commit,
-                signature,
-                arrived: van.now(),
-                change,
-                ledger,
-                marks,
-            });
+            let Some((change, marks)) =
+                if_it_fits(reader, |it| resolve_references(it, session, ends, &commit))?
+            else {
+                kept.has_left_garbage = true;
+                continue;
+            };
+            let (id, arrived) = (commit.id(), van.now());
+            kept.commits.push(HeldCommit { id, commit, signature, arrived, change, ledger, marks });
         }
-        Ok(Safekept { commits, ends, names_ends })
+        Ok(kept)
     }
 
     /// Stores those that the van's mainline has merged. The session that they were read with must be alive.
@@ -177,12 +185,35 @@ fn count(reader: &mut Reader<impl Read>) -> Result<u64> {
     if reader.format == 1 { Ok(0) } else { decode(&reader.item()?) }
 }
 
+/// What `read` makes of the next list of blocks, or `None` if it runs out of room. That list is then passed over.
+fn if_it_fits<T>(
+    reader: &mut Reader<impl Read>,
+    read: impl FnOnce(sections::Reader) -> Result<T>,
+) -> Result<Option<T>> {
+    let mut blocks = reader.blocks();
+    match read(sections::Reader::new(&mut blocks)) {
+        Err(error) if error.is_full_disk() => {
+            Ok(blocks.try_for_each(|block| block.map(drop)).map(|()| None)?)
+        }
+        made => made.map(Some),
+    }
+}
+
 pub fn skip(reader: &mut Reader<impl Read>) -> Result<()> {
-    for _ in 0..count(reader)? {
+    let commits = count(reader)?;
+    skip_commits(reader, commits)
+}
+
+fn skip_commits(reader: &mut Reader<impl Read>, commits: u64) -> Result<()> {
+    for _ in 0..commits {
         reader.item()?;
         for _ledger_then_change in 0..2 {
-            reader.blocks().try_for_each(|block| block.map(drop))?;
+            skip_blocks(reader)?;
         }
     }
     Ok(())
+}
+
+fn skip_blocks(reader: &mut Reader<impl Read>) -> Result<()> {
+    Ok(reader.blocks().try_for_each(|block| block.map(drop))?)
 }

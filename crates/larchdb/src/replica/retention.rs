@@ -57,6 +57,7 @@ impl Replica {
     /// Before a save. A server collects in good time, so this is for a replica that has none.
     pub(crate) fn collect_if_filling(&self) {
         let collect = || -> Result<()> {
+            self.notice_room()?;
             if self.environment().disk.free_bytes(self.dir())? >= LITTLE_ROOM {
                 return Ok(());
             }

@@ -120,6 +120,7 @@ impl Node {
         if let Some(renewed) = replica.renew(&replica.identity(&replica.session()?)?.certificate)? {
             replica.adopt_certificate(renewed)?;
         }
+        replica.notice_room()?;
         let usage = replica.store().usage()?;
         let worthwhile = worthwhile(&usage, load, replica.is_depot());
         // A crew's day turns to garbage only when mainline replaces it, which may write far less.

@@ -261,8 +261,8 @@ schema! {
     NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour;
     /// The second copies that a van has had to drop.
     GIVEN_UP = "given-up", () => custody::GivenUp;
-    /// Since when every collection has left the disk short of room.
-    SHORT_SINCE = "short-since", () => u64;
+    /// For how long the disk has been short of room at every look.
+    SHORT_FOR = "short-for", () => custody::ShortFor;
 
     // Links.
 

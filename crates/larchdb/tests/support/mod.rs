@@ -143,6 +143,7 @@ pub fn in_memory(disk: &larch_store::MemoryDisk) -> Replica {
     let environment = larchdb::Environment {
         disk: Arc::new(disk.clone()),
         clock: Arc::new(|| 1 << 30),
+        uptime: Arc::new(|| 0),
         random: Arc::new(|| [7; 32]),
     };
     let dir = std::path::Path::new("/depot");

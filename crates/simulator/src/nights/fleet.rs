@@ -122,7 +122,12 @@ impl Fleet {
         let clock = move || EPOCH as u64 + started.elapsed().as_secs() + days.load(Relaxed) * DAY;
         let random = Mutex::new(Random::new(self.random.bits()));
         let random = move || std::array::from_fn(|_| random.lock().bits() as u8);
-        Environment { disk: Arc::new(process.clone()), clock: Arc::new(clock), random: Arc::new(random) }
+        Environment {
+            disk: Arc::new(process.clone()),
+            clock: Arc::new(clock),
+            uptime: Arc::new(move || started.elapsed().as_secs()),
+            random: Arc::new(random),
+        }
     }
 
     pub fn replica(&self, index: usize) -> Replica {

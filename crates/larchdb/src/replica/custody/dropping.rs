@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
-use larch_trust::Role;
 
 use super::{has_one_depot, note_missing_copies, on_two_depots};
 use crate::Result;
@@ -14,14 +13,14 @@ use crate::limits::limits;
 use crate::replica::{Lock, Replica, commit_if_any, current, days, undo};
 use crate::tables::{BARRED, OVERNIGHT};
 
-/// Of the commits that two depots have, and of those of deleted branches, a van keeps one edit for so many keys.
+/// Of the commits of deleted branches, a van keeps one edit for so many keys however old they are.
 /// With its old value, that is a thirtieth of the data.
 const KEYS_PER_SPARE_EDIT: u64 = 64;
 
 /// Why a commit that no branch, tag or inbox names is still here.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reason {
-    /// Two depots have it.
+    /// Two depots have had it. Both may yet be restored from before that.
     ThirdCopy,
     /// It is in mainline, and perhaps on only one depot.
     SecondCopy,
@@ -42,7 +41,6 @@ struct Candidate {
     edits: u64,
     arrived: u64,
     reason: Reason,
-    is_entrusted: bool,
 }
 
 impl Replica {
@@ -63,24 +61,22 @@ impl Replica {
         let (mirrored, has_one_depot) = (on_two_depots(&session, &roster)?, has_one_depot(&roster));
         let mut needed = needed_commits(&session, &mut batch, ledger)?;
         let (mut ledgers, mut droppable, mut given_up) = (BTreeSet::new(), Vec::new(), Vec::new());
-        // The edits and the commits that are kept so far: of deleted branches, and of those that two depots have.
-        let mut spare = [(0u64, 0); 2];
+        // The edits and the commits of deleted branches that are kept so far.
+        let (mut edits, mut commits) = (0u64, 0);
         // Highest first, so that a commit of a deleted branch keeps its ancestors for as long as it stays.
         for it in self.candidates(&session, ledger, mirrored)?.into_iter().rev() {
             let mut is_within_budget = || {
-                let (edits, commits) = &mut spare[usize::from(it.reason == Reason::ThirdCopy)];
-                let fits = *edits <= most_edits && *commits < limits().spare_commits;
-                (*edits, *commits) = (edits.saturating_add(it.edits), *commits + 1);
+                let fits = edits <= most_edits && commits < limits().spare_commits;
+                (edits, commits) = (edits.saturating_add(it.edits), commits + 1);
                 fits
             };
             let is_needed = needed.contains(&it.id);
             let is_kept = is_needed
                 || !for_room.contains(&it.id)
                     && match it.reason {
-                        Reason::ThirdCopy => keeps_any && it.is_entrusted && is_within_budget(),
                         // Whoever keeps no changes still waits for a second depot, if the fleet has one.
                         Reason::SecondCopy => keeps_any || !has_one_depot,
-                        Reason::WrittenOff => keeps_any,
+                        Reason::ThirdCopy | Reason::WrittenOff => keeps_any,
                         Reason::Deleted => keeps_any && (is_within_budget() || it.arrived >= oldest),
                         Reason::Barred | Reason::Unshared => true,
                     };
@@ -147,7 +143,6 @@ impl Replica {
                 edits: held.commit.summary.edits,
                 arrived: held.arrived,
                 reason,
-                is_entrusted: is_own || held.commit.certificate.role() == Role::Depot,
                 parents: held.commit.parents,
             });
         }

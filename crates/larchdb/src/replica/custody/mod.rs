@@ -1,12 +1,12 @@
 //! Which commits a replica keeps for the fleet's sake.
 //!
-//! A commit may be the last copy of a day's work, or the only one outside a depot's disk. So it is dropped only when
-//! two depots are known to have it, when an operator says so, or when the disk needs the room. No count and no clock
-//! decides that.
+//! A commit may be the last copy of a day's work, and every depot that has it may be restored from before it came. So
+//! it is dropped only when an operator says so, or when the disk needs the room. No count and no date decides that.
 
 mod dropping;
 mod mirrors;
 mod room;
+mod shortage;
 mod sought;
 
 use larch_store::{Batch, Session};
@@ -14,6 +14,7 @@ use larch_trust::{Role, Roster};
 use serde::{Deserialize, Serialize};
 
 pub use self::mirrors::{InCommon, Mirrored, on_two_depots};
+pub use self::shortage::ShortFor;
 pub use self::sought::{Hops, Sought};
 use super::{Replica, commit_if_any};
 use crate::Result;

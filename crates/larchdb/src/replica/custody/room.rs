@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larch_store::{Batch, Session, Usage};
+use larch_store::{Session, Usage};
 use larch_tree::Tree;
 
 use super::dropping::Reason;
@@ -10,7 +10,7 @@ use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
 use crate::replica::{Replica, current};
-use crate::tables::{SHORT_SINCE, UNKEPT};
+use crate::tables::UNKEPT;
 
 /// A disk is short of room when less is free than one part in so many of the store.
 const FREE_SHARE: u64 = 4;
@@ -25,7 +25,20 @@ fn least_free(usage: &Usage) -> u64 {
     usage.disk_bytes / FREE_SHARE
 }
 
+/// The bytes of copies that even a disk which is short of room keeps.
+fn negligible(usage: &Usage) -> u64 {
+    limits().negligible_copies.max(usage.disk_bytes / NEGLIGIBLE_SHARE)
+}
+
 impl Replica {
+    /// The bytes that new copies may take: what leaves the disk its usual room, or else what it would keep anyway.
+    pub(crate) fn room_for_copies(&self) -> Result<u64> {
+        let usage = self.store().usage()?;
+        let [usual, least] = [least_free(&usage), usage.disk_bytes / NEARLY_FULL_SHARE]
+            .map(|free| usage.free_bytes.saturating_sub(free));
+        Ok(usual.max(least.min(negligible(&usage))))
+    }
+
     pub(crate) fn has_room_for_copies(&self) -> Result<bool> {
         let usage = self.store().usage()?;
         Ok(usage.free_bytes >= least_free(&usage))
@@ -70,36 +83,11 @@ impl Replica {
         drop(session);
         let is_in_reach = wanted <= copies.iter().map(|it| it.bytes).sum();
         let shortfall = if is_in_reach { usual.max(wanted) } else { usual };
-        let chosen =
-            choose(copies, shortfall, limits().negligible_copies.max(usage.disk_bytes / NEGLIGIBLE_SHARE));
+        let chosen = choose(copies, shortfall, negligible(&usage));
         if !chosen.is_empty() {
             self.drop_commits(&chosen)?;
         }
         Ok(!chosen.is_empty())
-    }
-
-    /// Notes whether the disk `is_short` of its usual room, and says whether that has only lately begun.
-    fn is_only_briefly_short(&self, is_short: bool) -> Result<bool> {
-        let (session, now) = (self.session()?, self.now());
-        let noted = SHORT_SINCE.get(&session, &())?;
-        // A clock that was set back starts the wait again.
-        let since = is_short.then(|| noted.unwrap_or(now).min(now));
-        let note = || {
-            let mut batch = Batch::default();
-            match since {
-                Some(since) => SHORT_SINCE.set(&mut batch, &(), &since),
-                None => SHORT_SINCE.remove(&mut batch, &()),
-            }
-            Ok(self.session()?.commit(batch)?)
-        };
-        // A disk that cannot take this could not record that a copy is dropped either.
-        if since != noted
-            && let Err(error) = self.despite_full_disk(note)
-            && !error.is_full_disk()
-        {
-            return Err(error);
-        }
-        Ok(since.is_some_and(|since| now - since < limits().brief_shortage))
     }
 }
 
