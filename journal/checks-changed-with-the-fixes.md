@@ -119,6 +119,18 @@ Four have left `disputes.rs` and `revoked_keys_stay_out.rs`. They pinned a rule 
 Before `27f49c3`, two of the crew model's histories came to expect that an import is refused, each with an exact end. The second history of
 `a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work` ends with `set` in place of `put`, and has another end. Its old form is no longer played, and why was not traced.
 
+## With the fixes of S47, S49, S50 and S52
+
+The author of the fixes made these changes, and they await a second reader.
+
+| Check | Change | Why |
+|---|---|---|
+| Model and simulator: a copy may join only a value that a dropped commit wrote | By field, also a record that the branch shows and that has a field which such a commit changed | That record is the only value that carries the edit |
+| Simulator: commits that Larch makes of its own accord | A new kind joins values that a forked commit was shown, and no others | It is how an image mends its put-back |
+| Simulator: fair refusals | A merge or a revert may be refused with `WrittenOff` | The refusal is the fix of S52 |
+| Four histories of the model in which a van merged a mainline that had written off its commit | Another van writes on that mainline, and the ends are as they were | The merge is refused now |
+| `a_raw_copy_does_not_lose_a_merged_revert_under_a_later_write`, an expected failure | It asks for `A`, and not `A\|B` | The merge cannot be undone, so the revert is in no doubt |
+
 ## The crew model's excuse for heirs
 
 It lets a new key be refused if the depot that invited it may not have heard of every revocation of that name. It excuses refusals alone: every write

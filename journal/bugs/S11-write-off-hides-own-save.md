@@ -6,7 +6,7 @@
 
 **Cause.** A branch's pending commits end at whatever its ledger lists, written off or not. An own commit behind that one was then on no branch, and looked like a twin's.
 
-**Fix.** The default branch does not follow a mainline that has written off an unsent commit of its own. The commit is sent as usual, and the next mainline has it. A `merge` that moves the branch all the same tags it first. An own commit behind a written-off one stays on the branch, as one more tip.
+**Fix.** The default branch does not follow a mainline that has written off an unsent commit of its own. The commit is sent as usual, and the next mainline has it. A `merge` that would move the branch all the same is [refused](S52-merge-hides-a-written-off-save.md). An own commit behind a written-off one stays on the branch, as one more tip.
 
 **Test.** In `a_branch_has_all_its_own_work.rs`: `a_van_shows_its_unsent_save_though_a_depot_has_written_it_off`.
 

@@ -25,7 +25,10 @@ a merge goes by what a commit had seen, so the image then replaced a reverted ke
 `an_images_bundle_does_not_replace_a_value_that_a_revert_has_brought_back` and the two after it. The first fix also passed over old saves on a local branch, and
 `and_its_values_beside_an_images_old_saves_on_a_local_branch` failed until that was mended.
 
-**Still open.** The commit may come over a link from a van that took the bundle, or before the original's commit. A depot's own undone merge is not covered either.
+**A depot's own merge** could be undone in the moment before it was integrated, or if that failed, and an image of it asks nobody before it integrates. Such an undo is now refused.
+The test is `a_depot_cannot_undo_a_merge_that_it_has_yet_to_integrate`, in `replica/undo/merges.rs`.
+
+**Still open.** The commit may come over a link from a van that took the bundle, or before the original's commit.
 `checks/open_bugs/image-sends-old-saves-by-bundle.sh` now shows the first, and is expected to fail.
 
 **Not taken.** A rule of merging would cover every route, but every commit would have to name it, and older depots would then merge nothing. Refusing the bundle loses

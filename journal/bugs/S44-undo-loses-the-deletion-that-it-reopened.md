@@ -12,4 +12,7 @@ taken to keep the object, so its deletion counted only at the inner field. There
 
 **Test.** `an_undo_that_reopens_a_conflict_keeps_its_deletion_past_an_edit_of_a_text`, in the model's `rare_meetings_end_right.rs`. Both histories fail without the fix.
 
-**Cost.** None. A put-back that was made while merging by field was off does not name the rule, and merges as before.
+**What the first fix left.** A put-back that was made while merging by field was off did not name the rule, and lost the deletion once that was switched on. Any commit whose put-back reopens a
+conflict with an object among its sides now names it. `an_undo_keeps_its_deletion_though_merging_by_field_was_off_at_the_time` was an expected failure, and passes.
+
+**Cost.** A depot that lacks rule 2 holds such a commit back, also in a fleet that does not merge by field.

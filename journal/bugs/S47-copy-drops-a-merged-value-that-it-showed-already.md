@@ -12,5 +12,13 @@ When the other crew changed its value, the first crew's was gone, with no confli
 **Tests.** `a_raw_copy_joins_a_merged_value_that_another_crew_had_written_too`, in `copies_drop_nothing_on_a_guess.rs`, and
 `a_raw_copy_joins_a_merged_value_that_its_branch_showed_already` in the model, whose history ends without that value on the earlier build.
 
-**Cost.** One more commit for each such merged commit. A disk with no room for a copy of the merged values leaves them out, as it must still send the rest.
-A merged revert that changed no value has nothing to join, and stays only on its local branch.
+**What the first fix left.** A full disk skipped those joins, and a merged revert that changed no value had nothing to join. A value was also dropped if a second merge had made its key a conflict.
+
+- The joins are now made on any disk, and for each side. `a_raw_copy_on_a_full_disk_joins_a_merged_value_that_another_crew_had_written_too` was an expected failure, and passes.
+- No join can stand for such a revert: dropping it and repeating it are both guesses. So the doubt is removed where it arises. A merge into the default branch that brings a revert of
+  other work cannot be undone, as that revert could not have been there, and a copy sends it as it is. `a_raw_copy_does_not_lose_a_merged_revert_under_a_later_write` was an expected failure that asked for
+  a conflict. It now asks for the revert's own result. See also `a_merge_of_a_revert_is_final_unless_it_brings_the_reverted_work_too`.
+
+**Cost.** One more commit for each such merged commit. A copy with no room for the repeated values sends nothing until it has. `undo` stops at a merge of a revert.
+
+**Not taken.** Sending the merged commits and joining the old values beside them. That makes a conflict of every merged key in the usual case, where the original did send them.

@@ -1,12 +1,16 @@
-# S49. An image's bundle removes a confirmed save
+# S49. An image's bundle removed a confirmed save
 
-**Open.** Found by a tester of the fix of S41, in which it is a gap. e7d3cb9 has it too.
+**Found by** a tester of the fix of S41, in which it was a gap. e7d3cb9 has it too.
 
-**How it shows.** A van commits `good`, puts the old value back, is imaged, undoes the put-back and syncs. The image is restored and sends a bundle. `good` is gone for good.
-A revert that was merged from a local branch does the same. So does a plain save, until the next sync, if the image's clock is behind.
+**How it showed.** A van committed `good`, put the old value back, was imaged, undid the put-back and synced. The image was restored and sent a bundle. `good` was gone for good.
+A revert that was merged from a local branch did the same.
 
-**Cause,** by reading. `ordinary_writes` leaves out put-backs and withdrawals, so the depot keeps no side against them. `repeats_saves` compares the two clocks.
+**Cause.** Both the depot's check and the image's own correction passed over put-backs and withdrawals, though those take a value away as a write does.
 
-**The fix left to try.** Let `keep_sides_against` cover marks that have targets.
+**Fix.** Both now go through every write that takes something away. The depot joins what it shows, and the put-back then brings the older value back beside it.
+An image that committed before it learnt what it is joins the value that it took away. A merge that brings a revert of other work [can no longer be undone](S47-copy-drops-a-merged-value-that-it-showed-already.md).
 
-**Test.** `checks/open_bugs/image-bundle-withdraws-a-save.sh` is expected to fail. It shows the first case.
+**Tests.** `an_images_put_back_does_not_remove_the_save_that_its_original_kept`, in `copies_drop_nothing_on_a_guess.rs`, and the simulator's
+`an_image_that_commits_a_put_back_joins_the_value_from_under_it`. The script that showed the bug failed before the fix and passes with it.
+
+**Cost.** The key is a conflict even if the original made the same put-back, when the image commits before it syncs.

@@ -1,11 +1,13 @@
-# S50. By field, a raw copy drops a merged edit that its branch showed already
+# S50. By field, a raw copy dropped a merged edit that its branch showed already
 
-**Open.** Found by a tester of the fix of S47, in which it is a gap. e7d3cb9 passes.
+**Found by** a tester of the fix of S47, in which it was a gap. e7d3cb9 passes.
 
-**How it shows.** Two vans set one field alike, one on a local branch. That van merges the branch and is restored from a raw copy. The other changes the field again, with no conflict.
+**How it showed.** Two vans set one field alike, one on a local branch. That van merged the branch and was restored from a raw copy. The other changed the field again, with no conflict.
 
-**Cause.** `join_repeated_values` asks whether the branch holds the dropped commit's whole record, and another field differs.
+**Cause.** The copy asked whether the branch held the dropped commit's whole record, and another field differed.
 
-**The fix left to try.** By field, join the record that the branch shows if the commit's edit changes nothing in it.
+**Fix.** The copy no longer goes by equal values. For each dropped write that [still stands](S51-copy-brings-back-a-reverted-value.md), it joins the side that carries it. By field that is the merged record.
 
-**Test.** `checks/open_bugs/copy-drops-a-repeated-field.sh` is expected to fail.
+**Tests.** `a_raw_copy_joins_a_merged_field_that_its_branch_showed_already`, in the model's `rare_meetings_end_right.rs`. The script that showed the bug failed before the fix and passes with it.
+
+**Cost.** A joined record is whole, so the next edit of any field that has not seen the join makes a conflict.

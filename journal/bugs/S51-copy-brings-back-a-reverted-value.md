@@ -1,12 +1,16 @@
-# S51. A raw copy brings back a value that its crew had reverted
+# S51. A raw copy brought back a value that its crew had reverted
 
-**Open.** Found by a tester of the fix of S47, which caused it. That fix stays: this is a needless conflict, and S47 was a silent loss.
+**Found by** a tester of the fix of S47, which caused it.
 
-**How it shows.** A van writes a value on a local branch and reverts it there, and another van writes the same. The first merges its branch and is restored from a raw copy.
-After the other write is reverted too, the value is still a side.
+**How it showed.** A van wrote a value on a local branch and reverted it there, and another van wrote the same. The first merged its branch and was restored from a raw copy.
+After the other write was reverted too, the value was still a side.
 
-**Cause.** `join_repeated_values` judges each dropped commit alone.
+**Cause.** The copy judged each dropped commit alone.
 
-**The fix left to try.** Skip a key that a later dropped commit writes or withdraws.
+**Fix.** It joins only for a write that no later dropped commit has withdrawn or replaced.
 
-**Test.** `checks/open_bugs/copy-brings-back-a-reverted-value.sh` is expected to fail.
+**Test.** `but_not_one_that_its_own_crew_had_reverted_or_replaced`, in `copies_drop_nothing_on_a_guess.rs`. The script that showed the bug failed before the fix and passes with it.
+
+**Cost.** None.
+
+**Not taken.** Skipping any key that a later dropped commit touches would lose a write whose successor was reverted.

@@ -47,6 +47,11 @@ pub enum Error {
     MissingChange(CommitId),
     #[error("{0} rests on mainline work that this replica lacks; sync with a depot, then try again")]
     MainlineBehind(String),
+    #[error(
+        "mainline has written off commit {}, whose saves this branch would then hide; sync with a depot, and try again once that has merged it",
+        .0.short()
+    )]
+    WrittenOff(CommitId),
     #[error("this replica's links are paused until it is told to resume")]
     Paused,
     #[error("{0}")]
@@ -136,7 +141,8 @@ impl Error {
             | Error::NotFound { .. }
             | Error::NotRetained(_)
             | Error::MissingChange(_)
-            | Error::MainlineBehind(_) => ErrorKind::NotFound,
+            | Error::MainlineBehind(_)
+            | Error::WrittenOff(_) => ErrorKind::NotFound,
             Error::Exists { .. } | Error::Invalid(_) => ErrorKind::Invalid,
             Error::Refused(
                 Refusal::NotARecoveryKey

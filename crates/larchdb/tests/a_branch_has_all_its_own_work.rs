@@ -6,7 +6,7 @@ mod support;
 use std::sync::Arc;
 
 use larchdb::bundle::Scope;
-use larchdb::{Edit, Environment, KeyRange, Replica, Role};
+use larchdb::{Edit, Environment, Error, KeyRange, Replica, Role};
 use support::*;
 
 fn carry(from: &Replica, scope: &Scope, to: &Replica) {
@@ -68,6 +68,36 @@ fn so_it_does_a_save_that_had_merged_and_it_tags_the_mainline_that_had_it() {
     let branch = home(&van).snapshot().unwrap();
     assert_eq!((text(&branch, &key(0)).unwrap(), branch.conflict_count()), ("newer".into(), 0));
     assert_eq!(branch.root(), main_of(&fleet.depot).root());
+}
+
+#[test]
+fn no_merge_or_revert_hides_such_a_save() {
+    for had_merged in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let (van, other, lost) = (fleet.van("van-1"), fleet.van("van-2"), fleet.join("depot-2", Role::Depot));
+        let earlier = commit_edit(&home(&van), Edit::put("earlier", "x"));
+        [&van, &other, &lost].into_iter().for_each(|van| drop(fleet.sync(van)));
+        let own = commit_edit(&home(&van), Edit::put(key(0), "new"));
+        carry(&van, &Scope::Commits, &lost);
+        if had_merged {
+            carry(&lost, &Scope::Whole, &van);
+        }
+        let draft = van.create_branch("draft", "crew/van-1").unwrap();
+        carry(&lost, &Scope::Whole, &other);
+        home(&other).put("later", "work").unwrap();
+        carry(&other, &Scope::Commits, &fleet.depot);
+        fleet.depot.write_off(&[own]).unwrap();
+        carry(&fleet.depot, &Scope::Whole, &van);
+
+        for (branch, source) in itertools::iproduct!([home(&van), draft], ["main", "crew/van-2"]) {
+            assert!(matches!(branch.merge(source), Err(Error::WrittenOff(id)) if id == own));
+        }
+        let reverted = home(&van).revert(&earlier.short()).unwrap();
+        assert_eq!([&key(0), "earlier"].map(|key| text(&reverted, key)), [Some("new".into()), None]);
+        fleet.sync(&van);
+        let merged = van.branch("draft").unwrap().merge("main").unwrap();
+        assert_eq!([&key(0), "later"].map(|key| text(&merged, key).unwrap()), ["new", "work"]);
+    }
 }
 
 #[test]

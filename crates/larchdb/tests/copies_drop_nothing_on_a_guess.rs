@@ -447,6 +447,73 @@ fn a_raw_copy_joins_a_merged_value_that_another_crew_had_written_too() {
     assert_eq!(sides(&fleet.depot, "main", &key(0)), ["other", "same"]);
 }
 
+#[test]
+fn and_one_that_a_second_merge_has_made_a_side() {
+    let fleet = Fleet::with_keys(1);
+    let (van, neighbour) = (fleet.van("van-1"), fleet.van("van-2"));
+    for value in ["same", "second"] {
+        van.create_branch(value, "main").unwrap().put(key(0), value).unwrap();
+    }
+    save_and_sync(&fleet, &neighbour, &key(0), Some("same"));
+    fleet.sync(&van);
+    ["same", "second"].into_iter().for_each(|branch| drop(home(&van).merge(branch).unwrap()));
+    fleet.sync(&raw_copy(&van));
+    save_and_sync(&fleet, &neighbour, &key(0), Some("other"));
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["other", "same", "second"]);
+}
+
+#[test]
+fn but_not_one_that_its_own_crew_had_reverted_or_replaced() {
+    for reverts in [true, false] {
+        let fleet = Fleet::with_keys(1);
+        let (van, neighbour) = (fleet.van("van-1"), fleet.van("van-2"));
+        let trial = van.create_branch("trial", "main").unwrap();
+        let own = commit_edit(&trial, Edit::put(key(0), "wrong"));
+        if reverts { trial.revert(&own.short()) } else { trial.put(key(0), "right") }.unwrap();
+        let other = commit_edit(&home(&neighbour), Edit::put(key(0), "wrong"));
+        [&neighbour, &van].into_iter().for_each(|van| drop(fleet.sync(van)));
+        home(&van).merge("trial").unwrap();
+        fleet.sync(&raw_copy(&van));
+        home(&fleet.depot).revert(&other.short()).unwrap();
+        let left = sides(&fleet.depot, "main", &key(0));
+        assert_eq!(left, if reverts { &["value 0"][..] } else { &["right", "value 0"] });
+    }
+}
+
+#[test]
+fn a_merge_of_a_revert_is_final_unless_it_brings_the_reverted_work_too() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    let good = commit_edit(&home(&van), Edit::put(key(0), "good"));
+    let trial = van.create_branch("trial", "crew/van-1").unwrap();
+    trial.revert(&commit_edit(&trial, Edit::put("typo", "x")).short()).unwrap();
+    home(&van).merge("trial").unwrap();
+    home(&van).undo().unwrap();
+
+    trial.revert(&good.short()).unwrap();
+    home(&van).merge("trial").unwrap();
+    assert!(home(&van).undo().unwrap_err().to_string().contains("brought a revert"));
+    fleet.sync(&raw_copy(&van));
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["value 0"]);
+}
+
+#[test]
+fn an_images_put_back_does_not_remove_the_save_that_its_original_kept() {
+    for deliver in DELIVERIES {
+        let fleet = Fleet::with_keys(1);
+        let (original, take_image) = imaged(&fleet, Role::Van);
+        commit_edit(&home(&original), Edit::put(key(0), "good"));
+        home(&original).put(key(0), "value 0").unwrap();
+        let image = take_image();
+        home(&original).undo().unwrap();
+        fleet.sync(&original);
+        deliver(&fleet, &image);
+        assert_eq!(sides(&fleet.depot, "main", &key(0)), ["good", "value 0"]);
+        fleet.sync(&image);
+        assert_eq!(sides(&fleet.depot, "main", &key(0)), ["good", "value 0"]);
+    }
+}
+
 /// Expected to fail. The depot's join of the value is a write of its own.
 #[test]
 #[should_panic(expected = "a reverted value stands")]
@@ -495,9 +562,7 @@ fn and_its_values_beside_an_images_old_saves_on_a_local_branch() {
     assert_eq!(sides(&fleet.depot, "main", "typo"), ["-", "x"]);
 }
 
-/// Expected to fail.
 #[test]
-#[should_panic(expected = "the merged value is gone")]
 fn a_raw_copy_on_a_full_disk_joins_a_merged_value_that_another_crew_had_written_too() {
     let (fleet, disk) = (Fleet::with_keys(1), MemoryDisk::new());
     let (van, neighbour) = (fleet.van_on("van-1", &disk), fleet.van("van-2"));

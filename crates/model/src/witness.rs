@@ -193,7 +193,8 @@ impl Witness {
                 if view.entry.summary.message == JOINING_REPEATS {
                     (shown, written) = (written, Sides::from(&new));
                     let mut writes = merged.iter().flat_map(|&id| self.oracle.writes_of(id));
-                    let is_due = writes.any(|it| it.key == key && it.written.0.is_superset(&written.0));
+                    let is_due =
+                        writes.any(|it| it.key == key && written.0.iter().all(|side| it.is_in(side, grain)));
                     Fault::FalseConflict.unless(is_due && shown.0.is_superset(&written.0), || {
                         format!("a copy joined {written} of its own accord")
                     })?;

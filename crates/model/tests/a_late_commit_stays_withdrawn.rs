@@ -8,7 +8,7 @@ use support::ends;
 const TWO_WRITES: &str = "d1 put k -; v1 set k B; v1 sync d3; v1 set k C";
 const WRITTEN_OFF: &str = "v1 send d1; d1 write-off; v1 load d1";
 
-/// The branch waits for its own commits, and shows `B`. Once it has merged the mainline that lacks them, it shows the
+/// The branch waits for its own commits, and shows `B`. Another van, on the mainline that lacks them, shows the
 /// depot's deletion. A write replaces the one that it was shown, and the other is a side.
 #[track_caller]
 fn leaves_the_hidden_write(taken_back: &str) {
@@ -17,7 +17,8 @@ fn leaves_the_hidden_write(taken_back: &str) {
     let played = play(&probe.parse().expect("it is well formed"), true);
     assert_eq!((played.violation, played.steps.last()), (None, Some(&("set", false))));
     ends("k=-|D", &format!("{TWO_WRITES}; {taken_back}; {WRITTEN_OFF}; v1 set k D"));
-    ends("k=B|D", &format!("{TWO_WRITES}; {taken_back}; {WRITTEN_OFF}; v1 merge main; v1 set k D"));
+    ends("k=-|D", &format!("{TWO_WRITES}; {taken_back}; {WRITTEN_OFF}; v1 merge main; v1 set k D"));
+    ends("k=B|D", &format!("{TWO_WRITES}; {taken_back}; {WRITTEN_OFF}; v2 load d1; v2 set k D"));
 }
 
 #[test]

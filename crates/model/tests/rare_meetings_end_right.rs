@@ -43,11 +43,8 @@ fn a_rewritten_row_conflicts_with_a_deletion_though_an_older_export_lacks_it() {
 fn a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work() {
     let resolved =
         "fields; v2 set j C..; v1 put j ..q; v2 send d1; v2 set j ..q; v2 sync d2; v1 sync d2; v1 set j ..q";
-    ends(
-        "j=-|Axq",
-        &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v1 load d1; v1 merge main; v1 set j -"),
-    );
-    // Without that merge the branch waits for its own commit, and so shows the value that had replaced `Axq`.
+    ends("j=-|Axq", &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v3 load d1; v3 set j -"));
+    // The branch of its author waits for the written-off commit, and so shows the value that had replaced `Axq`.
     ends("j=-", &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v1 load d1; v1 set j -"));
     let disputed = "fields; v1 set k .y.; d2 set k Byp; v1 sync d2; d2 set k .._; v1 set k ..q; v1 load d2";
     ends("k=Cy_|Cyq", &format!("{disputed}; v1 send d1; d1 write-off; v1 revert 3; d1 set k C.."));
@@ -212,7 +209,7 @@ fn a_van_whose_twin_has_sent_its_local_commit_doubts_the_saves_that_it_has_then(
 #[test]
 fn a_late_creation_of_which_no_field_is_left_does_not_dispute_a_deletion() {
     let edited = "fields; v1 set j .~~; v1 sync d3; v1 set j C..; v1 send d2; d2 write-off";
-    ends("j=-", &format!("{edited}; v1 load d2; v1 merge main; v1 set j -"));
+    ends("j=-", &format!("{edited}; v2 load d2; v2 set j -"));
 }
 
 #[test]
@@ -275,9 +272,7 @@ fn a_reverted_creation_stays_under_an_edit_that_follows_a_written_off_one() {
     ends("k=Axp", &format!("{resolved}; {reverted}; {edited}"));
 }
 
-/// Expected to fail, since such an undo does not name rule 2.
 #[test]
-#[should_panic(expected = "k=Ayp|A~~, which lacks -")]
 fn an_undo_keeps_its_deletion_though_merging_by_field_was_off_at_the_time() {
     let remade = "fields; v1 set k .y.; d2 set k -; d2 integrate; d2 set k A..; v1 sync d2; v1 revert 1";
     let resolved = "v1 set k .~~; d2 set k T; v1 send d1; d1 write-off";
@@ -285,10 +280,16 @@ fn an_undo_keeps_its_deletion_though_merging_by_field_was_off_at_the_time() {
     ends("k=-|Ayp|A~~", &format!("{remade}; {resolved}; {undone}; v1 set k .y.; d1 set k .~~"));
 }
 
-/// Expected to fail. The revert changed no value, so the copy drops it and joins nothing.
 #[test]
-#[should_panic(expected = "left: \"k=B\"")]
 fn a_raw_copy_does_not_lose_a_merged_revert_under_a_later_write() {
     let merged = "v1 set k B; v1 commit; v1 set k C; v1 sync d1; v1/t revert 1; v1 merge t";
-    ends("k=A|B", &format!("{merged}; v1 image; v1 restore; v1 sync d1; d1 revert 0"));
+    ends("k=A", &format!("{merged}; v1 image; v1 restore; v1 sync d1; d1 revert 0"));
+    // The original cannot undo such a merge, so the copy need not doubt it.
+    ends("k=A", &format!("{merged}; v1 undo; v1 sync d1; d1 revert 0"));
+}
+
+#[test]
+fn a_raw_copy_joins_a_merged_field_that_its_branch_showed_already() {
+    let merged = "fields; v1/t set k B..; d1 set k By.; v1 sync d1; v1 merge t";
+    ends("k=Byp|Cyp", &format!("{merged}; v1 image; v1 restore; d1 set k C.."));
 }

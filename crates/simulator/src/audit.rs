@@ -20,6 +20,7 @@ const WRITE_OFF: &str = "Write off lost commits";
 const JOINING_REPEATS: &str = "Values that a merge on a copy of the replica had repeated";
 const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
 const KEEPING: &str = "Values kept beside ";
+const UNCOVERING: &str = "Values from under ";
 const CANCELLED: &str = "Saves that cancelled out";
 const RESTATING: &str = "Provisional values that were saved as they stood";
 
@@ -215,6 +216,9 @@ fn read_made(replica: &Replica, id: CommitId, is_copy: bool) -> Checked<Made> {
         _ if is_copy && message == JOINING_REPEATS => Purpose::Repeats(written()?),
         _ if is_copy && message == JOINING_MERGES => Purpose::JoinsMerges(written()?),
         _ if message.starts_with(KEEPING) && replica.role() == Role::Depot => Purpose::Keeps(written()?),
+        _ if let Some((stale, _)) = message.strip_prefix(UNCOVERING).and_then(|it| it.split_once(',')) => {
+            Purpose::Uncovers(replica.show(stale)?.entry.id, written()?)
+        }
         _ if message == RESTATING => Purpose::Restates(written()?),
         _ if message == CANCELLED => Purpose::CancelsOut,
         _ if message == WRITE_OFF => Purpose::WritesOff,

@@ -43,6 +43,24 @@ fn an_image_that_commits_first_turns_its_stale_writes_into_sides() {
 }
 
 #[test]
+fn an_image_that_commits_a_put_back_joins_the_value_from_under_it() {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..6,
+        "from under an image's commit",
+        async |world, _| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 5.0, |it| it.commit(1, "key", "a")).await;
+            let edits = vec![Edit::delete("key")];
+            then(world, 5.0, |it| (it.save(1, "crew/van-1", edits).unwrap(), it.back_up(1))).await;
+            then(world, 10.0, |it| (it.commit(1, "key", "a"), it.sync(1, 0))).await;
+            then(world, 30.0, |it| it.restore(1)).await;
+            then(world, 10.0, |it| (it.commit(1, "later", "c"), it.sync(1, 0))).await;
+        },
+    );
+}
+
+#[test]
 fn a_depot_doubts_the_old_saves_that_an_image_sends_in_a_bundle() {
     rehearse(
         || fleet(1, 1, 0),

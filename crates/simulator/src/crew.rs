@@ -263,6 +263,7 @@ fn is_fair_refusal(task: Task, error: &Error) -> bool {
         (Task::Undo | Task::Revert | Task::Pick, Error::Invalid(_))
             | (Task::Revert | Task::Pick, Error::NotRetained(_))
             | (Task::MergeCrew, Error::MainlineBehind(_) | Error::MissingChange(_))
+            | (Task::MergeLocal | Task::MergeCrew | Task::MergeMain | Task::Revert, Error::WrittenOff(_))
     )
 }
 

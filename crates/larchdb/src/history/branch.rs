@@ -8,8 +8,8 @@ use larch_trust::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::change::Measured;
-use super::rules::OwnBases;
-use super::settle::Act;
+use super::rules::{CurrentSides, OwnBases};
+use super::settle::{Act, may_be_object};
 use super::sight::Sight;
 use super::version::write_near;
 use super::{
@@ -80,7 +80,10 @@ impl BranchHead {
         merges_fields: bool,
         (Measured { change, counts, bulk }, marks): (Measured, Tree),
     ) -> Result<HeldCommit> {
-        let (ledger, rules) = (self.mainline.ledger, Rules::usual(merges_fields));
+        let (ledger, mut rules) = (self.mainline.ledger, Rules::usual(merges_fields));
+        if !merges_fields && reopens_a_record(session, change, marks)? {
+            rules = rules.with(&CurrentSides);
+        }
         let commit = Commit {
             height: ledger.next_height(session, &self.tips)?,
             mainline: self.mainline.id(),
@@ -153,6 +156,23 @@ fn gives_a_base(nodes: &dyn Nodes, Change { before, after }: Change, marks: Tree
         let (old, mark) = (before.state(nodes, &key)?, Mark::of(nodes, marks, &key)?);
         let act = Act::draft("", Some(Update { key, old, new: after.conflict(nodes, &entry)? }), mark);
         if (Act { may_give_a_base: true, ..act }).own_base().is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether a commit puts back a conflict with a record among its sides. That needs [`CurrentSides`] once the fleet
+/// merges by field, even if it does not yet.
+fn reopens_a_record(nodes: &dyn Nodes, Change { before, after }: Change, marks: Tree) -> Result<bool> {
+    if marks.is_empty() {
+        return Ok(false);
+    }
+    for difference in before.conflicts.diff(nodes, after.conflicts, KeyRange::ALL) {
+        let Difference { key, new: Some(entry), .. } = difference? else { continue };
+        if matches!(Mark::of(nodes, marks, &key)?, Some(Mark::PutBack(_)))
+            && after.conflict(nodes, &entry)?.values().flatten().any(|value| may_be_object(value))
+        {
             return Ok(true);
         }
     }

@@ -35,7 +35,7 @@ impl Rule for SoundRecords {
     const TAG: u32 = 1;
 }
 
-/// Rule 2, which every commit that merges by field names too:
+/// Rule 2, which every commit that merges by field names too, as does any that puts back a conflict of records:
 ///
 /// - Where several fields are in dispute, a side has one of the latest values in each.
 /// - A key that is marked [`Restate`](super::Mark::Restate) also has the fields written that its branch guessed wrongly.

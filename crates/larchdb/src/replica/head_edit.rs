@@ -370,6 +370,11 @@ impl<'a> HeadEdit<'a> {
         if self.own_commit_written_off_by(mainline)?.is_some() { Ok(()) } else { self.join(mainline, tips) }
     }
 
+    /// A command that needs `mainline` is refused for as long as [`follow`](HeadEdit::follow) would wait.
+    pub(super) fn require_own_work_on(&self, mainline: Mainline) -> Result<()> {
+        self.own_commit_written_off_by(mainline)?.map_or(Ok(()), |id| Err(Error::WrittenOff(id)))
+    }
+
     /// The pending commits that the branch would reach only by way of one that `mainline` has written off.
     fn own_commits_behind_write_offs(&self, mainline: Mainline) -> Result<Vec<CommitId>> {
         let (session, mut behind) = (&self.session, Vec::new());

@@ -40,33 +40,37 @@ impl HeadEdit<'_> {
     }
 
     /// Turns the commit's ordinary writes into joins, where the branch, which has no saves, still shows them.
+    /// A put-back is final, so there it joins the value that was taken back.
     pub(super) fn rejoin(&mut self, id: CommitId) -> Result<()> {
         STALE_COMMITS.remove(&mut self.batch, &id);
         let session = self.session.clone();
         if !tables::COMMITS.has(&session, &id)? || was_doubted_at_a_depot(&session, id)? {
             return Ok(());
         }
-        let stale = held(&session, id)?;
-        let stands = |update: Update| {
-            let is_shown = self.head.sealed.state(&session, &update.key)?.holds(&update.new.value().cloned());
-            Ok(is_shown.then_some(update))
+        let (stale, shown) = (held(&session, id)?, self.head.sealed);
+        let taken_back = |(Update { key, old, new }, is_put_back): (Update, bool)| {
+            let is_gone = is_put_back && shown.state(&session, &key)?.reads_like(&new);
+            Ok(is_gone.then_some(Update { key, old: new, new: old }))
         };
-        let standing = ordinary_writes(&session, &stale).map(|update| update.and_then(stands)).flatten_ok();
-        let (mut change, mut withdrawals, mut joins) = (Change::default(), Tree::EMPTY, Tree::EMPTY);
-        for batch in batches(standing, Update::weight) {
-            let batch = batch?;
-            let marked = |mark: Mark| batch.iter().map(move |update| (update.key.clone(), mark.clone()));
-            withdrawals = Mark::add(&session, withdrawals, marked(Mark::Withdraw(vec![id])))?;
-            joins = Mark::add(&session, joins, marked(Mark::Join))?;
-            change = change.with(&session, &batch)?;
-        }
-        if joins.is_empty() {
+        let taken_back = removals(&session, &stale).map(|it| it.and_then(taken_back)).flatten_ok();
+        self.commit_joins(
+            &format!("Values from under {}, which may be from before a restore", id.short()),
+            taken_back,
+        )?;
+
+        let stands = |(update, is_put_back): (Update, bool)| {
+            let is_shown = shown.state(&session, &update.key)?.holds(&update.new.value().cloned());
+            Ok((is_shown && !is_put_back).then_some(update))
+        };
+        let standing = || removals(&session, &stale).map(|it| it.and_then(stands)).flatten_ok();
+        let marked = standing().map_ok(|update| (update.key, Mark::Withdraw(vec![id])));
+        let withdrawals = marked.process_results(|marked| Mark::add(&session, Tree::EMPTY, marked))??;
+        if withdrawals.is_empty() {
             return Ok(());
         }
-        // The joins come first, so that no mainline is ever without the values.
         let message = format!("Saves of {} that may be from before a restore", id.short());
-        let change = Measured { change, counts: change.counts(&session)?, bulk: false };
-        self.commit_measured(&message, Vec::new(), change, joins)?;
+        // The joins come first, so that no mainline is ever without the values.
+        self.commit_joins(&message, standing())?;
         self.head.working = self.version_with(withdrawals)?;
         self.commit_marked(&message, Vec::new(), withdrawals).map(drop)
     }
@@ -77,11 +81,11 @@ impl HeadEdit<'_> {
         self.seal("")?;
         let (session, shown) = (self.session.clone(), self.head.sealed);
         // A join replaces nothing, so any other value will do as its old state.
-        let kept = |Update { key, new: old, .. }| {
+        let kept = |(Update { key, new: old, .. }, _)| {
             let new = shown.state(&session, &key)?;
             Ok((!new.reads_like(&old)).then_some(Update { key, old, new }))
         };
-        let kept = ordinary_writes(&session, doubted).map(|update| update.and_then(kept)).flatten_ok();
+        let kept = removals(&session, doubted).map(|update| update.and_then(kept)).flatten_ok();
         self.commit_joins(&kept_beside(doubted.id), kept)
     }
 
@@ -117,11 +121,12 @@ fn was_doubted_at_a_depot(session: &Session, id: CommitId) -> Result<bool> {
     })
 }
 
-/// The commit's writes that replace what their branch showed.
-fn ordinary_writes(session: &Session, held: &HeldCommit) -> impl Iterator<Item = Result<Update>> {
-    let if_ordinary = |update: Update| {
-        let is_marked = Mark::of(session, held.marks, &update.key)?.is_some_and(|it| it.depends_on_others());
-        Ok((!is_marked && !update.new.is_conflict()).then_some(update))
+/// The commit's writes that take away what their branch showed. The flag marks those that withdraw it.
+fn removals(session: &Session, held: &HeldCommit) -> impl Iterator<Item = Result<(Update, bool)>> {
+    let if_removal = |update: Update| {
+        let mark = Mark::of(session, held.marks, &update.key)?.filter(Mark::depends_on_others);
+        let withdraws = mark.as_ref().is_some_and(|mark| !mark.targets().is_empty());
+        Ok((withdraws || mark.is_none() && !update.new.is_conflict()).then_some((update, withdraws)))
     };
-    held.change.updates(session).map(move |update| update.and_then(if_ordinary)).flatten_ok()
+    held.change.updates(session).map(move |update| update.and_then(if_removal)).flatten_ok()
 }

@@ -3,13 +3,16 @@
 //! An undone merge leaves no trace of its commits, so a copy that sent them would overwrite what the crew went back to.
 //! A copy joins their values instead. No peer gets them until it has said whether this replica is a disk image.
 
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 
 use super::undo::merges::Unsent;
 use super::{HeadEdit, Replica, current, held};
 use crate::Result;
-use crate::history::{BranchHead, Change, CommitId, HeldCommit, Mark, Update, tables};
+use crate::history::{BranchHead, Change, CommitId, HeldCommit, Mark, Sight, State, Update, tables};
 use crate::tables::{DOUBTED_MERGES, SAVE_TIMES, UNDID_A_MERGE};
 
 impl Replica {
@@ -72,33 +75,68 @@ impl HeadEdit<'_> {
         }
         let visible = Change { before: self.head.sealed, after: merged.sealed };
         self.seal_as_joins("A merge that was found on a copy of the replica")?;
-        for id in doubted.into_iter().filter(|id| !pending.contains(id)) {
-            self.join_repeated_values(&held(&session, id)?, visible)?;
+        let dropped = doubted.into_iter().filter(|id| !pending.contains(id));
+        let dropped: Vec<_> = dropped.map(|id| held(&session, id)).try_collect()?;
+        for (at, commit) in dropped.iter().enumerate() {
+            let repeated = repeated_values(&session, commit, &dropped[at + 1..], visible);
+            self.commit_joins("Values that a merge on a copy of the replica had repeated", repeated)?;
         }
         let saves = Change { before: merged.sealed, after: merged.working }.updates(&session);
         let states = saves.map(|update| update.map(|update| (update.key, update.new)));
         self.head.working = self.head.sealed.apply(&session, states)?;
         Ok(())
     }
+}
 
-    /// Joins the `dropped` commit's values that the branch shows without it too. Whoever wrote them there may yet change
-    /// or revert them, and this crew's write must then stay.
-    fn join_repeated_values(&mut self, dropped: &HeldCommit, visible: Change) -> Result<()> {
-        // A full disk has no room for a second copy of them, and must still send the rest.
-        if !self.may_copy_saves {
-            return Ok(());
+/// The values that carry the `dropped` commit's standing writes, and that the branch shows without it too. Whoever
+/// wrote them there may yet change or revert them, and this crew's write must then stay.
+fn repeated_values(
+    session: &Session,
+    dropped: &HeldCommit,
+    later: &[HeldCommit],
+    visible: Change,
+) -> impl Iterator<Item = Result<Update>> {
+    let sight = Sight::new(session, &[]);
+    let if_repeated = move |Update { key, old, new }| {
+        let (without, with) = (visible.before.state(session, &key)?, visible.after.state(session, &key)?);
+        if !with.is_conflict() && !with.reads_like(&without) {
+            return Ok(None);
         }
-        let session = self.session.clone();
-        let if_repeated = |update: Update| {
-            let (key, shown) = (&update.key, visible.after.state(&session, &update.key)?);
-            let is_repeated = !update.new.is_conflict()
-                && shown.holds(&update.new.value().cloned())
-                && shown.reads_like(&visible.before.state(&session, key)?)
-                && Mark::of(&session, dropped.marks, key)?.is_none_or(|mark| mark.targets().is_empty());
-            Ok(is_repeated.then_some(update))
-        };
-        let repeated =
-            dropped.change.updates(&session).map(|update| update.and_then(if_repeated)).flatten_ok();
-        self.commit_joins("Values that a merge on a copy of the replica had repeated", repeated)
+        let is_written = |value| new.holds(value) && !(new.is_conflict() && old.holds(value));
+        let (all, name) = (with.sides(None), dropped.id.short());
+        let mut sides =
+            all.iter().filter(|it| is_written(&it.value) || it.commits.contains(&name)).collect_vec();
+        // By field, an edit that nobody disputes is in every side, among other crews' fields.
+        if sides.is_empty() {
+            sides.extend(all.last());
+        }
+        sides.retain(|side| without.holds(&side.value));
+        if sides.is_empty() || !stands(&sight, &key, dropped, later)? {
+            return Ok(None);
+        }
+        let new = State::from_sides(sides.into_iter().cloned());
+        Ok((!new.reads_like(&old)).then_some(Update { key, old, new }))
+    };
+    dropped.change.updates(session).map(move |update| update.and_then(&if_repeated)).flatten_ok()
+}
+
+/// Whether `commit` gives `key` a value, and none of the `later` ones has withdrawn or replaced that.
+fn stands(sight: &Sight, key: &Bytes, commit: &HeldCommit, later: &[HeldCommit]) -> Result<bool> {
+    let mark = |held: &HeldCommit| Mark::of(sight.session, held.marks, key);
+    if mark(commit)?.is_some_and(|mark| !mark.targets().is_empty()) {
+        return Ok(false);
     }
+    let mut withdrawn = BTreeSet::new();
+    for other in later.iter().rev() {
+        if let Some(mark) = mark(other)?.filter(Mark::depends_on_others) {
+            withdrawn.extend(mark.targets().iter().copied());
+        } else if !withdrawn.contains(&other.id)
+            && other.change.touches(sight.session, std::slice::from_ref(key))? == [true]
+            && !other.change.after.state(sight.session, key)?.is_conflict()
+            && sight.saw(other.id, commit.id)?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(!withdrawn.contains(&commit.id))
 }

@@ -16,7 +16,8 @@ use entry::Entry;
 use larchdb::{Bytes, CommitId};
 pub use repeat::repeat;
 
-use crate::{Fault, Sides, Violation};
+use crate::value::FIELDS;
+use crate::{Fault, Sides, Value, Violation};
 
 /// A set of commits.
 pub type Commits = BTreeSet<CommitId>;
@@ -72,6 +73,17 @@ pub struct Deed {
     pub shown: Sides,
     /// What the crew wrote, or went back to. A revert writes nothing.
     pub written: Sides,
+}
+
+impl Deed {
+    /// Whether `value` is one that it wrote or, by field, a record with a field that it changed.
+    pub fn is_in(&self, value: &Value, grain: Grain) -> bool {
+        let has_its_field = |field| {
+            let written = self.written.field(field);
+            written != self.shown.field(field) && written.0.contains(&value.field(field))
+        };
+        self.written.0.contains(value) || grain != Grain::Whole && (0..FIELDS).any(has_its_field)
+    }
 }
 
 /// Whether the fleet merged by field, as far as a commit's author knew.

@@ -55,6 +55,8 @@ pub enum Purpose {
     Rejoins(CommitId, Contents),
     /// Its next commit withdraws the stale one's writes to the same keys.
     Withdraws(CommitId),
+    /// Joins these values, which an image's commit has taken away.
+    Uncovers(CommitId, Contents),
     /// A depot joins these values of its own, before it takes a disk image's commit from a bundle.
     Keeps(Contents),
     /// A copy joins these values of the merged commits that it has dropped, though it shows them without those.
@@ -285,6 +287,22 @@ impl BranchModel {
                             .any(|it| it.key == key && it.written.0.contains(value))
                     })?
                 }
+                Purpose::Uncovers(stale, values) => {
+                    trace::note("work: the values from under an image's commit are joined", "");
+                    let writes =
+                        history.oracle.writes_of(*stale).filter(|_| is_forked(history, stale)).collect_vec();
+                    let is_due = |key: &Bytes, value| {
+                        writes.iter().any(|it| it.key == key && it.shown.0.contains(value))
+                    };
+                    let join = |(key, written): (&Bytes, &Sides)| {
+                        let shown = sides(&shown, key).clone();
+                        Deed { key: key.clone(), intent: Intent::Join, shown, written: written.clone() }
+                    };
+                    let are_due = values.iter().all(|(key, sides)| sides.0.iter().all(|it| is_due(key, it)));
+                    Check::SavesSurvive
+                        .require(are_due, || format!("it joined a value that {stale:?} never showed"))?;
+                    values.iter().map(join).collect()
+                }
                 Purpose::Keeps(values) => {
                     trace::note("work: a depot keeps its values beside an image's", "");
                     let coming =
@@ -298,7 +316,7 @@ impl BranchModel {
                         history.commits.iter().filter(|(id, it)| it.author == author && !now.contains(id));
                     let writes = dropped.flat_map(|(&id, _)| history.oracle.writes_of(id)).collect_vec();
                     joins(values, &shown, |key, value| {
-                        writes.iter().any(|it| it.key == key && it.written.0.contains(value))
+                        writes.iter().any(|it| it.key == key && it.is_in(value, history.grain))
                     })?
                 }
                 Purpose::Withdraws(stale) => {

@@ -40,11 +40,15 @@ impl HeadEdit<'_> {
         let target = self.retained(target)?;
         // A serving van lets its branch lag behind mainline for a moment.
         let newest = current(&self.session)?.mainline;
-        if self.is_home() && newest.ledger.has_merged(&self.session, target.id)? {
-            self.join(newest, &[])?;
+        let needs_newest = self.is_home() && newest.ledger.has_merged(&self.session, target.id)?;
+        if needs_newest {
+            self.follow(newest, &[])?;
         }
         let is_merged = self.head.mainline.ledger.has_merged(&self.session, target.id)?;
         if !is_merged && !self.pending()?.contains(&target.id) {
+            if needs_newest {
+                self.require_own_work_on(newest)?;
+            }
             return Err(Error::Invalid(format!(
                 "commit {} is not on {}; if it was cherry-picked, revert the commit that holds the pick",
                 target.id.short(),

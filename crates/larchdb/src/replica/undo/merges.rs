@@ -5,14 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::Tree;
+use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{Form, Place, append, clear, prefix, refusal};
-use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Stored, Version, tables};
-use crate::replica::{HeadEdit, commit_if_any, current};
+use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Mark, Stored, Version, tables};
+use crate::replica::{HeadEdit, commit_if_any, current, held};
 use crate::tables::{MERGES, UNDID_A_MERGE};
 use crate::{Error, Replica, Result};
 
@@ -86,6 +87,7 @@ impl HeadEdit<'_> {
         if mainline == self.head.mainline && tips.is_empty() {
             return Ok(());
         }
+        self.require_own_work_on(mainline)?;
         self.seal_all()?;
         let (before, pending_before) = (self.head.clone(), self.pending()?);
         self.join(mainline, tips)?;
@@ -100,6 +102,7 @@ impl HeadEdit<'_> {
             shared.extend((!tables::INBOX.has(&self.session, id)?).then_some(*id));
         }
         let (place, time) = ((self.name.clone(), self.head.moves), self.replica.now());
+        let is_final = self.is_final(&shared)?;
         let merge = Merge {
             time,
             mainline_before: before.mainline,
@@ -109,9 +112,32 @@ impl HeadEdit<'_> {
             gained,
             shared,
         };
-        MERGES.set(&mut self.batch, &place, &merge);
+        if is_final {
+            bar_merges(&mut self.batch, &self.session, &self.name)?;
+        } else {
+            MERGES.set(&mut self.batch, &place, &merge);
+        }
         append(self, Form::Merge(newest), Change::default());
         Ok(())
+    }
+
+    /// Whether no copy of the replica could safely doubt a merge of the ascending `shared` commits, so that it must not
+    /// be undone. A depot asks no peer before it merges them, and no join can stand for a revert of other work.
+    fn is_final(&self, shared: &[CommitId]) -> Result<bool> {
+        if self.replica.is_depot() {
+            return Ok(!shared.is_empty());
+        }
+        let reverts_other_work = |(_, mark): (_, Bytes)| match Mark::read(&mark) {
+            Mark::Withdraw(targets) => targets.iter().any(|id| shared.binary_search(id).is_err()),
+            _ => false,
+        };
+        for &id in shared {
+            let marks = held(&self.session, id)?.marks.range(&self.session, KeyRange::ALL);
+            if marks.process_results(|mut marks| marks.any(reverts_other_work))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -122,7 +148,9 @@ pub(super) fn undo(edit: &mut HeadEdit, place: &Place, newest: CommitId) -> Resu
         return refuse("is in mainline already");
     }
     let Some(merge) = MERGES.get(&session, place)? else {
-        return refuse("cannot be undone, since its commits may have been sent or the branch has moved on");
+        return refuse(
+            "cannot be undone, since it brought a revert, its commits may have been sent or the branch has moved on",
+        );
     };
     if merge.after != ancestry(&edit.head) || edit.head.has_saves() {
         return refuse("cannot be undone, since the branch has committed or moved to another mainline");
@@ -205,5 +233,27 @@ pub(super) fn drop_spent(replica: &Replica, oldest: u64) -> Result<()> {
         // The rest can wait for the next collection.
         Err(Error::Store(larch_store::Error::Changed { .. })) => Ok(()),
         dropped => dropped,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Replica;
+    use crate::replica::HeadEdit;
+
+    /// A disk image that was taken now would merge the commit at its next `integrate`.
+    #[test]
+    fn a_depot_cannot_undo_a_merge_that_it_has_yet_to_integrate() {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+        let trial = depot.create_branch("trial", "main").unwrap();
+        trial.put("k", "tried").unwrap();
+        let commit = trial.commit("").unwrap().unwrap();
+        let mut edit = HeadEdit::begin(&depot, "main").unwrap();
+        edit.merge(edit.head.mainline, &[commit]).unwrap();
+        edit.finish().unwrap();
+
+        let refusal = depot.branch("main").unwrap().undo().unwrap_err().to_string();
+        assert!(refusal.ends_with(&format!("revert {}", commit.short())), "{refusal}");
     }
 }
