@@ -1,9 +1,13 @@
 //! A cut costs less than one piece.
 
+use std::time::Duration;
+
 use larch_store::{Access, Disk, MemoryDisk};
+use larch_transfer::parcels::PIECE;
+use tokio::time::timeout;
 
 use crate::rig::wire::Way;
-use crate::rig::{MB, Replica};
+use crate::rig::{MB, Replica, links};
 
 #[tokio::test(start_paused = true)]
 async fn a_download_cut_every_200_kb_costs_little_more() {
@@ -119,4 +123,21 @@ async fn a_link_on_which_one_piece_takes_minutes_still_delivers() {
     van.swarm.fetch(parcel, "depot").await.unwrap();
     van.assert_holds(parcel);
     assert!(down.carried() < 1_200_000, "{}", down.carried());
+}
+
+/// Pushed pieces come as notices, which a busy replica may not hear before the link is cut.
+#[tokio::test(start_paused = true)]
+async fn nothing_is_fetched_that_an_unheard_push_would_waste() {
+    let (depot, van) = (Replica::new("depot"), Replica::new("van"));
+    let parcel = depot.put(MB, 1);
+    let (mut near, far) = links(Way::new(100.0, 1), Way::new(100.0, 1), 1).await;
+    depot.swarm.push(&depot.attach("van", far), parcel);
+    van.swarm.add_peer("depot", true, near.caller.clone());
+    van.swarm.answer(&near.caller, near.incoming.recv().await.unwrap()).await;
+    timeout(Duration::from_secs(1), van.swarm.fetch(parcel, "depot")).await.unwrap_err();
+    near.caller.close();
+    van.swarm.put_away().await;
+    let held: u64 = van.shelf.held_bytes().unwrap().iter().map(|it| it.1).sum();
+    let wasted = near.caller.traffic().received - held;
+    assert!(wasted < 2 * PIECE as u64, "{wasted} bytes");
 }

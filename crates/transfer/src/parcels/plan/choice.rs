@@ -176,8 +176,9 @@ impl Plan {
         let (Some(peer), Some(want)) = (self.peers.get_mut(&id), self.wants.get_mut(&turn)) else {
             return false;
         };
-        let parent_coming =
-            |(parent, _)| peer.asks.contains_key(&(turn, parent)) || want.checking.contains(parent);
+        let parent_coming = |(parent, _)| {
+            peer.asks.get(&(turn, parent)).is_some_and(|ask| !ask.is_pushed) || want.checking.contains(parent)
+        };
         let checkable = want.can_check(piece) || want.layout.parent(piece).is_some_and(parent_coming);
         // A backlog may be waiting for exactly this piece of the manifest.
         let unblocks = want.early.iter().any(|early| want.layout.children(piece).contains(&early.piece));
@@ -188,8 +189,9 @@ impl Plan {
         let (at, bytes) = (Instant::now(), want.layout.place(piece).1);
         want.open.remove(piece);
         let begun = want.begun.get(&piece).cloned().unwrap_or_default();
-        let skip = begun.len();
-        peer.asks.insert((turn, piece), Ask { at, bytes, begun, overdue: false, _cancel: cancel });
+        let (skip, pushed) = (begun.len(), peer.pushed.claim(want.parcel, piece));
+        let is_pushed = pushed.is_some();
+        peer.asks.insert((turn, piece), Ask { at, bytes, begun, overdue: false, is_pushed, _cancel: cancel });
         peer.fruitless_since.get_or_insert(at);
         self.jobs.push(Job::Ask {
             caller: peer.caller.clone(),
@@ -198,7 +200,7 @@ impl Plan {
             parcel: want.parcel,
             piece,
             skip,
-            pushed: peer.pushed.claim(want.parcel, piece),
+            pushed,
             cancelled,
         });
         true

@@ -62,6 +62,8 @@ pub struct Ask {
     pub begun: bytes::Bytes,
     /// Whether others may be asked for the piece too.
     pub overdue: bool,
+    /// It comes as a notice, so a cut can lose it although later answers have arrived.
+    pub is_pushed: bool,
     pub _cancel: oneshot::Sender<()>,
 }
 
