@@ -10,7 +10,7 @@ Found by the review before this round.
 restore: `replica/members/restoring.rs`. A `salvage` that may have lost commits leaves the replica marked as a copy.
 
 **A trap.** Vans go on bringing such signs for days, and each would void the new token and invitations again. So a known restore explains certificates from before it,
-mainlines no larger than the present one, and anything else for a week. A second rollback within that week, to a snapshot from within it, shows only by a certificate or a commit.
+mainlines no larger than the present one, and anything else for a week. A second rollback within that week, to a snapshot from within it, shows by a certificate, a commit or [a keepsake](T42-a-rollback-in-the-week-after-a-restore.md).
 
 **What cannot be noticed.** A rollback after which nobody shows a sign. Cancelling an invitation leaves none.
 

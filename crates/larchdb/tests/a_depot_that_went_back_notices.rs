@@ -72,11 +72,31 @@ fn so_it_does_long_after_a_restore_though_it_has_merged_as_much_again() {
     notices_days_after_a_restore(30);
 }
 
-/// An open bug: a mainline bears no date, so the restore itself may have lost it.
 #[test]
-#[should_panic(expected = "it keeps its token")]
 fn and_in_the_week_after_a_restore() {
+    notices_days_after_a_restore(0);
     notices_days_after_a_restore(1);
+}
+
+#[test]
+fn each_restore_voids_the_token_once_however_many_vans_show_what_it_lost() {
+    let fleet = Fleet::with_keys(1);
+    let vans = ["v1", "v2", "v3"].map(|name| fleet.van(name));
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+    let now = (Environment::default().clock)();
+    // The second restore is in the same second as the first.
+    for (round, seconds) in [60, 60, 120].into_iter().enumerate() {
+        let place = fleet.dir.path().join(format!("restored-{round}"));
+        copy_dir(&backup, &place);
+        let environment = Environment { clock: Arc::new(move || now + seconds), ..Environment::default() };
+        let depot = Replica::open_in(environment, &place).unwrap();
+        let (token, served) = (Token::load(&depot).unwrap().full(), serve(&depot, &[]));
+        for van in vans.iter().chain(&vans) {
+            home(van).put(van.name(), round.to_string()).unwrap();
+            van.sync(&served.address).unwrap();
+        }
+        assert_eq!(Token::load(&depot).unwrap().full(), token);
+    }
 }
 
 fn notices_days_after_a_restore(days: u64) {
@@ -104,7 +124,10 @@ fn notices_days_after_a_restore(days: u64) {
     fleet.sync(&busy);
     assert_eq!(Token::load(&fleet.depot).unwrap().full(), token.full());
     fleet.sync(&witness);
-    assert_ne!(Token::load(&fleet.depot).unwrap().full(), token.full(), "it keeps its token");
+    let new = Token::load(&fleet.depot).unwrap().full();
+    assert_ne!(new, token.full(), "it keeps its token");
+    [&busy, &witness].into_iter().for_each(|van| _ = fleet.sync(van));
+    assert_eq!(Token::load(&fleet.depot).unwrap().full(), new);
 }
 
 #[test]

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Lock, Replica, current};
 use crate::Result;
-use crate::exchange::step::Claim;
 use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, plain_record};
 use crate::tables::{ARRIVALS, ORDER, ORDERS_ASIDE};
 
@@ -143,13 +142,13 @@ impl Order {
         Ok(self.places.get(session, &id.to_bytes())?.is_some() || self.undated.has_merged(session, id)?)
     }
 
-    /// Whether the mainline that `claim` leads to was ever current here, or is too old to tell.
-    pub fn may_have_had(&self, session: &Session, claim: Claim) -> Result<bool> {
-        if claim.commits <= self.undated.len() {
+    /// Whether a `mainline` of so many `commits` was ever current here, or is too old to tell.
+    pub fn may_have_had(&self, session: &Session, mainline: MainlineId, commits: u64) -> Result<bool> {
+        if commits <= self.undated.len() {
             return Ok(true);
         }
         for number in (1..=self.arrivals).rev() {
-            if ARRIVALS.get(session, &number)?.is_none_or(|it| it.mainline == claim.to) {
+            if ARRIVALS.get(session, &number)?.is_none_or(|it| it.mainline == mainline) {
                 return Ok(true);
             }
         }

@@ -85,6 +85,10 @@ impl Node {
             self.replica.is_depot() != peer.is_depot() && told.policy_word.replace(word) != Some(word)
         });
 
+        // Only beside a head, so that it costs no message of its own.
+        let is_due = news.head.is_some() || told.news_sent == 0;
+        news.keepsake = view.keepsake.filter(|&it| is_due && told.keepsake.replace(it) != Some(it));
+
         let is_behind = !peer.is_depot() && self.is_behind.load(Relaxed);
         news.is_behind =
             (std::mem::replace(&mut told.is_behind, is_behind) != is_behind).then_some(is_behind);

@@ -118,6 +118,7 @@ impl Node {
             twin,
             policy,
             policy_word,
+            keepsake,
             sought,
             is_behind,
             intents,
@@ -157,6 +158,12 @@ impl Node {
         });
         if let Some(own) = head.filter(|head| head.signer() == self.replica.key()) {
             self.work(move |node| node.replica.notice_lost_step(&own)).await?;
+        }
+        if let Some(keepsake) = keepsake.filter(|_| peer.is_depot()) {
+            let depot = peer.certificate.key();
+            // A full disk must not end the link.
+            let kept = self.work(move |node| node.replica.keep_for(depot, keepsake)).await;
+            _ = kept.inspect_err(|error| tracing::debug!(%error, "a depot's keepsake cannot be stored"));
         }
         self.hear_addresses(peer, addresses).await;
         self.hear_intents(peer, intents);

@@ -97,7 +97,12 @@ impl Node {
             tell(&link.caller, &Notice::Paused);
             return Err(Error::Paused);
         }
-        let identity = self.work(|node| node.replica.identity(&node.replica.session()?)).await?;
+        let their_key = link.peer;
+        let read = move |node: &Node| -> Result<_> {
+            let identity = node.replica.identity(&node.replica.session()?)?;
+            Ok((identity, unless_damaged(node.replica.kept_for(their_key))?.flatten()))
+        };
+        let (identity, keepsake) = self.work(read).await?;
         let comparisons = [false, true].map(|all| Comparison::new(&view.roster, all));
         let facts = comparisons.each_ref().map(Comparison::outline);
         let (ruled, clock) = (Ruled::of(&view.roster), self.replica.now());
@@ -107,6 +112,7 @@ impl Node {
             facts,
             ruling: ruled.rank,
             ruling_keys: ruled.keys,
+            keepsake,
             clock,
             copy_check,
             is_brief: self.is_brief,
@@ -119,6 +125,7 @@ impl Node {
             facts: mut their_facts,
             ruling,
             ruling_keys,
+            keepsake,
             clock,
             copy_check,
             is_brief,
@@ -144,6 +151,7 @@ impl Node {
         let theirs = certificate.clone();
         let twin = self
             .write(move |node| {
+                keepsake.map(|it| unless_damaged(node.replica.notice_lost_keepsake(it))).transpose()?;
                 let session = node.replica.session()?;
                 // A damaged ledger knows of no twin, and must not keep out the link that could mend it.
                 let twin = copy_check.map(|check| unless_damaged(check.answer(&session, theirs.name())));

@@ -27,6 +27,7 @@ use crate::exchange::route::OwnWork;
 use crate::exchange::safekeeping::Around;
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::custody::Mirrored;
+use crate::replica::members::keepsake::Keepsake;
 use crate::replica::{CopyCheck, Policy, PolicyWord, Recovery};
 use crate::{Error, Result};
 
@@ -99,6 +100,8 @@ tagged! {
         20 => abilities: BTreeSet<String>,
         /// Sent with `ruling`, if there is one.
         60 => ruling_keys: Option<RulingKeys>,
+        /// The last [`News::keepsake`] that the receiver gave the sender.
+        61 => keepsake: Option<Keepsake>,
     }
 }
 
@@ -138,6 +141,8 @@ tagged! {
         40 => mirrored_word: Option<Mirrored>,
         /// Between a van and a depot, in either direction.
         41 => policy_word: Option<PolicyWord>,
+        /// From a depot that was lately restored.
+        60 => keepsake: Option<Keepsake>,
     }
 }
 

@@ -114,6 +114,7 @@ pub struct Told {
     pub mirrored: Option<(Mirrored, Instant)>,
     pub policy: crate::replica::Policy,
     pub policy_word: Option<crate::replica::PolicyWord>,
+    pub keepsake: Option<crate::replica::members::keepsake::Keepsake>,
     pub twin: Option<CommitId>,
     pub sought: BTreeSet<CommitId>,
     /// Those that the peer seeks and has been offered.

@@ -10,6 +10,7 @@ use larch_trust::Roster;
 use super::step::Step;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::custody::Mirrored;
+use crate::replica::members::keepsake::Keepsake;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::undo::merges::Unsent;
 use crate::replica::{CopyCheck, KnownDepots, LinkSettings, Policy, PolicyWord, Tickets, current, held};
@@ -41,6 +42,7 @@ pub struct View {
     pub roster: Arc<Roster>,
     pub policy: Policy,
     pub policy_word: Option<PolicyWord>,
+    pub keepsake: Option<Keepsake>,
     pub links: LinkSettings,
     pub tickets: Tickets,
     pub depots: KnownDepots,
@@ -126,6 +128,7 @@ impl View {
             roster,
             policy: Policy::read(&session)?,
             policy_word: PolicyWord::of(replica, &session)?,
+            keepsake: unless_damaged(Keepsake::of(replica, &session))?.flatten(),
             links: LinkSettings::read(&session)?,
             tickets: Tickets::read(&session)?,
             depots: KnownDepots::read(&session)?,

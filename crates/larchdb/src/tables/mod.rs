@@ -22,7 +22,7 @@ use crate::history::{
     BranchHead, CommitId, FormerStates, HeldCommit, KeptLedger, MainlineId, Retained, Run, SlimJoins,
     Withdrawals,
 };
-use crate::replica::members::{authors, invitations, membership, recovery, revocation_record};
+use crate::replica::members::{authors, invitations, keepsake, membership, recovery, revocation_record};
 use crate::replica::{
     KnownDepots, LinkSettings, Policy, PolicyWord, Settings, Tickets, Underway, arrivals, copies, custody,
     overnight, rescue, save_times, undo,
@@ -208,6 +208,8 @@ schema! {
     RESTORED = "roster-restored", () => u64;
     /// When any replica last found that. Meeting another depot does not remove it.
     WENT_BACK = "went-back", () => u64;
+    /// What each lately restored depot gave this replica to show it again, by its key.
+    KEEPSAKES = "keepsake/", String => keepsake::Keepsake;
     /// Where a depot keeps its revocations outside its directory. Earlier builds keep none.
     REVOCATION_RECORD = "revocation-record", () => revocation_record::KeptRecord;
     /// What the depot makes of the rulings in that record.

@@ -4,6 +4,7 @@ pub(crate) mod authors;
 mod expiry;
 pub(crate) mod hold;
 pub(crate) mod invitations;
+pub(crate) mod keepsake;
 pub(crate) mod membership;
 mod private_files;
 pub(crate) mod recovery;

@@ -47,7 +47,7 @@ impl Replica {
             || self.is_depot() && self.is_fresh_copy(session)?)
     }
 
-    fn is_catching_up(&self, restored: u64) -> bool {
+    pub(super) fn is_catching_up(&self, restored: u64) -> bool {
         self.now().abs_diff(restored) < days(CATCHES_UP_IN_DAYS)
     }
 
@@ -84,7 +84,8 @@ impl Replica {
         };
         let is_lost = step.signer() == self.key()
             && !went_back.is_some_and(|at| self.is_catching_up(at))
-            && (step.claim.commits > commits || !order.may_have_had(&session, step.claim)?)
+            && (step.claim.commits > commits
+                || !order.may_have_had(&session, step.claim.to, step.claim.commits)?)
             && Some(step.claim.commits) > went_back.map(explained).transpose()?;
         if !is_lost {
             return Ok(());
@@ -95,7 +96,7 @@ impl Replica {
         commit_if_any(&session, batch)
     }
 
-    fn note_going_back(&self, session: &Session, batch: &mut Batch) -> Result<()> {
+    pub(super) fn note_going_back(&self, session: &Session, batch: &mut Batch) -> Result<()> {
         tracing::warn!(
             "this replica has lost something that it signed, so it was restored; its token is void"
         );
