@@ -77,6 +77,25 @@ fn a_revoked_van_says_so_and_comes_back_with_its_work() {
 }
 
 #[test]
+fn so_does_one_that_only_a_lost_depot_knew() {
+    let larch = Scratch::with_depot();
+    let (lost, address) = larch.serve("depot");
+    larch.write("invitation", larch.ok("invite other --role depot"));
+    larch.ok(&format!("clone {address} other --invite invitation"));
+    let name = larch.json("-C other members").into_iter().find(|it| it["name"] != "other").unwrap();
+    larch.add_van("van-1", &address);
+    larch.ok("-C van-1 put k unsent");
+    drop(lost);
+    larch.ok(&format!("-C other revoke {}", name["name"].as_str().unwrap()));
+    let (_server, address) = larch.serve("other");
+    larch.fails(6, &format!("-C van-1 sync {address}"), "van-1");
+
+    larch.write("invitation", larch.ok("-C other invite van-1 --rekey"));
+    larch.ok(&format!("-C van-1 rekey {address} --invite invitation"));
+    assert_eq!(larch.ok("-C other -b main get k"), "unsent");
+}
+
+#[test]
 fn the_only_depot_is_stolen_and_its_backup_takes_the_fleet_back() {
     let larch = Scratch::new();
     larch.ok("init depot --recovery-key key");

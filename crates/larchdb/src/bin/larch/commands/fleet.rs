@@ -82,10 +82,11 @@ fn role(name: &str) -> Role {
 pub fn invite(context: &mut Context, Invite { name, role, keep_old_key, rekey }: Invite) -> Result<()> {
     let members = if rekey { context.replica()?.members()? } else { Vec::new() };
     let present = members.iter().filter(|it| it.name == name).min_by_key(|it| it.revoked).map(|it| it.role);
-    if rekey && present.is_none() {
-        return Err(larchdb::Error::NotFound { kind: "member", name }.into());
-    }
     let role = role.or(present).unwrap_or(Role::Van);
+    // A member that a lost depot admitted is unknown here, and needs a new key all the more.
+    if rekey && present.is_none() {
+        context.out.note(format_args!("this depot knows no member of that name, and invites it as a {role}"));
+    }
     let invite = if keep_old_key || rekey { Replica::invite_keeping_old_key } else { Replica::invite };
     let invitation = invite(&context.replica()?, &name, role)?;
     let row = || Row::new().with("name", &name).text("role", role).text("invitation", &invitation);
