@@ -1,13 +1,15 @@
-# A51. A watch says nothing when a provisional key is confirmed with the same value
+# A51. A watch said nothing when a provisional key was confirmed with the same value
 
-**Open.** Found by a tester of the clients, by reading. The script confirms it.
+**Fixed.** Found by a tester of the clients, by reading.
 
-**How it shows.** A van reverts a merged commit, and its watch marks the key as provisional. A sync confirms that very value, and the
-watch has no line for it. A program that waits for the mark to go waits for ever. No value is wrong, and a read shows the key as certain.
+**How it showed.** A van reverted a merged commit, and its watch marked the key as provisional. A sync confirmed that very value, and the
+watch had no line for it. A program that waited for the mark to go waited for ever. Nor was there a line for a key that became provisional with the value that it had.
 
-**Cause.** A watch reports differences of contents and conflicts. Whether a key is a guess is in neither, nor in a stamp.
+**Cause.** A watch reported differences of contents and conflicts. Whether a key is a guess is in neither, nor in a stamp.
 
-**Considered, and not built, for lack of time.** A move could list the keys whose mark changed, as updates from a state to itself. A resumed
-watch would need the guesses of its old version, which means rebuilding them from the cursor's commits. A bare stamp cannot give them.
+**Fix.** `Changed::updates`, which every interface now uses, adds the keys that are guesses in only one of the two versions, as updates from a state to itself.
+The cursor of a version with guesses ends in `.guess`, and a watch that resumes from it works them out from the cursor's commits. A bare stamp cannot give them.
 
-**Test.** `checks/open_bugs/watch-misses-a-confirmed-guess.sh` is expected to fail.
+**What it costs.** Such a cursor expires once a collection has dropped its commits or its mainline, even if the same contents are still here. A move may have the same stamp at both ends.
+
+**Tests.** `a_watch_says_when_a_guess_is_confirmed_or_corrected` and the next in `a_guess_is_never_taken_for_a_fact.rs`, and `test_a_watch_says_when_a_guess_is_confirmed` in Python.

@@ -23,8 +23,8 @@ class Moved(NamedTuple):
         return self.new._now().watch_cursor()
 
     def changes(self) -> Iterator[Change]:
-        """The keys that differ, ascending."""
-        return self.old.diff(self.new)
+        """The keys that differ, or that have become or ceased to be provisional, ascending."""
+        return self.old._now().changes_to(self.new._now())
 
 
 class _Traced(Snapshot):
@@ -74,10 +74,10 @@ class Watch(Iterator[Moved]):
         while True:
             last = self._last
             old = last.position()
-            is_behind = old.stamp() != self._watch.position().stamp()
+            is_behind = old.has_moved_to(self._watch.position())
             self._watch.wait_briefly(0 if is_behind else deadline - time.monotonic())
             new = self._watch.position()
-            is_move, is_late = old.stamp() != new.stamp(), time.monotonic() >= deadline
+            is_move, is_late = old.has_moved_to(new), time.monotonic() >= deadline
             step = _Step(old, new, _native.Handover())
             moved = step.moved(self._replica) if is_move else None
             # Python runs signal handlers and switches threads only at calls and loops, so none may follow.

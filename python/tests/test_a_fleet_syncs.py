@@ -70,6 +70,22 @@ def test_changes_say_what_is_only_a_vans_guess(depot: Replica, tmp_path: Path) -
     assert [it.provisional for it in van.changes(next(crew.log()).id)] == [True]
 
 
+def test_a_watch_says_when_a_guess_is_confirmed(depot: Replica, tmp_path: Path) -> None:
+    with depot.serve("127.0.0.1:0") as server:
+        van = larchdb.clone(server.address, tmp_path / "van", depot.invite("van-1"))
+        crew = van.branch()
+        crew["a"] = "1"
+        van.sync(server.address)
+        crew.revert(next(crew.log()).id)
+        live = crew.watch()
+        cursor = live.cursor
+        van.sync(server.address)
+    for watch in live, crew.watch(since=cursor):
+        moved = watch.wait(timeout=0)
+        assert moved and [(*it, it.provisional) for it in moved.changes()] == [(b"a", None, None, False)]
+        assert watch.wait(timeout=0) is None
+
+
 def test_clearing_a_transaction_deletes_a_key_that_is_only_guessed_to_be_absent(
     depot: Replica, tmp_path: Path
 ) -> None:

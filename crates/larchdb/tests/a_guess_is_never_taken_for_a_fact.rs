@@ -214,6 +214,45 @@ fn so_do_a_diff_and_a_watch_over_http() {
     }
 }
 
+/// Each key of the watch's next move, with its old and new values and whether it is provisional.
+fn next_move(watch: &mut larchdb::Watch) -> Vec<String> {
+    let Some(changed) = watch.poll().unwrap() else { return Vec::new() };
+    let line = |(it, is_guess): (larchdb::Update, bool)| {
+        format!("{} {}>{} {is_guess}", it.key.escape_ascii(), text(&it.old), text(&it.new))
+    };
+    changed.updates(KeyRange::ALL).unwrap().map_ok(line).try_collect().unwrap()
+}
+
+#[test]
+fn a_watch_says_when_a_guess_is_confirmed_or_corrected() {
+    for (steps, end) in [(RIGHT_GUESS, "A"), (WRONG_GUESS, "B")] {
+        let mut story = Story::whole(steps);
+        let van = story.replica("v1");
+        let resume = |cursor: &str| van.watch_since(van.default_branch(), cursor).unwrap();
+        let mut live = van.watch(van.default_branch()).unwrap();
+        let cursor = live.position().watch_cursor();
+        assert!(next_move(&mut resume(&cursor)).is_empty());
+        story.then("v1 sync");
+        for watch in [&mut live, &mut resume(&cursor)] {
+            assert_eq!(next_move(watch), [format!("{KEY} A>{end} false")]);
+            assert!(next_move(&mut resume(&watch.position().watch_cursor())).is_empty());
+        }
+        let served = http_support::Served::of(van.clone(), tempfile::tempdir().unwrap());
+        let row = served.client.stream(&format!("GET /v1/watch?since={cursor}")).next().unwrap().unwrap();
+        assert_eq!((&row["key"], &row["new"], row.get("provisional")), (&KEY.into(), &end.into(), None));
+    }
+}
+
+#[test]
+fn and_when_a_key_becomes_one_with_the_value_that_it_had() {
+    let mut story = Story::whole("v1 sync");
+    let van = story.replica("v1");
+    let cursor = van.snapshot(van.default_branch()).unwrap().watch_cursor();
+    story.then(RIGHT_GUESS);
+    let mut watch = van.watch_since(van.default_branch(), &cursor).unwrap();
+    assert_eq!(next_move(&mut watch), [format!("{KEY} A>A true")]);
+}
+
 #[test]
 fn a_file_that_replaces_all_deletes_a_key_that_is_guessed_to_be_absent() {
     for exported in [None, Some("parcel/"), Some("")] {

@@ -232,6 +232,22 @@ fn an_unset_variable_widens_no_range() {
 }
 
 #[test]
+fn a_limit_on_the_size_of_files_fails_a_write_and_no_read() {
+    let larch = Scratch::with_depot();
+    let (_server, address) = larch.serve("depot");
+    ["author", "carrier"].into_iter().for_each(|van| larch.add_van(van, &address));
+    for line in ["-C author put lot meadow", "-C author bundle create day", "-C carrier bundle apply day"] {
+        larch.ok(line);
+    }
+    let limited = |line: &str| larch.shell(&format!("ulimit -f 0; larch -C carrier {line}"));
+    let read = limited("-b crew/author get lot");
+    assert!(read.status.success() && read.stdout.starts_with(b"meadow"), "{read:?}");
+    assert_eq!(limited("put lot orchard").status.code(), Some(9));
+    larch.ok("-C carrier put lot wood");
+    larch.ok("-C carrier verify");
+}
+
+#[test]
 fn status_says_the_same_over_http() {
     let larch = Scratch::with_depot();
     let served =

@@ -12,8 +12,10 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use cli_support::{Running, Scratch};
 use http_support::{Client, Served};
 use itertools::Itertools;
+use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::CloneOptions;
 use larchdb::{Environment, Replica, Role};
+use support::members::bundle;
 use support::{Fleet, cut_after, eventually, home, noise, serve};
 
 /// The page of a server that has only just started, and so knows only what is stored.
@@ -142,6 +144,32 @@ fn an_offer_that_was_taken_back_marks_a_van_only_until_its_next_call() {
     eventually("the cut is stored", || says(&fleet.depot, &["1 work to deliver"]));
     fleet.sync(&image);
     eventually("it is forgotten", || says(&fleet.depot, &["Healthy", "1 of 1 van", "None is held up"]));
+}
+
+#[test]
+fn or_until_a_bundle_that_is_known_to_be_later() {
+    let fleet = fleet_with_no_warning();
+    let van = fleet.van("van-1");
+    let Fleet { depot, served: linking, dir } = fleet;
+    let image = van.back_up_anywhere(dir.path().join("image")).unwrap();
+    let earlier = bundle(&van, Scope::Commits);
+    home(&van).put("scan", noise(1, 3 << 20)).unwrap();
+    van.sync(&cut_after(&linking.address, [1 << 20, u64::MAX])).unwrap_err();
+    let is_sending = |page: &Served| words(&page.client, "/").contains("1 work to deliver");
+    eventually("the cut is stored", || is_sending(&fresh(&depot)));
+    drop(linking);
+
+    let page = fresh(&depot);
+    depot.apply_bundle(&earlier[..]).unwrap();
+    for day in ["1", "2"] {
+        assert!(is_sending(&page));
+        home(&image).put("day", day).unwrap();
+        let up = bundle(&image, Scope::Commits);
+        depot.apply_bundle(&up[..]).unwrap();
+        let down = bundle(&depot, Scope::Reply(Box::new(Bundle::read(&up[..]).unwrap())));
+        image.apply_bundle(&down[..]).unwrap();
+    }
+    assert!(!is_sending(&page) && !is_sending(&fresh(&depot)));
 }
 
 #[test]

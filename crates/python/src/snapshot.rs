@@ -42,6 +42,10 @@ impl Snapshot {
         Ok(look_up(py, Some(snapshot.at_once()), || Ok(snapshot.clone()), read)?)
     }
 
+    fn move_to(&self, new: &Snapshot) -> Result<larchdb::Changed> {
+        Ok(larchdb::Changed { old: self.0.get()?.clone(), new: new.0.get()?.clone() })
+    }
+
     fn scan(&self, keys: Keys, reverse: bool, parts: Parts) -> Result<Scan> {
         Ok(Scan::new(self.0.get()?.clone(), keys.0, reverse, parts))
     }
@@ -57,8 +61,18 @@ impl Snapshot {
         Ok(self.0.get()?.stamp().to_string())
     }
 
-    fn watch_cursor(&self) -> Result<String> {
-        Ok(self.0.get()?.watch_cursor())
+    fn watch_cursor(&self, py: Python) -> Result<String> {
+        let snapshot = self.0.get()?;
+        Ok(py.detach(|| snapshot.watch_cursor()))
+    }
+
+    fn has_moved_to(&self, py: Python, new: &Snapshot) -> Result<bool> {
+        let changed = self.move_to(new)?;
+        Ok(!py.detach(|| changed.is_empty())?)
+    }
+
+    fn changes_to(&self, new: &Snapshot) -> Result<Stream> {
+        Stream::new(self.move_to(new)?, |changed| Ok(Box::new(changed.updates(larchdb::KeyRange::ALL)?)))
     }
 
     fn origin(&self) -> Result<String> {

@@ -11,6 +11,7 @@ use super::header::{Bundle, Header, Leg};
 use super::offers::Taken;
 use super::safekeeping::Safekept;
 use super::stream::Reader;
+use crate::exchange::sightings::note_bundle;
 use crate::exchange::{Exchange, sections};
 use crate::history::{CommitId, HeldCommit, Mainline, MainlineId, tables};
 use crate::replica::members::hold::held_off_by;
@@ -123,6 +124,12 @@ impl Replica {
         let (commits_taken, commits_refused) = self.keep_commits(commits)?;
         if self.is_depot() {
             self.integrate()?;
+        }
+        // One that can seed a replica leaves its maker's commits out.
+        let is_whole = header.legs.first().is_some_and(|leg| leg.from == Mainline::default().id());
+        if self.is_depot() && maker.role() == Role::Van && !is_whole && left_out == 0 {
+            let noted = note_bundle(self, maker.name(), header.mainline_commits);
+            _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note what a van has left"));
         }
         let is_stranded = self.take_outlook(&header, &maker)?;
         if !self.is_depot() {

@@ -129,8 +129,16 @@ impl Guesses {
 
     /// Those in `range`, ascending.
     pub fn keys(&self, range: KeyRange) -> impl Iterator<Item = Result<Bytes>> {
-        let each =
-            self.marks.iter().map(|&marks| guessed_keys(&self.session, self.ledger, marks, range.clone()));
+        self.keys_in(&self.session, range)
+    }
+
+    /// The same, for an iterator that outlives this. `session` is the one that it was made from.
+    pub(crate) fn keys_in<'a>(
+        &self,
+        session: &'a Session,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<Bytes>> + Send + use<'a> {
+        let each = self.marks.iter().map(|&marks| guessed_keys(session, self.ledger, marks, range.clone()));
         let merged =
             each.collect_vec().into_iter().kmerge_by(|low, high| low.as_ref().ok() < high.as_ref().ok());
         merged.dedup_by(|one, next| matches!((one, next), (Ok(one), Ok(next)) if one == next))

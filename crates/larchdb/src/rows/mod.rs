@@ -105,8 +105,8 @@ impl Change {
     /// What `update` did.
     pub fn of(update: &Update) -> Change {
         match (update.old.value(), update.new.value()) {
-            (None, _) => Change::Added,
             (_, None) => Change::Deleted,
+            (None, _) => Change::Added,
             _ => Change::Changed,
         }
     }

@@ -168,7 +168,7 @@ impl Node {
                     _ => Standing::Behind,
                 },
             };
-            let undelivered = sighting.map(|seen| seen.offered.undelivered(&session)).transpose()?;
+            let undelivered = sighting.map(|seen| seen.undelivered(&session, &member.name)).transpose()?;
             let commits_to_fetch = undelivered.map_or(0, |ids| ids.len()).max(link.copied().unwrap_or(0));
             let standing = match compared {
                 _ if member.revoked => Standing::Revoked,

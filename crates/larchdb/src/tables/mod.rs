@@ -280,6 +280,8 @@ schema! {
     SIGHTINGS = "sighting/", String => sightings::Sighting;
     /// On a depot: what each member last offered, so that a cut upload is remembered.
     OFFERED = "last-offers/", String => sightings::Offered;
+    /// On a depot: each van's last bundle, which may show that those offers are gone.
+    BUNDLED = "last-bundle/", String => sightings::Bundled;
 
     // Files.
 

@@ -16,6 +16,12 @@ extern "C" fn explain_and_exit(_signal: libc::c_int) {
     }
 }
 
+/// Under `ulimit -f`, a write then fails as on any disk that has no room for it, and a read does without its notes.
+pub fn fail_writes_past_the_limit() {
+    // SAFETY: no handler is involved.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+}
+
 /// The read cannot be skipped, so the process must end. That is as safe as any kill.
 pub fn exit_on_signal() {
     // SAFETY: the handler is a plain function that never returns.

@@ -66,6 +66,7 @@ fn main() -> ExitCode {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
     full_disk::exit_on_signal();
+    full_disk::fail_writes_past_the_limit();
     let json = global.json;
     if !matches!(command, Command::Serve(_)) {
         output::damage_notes::show(json);

@@ -69,8 +69,8 @@ pub fn watch(call: &Call, lines: &mut Lines) -> Outcome<()> {
 fn report(call: &Call, lines: &mut Lines, old: Option<Snapshot>, new: &Snapshot) -> Outcome<Instant> {
     lines.part(|out| {
         if let Some(old) = old {
-            let root = new.root().to_string();
-            out.rows(new.guesses()?.marking(old.diff(new, call.query.range())).map_ok(|(it, is_guess)| {
+            let (root, changed) = (new.root().to_string(), Changed { old, new: new.clone() });
+            out.rows(changed.updates(call.query.range())?.map_ok(|(it, is_guess)| {
                 provisional(update_row(Row::new().with("root", &root), &it), is_guess)
             }))?;
         }

@@ -5,13 +5,17 @@ mod resume;
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use larch_tree::KeyRange;
+
 use super::{Replica, Snapshot};
-use crate::Result;
+use crate::{Result, Update};
 
 /// Other processes write too, and the store is all that they share, so a watch polls it.
 const POLL_EVERY: Duration = Duration::from_millis(5);
 
-/// Reports each time that a branch's contents or conflicts have changed, whichever process changed them.
+/// Reports each time that a branch's contents, conflicts or provisional keys have changed, whichever process changed them.
 pub struct Watch {
     replica: Replica,
     branch: String,
@@ -21,13 +25,52 @@ pub struct Watch {
 }
 
 /// A move of a watched branch. Saves that come quickly may be reported as one, but none is skipped:
-/// each `old` is the previous `new`. [`Snapshot::diff`] gives the keys.
+/// each `old` is the previous `new`. [`updates`](Changed::updates) gives the keys.
 #[derive(Clone, Debug)]
 pub struct Changed {
     /// The branch before.
     pub old: Snapshot,
     /// The branch after.
     pub new: Snapshot,
+}
+
+impl Changed {
+    /// The keys in `range` that differ, ascending, each with whether it is now [provisional](Snapshot::guesses).
+    /// A key that has only gained or lost that mark has equal old and new states.
+    pub fn updates(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<(Update, bool)>> + Send> {
+        let remarked = self.remarked(range.clone())?;
+        let order = |update: &Result<Update>, key: &Result<Bytes>| {
+            update.as_ref().ok().map(|it| &it.key).cmp(&key.as_ref().ok())
+        };
+        let updates = self.old.diff(&self.new, range).merge_join_by(remarked, order).map(|either| {
+            let (update, key) = either.left_and_right();
+            let key = key.transpose()?.unwrap_or_default();
+            update.unwrap_or_else(|| {
+                let state = self.new.state(&key)?;
+                Ok(Update { key, old: state.clone(), new: state })
+            })
+        });
+        Ok(self.new.guesses()?.marking(updates))
+    }
+
+    /// Whether a watch has nothing to report between the two.
+    pub fn is_empty(&self) -> Result<bool> {
+        let (old, new) = (&self.old.head, &self.new.head);
+        let has_same_commits = old.tips == new.tips && (old.tips.is_empty() || old.mainline == new.mainline);
+        Ok(old.working == new.working
+            && (has_same_commits || self.remarked(KeyRange::ALL)?.next().transpose()?.is_none()))
+    }
+
+    /// The keys that are provisional in only one of the two.
+    fn remarked(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Bytes>> + Send> {
+        let old = self.old.guesses()?.keys_in(&self.old.session, range.clone());
+        let new = self.new.guesses()?.keys_in(&self.new.session, range);
+        let keys = old.merge_join_by(new, |old, new| old.as_ref().ok().cmp(&new.as_ref().ok()));
+        Ok(keys.filter_map(|either| match either {
+            EitherOrBoth::Both(Ok(_), _) => None,
+            EitherOrBoth::Both(key, _) | EitherOrBoth::Left(key) | EitherOrBoth::Right(key) => Some(key),
+        }))
+    }
 }
 
 impl Replica {
@@ -90,10 +133,10 @@ impl Watch {
         if self.read_at == Some(sequence) {
             return Ok(None);
         }
-        let new = self.replica.snapshot(&self.branch)?;
-        self.read_at = Some(sequence);
-        let old = std::mem::replace(&mut self.last, new.clone());
-        Ok((old.head.working != new.head.working).then_some(Changed { old, new }))
+        let changed = Changed { old: self.last.clone(), new: self.replica.snapshot(&self.branch)? };
+        let is_empty = changed.is_empty()?;
+        (self.last, self.read_at) = (changed.new.clone(), Some(sequence));
+        Ok((!is_empty).then_some(changed))
     }
 
     /// The next change, or `None` if `timeout` passes first.

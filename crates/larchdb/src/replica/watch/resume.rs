@@ -1,7 +1,8 @@
 //! Watch cursors, and finding again the version that one names.
 //!
 //! A cursor is a version's stamp, then its mainline and newest commits. Those only say where to look:
-//! whatever is found must have the stamp. So a watch resumes exactly or not at all.
+//! whatever is found must have the stamp. So a watch resumes exactly or not at all. A stamp does not say which keys were
+//! provisional, so the cursor of a version with any ends in a mark, and needs its own mainline and commits.
 
 use itertools::Itertools;
 use larch_store::Session;
@@ -16,32 +17,63 @@ use crate::{Error, ErrorKind, Result};
 
 /// Needs no escaping in a URL or a shell.
 const SEPARATOR: &str = ".";
+const HAS_GUESSES: &str = ".guess";
 
 impl Snapshot {
     /// Text for [`Replica::watch_since`], to resume a watch from this version.
     pub fn watch_cursor(&self) -> String {
         let start = [self.stamp(), self.head.mainline.id().0].map(|hash| hash.to_string());
-        start.into_iter().chain(self.head.tips.iter().map(CommitId::to_string)).join(SEPARATOR)
+        let cursor = start.into_iter().chain(self.head.tips.iter().map(CommitId::to_string)).join(SEPARATOR);
+        // With commits that cannot be read, it is left to the watch that resumes to find out.
+        if self.has_guesses().unwrap_or(true) { cursor + HAS_GUESSES } else { cursor }
     }
+
+    fn has_guesses(&self) -> Result<bool> {
+        Ok(!self.head.tips.is_empty() && !self.guesses()?.is_empty())
+    }
+
+    /// This version with the provisional keys that it had for the maker of `cursor`. Others may have had its stamp too.
+    fn marked_as_in(mut self, cursor: &str) -> Result<Snapshot> {
+        let Some(cursor) = cursor.strip_suffix(HAS_GUESSES) else {
+            if cursor.contains(SEPARATOR) && self.has_guesses()? {
+                self.head.tips.clear();
+            }
+            return Ok(self);
+        };
+        (self.head.mainline, self.head.tips) = origin_in(&self.session, cursor)?.ok_or(Error::Expired)?;
+        match self.guesses() {
+            Err(Error::MissingChange(_)) => Err(Error::Expired),
+            guesses => guesses.map(|_| self),
+        }
+    }
+}
+
+/// The mainline and the commits that a cursor names, if they are known here.
+fn origin_in(session: &Session, cursor: &str) -> Result<Option<(Mainline, Vec<CommitId>)>> {
+    let mut hints = cursor.trim_end_matches(HAS_GUESSES).split(SEPARATOR).skip(1);
+    let Some(Ok(id)) = hints.next().map(str::parse) else { return Ok(None) };
+    let Some(mainline) = retained(session, MainlineId(id))? else { return Ok(None) };
+    let tips = hints.map(|commit| find_commit(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
+    Ok(tips.map(|tips| (mainline, tips)))
 }
 
 impl Replica {
     /// The version that `since` names, for a watch of `branch`.
     pub(super) fn resume_point(&self, branch: &str, since: &str) -> Result<Snapshot> {
         let now = self.snapshot(branch)?;
-        let (session, mut parts) = (&now.session, since.split(SEPARATOR));
-        if let Some(Ok(stamp)) = parts.next().map(str::parse) {
+        let session = &now.session;
+        if let Some(Ok(stamp)) = since.split(SEPARATOR).next().map(str::parse) {
             let is_it = |version: &Version| stamp_of(&version.roots()) == stamp;
             let head = match self.kept(&now, is_it)? {
-                None if since.contains(SEPARATOR) => self.rebuilt(session, parts, is_it)?,
+                None if since.contains(SEPARATOR) => self.rebuilt(session, since, is_it)?,
                 None => match passed::cursor_of_crew(session, stamp)? {
-                    Some(cursor) => self.rebuilt(session, cursor.split(SEPARATOR).skip(1), is_it)?,
+                    Some(cursor) => self.rebuilt(session, &cursor, is_it)?,
                     None => None,
                 },
                 found => found,
             };
             if let Some(head) = head {
-                return Ok(Snapshot::new(now.session, head));
+                return Snapshot::new(now.session, head).marked_as_in(since);
             }
         }
         let name = since.to_owned();
@@ -77,16 +109,13 @@ impl Replica {
     }
 
     /// Tries the cursor's commits on its mainline, and then the commit that has since sealed its saves.
-    fn rebuilt<'a>(
+    fn rebuilt(
         &self,
         session: &Session,
-        mut hints: impl Iterator<Item = &'a str>,
+        cursor: &str,
         is_it: impl Fn(&Version) -> bool,
     ) -> Result<Option<BranchHead>> {
-        let Some(Ok(id)) = hints.next().map(str::parse) else { return Ok(None) };
-        let Some(mainline) = retained(session, MainlineId(id))? else { return Ok(None) };
-        let tips = hints.map(|commit| find_commit(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
-        let Some(tips) = tips else { return Ok(None) };
+        let Some((mainline, tips)) = origin_in(session, cursor)? else { return Ok(None) };
         let height = mainline.ledger.next_height(session, &tips)?.to_be_bytes();
         let sealing = tables::COMMITS.starting_with(session, &height).filter_map_ok(|(id, held)| {
             (held.author() == self.name() && held.commit.parents == tips).then(|| vec![id])

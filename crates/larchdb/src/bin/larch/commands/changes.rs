@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::HumanCount;
 use itertools::Itertools;
-use larchdb::{Changed, ErrorKind, KeyRange, Snapshot, Update};
+use larchdb::{ErrorKind, KeyRange, Snapshot, Update};
 
 use crate::context::Context;
 use crate::exit::failure;
@@ -36,7 +36,7 @@ impl Listing {
         updates: impl Iterator<Item = larchdb::Result<(Update, bool)>>,
     ) -> Result<bool> {
         if self.summary {
-            let tally = Tally::of(updates.map_ok(|(update, _)| update))?;
+            let tally = Tally::of(updates.map_ok(|(update, _)| update).filter_ok(|it| it.old != it.new))?;
             out.emit(
                 || tally.0.iter().fold(start(true), |row, (name, count)| row.with(name, count)),
                 || &tally,
@@ -177,15 +177,14 @@ pub fn watch(context: &mut Context, Watch { revision, since, listing }: Watch) -
     tell_cursor(out, &last_printed);
     loop {
         out.check_reader()?;
-        let Some(Changed { old, new }) = watch.wait(CHECK_READER_EVERY)? else { continue };
-        let (cursor, root) = (new.watch_cursor(), new.root().to_string());
+        let Some(changed) = watch.wait(CHECK_READER_EVERY)? else { continue };
+        let (cursor, root) = (changed.new.watch_cursor(), changed.new.root().to_string());
         // Only a move's last line has a cursor that is new on standard output, so a reader knows where the move
         // ends, and one that stops midway gets the whole move again.
         let start = |is_last| {
             Row::new().with("root", &root).with("cursor", if is_last { &cursor } else { &last_printed })
         };
-        let guesses = new.guesses()?;
-        let has_lines = listing.print(out, start, guesses.marking(old.diff(&new, range.clone())))?;
+        let has_lines = listing.print(out, start, changed.updates(range.clone())?)?;
         out.flush()?;
         if out.json && has_lines {
             last_printed = cursor;
