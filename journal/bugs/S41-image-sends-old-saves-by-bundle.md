@@ -16,11 +16,11 @@ which would reopen what the office had settled.
 `a_depot_doubts_the_old_saves_that_an_image_sends_in_a_bundle`. The first script failed before the fix and passes with it. The Rust tests were not run without it.
 
 **Cost.** Saves and merges that the crew made after the restore become conflicts too, if they share that commit or bundle. The kept side is a write of the depot's,
-so it stays as a side if the value's first author replaces it unawares, and only a revert of the depot's commit takes it away.
+so it stays as a side if the value's first author replaces it unawares, and a revert of its first commit leaves it.
 A bundle with a merge has 36 bytes for each of its maker's unmerged commits. Earlier builds skip that list.
 
 **What the first fix got wrong,** as testers found. It joined every value that differed, also one that was a side against the image anyway. That value then outlived its own revert.
-That is still open, and `a_depot_keeps_no_value_that_is_a_side_against_the_image_anyway` is expected to fail. Joining only where the values do not clash was tried and undone:
+Joining only where the values do not clash was tried and undone:
 a merge goes by what a commit had seen, so the image then replaced a reverted key, a side or a field in silence. The tests of that are
 `an_images_bundle_does_not_replace_a_value_that_a_revert_has_brought_back` and the two after it. The first fix also passed over old saves on a local branch, and
 `and_its_values_beside_an_images_old_saves_on_a_local_branch` failed until that was mended.
@@ -28,8 +28,20 @@ a merge goes by what a commit had seen, so the image then replaced a reverted ke
 **A depot's own merge** could be undone in the moment before it was integrated, or if that failed, and an image of it asks nobody before it integrates. Such an undo is now refused.
 The test is `a_depot_cannot_undo_a_merge_that_it_has_yet_to_integrate`, in `replica/undo/merges.rs`.
 
-**Still open.** The commit may come over a link from a van that took the bundle, or before the original's commit.
-`checks/open_bugs/image-sends-old-saves-by-bundle.sh` now shows the first, and is expected to fail.
+**The second fix** (`replica/kept_sides.rs`). A depot makes the same check on a commit that a carrier brings over a link, and whichever clock is ahead. If the commit that it already has was sealed later,
+it also joins the values which that one replaced, since the image's may have come first. A barred commit is not checked. The test is `a_depot_doubts_an_images_saves_in_either_order_and_from_a_carrier`.
+The cost is that both copies' commits become conflicts when the clocks and the order of arrival disagree.
+
+A revert of the image's commit now withdraws the depot's joins too, where the replica holds them. A reverted value therefore no longer stands without a conflict.
+The test is `a_revert_of_an_images_commit_takes_back_what_was_kept_beside_it`. The simulator's oracle does not know of that withdrawal.
+
+**Still open,** with a test that is expected to fail for each of the first three.
+
+- An undone merge that comes by a carrier, or first. Its commits are the very ones that the original had, and a merge that is made again sends the same ones. Only the bundle's list tells them apart.
+- Two commits that first meet between depots. Checking those was not taken: a depot that catches up gets the image's commit before the joins and their resolution, and would reopen what the office had settled.
+- A kept value stays a side after a revert of its own commit. Withdrawing the join then would lose, with no conflict, an equal or older write that the image had replaced.
+- An image whose commit comes first and whose clock is behind looks just like an original. Doubting every pair both ways would turn the original's merged day into conflicts in the usual case.
+  Nor are the old values joined where the key has changed since the image's commit.
 
 **Not taken.** A rule of merging would cover every route, but every commit would have to name it, and older depots would then merge nothing. Refusing the bundle loses
 the original's day if its bundle is the one that comes second. Having the depot withdraw the commit and join its values, as the image does, would put a thief's values under the

@@ -409,11 +409,12 @@ fn but_not_beside_a_merge_that_the_crew_made_again() {
     assert_eq!(sides(&fleet.depot, "main", &key(0)), ["trial"]);
 }
 
-#[test]
-fn a_full_image_with_no_room_for_the_proof_delivers_joins() {
-    let (fleet, disk) = (Fleet::with_keys(1), MemoryDisk::new());
+/// An image with old saves on two branches, and no room for the commit in which its original went on.
+fn full_image(fleet: &Fleet) -> (Replica, MemoryDisk) {
+    let disk = MemoryDisk::new();
     let original = fleet.van_on("van-1", &disk);
     merge_trial(&original);
+    original.create_branch("draft", "main").unwrap().put("drafted", "x").unwrap();
     home(&original).put("typo", "x").unwrap();
     original.gc().unwrap();
     let small = disk.copy();
@@ -423,14 +424,30 @@ fn a_full_image_with_no_room_for_the_proof_delivers_joins() {
 
     small.set_capacity(Some(small.used_bytes() + (1 << 20)));
     let environment = Environment { disk: Arc::new(small.clone()), ..Environment::default() };
-    let image = Replica::open_in(environment, original.dir()).unwrap();
+    (Replica::open_in(environment, original.dir()).unwrap(), small)
+}
+
+#[test]
+fn a_full_image_with_no_room_for_the_proof_delivers_joins() {
+    let fleet = Fleet::with_keys(1);
+    let (image, disk) = full_image(&fleet);
     let error = image.sync(&fleet.served.address).unwrap_err().to_string();
     assert!(error.contains("was delivered"), "{error}");
     assert_eq!(sides(&fleet.depot, "main", "typo"), ["-", "x"]);
 
-    small.set_capacity(None);
+    disk.set_capacity(None);
+    home(&image).merge("draft").unwrap();
     fleet.sync(&image);
-    assert_eq!(sides(&image, "crew/van-1", "typo"), ["-", "x"]);
+    assert_eq!(["typo", "drafted"].map(|key| sides(&image, "crew/van-1", key)), [["-", "x"]; 2]);
+}
+
+#[test]
+fn so_does_one_that_serves() {
+    let fleet = Fleet::with_keys(1);
+    let (image, _disk) = full_image(&fleet);
+    let _served = serve(&image, &[&fleet.served.address]);
+    eventually("the save arrives", || sides(&fleet.depot, "main", "typo") != ["-"]);
+    assert_eq!(sides(&fleet.depot, "main", "typo"), ["-", "x"]);
 }
 
 #[test]
@@ -514,23 +531,106 @@ fn an_images_put_back_does_not_remove_the_save_that_its_original_kept() {
     }
 }
 
-/// Expected to fail. The depot's join of the value is a write of its own.
-#[test]
-#[should_panic(expected = "a reverted value stands")]
-fn a_depot_keeps_no_value_that_is_a_side_against_the_image_anyway() {
-    let fleet = Fleet::with_keys(1);
-    let (original, take_image) = imaged(&fleet, Role::Van);
+/// The commits of an image's `typo` and of its original's `wrong`, which the depot has kept beside that.
+fn kept_beside_an_image(fleet: &Fleet) -> [String; 2] {
+    let (original, take_image) = imaged(fleet, Role::Van);
     home(&original).put(key(0), "typo").unwrap();
     let image = take_image();
     let wrong = commit_edit(&home(&original), Edit::put(key(0), "wrong"));
     fleet.sync(&original);
     let typo = home(&image).commit("").unwrap().unwrap();
-    send_bundle(&fleet, &image);
+    send_bundle(fleet, &image);
     assert_eq!(sides(&fleet.depot, "main", &key(0)), ["typo", "wrong"]);
-    for commit in [typo, wrong] {
-        home(&fleet.depot).revert(&commit.short()).unwrap();
+    [typo.short(), wrong.short()]
+}
+
+#[test]
+fn a_revert_of_an_images_commit_takes_back_what_was_kept_beside_it() {
+    for order in [[0, 1], [1, 0]] {
+        let fleet = Fleet::with_keys(1);
+        let commits = kept_beside_an_image(&fleet);
+        order.into_iter().for_each(|at| drop(home(&fleet.depot).revert(&commits[at]).unwrap()));
+        assert_eq!(sides(&fleet.depot, "main", &key(0)), ["value 0"]);
     }
-    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["value 0"], "a reverted value stands");
+}
+
+/// Expected to fail. The depot's join of the value is a write of its own.
+#[test]
+#[should_panic(expected = "a reverted value is a side")]
+fn a_kept_value_goes_with_a_revert_of_its_own_commit() {
+    let fleet = Fleet::with_keys(1);
+    let [_, wrong] = kept_beside_an_image(&fleet);
+    home(&fleet.depot).revert(&wrong).unwrap();
+    assert!(!sides(&fleet.depot, "main", &key(0)).contains(&"wrong".into()), "a reverted value is a side");
+}
+
+fn at_time(replica: &Replica, disk: &MemoryDisk, now: u64) -> Replica {
+    let (disk, clock) = (Arc::new(disk.clone()), Arc::new(move || now));
+    Replica::open_in(Environment { disk, clock, ..Environment::default() }, replica.dir()).unwrap()
+}
+
+fn send_by_carrier(fleet: &Fleet, replica: &Replica) {
+    let carrier = fleet.van(&format!("carrier-{}", fleet.depot.members().unwrap().len()));
+    carrier.apply_bundle(&bundle_of(replica)[..]).unwrap();
+    fleet.sync(&carrier);
+}
+
+#[test]
+fn a_depot_doubts_an_images_saves_in_either_order_and_from_a_carrier() {
+    let routes: [fn(&Fleet, &Replica); 2] = [send_bundle, send_by_carrier];
+    let cases = [(true, 60, "L"), (true, 10, "-|L"), (false, 60, "-|L")];
+    for (deliver, (is_original_first, images_time, later)) in itertools::iproduct!(routes, cases) {
+        let (fleet, disk) = (Fleet::with_keys(1), MemoryDisk::new());
+        let (van, now) = (fleet.van_on("van-1", &disk), (Environment::default().clock)() + 60);
+        home(&at_time(&van, &disk, now)).save([Edit::put("kept", "K"), Edit::put("typo", "x")]).unwrap();
+        let (image, original) =
+            (at_time(&van, &disk.copy(), now + images_time), at_time(&van, &disk, now + 30));
+        home(&original).save([Edit::put("later", "L"), Edit::delete("typo")]).unwrap();
+        for sender in if is_original_first { [&original, &image] } else { [&image, &original] } {
+            deliver(&fleet, sender);
+        }
+        let found = ["kept", "later", "typo"].map(|key| sides(&fleet.depot, "main", key).join("|"));
+        assert_eq!(found, ["K", later, "-|x"], "{is_original_first} {images_time}");
+    }
+}
+
+/// Expected to fail. Only the bundle says which commits its maker knew of, and the carrier does not pass that on.
+#[test]
+#[should_panic(expected = "the undone merge is back")]
+fn a_depot_doubts_an_images_undone_merge_from_a_carrier() {
+    let fleet = Fleet::with_keys(1);
+    let (original, take_image) = imaged(&fleet, Role::Van);
+    merge_trial(&original);
+    let image = take_image();
+    home(&original).undo().unwrap();
+    fleet.sync(&original);
+    send_by_carrier(&fleet, &image);
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["trial", "value 0"], "the undone merge is back");
+}
+
+/// Expected to fail. A depot does not doubt what another has merged.
+#[test]
+#[should_panic(expected = "the undone save is back")]
+fn an_images_bundle_is_doubted_though_it_goes_to_a_depot_that_lacks_the_originals_work() {
+    let fleet = Fleet::with_keys(1);
+    let other = fleet.join("depot-2", Role::Depot);
+    let image = image_of_an_undone_save(&fleet);
+    other.apply_bundle(&bundle_of(&image)[..]).unwrap();
+    fleet.sync(&other);
+    assert_eq!(sides(&other, "main", &key(0)), ["typo", "value 0"], "the undone save is back");
+}
+
+#[test]
+fn a_branch_that_is_made_again_within_a_second_is_no_image() {
+    let (fleet, disk) = (Fleet::with_keys(3), MemoryDisk::new());
+    let van = at_time(&fleet.van_on("van-1", &disk), &disk, (Environment::default().clock)() + 60);
+    for (n, deliver) in [send_bundle, send_bundle, send_by_carrier].into_iter().enumerate() {
+        van.create_branch("job", "main").unwrap().put(key(n), "new").unwrap();
+        home(&van).merge("job").unwrap();
+        van.delete_branch("job").unwrap();
+        deliver(&fleet, &van);
+        assert_eq!(sides(&fleet.depot, "main", &key(n)), ["new"]);
+    }
 }
 
 #[test]

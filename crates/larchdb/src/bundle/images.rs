@@ -8,9 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{CommitId, HeldCommit, Sight, tables};
 use crate::names::is_shared;
-use crate::replica::copies::{CopyCheck, have_same_start, life};
-use crate::replica::rescue::stand_ins::has_a_stand_in;
-use crate::replica::{HeadEdit, current, held};
+use crate::replica::copies::{CopyCheck, life};
+use crate::replica::{Lock, current, held};
 use crate::{Replica, Result};
 
 /// Tells the commits that a bundle's maker has made from those that another copy of it has.
@@ -66,16 +65,12 @@ impl Replica {
         carried: &[HeldCommit],
     ) -> Result<()> {
         let session = self.session()?;
-        let ledger = current(&session)?.mainline.ledger;
         let is_image = own.map_or(Ok(false), |own| own.is_overtaken(&session, maker))?;
         for commit in carried {
-            if !tables::COMMITS.has(&session, &commit.id)?
-                && !ledger.lists(&session, commit.id)?
-                && (is_image && is_local_work(commit, maker) || repeats_saves(&session, commit, carried)?)
+            if let Some(doubt) =
+                self.doubt_of(&session, commit, carried, is_image && is_local_work(commit, maker))?
             {
-                let mut edit = HeadEdit::begin(self, self.default_branch())?;
-                edit.keep_sides_against(commit)?;
-                edit.finish()?;
+                self.keep_sides(&self.lock(Lock::Branch(self.default_branch()))?, commit, &doubt)?;
             }
         }
         Ok(())
@@ -84,26 +79,4 @@ impl Replica {
 
 fn is_local_work(held: &HeldCommit, author: &str) -> bool {
     held.author() == author && !is_shared(&held.commit.summary.branch)
-}
-
-/// Whether a commit that is here had sealed the same saves before `new` did.
-fn repeats_saves(session: &Session, new: &HeldCommit, carried: &[HeldCommit]) -> Result<bool> {
-    let (commit, made) = (&new.commit, &new.commit.summary);
-    if commit.is_format_1() {
-        return Ok(false);
-    }
-    let was_rescued = |id| has_a_stand_in(session, current(session)?.mainline.ledger, carried, id);
-    for item in tables::COMMITS.starting_with(session, &commit.height.to_be_bytes()) {
-        let (id, HeldCommit { commit: other, .. }) = item?;
-        // A write-off is made beside the branch, and seals nothing.
-        if have_same_start(&other.summary, made)
-            && other.summary.sealed() <= made.sealed()
-            && other.writes_off.is_empty()
-            && !was_rescued(id)?
-            && !was_rescued(new.id)?
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }

@@ -85,6 +85,17 @@ pub fn have_same_start(one: &Summary, other: &Summary) -> bool {
         == (&other.author, other.life, &other.branch, other.first_saved())
 }
 
+/// Dates the first save back, if a local branch has been made again within a second. Its commit would otherwise
+/// [pass for a disk image's](have_same_start).
+pub(super) fn set_start_apart(session: &Session, height: u32, made: &mut Summary) -> Result<()> {
+    let others: Vec<_> =
+        tables::COMMITS.starting_with(session, &height.to_be_bytes()).collect::<Result<_>>()?;
+    while made.span < made.time && others.iter().any(|(_, it)| have_same_start(&it.commit.summary, made)) {
+        made.span += 1;
+    }
+    Ok(())
+}
+
 /// What makes a replica that has gone back in time like a restored backup.
 pub(super) fn becoming_a_copy() -> Batch {
     let mut batch = Batch::default();
@@ -186,14 +197,7 @@ impl Replica {
             if !spares_home {
                 self.doubt_merges(&session, &mut batch, &home)?;
             }
-            for item in tables::BRANCHES.all(&session) {
-                let (name, head) = item?;
-                // The original may have sent what they merged.
-                undo::bar_merges(&mut batch, &session, &name)?;
-                if head.has_saves() && !(spares_home && name == self.default_branch()) {
-                    DOUBTED.set(&mut batch, &name, &());
-                }
-            }
+            doubt_saves(&session, &mut batch, spares_home.then_some(self.default_branch()))?;
             strangers.iter().try_for_each(|stranger| note_sibling(&session, &mut batch, &home, stranger))?;
             life = Life { id: life_id((self.environment().random)()), place };
             self.distrust_restored_state(&session, &mut batch)?;
@@ -205,7 +209,7 @@ impl Replica {
         Ok(session.commit(batch)?)
     }
 
-    /// For a disk with no room for the `proof` that a peer has named: doubts the default branch's work on its word alone.
+    /// For a disk with no room for the `proof` that a peer has named: doubts the crew's work on its word alone.
     /// The life goes on, so that the proof counts when it does come.
     pub(crate) fn doubt_without(&self, proof: CommitId, _turn: &Locked) -> Result<()> {
         let (session, mut batch, name) =
@@ -215,10 +219,7 @@ impl Replica {
             return Ok(());
         }
         self.doubt_merges(&session, &mut batch, &home)?;
-        undo::bar_merges(&mut batch, &session, &name)?;
-        if home.has_saves() {
-            DOUBTED.set(&mut batch, &name, &());
-        }
+        doubt_saves(&session, &mut batch, None)?;
         commit_if_any(&session, batch)
     }
 
@@ -295,6 +296,19 @@ impl HeadEdit<'_> {
         }
         undo::forget(self)
     }
+}
+
+/// Has the saves of every branch but the `spared` one sealed as joins, before it is next written.
+fn doubt_saves(session: &Session, batch: &mut Batch, spared: Option<&str>) -> Result<()> {
+    for item in tables::BRANCHES.all(session) {
+        let (name, head) = item?;
+        // The original may have sent what they merged.
+        undo::bar_merges(batch, session, &name)?;
+        if head.has_saves() && spared != Some(&name) {
+            DOUBTED.set(batch, &name, &());
+        }
+    }
+    Ok(())
 }
 
 fn life_id(random: [u8; 32]) -> u32 {

@@ -285,6 +285,10 @@ impl<'a> HeadEdit<'a> {
             let room = Summary::room_for_imports(message);
             summary.imports = crate::files::notices::take(&self.session, &mut self.batch, &self.name, room)?;
         }
+        if !self.is_home() {
+            let height = self.head.mainline.ledger.next_height(&self.session, &self.head.tips)?;
+            super::copies::set_start_apart(&self.session, height, &mut summary)?;
+        }
         let held = loop {
             let (mut head, saves) = (self.head.clone(), (Measured { ..saves }, marks));
             let held = head.seal(

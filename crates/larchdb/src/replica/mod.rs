@@ -11,6 +11,7 @@ mod folder;
 mod group;
 mod guard;
 mod head_edit;
+mod kept_sides;
 mod key_history;
 mod known_depots;
 mod links;

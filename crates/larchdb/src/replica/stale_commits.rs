@@ -2,14 +2,14 @@
 //!
 //! The original's next commit then has the same height, and saves that began at the same time. Once that arrives, the
 //! image withdraws its own commit and joins the same values, as if it had known when it sealed them. A depot that
-//! finds such a commit in a bundle does not wait for that.
+//! gets such a commit at second hand [does not wait](super::kept_sides) for that.
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
 use super::copies::have_same_start;
-use super::{HeadEdit, current, held};
+use super::{HeadEdit, held};
 use crate::Result;
 use crate::history::{BranchHead, Change, CommitId, HeldCommit, Mark, Measured, Summary, Update, tables};
 use crate::streams::batches;
@@ -44,19 +44,11 @@ impl HeadEdit<'_> {
     pub(super) fn rejoin(&mut self, id: CommitId) -> Result<()> {
         STALE_COMMITS.remove(&mut self.batch, &id);
         let session = self.session.clone();
-        if !tables::COMMITS.has(&session, &id)? || was_doubted_at_a_depot(&session, id)? {
+        if !tables::COMMITS.has(&session, &id)? || self.was_doubted_at_a_depot(&held(&session, id)?)? {
             return Ok(());
         }
         let (stale, shown) = (held(&session, id)?, self.head.sealed);
-        let taken_back = |(Update { key, old, new }, is_put_back): (Update, bool)| {
-            let is_gone = is_put_back && shown.state(&session, &key)?.reads_like(&new);
-            Ok(is_gone.then_some(Update { key, old: new, new: old }))
-        };
-        let taken_back = removals(&session, &stale).map(|it| it.and_then(taken_back)).flatten_ok();
-        self.commit_joins(
-            &format!("Values from under {}, which may be from before a restore", id.short()),
-            taken_back,
-        )?;
+        self.uncover(&stale, |_, is_put_back| Ok(is_put_back))?;
 
         let stands = |(update, is_put_back): (Update, bool)| {
             let is_shown = shown.state(&session, &update.key)?.holds(&update.new.value().cloned());
@@ -73,20 +65,6 @@ impl HeadEdit<'_> {
         self.commit_joins(&message, standing())?;
         self.head.working = self.version_with(withdrawals)?;
         self.commit_marked(&message, Vec::new(), withdrawals).map(drop)
-    }
-
-    /// Joins the values that the branch shows, wherever `doubted`, which it has yet to take, writes another.
-    /// That commit has not seen the joins, and so does not replace them.
-    pub(crate) fn keep_sides_against(&mut self, doubted: &HeldCommit) -> Result<()> {
-        self.seal("")?;
-        let (session, shown) = (self.session.clone(), self.head.sealed);
-        // A join replaces nothing, so any other value will do as its old state.
-        let kept = |(Update { key, new: old, .. }, _)| {
-            let new = shown.state(&session, &key)?;
-            Ok((!new.reads_like(&old)).then_some(Update { key, old, new }))
-        };
-        let kept = removals(&session, doubted).map(|update| update.and_then(kept)).flatten_ok();
-        self.commit_joins(&kept_beside(doubted.id), kept)
     }
 
     /// Commits the new states of `updates` as joins, if there are any. The branch has no saves, and the keys ascend.
@@ -109,20 +87,8 @@ impl HeadEdit<'_> {
     }
 }
 
-fn kept_beside(id: CommitId) -> String {
-    format!("Values kept beside {}, which may be from before a restore", id.short())
-}
-
-/// If so, joining the commit's values now would reopen the conflicts that the office has settled since.
-fn was_doubted_at_a_depot(session: &Session, id: CommitId) -> Result<bool> {
-    let (message, merged) = (kept_beside(id), current(session)?.mainline.ledger.commits(session, &[]).rev());
-    merged.process_results(|all| {
-        all.take_while(|(other, _)| other.height > id.height).any(|(_, made)| made.message == message)
-    })
-}
-
 /// The commit's writes that take away what their branch showed. The flag marks those that withdraw it.
-fn removals(session: &Session, held: &HeldCommit) -> impl Iterator<Item = Result<(Update, bool)>> {
+pub(super) fn removals(session: &Session, held: &HeldCommit) -> impl Iterator<Item = Result<(Update, bool)>> {
     let if_removal = |update: Update| {
         let mark = Mark::of(session, held.marks, &update.key)?.filter(Mark::depends_on_others);
         let withdraws = mark.as_ref().is_some_and(|mark| !mark.targets().is_empty());

@@ -2,9 +2,10 @@
 //! and taking back a restored van's own later commits.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use super::announce::DEPOT_GRACE;
@@ -48,6 +49,25 @@ impl Node {
             // Anything that came meanwhile is left for the next round.
             tended = Some(before);
         }
+    }
+
+    /// Takes a peer's word that this replica is a copy, once the disk has shown that it has no room for the proof.
+    /// The saves would otherwise wait for room, or go as plain writes when the patience with a van ends.
+    pub(super) async fn doubt_for_want_of_room(&self) -> Result<()> {
+        let is_awaited = |_: &View| self.peers().iter().any(|peer| peer.state().twin.is_some()).then_some(());
+        self.until(None, is_awaited).await;
+        for peer in self.peers() {
+            let ran_out = self.troubles.lock().ran_out_of_room;
+            let has_no_room = ran_out >= Some(peer.since) || self.is_short_of_room.load(Relaxed);
+            let Some(proof) = peer.state().twin.filter(|_| has_no_room) else { continue };
+            self.write_branch(move |node, turn| {
+                node.replica.despite_full_disk(|| node.replica.doubt_without(proof, turn))
+            })
+            .await?;
+            self.update_peer(&peer, |state| state.twin = None);
+        }
+        sleep(LULL).await;
+        Ok(())
     }
 
     /// A depot that starts with saves may be a disk image, which only a peer can tell. It must not wait for ever.
