@@ -680,6 +680,21 @@ fn a_raw_copy_on_a_full_disk_joins_a_merged_value_that_another_crew_had_written_
     assert_eq!(sides(&fleet.depot, "main", &key(0)), ["other", "same"], "the merged value is gone");
 }
 
+#[test]
+fn a_raw_copy_on_a_full_disk_sends_large_saves_that_follow_a_merge() {
+    let (fleet, disk) = (Fleet::with_keys(1), MemoryDisk::new());
+    let van = fleet.van_on("van-1", &disk);
+    merge_trial(&van);
+    home(&van).save((0..3).map(|n| Edit::put(format!("photo/{n}"), noise(n, 10 << 20)))).unwrap();
+    van.gc().unwrap();
+    let small = disk.raw_copy();
+    small.set_capacity(Some(small.used_bytes()));
+    let environment = Environment { disk: Arc::new(small), ..Environment::default() };
+    send_bundle(&fleet, &Replica::open_in(environment, van.dir()).unwrap());
+    assert_eq!(sides(&fleet.depot, "main", &key(0)), ["trial", "value 0"]);
+    assert!(main_of(&fleet.depot).get("photo/2").unwrap().unwrap() == noise(2, 10 << 20));
+}
+
 /// An image with a save of `typo` to the first key, which its original has undone.
 fn image_of_an_undone_save(fleet: &Fleet) -> Replica {
     let (original, take_image) = imaged(fleet, Role::Van);

@@ -81,9 +81,14 @@ impl HeadEdit<'_> {
             let repeated = repeated_values(&session, commit, &dropped[at + 1..], visible);
             self.commit_joins("Values that a merge on a copy of the replica had repeated", repeated)?;
         }
-        let saves = Change { before: merged.sealed, after: merged.working }.updates(&session);
-        let states = saves.map(|update| update.map(|update| (update.key, update.new)));
-        self.head.working = self.head.sealed.apply(&session, states)?;
+        // The saves stay where they are, since the disk may have no room for a copy of them.
+        let saves = Change { before: merged.sealed, after: merged.working };
+        let unless_saved = |Update { key, new, .. }| {
+            Ok((saves.touches(&session, std::slice::from_ref(&key))? == [false]).then_some((key, new)))
+        };
+        let joined = Change { before: merged.sealed, after: self.head.sealed }.updates(&session);
+        let states = joined.map(|update| update.and_then(unless_saved)).flatten_ok();
+        self.head.working = merged.working.apply(&session, states)?;
         Ok(())
     }
 }
