@@ -104,6 +104,33 @@ fn a_depot_replaces_its_own_key_and_keeps_its_members() {
 }
 
 #[test]
+fn a_depots_backup_with_its_old_key_says_how_to_take_the_fleet_back() {
+    let fleet = Fleet::with_keys(1);
+    let (van, key) = (fleet.van("van-1"), members::recovery_key(&fleet.depot));
+    let restored = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap();
+    drop(fleet.served);
+    van.sync(&serve(&fleet.depot.rekey().unwrap(), &[]).address).unwrap();
+    restored.sync(&serve(&van, &[]).address).unwrap_err();
+    assert!(restored.membership().unwrap().shut_out.unwrap().contains("run `larch rekey` here first"));
+
+    let restored = restored.rekey().unwrap();
+    restored.recover(&key, &[]).unwrap();
+    restored.confirm_members().unwrap();
+    van.sync(&serve(&restored, &[]).address).unwrap();
+}
+
+#[test]
+fn an_invitation_from_before_a_depots_new_key_says_so() {
+    let Fleet { depot, served, dir } = Fleet::with_keys(1);
+    drop(served);
+    let invitation = depot.invite("van-1", Role::Van).unwrap();
+    let served = serve(&depot.rekey().unwrap(), &[]);
+    let joined =
+        Replica::clone_from(&served.address, dir.path().join("van"), &invitation, Default::default());
+    assert!(joined.is_err_and(|it| it.to_string().contains("new key")));
+}
+
+#[test]
 fn an_expired_van_gets_no_reply_and_its_carried_work_waits_for_its_new_key() {
     let fleet = Fleet::with_keys(10);
     let (expired, mut relay) = (fleet.van("expired"), fleet.van("relay"));

@@ -29,7 +29,10 @@ pub enum Refusal {
     BadName { name: String },
     #[error("the invitation has been used already; ask a depot for a new one")]
     InvitationUsed,
-    #[error("this depot does not know the invitation; use it at the depot that made it")]
+    #[error(
+        "this depot does not know the invitation; use it at the depot that made it, or ask for a new one if \
+         that has taken a new key since"
+    )]
     InvitationUnknown,
     #[error("{name} does not own the branch {branch}")]
     NotOwner { name: String, branch: String },

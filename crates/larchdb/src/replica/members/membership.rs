@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Barred;
 use crate::history::plain_record;
 use crate::replica::commit_if_any;
-use crate::tables::{KEY_FILE, RESTORED, TURNED_AWAY};
+use crate::tables::{KEY_FILE, RESTORED, TURNED_AWAY, WENT_BACK};
 use crate::{Replica, Result};
 
 plain_record!(TurnedAway);
@@ -121,7 +121,15 @@ impl Replica {
     /// Why this replica is shut out, and whether it doubts its clock.
     pub(crate) fn own_standing(&self, session: &Session) -> Result<(Option<String>, bool)> {
         let own = self.identity(session)?.certificate;
-        let way_back = if self.is_depot() { ". If a thief did it, `larch recover` undoes it" } else { "" };
+        let way_back = match (self.is_depot(), WENT_BACK.has(session, &())?) {
+            (false, _) => "",
+            (true, false) => ". If a thief did it, `larch recover` undoes it",
+            // A ruling cannot undo a retirement that its depot has not heard of.
+            (true, true) => {
+                ". If a thief did it, `larch recover` undoes it. If this depot was restored from before it took a \
+                 new key, run `larch rekey` here first"
+            }
+        };
         let roster = self.roster(session)?;
         let shut_out = match (roster.vet(&own), TurnedAway::standing(session, &roster)?) {
             (Err(refusal), _) => Some(format!("{refusal}{way_back}")),
