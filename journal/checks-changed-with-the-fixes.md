@@ -129,6 +129,7 @@ The author of the fixes made these changes, and they await a second reader.
 | Simulator: commits that Larch makes of its own accord | A new kind joins values that a forked commit was shown, and no others | It is how an image mends its put-back |
 | Simulator: fair refusals | A merge or a revert may be refused with `WrittenOff` | The refusal is the fix of S52 |
 | Four histories of the model in which a van merged a mainline that had written off its commit | Another van writes on that mainline, and the ends are as they were | The merge is refused now |
+| `a_depot_keeps_no_value_that_is_a_side_against_the_image_anyway`, an expected failure | It passes as `a_revert_of_an_images_commit_takes_back_what_was_kept_beside_it`, with the same end | What is left of the bug has an expected failure of its own |
 | `a_raw_copy_does_not_lose_a_merged_revert_under_a_later_write`, an expected failure | It asks for `A`, and not `A\|B` | The merge cannot be undone, so the revert is in no doubt |
 
 ## The crew model's excuse for heirs

@@ -98,9 +98,9 @@ impl Branch {
     /// in a commit already is withdrawn, so what other crews have written to its keys stands.
     ///
     /// A merge is taken back as if it had never been made. That is refused once the branch has committed, sent
-    /// the merged commits or moved to another mainline. A save is refused once the branch's mainline has it.
-    /// [`revert`](Branch::revert) takes such work back for the whole fleet. Undo also stops where a restored van
-    /// took back its own later commits.
+    /// the merged commits or moved to another mainline, and on the default branch if it brought a local branch's revert
+    /// of other work. A save is refused once the branch's mainline has it. [`revert`](Branch::revert) takes such work
+    /// back for the whole fleet. Undo also stops where a restored van took back its own later commits.
     pub fn undo(&self) -> Result<Snapshot> {
         self.update(|edit| {
             let place = (self.name.clone(), edit.head.moves.wrapping_sub(1));
