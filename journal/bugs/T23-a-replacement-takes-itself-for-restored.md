@@ -12,4 +12,10 @@ counts as a namesake's only if it did not retire, and this replica is in good st
 **What it costs.** Nothing that was right before. Where the key cannot tell, the replica still takes itself for a copy, which loses nothing. That includes a van that
 sees the commit only in its ledger, which names no key.
 
+**Considered for the van, and not built.** Its original's commit and its namesake's can have the same ledger entry, so the van needs the key from a peer.
+- Dates would tell only by trusting the van's clock against the depot's, and a wrong guess would let a real copy bring back old saves unmarked.
+- Heights do not tell: the namesake's late commit can be exactly as high as the van's next.
+- A depot could list the namesake's commits. That misses a mainline which comes from a neighbour or by bundle, and one that merges during the link.
+- The van could fetch the commit, but it bars a revoked key's, and would have to doubt its saves until the answer came. That would spare only its token. It is the fix left to try.
+
 **Test.** `an_upgrade_keeps_the_members.rs`, on replicas that 0.1 made, with a real copy as the control. Its test for a van is expected to fail.

@@ -6,7 +6,10 @@
 
 **Cause.** The hold started when a record that the copy remembered was gone, and an earlier release kept none.
 
-**Fix.** A depot that `backup` or a lossy `salvage` made, and that knows of no record, is held when it is first used. A depot that is upgraded where it stands is neither, so no night waits for that.
+**Fix.** A depot that `backup` made, and that knows of no record, is held when it is first used. A depot that is upgraded where it stands is no backup, so no night waits for that.
+
+**Our first fix** also held such a depot after a lossy `salvage`, which marked it as a backup. The fault test `a_lost_commit_takes_no_later_one_with_it` failed on a depot of format 1.
+A salvage now leaves a mark of its own. It cannot read the old one, so an earlier release's backup that loses commits to a salvage is not held.
 
 **What it costs.** Such a backup needs `members --confirm` on the same disk too, and where nothing was ever revoked. A record beside it proves nothing: an earlier attempt at the same restore may have begun it.
 

@@ -74,7 +74,7 @@ pub fn life(session: &Session) -> Result<u32> {
     Ok(LIFE.get(session, &())?.map_or(0, |life| life.id))
 }
 
-/// Whether `backup` or a salvage made this replica, and it has not been used since.
+/// Whether `backup` made this replica, and it has not been used since.
 pub(super) fn is_unused_backup(session: &Session) -> Result<bool> {
     Ok(LIFE.get(session, &())?.is_some_and(|life| life.place.is_none()))
 }
@@ -99,7 +99,8 @@ pub(super) fn set_start_apart(session: &Session, height: u32, made: &mut Summary
 /// What makes a replica that has gone back in time like a restored backup.
 pub(super) fn becoming_a_copy() -> Batch {
     let mut batch = Batch::default();
-    LIFE.set(&mut batch, &(), &Life { id: 0, place: None });
+    // No directory is in that place. Having none would make it a backup, whose original may have gone on.
+    LIFE.set(&mut batch, &(), &Life { id: 0, place: Some(Place::default()) });
     batch
 }
 
