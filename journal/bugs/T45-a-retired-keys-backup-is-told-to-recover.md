@@ -12,3 +12,4 @@
 The record beside the depot has the retirement only on the same disk.
 
 **Test.** `a_depots_backup_with_its_old_key_says_how_to_take_the_fleet_back` in `keys_are_replaced_in_place.rs`.
+`checks/open_bugs/recover-says-settled-for-a-retired-key.sh` is expected to fail.
