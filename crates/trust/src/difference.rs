@@ -34,8 +34,6 @@ impl Comparison {
 
     /// What to tell the peer next. It is empty at both ends once the comparison is over.
     pub fn outline(&self) -> Outline {
-        let describe =
-            |ids: &[FactId]| (ids.len() as u32, shorten(digest("larch 2 facts", &[ids.as_flattened()])));
         self.open.iter().map(|range| describe(self.within(range))).collect()
     }
 
@@ -47,7 +45,8 @@ impl Comparison {
             if ours == *theirs {
                 continue;
             } else if ours.0.min(theirs.0) == 0 || ours.0.max(theirs.0) <= FEW || width == 0 {
-                self.lacking.extend(self.within(&range).to_vec());
+                let ids = self.within(&range);
+                self.lacking.extend(only_one_beyond(ids, theirs).map_or(ids.to_vec(), |id| vec![id]));
             } else {
                 self.open.extend(range.step_by(width as usize).map(|start| start..start + width));
             }
@@ -64,4 +63,17 @@ impl Comparison {
             |start| self.ascending.partition_point(|id| u64::from(u32::from_be_bytes(shorten(*id))) < start);
         &self.ascending[first_from(range.start)..first_from(range.end)]
     }
+}
+
+fn describe(ids: &[FactId]) -> (u32, [u8; 16]) {
+    (ids.len() as u32, shorten(digest("larch 2 facts", &[ids.as_flattened()])))
+}
+
+/// The one of `ids` that the peer lacks, if it has just the others.
+fn only_one_beyond(ids: &[FactId], theirs: &(u32, [u8; 16])) -> Option<FactId> {
+    if ids.len() != theirs.0 as usize + 1 {
+        return None;
+    }
+    let is_lacking = |&at: &usize| describe(&[&ids[..at], &ids[at + 1..]].concat()) == *theirs;
+    (0..ids.len()).find(is_lacking).map(|at| ids[at])
 }

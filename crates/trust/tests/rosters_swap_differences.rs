@@ -7,8 +7,8 @@ mod common;
 use common::*;
 use larch_trust::{Comparison, Fact, Role, Roster};
 
-/// Brings both up to date, and returns the bytes that it took, both ways, with the rounds.
-fn reconcile(left: &mut Roster, right: &mut Roster) -> (usize, usize) {
+/// The facts that each would send, the bytes of the outlines, and the rounds.
+fn compare(left: &Roster, right: &Roster) -> ((Vec<Fact>, Vec<Fact>), usize, usize) {
     let (mut ours, mut theirs) = (Comparison::new(left, true), Comparison::new(right, true));
     let (mut bytes, mut rounds) = (0, 0);
     while !ours.outline().is_empty() {
@@ -17,7 +17,12 @@ fn reconcile(left: &mut Roster, right: &mut Roster) -> (usize, usize) {
         ours.hear(&outlines.1);
         theirs.hear(&outlines.0);
     }
-    let facts = (ours.untold(left), theirs.untold(right));
+    ((ours.untold(left), theirs.untold(right)), bytes, rounds)
+}
+
+/// Brings both up to date, and returns the bytes that it took, both ways, with the rounds.
+fn reconcile(left: &mut Roster, right: &mut Roster) -> (usize, usize) {
+    let (facts, mut bytes, rounds) = compare(left, right);
     bytes += postcard::to_stdvec(&facts).unwrap().len();
     facts.0.into_iter().for_each(|fact| _ = right.learn(fact).unwrap());
     facts.1.into_iter().for_each(|fact| _ = left.learn(fact).unwrap());
@@ -45,5 +50,18 @@ fn one_more_revocation_costs_little_however_many_there_are() {
     assert_eq!(reconcile(&mut holding(0..2000), &mut holding(0..2000)).1, 1);
     for (left, right) in [(0..0, 0..40), (0..3, 2..5), (0..2020, 20..2040)] {
         reconcile(&mut holding(left), &mut holding(right));
+    }
+}
+
+#[test]
+fn a_roster_with_one_more_fact_sends_only_that_one() {
+    let depot = found("depot-1");
+    let mut roster = roster_of(&[&depot]);
+    for n in 0..40 {
+        let (earlier, van) = (roster.clone(), join(&depot, &format!("van-{n}"), Role::Van));
+        let fact = depot.revoke(&van.certificate, &roster, [0; 32]).unwrap();
+        roster.recall(fact.clone());
+        let ((sent, _), ..) = compare(&roster, &earlier);
+        assert_eq!(Vec::from_iter(sent.iter().map(Fact::id)), [fact.id()]);
     }
 }
